@@ -76,7 +76,6 @@ paths:
         again, or read its fate.
       parameters:
         - {name: wait_ms, in: query, description: How long to wait before answering `unknown`. Without it a group that is out of reach ends the wait at 9 s., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
-        - {name: countersigned, in: query, deprecated: true, description: Has no effect., schema: {type: boolean}}
         - {name: records, in: query, description: "False leaves `record`, `fills` and `result` empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
         - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
         - {name: quote, in: query, description: "Marks a plain request's gtc orders as a maker's quotes, which the broker does not seal. They cost less, but a member can jump one that crosses.", schema: {type: boolean, default: false}}

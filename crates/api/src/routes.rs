@@ -20,11 +20,7 @@ const ACCOUNT_PAGE: &[&str] = &["asset", "height", "records", "certificates", "r
 fn order_calls() -> Routes {
     vec![
         ("/v1/prepare", post(actions::prepare), &[]),
-        (
-            "/v1/requests",
-            post(actions::submit),
-            &["wait_ms", "records", "early", "quote", "countersigned"],
-        ),
+        ("/v1/requests", post(actions::submit), &["wait_ms", "records", "early", "quote"]),
         ("/v1/openapi.yaml", get(network::openapi), &[]),
     ]
 }

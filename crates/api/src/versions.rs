@@ -9,7 +9,7 @@ const VERSION_HEADER: &str = "harbourline-wire";
 
 pub fn check(headers: &HeaderMap) -> Result<()> {
     let stated = headers.get(VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    if stated.is_some_and(|version: u16| version < *WIRE.start()) {
+    if stated.is_some_and(|version: u16| version < WIRE) {
         return Err(Code::Upgrade.because("upgrade the harbourline package: it is too old"));
     }
     Ok(())
@@ -27,7 +27,7 @@ mod tests {
         };
         let aiohttp = [("user-agent", "Python/3.11 aiohttp/3.14"), ("accept-encoding", "identity")];
         assert!(is_served(&[]) && is_served(&aiohttp));
-        assert!(is_served(&[(VERSION_HEADER, &WIRE.start().to_string())]));
-        assert!(!is_served(&[(VERSION_HEADER, "1")]));
+        assert!(is_served(&[(VERSION_HEADER, &WIRE.to_string())]));
+        assert!(!is_served(&[(VERSION_HEADER, "3")]));
     }
 }

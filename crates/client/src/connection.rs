@@ -27,7 +27,7 @@ pub async fn dial(
     socket.set_nodelay(true)?;
     let connector = TlsConnector::from(tls::client_config(network));
     let mut stream = connector.connect(tls::server_name(), socket).await?;
-    let (agreement, key) = (Agreement::of(stream.get_ref().1, network), stream.get_ref().1);
+    let (agreement, key) = (Agreement::of(stream.get_ref().1), stream.get_ref().1);
     if let Some(mismatch) = agreement.mismatch() {
         return Ok(Dialled::Unfit(mismatch));
     }

@@ -33,7 +33,7 @@ impl Session {
             session.arm()?;
             session.stream.conn.complete_io(&mut session.stream.sock).map_err(name_timeout)?;
         }
-        let mismatch = match Agreement::of(&session.stream.conn, network) {
+        let mismatch = match Agreement::of(&session.stream.conn) {
             Agreement::Notice => Some(Notice::read(&session.receive()?, network)),
             agreement => agreement.mismatch(),
         };

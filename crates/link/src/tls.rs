@@ -240,14 +240,16 @@ mod tests {
             carry(&mut server, &mut client)?;
         }
         assert!(!server.is_handshaking() && remote_key(&client) == Some(key(1).public()));
-        Ok((remote_key(&server), Agreement::of(&server, &NETWORK)))
+        Ok((remote_key(&server), Agreement::of(&server)))
     }
 
     #[test]
     fn a_peer_proves_its_key_and_a_client_none() {
-        let newest = Agreement::Wire(*harbourline_types::version::WIRE.end());
-        assert_eq!(handshake(peer_config(&NETWORK, &key(2))), Ok((Some(key(2).public()), newest)));
-        assert_eq!(handshake(client_config(&NETWORK)), Ok((None, newest)));
+        assert_eq!(
+            handshake(peer_config(&NETWORK, &key(2))),
+            Ok((Some(key(2).public()), Agreement::Wire))
+        );
+        assert_eq!(handshake(client_config(&NETWORK)), Ok((None, Agreement::Wire)));
     }
 
     #[test]
@@ -257,9 +259,9 @@ mod tests {
             config.alpn_protocols = names.iter().map(|name| name.as_bytes().to_vec()).collect();
             handshake(Arc::new(config)).map(|(_, agreement)| agreement)
         };
-        let [first, future] = [1, 99].map(|version| format!("harbourline/{version}/{NETWORK}"));
-        assert_eq!(offering(&[&first]), Ok(Agreement::Outdated));
-        assert_eq!(offering(&[&future, "harbourline/notice", &first]), Ok(Agreement::Notice));
+        let [released, future] = [4, 99].map(|version| format!("harbourline/{version}/{NETWORK}"));
+        assert_eq!(offering(&[&released, "harbourline/notice"]), Ok(Agreement::Notice));
+        assert_eq!(offering(&[&future, "harbourline/notice"]), Ok(Agreement::Notice));
         assert_eq!(handshake(client_config(&Digest([2; 32]))), Ok((None, Agreement::Notice)));
     }
 

@@ -1,24 +1,20 @@
 //! Agrees on the version of the wire, by ALPN.
 //!
-//! Each side names every version that it speaks, and the newest that both name holds. So that a
-//! refusal can say why, each also names two things that it does not speak. One is the first
-//! version, which knows nothing of this. The other is the *notice*: a server that shares no version
-//! or network with its caller picks that, sends one [`Notice`] and closes.
+//! Each side names the one version that it speaks. So that a refusal can say why, each also names
+//! the *notice*: a server that shares no version or network with its caller picks that, sends one
+//! [`Notice`] and closes.
 
 use harbourline_types::{NetworkId, codec, version::WIRE};
 use rustls::CommonState;
 use serde::{Deserialize, Serialize};
 
-const FIRST: u16 = 1;
 const NOTICE: &[u8] = b"harbourline/notice";
 
 /// What a finished handshake has led to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Agreement {
-    /// A version that both sides speak.
-    Wire(u16),
-    /// The other side speaks only the first version.
-    Outdated,
+    /// Both sides speak the same version, in the same network.
+    Wire,
     /// The server has a [`Notice`] to give.
     Notice,
     /// The other side named no protocol at all, which TLS allows.
@@ -36,9 +32,13 @@ pub struct Notice {
 /// Why the peer at an address cannot be talked to.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Mismatch {
-    #[error("it runs an older Harbourline (wire {0}, and this one needs {need}); its operator must upgrade it", need = WIRE.end())]
+    #[error(
+        "it runs an older Harbourline (wire {0}, and this one needs {WIRE}); its operator must upgrade it"
+    )]
     Older(u16),
-    #[error("it runs a newer Harbourline (wire {0}, and this one has {have}); upgrade this program", have = WIRE.end())]
+    #[error(
+        "it runs a newer Harbourline (wire {0}, and this one has {WIRE}); upgrade this program"
+    )]
     Newer(u16),
     #[error("it belongs to another network, {0}")]
     OtherNetwork(NetworkId),
@@ -46,49 +46,39 @@ pub enum Mismatch {
     Alien,
 }
 
-fn name(version: u16, network: &NetworkId) -> Vec<u8> {
-    format!("harbourline/{version}/{network}").into_bytes()
-}
-
 /// The ALPN names of both sides, best first.
 pub(crate) fn names(network: &NetworkId) -> Vec<Vec<u8>> {
-    let spoken = WIRE.rev().map(|version| name(version, network));
-    spoken.chain([NOTICE.to_vec(), name(FIRST, network)]).collect()
+    vec![format!("harbourline/{WIRE}/{network}").into_bytes(), NOTICE.to_vec()]
 }
 
 impl Agreement {
-    pub fn of(connection: &CommonState, network: &NetworkId) -> Agreement {
-        let Some(agreed) = connection.alpn_protocol() else { return Agreement::None };
-        match WIRE.into_iter().find(|version| name(*version, network) == agreed) {
-            Some(version) => Agreement::Wire(version),
-            None if agreed == NOTICE => Agreement::Notice,
-            None => Agreement::Outdated,
+    /// TLS agrees on no name that this side did not offer.
+    pub fn of(connection: &CommonState) -> Agreement {
+        match connection.alpn_protocol() {
+            Some(NOTICE) => Agreement::Notice,
+            Some(_) => Agreement::Wire,
+            None => Agreement::None,
         }
     }
 
     /// Why the peer at the other end is of no use, if the handshake alone shows that.
     pub fn mismatch(self) -> Option<Mismatch> {
-        match self {
-            Agreement::Wire(version) if version < *WIRE.end() => Some(Mismatch::Older(version)),
-            Agreement::Wire(_) | Agreement::Notice => None,
-            Agreement::Outdated => Some(Mismatch::Older(FIRST)),
-            Agreement::None => Some(Mismatch::Alien),
-        }
+        (self == Agreement::None).then_some(Mismatch::Alien)
     }
 }
 
 impl Notice {
     /// This build's notice, encoded.
     pub fn own(network: &NetworkId) -> Vec<u8> {
-        codec::encode(&Notice { network: *network, oldest: *WIRE.start(), newest: *WIRE.end() })
+        codec::encode(&Notice { network: *network, oldest: WIRE, newest: WIRE })
     }
 
     /// What the server's `frame` means to a dialler in `network`.
     pub fn read(frame: &[u8], network: &NetworkId) -> Mismatch {
         match codec::decode::<Notice>(frame) {
             Ok(notice) if notice.network != *network => Mismatch::OtherNetwork(notice.network),
-            Ok(Notice { oldest, .. }) if oldest > *WIRE.end() => Mismatch::Newer(oldest),
-            Ok(Notice { newest, .. }) if newest < *WIRE.start() => Mismatch::Older(newest),
+            Ok(Notice { oldest, .. }) if oldest > WIRE => Mismatch::Newer(oldest),
+            Ok(Notice { newest, .. }) if newest < WIRE => Mismatch::Older(newest),
             _ => Mismatch::Alien,
         }
     }

@@ -1,6 +1,5 @@
 //! A seal's cryptography: X25519, HKDF-SHA-256 and ChaCha20-Poly1305 (J1).
 
-use crate::format2;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use harbourline_types::{
@@ -65,10 +64,7 @@ pub fn held_by(seat: Seat) -> [Seat; SEATS - 1] {
 }
 
 /// The key that a seal's four parts make.
-pub fn key(form: SealForm, parts: &[Tag; SEATS]) -> Secret {
-    if form == SealForm::Format2 {
-        return format2::key(parts);
-    }
+pub fn key(parts: &[Tag; SEATS]) -> Secret {
     let parts = parts.map(|part| part.0);
     expand(&Hkdf::new(Some(b"harbourline/3 seal key"), parts.as_flattened()), &[])
 }
@@ -83,10 +79,7 @@ pub fn encrypt(key: &Secret, mut plain: Vec<u8>) -> Vec<u8> {
 /// The request in a seal. The seal's signature is good for a covered one, and any other's is unchecked.
 pub fn decrypt(key: &Secret, SignedSeal { seal, signature }: &SignedSeal) -> Option<SignedRequest> {
     let Seal { form, body, .. } = seal;
-    let plain = match form {
-        SealForm::Format2 => format2::decrypt(key, body),
-        _ => ChaCha20Poly1305::new(key.into()).decrypt(&Nonce::default(), &body[..]).ok()?,
-    };
+    let plain = ChaCha20Poly1305::new(key.into()).decrypt(&Nonce::default(), &body[..]).ok()?;
     let SealForm::Covered { signer, content, .. } = *form else {
         return postcard::take_from_bytes(&plain).ok().map(|(request, _)| request);
     };

@@ -2,13 +2,13 @@
 
 use crate::cipher::{self, Agreed, Secret};
 use crate::dealing::Dealing;
-use crate::format2;
+
 use crate::opening::part;
 use crate::sealing::Sealing;
 use harbourline_flow::Generations;
 use harbourline_types::{
-    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, SealForm, Seat, SecretKey,
-    SignedRequest, SignedSeal, Tag, Unsealing,
+    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, Seat, SecretKey, SignedRequest,
+    SignedSeal, Tag, Unsealing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -101,12 +101,6 @@ impl Keyholder {
     pub fn parts(&mut self, seal: &Seal) -> Option<[Tag; SEATS - 1]> {
         let locks = self.locks.as_ref().filter(|_| seal.is_for(&self.committee))?;
         let shared = || locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer));
-        if seal.form == SealForm::Format2 {
-            let unusable = || cipher::tag(&Secret::default(), &seal.nonce.0);
-            return Some(
-                shared().map(|it| it.map_or_else(unusable, |it| format2::part(&it, &seal.nonce))),
-            );
-        }
         let name = seal.name();
         let parts = |secrets: &[Agreed; SEATS - 1]| secrets.each_ref().map(|it| it.part(&name));
         if let Some(secrets) = self.sealers.iter().find_map(|known| known.get(&seal.sealer)) {
@@ -126,6 +120,6 @@ impl Keyholder {
         let ours = self.parts(&signed.seal)?;
         let [a, b, c, d] =
             Seat::ALL.map(|lock| part(self.me, &ours, lock).or(part(other, theirs, lock)));
-        cipher::decrypt(&cipher::key(signed.seal.form, &[a?, b?, c?, d?]), signed)
+        cipher::decrypt(&cipher::key(&[a?, b?, c?, d?]), signed)
     }
 }

@@ -6,7 +6,7 @@
 
 mod cipher;
 mod dealing;
-mod format2;
+
 mod keyholder;
 mod opening;
 mod sealer;

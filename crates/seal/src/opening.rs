@@ -1,7 +1,7 @@
 //! Works out the keys of one commit's seals from the parts that members give (J3).
 
 use crate::cipher::{self, Secret};
-use harbourline_types::{Digest, SEATS, Seal, SealForm, Seat, Tag, Unsealing};
+use harbourline_types::{Digest, SEATS, Seal, Seat, Tag, Unsealing};
 use std::collections::BTreeMap;
 
 type Parts = [Tag; SEATS - 1];
@@ -10,7 +10,6 @@ type Parts = [Tag; SEATS - 1];
 pub struct Opening(BTreeMap<Digest, Said>);
 
 struct Said {
-    form: SealForm,
     /// Each member's first word. An honest member has no other.
     first: [Option<Parts>; SEATS],
     /// A liar's further words. They count too, so that the order of hearing does not matter.
@@ -33,14 +32,14 @@ impl Said {
             };
             first().chain(self.others.iter().copied()).filter_map(given).find(is_seconded)
         });
-        Some(cipher::key(self.form, &[a?.1, b?.1, c?.1, d?.1]))
+        Some(cipher::key(&[a?.1, b?.1, c?.1, d?.1]))
     }
 }
 
 impl Opening {
     pub fn new<'a>(seals: impl IntoIterator<Item = &'a Seal>) -> Opening {
-        let unsaid = |form| Said { form, first: [None; SEATS], others: Vec::new() };
-        Opening(seals.into_iter().map(|seal| (seal.name(), unsaid(seal.form))).collect())
+        let unsaid = || Said { first: [None; SEATS], others: Vec::new() };
+        Opening(seals.into_iter().map(|seal| (seal.name(), unsaid())).collect())
     }
 
     /// Takes the parts that `seat` gives of these seals.

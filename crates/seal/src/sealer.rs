@@ -83,7 +83,7 @@ impl Sealer {
         let ids = request.identified().map(|(id, _)| id).collect();
         let mut seal = Seal { form, group, epoch, sealer, nonce, ids, body: Default::default() };
         let name = seal.name();
-        let key = cipher::key(form, &self.secrets.each_ref().map(|secret| secret.part(&name)));
+        let key = cipher::key(&self.secrets.each_ref().map(|secret| secret.part(&name)));
         seal.body = cipher::encrypt(&key, plain).into();
         (seal.body.len() <= limits::MAX_SEALED_BYTES).then_some(seal)
     }

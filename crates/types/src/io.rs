@@ -36,8 +36,6 @@ pub enum Event {
     /// A group's handovers, learned outside any frame: from a greeting, or from a roster file.
     Lineage(Vec<Handover>),
     SessionOpened(SessionId),
-    /// The session that has just opened speaks an earlier version of the wire than this build.
-    SessionIsOlder(SessionId),
     SessionFrame {
         session: SessionId,
         frame: Bytes,

@@ -1,14 +1,12 @@
 //! Sealed requests, and what members say in order to open them (J).
 
-use crate::request_form::next;
 use crate::{
     Action, ActionId, Bytes, Checks, Committee, Digest, Domain, GroupId, NetworkId, PublicKey,
     Request, SEATS, Seat, Signature, Tag, Verifiable, codec, limits,
 };
-use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// Stands where a seal of format 2 has its group.
+/// Starts every seal. It is no group's number.
 const MARK: GroupId = GroupId(u16::MAX);
 /// The work that one slot of a block pays for, and that of an action other than a sweep.
 const SLOT_WORK: usize = 256;
@@ -35,9 +33,6 @@ pub enum SealForm {
     Wrapped { slots: u8 },
     /// The trader's one signature is for the seal and for the request with the digest `content`.
     Covered { slots: u8, signer: PublicKey, content: Digest },
-    /// As `Wrapped`, with the cipher of format 2.
-    #[serde(skip)]
-    Format2,
 }
 
 /// What anyone needs, beside a request, to check the signature that it shared with its seal.
@@ -80,10 +75,8 @@ impl Seal {
     }
 
     pub fn slots(&self) -> u8 {
-        match self.form {
-            SealForm::Wrapped { slots } | SealForm::Covered { slots, .. } => slots.max(1),
-            SealForm::Format2 => 1,
-        }
+        let (SealForm::Wrapped { slots } | SealForm::Covered { slots, .. }) = self.form;
+        slots.max(1)
     }
 
     /// The key that signs it.
@@ -99,17 +92,14 @@ impl Seal {
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
         match self.form {
             SealForm::Covered { content, .. } => Cover::message(network, self.envelope(), content),
-            SealForm::Wrapped { .. } | SealForm::Format2 => Domain::Seal.message(network, self),
+            SealForm::Wrapped { .. } => Domain::Seal.message(network, self),
         }
     }
 
     /// Names all that its key depends on. Only its signer can make another seal of this name.
     pub fn name(&self) -> Digest {
         let mut name = blake3::Hasher::new();
-        name.update(&self.sealer.0).update(&self.nonce.0);
-        if self.form != SealForm::Format2 {
-            name.update(&self.signer().0);
-        }
+        name.update(&self.sealer.0).update(&self.nonce.0).update(&self.signer().0);
         Digest(name.finalize().into())
     }
 
@@ -127,34 +117,17 @@ impl Seal {
 impl Serialize for Seal {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let common = (self.group, self.epoch, self.sealer, self.nonce, &self.ids, &self.body);
-        match self.form {
-            SealForm::Format2 => common.serialize(to),
-            form => (MARK, form, common).serialize(to),
-        }
+        (MARK, self.form, common).serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Seal {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Seal, D::Error> {
-        from.deserialize_tuple(4, AnyForm)
-    }
-}
-
-struct AnyForm;
-
-impl<'de> Visitor<'de> for AnyForm {
-    type Value = Seal;
-
-    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("an encoded seal")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Seal, A::Error> {
-        let (form, group) = match next(&mut fields)? {
-            MARK => (next(&mut fields)?, next(&mut fields)?),
-            group => (SealForm::Format2, group),
+        let (MARK, form, (group, epoch, sealer, nonce, ids, body)) =
+            Deserialize::deserialize(from)?
+        else {
+            return Err(serde::de::Error::custom("a seal starts with its mark"));
         };
-        let (epoch, sealer, nonce, ids, body) = next(&mut fields)?;
         Ok(Seal { form, group, epoch, sealer, nonce, ids, body })
     }
 }

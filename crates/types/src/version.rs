@@ -4,9 +4,8 @@
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
-/// The versions of the messages in which this build serves clients. With a peer it speaks only the
-/// last, since an older member would not follow its group's rules.
-pub const WIRE: RangeInclusive<u16> = 3..=4;
+/// The version of the messages, which peers and clients must share.
+pub const WIRE: u16 = 5;
 /// The layouts of a data directory that this build opens. It writes the last.
 pub const DISK: RangeInclusive<u16> = 1..=4;
 
@@ -17,7 +16,7 @@ pub fn summary() -> String {
         (oldest, newest) => format!("{oldest} to {newest}"),
     };
     let release = env!("CARGO_PKG_VERSION");
-    format!("{release} (wire {}, disk {}, rules {})", span(WIRE), span(DISK), Rules::NEWEST)
+    format!("{release} (wire {WIRE}, disk {}, rules {})", span(DISK), Rules::NEWEST)
 }
 
 /// The version of the rules by which a group orders its inputs and applies them (V1).

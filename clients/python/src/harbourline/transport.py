@@ -17,7 +17,7 @@ from .errors import BadRequest, Forged
 MOST_BYTES = 32 << 20
 # A JSON value of two bytes can take a hundred in memory.
 _MOST_VALUES = 500_000
-_HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "3"}
+_HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "5"}
 _CLOSE_WITHIN = 0.05
 # Only these calls bear a pass, so a broker that serves market data learns of no account.
 # Nor do a request and the read of its fate, which would show whose a seal is before it has a place.

@@ -95,18 +95,9 @@ impl Network {
         if tls.is_handshaking() {
             return;
         }
-        match (Agreement::of(tls, &network), tls::remote_key(tls)) {
-            (Agreement::Wire(wire), None) => self.open_session(id, connection.source, wire),
-            (Agreement::Outdated, None) => {
-                self.set_role(id, Role::Outdated);
-                self.welcome_outdated(id);
-            }
-            (agreed @ (Agreement::Wire(_) | Agreement::Outdated), Some(key)) => {
-                let Some(mismatch) = agreed.mismatch() else { return };
-                self.close(id, &mismatch);
-                let holder = self.settings.genesis.peers().find(|p| self.member(*p).key == key);
-                holder.into_iter().for_each(|peer| self.note_mismatch(peer, mismatch.clone()));
-            }
+        match (Agreement::of(tls), tls::remote_key(tls)) {
+            (Agreement::Wire, None) => self.open_session(id, connection.source),
+            (Agreement::Wire, Some(_)) => {}
             (Agreement::Notice, _) => {
                 self.writer(id).into_iter().for_each(|stream| stream.push(&Notice::own(&network)));
                 self.end_session(id);

@@ -63,7 +63,7 @@ impl Network {
         if open.stream.tls.is_handshaking() {
             return;
         }
-        let agreement = Agreement::of(&open.stream.tls, self.settings.genesis.id());
+        let agreement = Agreement::of(&open.stream.tls);
         if let Some(mismatch) = agreement.mismatch() {
             self.close(id, &mismatch);
             return self.note_mismatch(peer, mismatch);
@@ -95,9 +95,7 @@ impl Network {
     pub(super) fn take_greeting(&mut self, id: Id, frame: &[u8]) {
         let Some(open) = self.connections.get(&id) else { return };
         let (tls, network) = (&open.stream.tls, self.settings.genesis.id());
-        if let (Role::Dialled(peer, _), Agreement::Notice) =
-            (open.role, Agreement::of(tls, network))
-        {
+        if let (Role::Dialled(peer, _), Agreement::Notice) = (open.role, Agreement::of(tls)) {
             let mismatch = Notice::read(frame, network);
             self.close(id, &mismatch);
             return self.note_mismatch(peer, mismatch);

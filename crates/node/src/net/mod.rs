@@ -3,7 +3,6 @@
 mod admit;
 mod greeting;
 mod links;
-mod outdated;
 mod reading;
 mod sessions;
 mod stream;
@@ -55,8 +54,6 @@ enum Role {
     Accepted,
     /// Whatever it sends is ignored, until it closes or its time is up.
     Ignored,
-    /// A client of the first version, which is turned away until its time is up.
-    Outdated,
     Peer(PeerId),
     Session,
 }
@@ -271,7 +268,7 @@ impl Network {
             Role::Dialled(peer, _) => self.dial_failed(peer, why),
             Role::Peer(peer) => self.link_broke(peer, id, why),
             Role::Session => self.session_ended(id, source),
-            Role::Accepted | Role::Ignored | Role::Outdated => {
+            Role::Accepted | Role::Ignored => {
                 tracing::debug!(%source, %why, "closed a stranger's connection");
                 self.strangers.retain(|stranger| stranger.0 != id);
             }

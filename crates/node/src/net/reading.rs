@@ -1,6 +1,6 @@
 //! Reads the sockets that are ready, fairly, and cuts what comes into frames.
 
-use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, greeting, links, outdated};
+use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, greeting, links};
 use harbourline_link::frame;
 use harbourline_types::{codec, io::Event, limits};
 use std::io;
@@ -58,7 +58,7 @@ impl Network {
                     continue;
                 }
                 Role::Accepted => (STRANGER_READ, Some(HANDSHAKE_COST)),
-                Role::Session | Role::Ignored | Role::Outdated => (STRANGER_READ, Some(READ_COST)),
+                Role::Session | Role::Ignored => (STRANGER_READ, Some(READ_COST)),
             };
             // A session's frames from an earlier turn go first, and hold back what follows them.
             let is_behind =
@@ -119,7 +119,6 @@ impl Network {
                 Role::Peer(_) => limits::MAX_PEER_FRAME,
                 Role::Session => limits::MAX_CLIENT_FRAME,
                 Role::Accepted | Role::Dialled(..) => greeting::MAX_BYTES,
-                Role::Outdated => outdated::MAX_BYTES,
                 Role::Ignored => {
                     stream.incoming = Default::default();
                     break;
@@ -135,7 +134,6 @@ impl Network {
                     cost = cost.saturating_add(cost_of(&frame));
                     self.session_frame(id, frame)
                 }
-                (Ok(Some(frame)), Role::Outdated) => self.answer_outdated(id, &frame),
                 (Ok(Some(frame)), _) => self.take_greeting(id, &frame),
                 (Err(_), Role::Session) => {
                     self.say_goodbye(id, harbourline_types::Reason::Malformed)

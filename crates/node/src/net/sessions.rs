@@ -2,7 +2,7 @@
 
 use super::{Id, Network, Role, Stream, Timer};
 use bytes::Bytes;
-use harbourline_types::{BrokerMessage, Reason, codec, io::Event, version::WIRE};
+use harbourline_types::{BrokerMessage, Reason, codec, io::Event};
 use hashbrown::HashMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -62,7 +62,7 @@ impl Network {
         }
     }
 
-    pub(super) fn open_session(&mut self, id: Id, source: IpAddr, wire: u16) {
+    pub(super) fn open_session(&mut self, id: Id, source: IpAddr) {
         if self.filter.clients {
             return self.set_role(id, Role::Ignored);
         }
@@ -78,7 +78,6 @@ impl Network {
         self.set_role(id, Role::Session);
         self.keep_alive(id);
         self.events.push(Event::SessionOpened(id));
-        self.events.extend((wire < *WIRE.end()).then_some(Event::SessionIsOlder(id)));
     }
 
     pub(super) fn session_frame(&mut self, session: Id, frame: Bytes) {

@@ -19,7 +19,6 @@ enum Heard {
     Up(u16),
     Down(u16),
     Epoch(usize),
-    Older(Id),
     Opened(Id),
     Said(Id, Vec<u8>),
     Closed(Id),
@@ -86,7 +85,6 @@ impl Host {
             Event::LinkDown(peer) => Down(peer.0),
             Event::Lineage(lineage) => Epoch(lineage.len()),
             Event::SessionOpened(id) => Opened(id),
-            Event::SessionIsOlder(id) => Older(id),
             Event::SessionFrame { session, frame } => Said(session, frame.into()),
             Event::SessionClosed(id) => Closed(id),
             Event::Disk(_) | Event::Job(_) => unreachable!(),
@@ -282,37 +280,9 @@ fn a_new_key_proves_its_seat_to_a_peer_that_was_away_whichever_dials() {
 }
 
 #[test]
-fn a_caller_of_the_first_version_is_refused_as_a_peer_and_told_to_upgrade_as_a_client() {
-    let mut host = Host::new(0);
-    let mut call = |config: Arc<ClientConfig>| {
-        let (mut config, address) = (ClientConfig::clone(&config), host.address());
-        config.alpn_protocols = vec![format!("harbourline/1/{}", genesis().id()).into()];
-        let caller = thread::spawn(move || {
-            let tls = rustls::ClientConnection::new(config.into(), tls::server_name()).unwrap();
-            let socket = std::net::TcpStream::connect(address).unwrap();
-            let (mut stream, mut bytes) = (rustls::StreamOwned::new(tls, socket), Vec::new());
-            frame::put(&codec::encode(&[ClientMessage::Status][..]), &mut bytes);
-            drop(stream.write_all(&bytes));
-            let mut heard = String::new();
-            for byte in io::BufReader::new(stream).bytes().map_while(Result::ok) {
-                heard.push(byte.into());
-                if heard.ends_with("upgrade this program") {
-                    return true;
-                }
-            }
-            false
-        });
-        until(&mut [&mut host], |_| caller.is_finished());
-        caller.join().unwrap()
-    };
-    assert!(call(tls::client_config(genesis().id())));
-    assert!(!call(tls::peer_config(genesis().id(), &fixture::peer_key(PeerId(1)))));
-    assert_eq!(host.heard, [], "the core hears of neither");
-}
-
-#[test]
-fn the_last_release_is_served_as_a_client_and_refused_as_a_peer_whichever_dials() {
-    let names = vec![Vec::from(format!("harbourline/3/{}", genesis().id()))];
+fn the_last_release_is_told_to_upgrade_and_is_never_linked_whichever_dials() {
+    let names =
+        vec![format!("harbourline/4/{}", genesis().id()).into(), "harbourline/notice".into()];
     let (mut new, mut old) = pair();
     Arc::make_mut(&mut old.net.server).alpn_protocols = names.clone();
     Arc::make_mut(&mut old.net.dialler).alpn_protocols = names.clone();
@@ -325,11 +295,16 @@ fn the_last_release_is_served_as_a_client_and_refused_as_a_peer_whichever_dials(
     let mut config = ClientConfig::clone(&tls::client_config(genesis().id()));
     config.alpn_protocols = names;
     let tls = rustls::ClientConnection::new(config.into(), tls::server_name()).unwrap();
-    let mut stream =
+    let stream =
         rustls::StreamOwned::new(tls, std::net::TcpStream::connect(new.address()).unwrap());
-    let caller = thread::spawn(move || stream.write_all(&[0; 4]).map(|()| stream));
-    until(&mut [&mut new], |hosts| hosts[0].heard.iter().any(|it| matches!(it, Opened(_))));
-    caller.join().unwrap().unwrap();
+    let caller = thread::spawn(move || {
+        Vec::from_iter(io::BufReader::new(stream).bytes().map_while(Result::ok))
+    });
+    until(&mut [&mut new], |_| caller.is_finished());
+    let mut notice = Vec::new();
+    frame::put(&harbourline_link::wire::Notice::own(genesis().id()), &mut notice);
+    assert_eq!(caller.join().unwrap(), notice);
+    assert!(!new.heard.iter().any(|it| matches!(it, Opened(_))));
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! A broker's side of a client's request for history: it asks one member after another.
 
 use super::held::Held;
-use super::older::Withheld;
 use super::private::REFUSALS;
 use crate::admission::passes::cost_of_checks;
 use crate::admission::quota::Traffic;
@@ -211,12 +210,12 @@ impl Fetches {
         if asked.tries == SEATS {
             return match asked.verdict() {
                 Verdict::NotKept => self.end_fetch(cx, asked, Some(Vec::new())),
-                Verdict::Away if !cx.outbox.sessions.is_older(asked.session) => {
+                Verdict::Away => {
                     self.leave_line(cx, &asked, 0);
                     let token = asked.client_token;
                     cx.outbox.sessions.send(asked.session, BrokerMessage::Away { token })
                 }
-                Verdict::Away | Verdict::Unknown => self.end_fetch(cx, asked, None),
+                Verdict::Unknown => self.end_fetch(cx, asked, None),
             };
         }
         let seat = Seat::wrapping(asked.member.seat().index() + 1);
@@ -226,14 +225,7 @@ impl Fetches {
 
     fn end_fetch(&mut self, cx: &mut Context, asked: Asked, found: Option<Vec<Extract>>) {
         self.leave_line(cx, &asked, found.as_deref().map_or(0, bytes_of));
-        let Asked { session, client_token: token, fetch, .. } = asked;
-        let older = cx.outbox.sessions.older(session).zip(found.as_deref());
-        match older.and_then(|(it, found)| it.judge(cx.now.monotonic, (&fetch, token), found)) {
-            // Of the reasons that it knows, this one tells its user to upgrade.
-            Some(Withheld::ForUpgrade) => Self::deny(cx, session, token, Reason::Unstamped),
-            Some(Withheld::AsNotKept) => Self::answer(cx, session, token, Some(Vec::new())),
-            None => Self::answer(cx, session, token, found),
-        }
+        Self::answer(cx, asked.session, asked.client_token, found);
     }
 
     fn refuse(&mut self, cx: &mut Context, asked: Asked, reason: Reason) {

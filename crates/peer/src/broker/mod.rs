@@ -4,7 +4,7 @@
 mod copies;
 pub mod fetches;
 mod held;
-pub mod older;
+
 pub mod private;
 mod refusals;
 mod requests;

@@ -1,7 +1,7 @@
 //! Connected clients, and what waits to go to them.
 
 use crate::Map;
-use crate::broker::older::Older;
+
 use crate::outbox::bundle::Bundle;
 use harbourline_flow::RateLimiter;
 use harbourline_types::io::{Effect, SessionId};
@@ -17,8 +17,6 @@ struct Session {
     closing: bool,
     /// Whether it has asked to be told what its seals held.
     relays: bool,
-    /// Set if it speaks a version of the wire that has no shares (A8).
-    older: Option<Older>,
 }
 
 #[derive(Default)]
@@ -50,18 +48,6 @@ impl Sessions {
 
     pub fn note_relay(&mut self, id: SessionId) {
         self.open.entry(id).and_modify(|session| session.relays = true);
-    }
-
-    pub fn is_older(&self, id: SessionId) -> bool {
-        self.open.get(&id).is_some_and(|session| session.older.is_some())
-    }
-
-    pub fn older(&mut self, id: SessionId) -> Option<&mut Older> {
-        self.open.get_mut(&id)?.older.as_mut()
-    }
-
-    pub fn note_older(&mut self, id: SessionId) {
-        self.open.entry(id).and_modify(|session| session.older = Some(Older::default()));
     }
 
     /// The session's rate limit; `None` once it is closed.

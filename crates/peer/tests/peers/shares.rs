@@ -7,10 +7,8 @@ use harbourline_client::{Access, Event, Evidence, Facts, Fill, Misfit, Told, Tra
 use harbourline_fuzz::Wire;
 use harbourline_types::fixture::trader_key;
 use harbourline_types::{
-    BrokerMessage, ClientMessage, Credentials, Disclosure, Feed, Fetch, FillCertificate, FillStage,
-    Mention, Reason, Record, RecordRef, Request, Select, SignedRequest, Stamp, Step, StoredCommit,
-    SweepLeg, Topic, Verifier, codec,
-    io::{self, SessionId},
+    ClientMessage, Disclosure, Feed, Fetch, FillCertificate, FillStage, Mention, Record, RecordRef,
+    Select, SignedRequest, Step, StoredCommit, SweepLeg, Topic, Verifier, codec, io::SessionId,
 };
 use std::collections::BTreeMap;
 
@@ -263,105 +261,6 @@ fn a_share_cannot_pass_for_the_fill_in_an_answer() {
     assert_eq!([&answer.fills[0], &share].map(with), [None, Some(Misfit::MissingFill)]);
 }
 
-/// A session of wire 3, and the fill of two makers that it asks about.
-struct OlderClient {
-    net: Net,
-    session: SessionId,
-    offer: ActionId,
-    at: RecordRef,
-    tokens: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Said {
-    History,
-    NotKept,
-    Upgrade,
-}
-
-impl OlderClient {
-    fn new() -> OlderClient {
-        let mut net = guarded();
-        let offer = two_makers(&mut net);
-        let (at, session) = (buy_both(&mut net).fills[0].at, net.connect(BROKER));
-        net.tell(BROKER, io::Event::SessionIsOlder(session));
-        OlderClient { net, session, offer, at, tokens: 0 }
-    }
-
-    fn fetch(&mut self, trader: u64, (height, select): (u64, Select), wait_ms: u64) -> Said {
-        let (net, key) = (&mut self.net, Trader::new(trader_key(trader)));
-        let pass = key.pass(net.genesis.id(), (BROKER, net.now().wall + 60_000), Tag([1; 16]));
-        let credentials = Credentials { pass: Some(pass), ..Credentials::default() }.into();
-        self.tokens += 1;
-        let (token, fetch) = (self.tokens, Fetch { group: self.at.group, height, select });
-        net.say(BROKER, self.session, &[ClientMessage::FetchAs { token, fetch, credentials }]);
-        net.run(wait_ms);
-        match net.heard[&self.session].last() {
-            Some(BrokerMessage::Denied { reason: Reason::Unstamped, .. }) => Said::Upgrade,
-            Some(BrokerMessage::Fetched { extracts, .. }) if extracts.is_empty() => Said::NotKept,
-            Some(BrokerMessage::Fetched { .. }) => Said::History,
-            other => panic!("{other:?}"),
-        }
-    }
-
-    fn history(&mut self, trader: u64, commits: u32, wait_ms: u64) -> Said {
-        let select = Select::Account { account: account(trader), commits };
-        self.fetch(trader, (self.at.height, select), wait_ms)
-    }
-}
-
-/// It would skip the share, and take the short count for history that is no longer kept.
-#[test]
-fn a_client_that_cannot_read_its_share_is_refused_however_often_it_polls_a_list() {
-    let mut client = OlderClient::new();
-    assert_eq!(client.history(TAKER, 4, 200), Said::History);
-    for commits in [64, 16, 4, 4, 4, 4, 4] {
-        assert_eq!(client.history(SMALL, commits, 1000), Said::Upgrade);
-    }
-}
-
-/// Format 3's FIX gateway retries any other answer in silence, and stops with an error on this one.
-#[test]
-fn a_watch_that_cannot_read_its_share_is_told_that_its_history_cannot_be_had() {
-    let mut client = OlderClient::new();
-    assert_eq!(client.history(TAKER, 1, 250), Said::History);
-    assert_eq!(client.history(SMALL, 1, 250), Said::NotKept);
-    for as_a_list_asks in [4, 16, 64] {
-        let said = [(); 5].map(|()| client.history(SMALL, as_a_list_asks, 250));
-        assert_eq!(said[2..], [Said::Upgrade, Said::NotKept, Said::NotKept]);
-    }
-}
-
-#[test]
-fn a_proof_that_lacks_a_share_is_told_to_upgrade_and_a_search_for_the_request_is_served() {
-    let mut client = OlderClient::new();
-    let mention = Mention::Order(client.offer);
-    client.at.group = client.offer.group;
-    client.net.run(300);
-    let said = [None, Some(BROKER.seat())]
-        .map(|seat| client.fetch(SMALL, (1, Select::Mentions { mention, seat }), 200));
-    assert_eq!(said, [Said::History, Said::Upgrade]);
-}
-
-/// Format 3's gateway stops only after 20 rounds of such answers.
-#[test]
-#[should_panic(expected = "it trades blind")]
-fn known_issue_a_client_that_cannot_read_its_share_still_has_its_orders_taken() {
-    let mut client = OlderClient::new();
-    assert_eq!(client.history(SMALL, 1, 200), Said::NotKept);
-    let (OlderClient { mut net, session, .. }, key) = (client, trader_key(SMALL));
-    let offer = vec![(1, order(limit(0, Side::Sell, 20, 1), TimeInForce::PostOnly))];
-    let stamp = Some(Stamp { time: net.now().wall, session: 9, sequence: 1 });
-    let request = Request::new(key.public(), GroupId(0), net.now().wall + 10_000, offer);
-    let request = Request { stamp, ..request };
-    let id = request.action_id(1);
-    net.say(BROKER, session, &[ClientMessage::Submit(request.sign(net.genesis.id(), &key).into())]);
-    net.run(500);
-    let rests = |(_, it): &(_, Record)| matches!(it, Record::Escrowed(it) if it.id == id);
-    assert!(!history(&net).iter().any(rests), "it trades blind");
-}
-
-/// So a client that knows of no shares reads these as before.
 #[test]
 fn there_are_no_shares_of_one_makers_fill_or_where_accounts_are_public() {
     let has_shares = |net: &Net| history(net).iter().any(|(_, it)| it.share().is_some());
