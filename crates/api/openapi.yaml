@@ -178,7 +178,7 @@ paths:
     get:
       operationId: times
       summary: The times of some of a group's commits.
-      description: A public trade is listed at the time of its delta. It settled at the time of the commit that its `record` names.
+      description: A public trade from before format 5 is listed at the time of its delta. It settled at the time of the commit that its `record` names.
       parameters:
         - $ref: "#/components/parameters/Asset"
         - {name: heights, in: query, required: true, description: "1 to 100 heights, with commas between.", schema: {type: string, examples: ["17,21"]}}
@@ -637,6 +637,37 @@ paths:
                   keys: {type: array, minItems: 4, maxItems: 4, items: {type: string}}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/watermark:
+    get:
+      operationId: watermark
+      summary: Up to what time a market's trades have settled in its base group.
+      description: Trades do not settle in the order of their times. To list them by time, read this first, and leave out those from `before` on.
+      parameters:
+        - $ref: "#/components/parameters/Market"
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: The watermark.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [before, leads, at, time, in_doubt, evidence]
+                properties:
+                  before: {$ref: "#/components/schemas/Time", description: Every trade that is dated before this has settled.}
+                  leads:
+                    type: array
+                    description: Some trades were dated up to `ms` after the commits that settled them. The last of those has the time `latest`.
+                    items:
+                      type: object
+                      required: [ms, latest]
+                      properties: {ms: {type: integer}, latest: {$ref: "#/components/schemas/Time"}}
+                  at: {$ref: "#/components/schemas/Place"}
+                  time: {$ref: "#/components/schemas/Time"}
+                  in_doubt: {type: array, items: {$ref: "#/components/schemas/FillId"}}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/stream:
     get:
       operationId: stream
@@ -1003,6 +1034,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/TradeId"}
         leg: {type: integer, description: Absent in a Result.}
+        time: {oneOf: [$ref: "#/components/schemas/Time", type: "null"], description: "The same for both parties and the public. A trade from before format 5 has none, but in a list of fills, where it is that of its record."}
         market: {type: string}
         taker_side: {$ref: "#/components/schemas/Side"}
         price: {$ref: "#/components/schemas/Decimal"}
@@ -1013,14 +1045,13 @@ components:
     OwnTrade:
       allOf: [$ref: "#/components/schemas/Trade"]
       required: [fill, order, side, role, pays, gets, fee]
-      description: "The owner's balances moved by `gets`, less `pays` and `fee`. `at` and `time` are absent in a Result."
+      description: "The owner's balances moved by `gets`, less `pays` and `fee`. `at` is absent in a Result."
       properties:
         pays: {$ref: "#/components/schemas/Money"}
         gets: {$ref: "#/components/schemas/Money"}
         fee: {oneOf: [$ref: "#/components/schemas/Money", type: "null"], description: "In the asset of `pays`. Null among the fills of the other asset, whose records do not show it."}
         fill: {$ref: "#/components/schemas/FillId"}
         at: {$ref: "#/components/schemas/Place"}
-        time: {$ref: "#/components/schemas/Time"}
         order: {$ref: "#/components/schemas/ActionId"}
         side: {$ref: "#/components/schemas/Side"}
         role: {type: string, enum: [taker, maker]}
@@ -1061,7 +1092,7 @@ components:
         id: {$ref: "#/components/schemas/TradeId"}
         fill: {$ref: "#/components/schemas/FillId"}
         at: {$ref: "#/components/schemas/Place", description: "The `filled` record, for /v1/fills."}
-        time: {$ref: "#/components/schemas/Time", description: When the group published it.}
+        time: {$ref: "#/components/schemas/Time", description: "As in its terms. For a trade from before format 5, when the group published it."}
         taker_side: {$ref: "#/components/schemas/Side"}
         price: {$ref: "#/components/schemas/Decimal"}
         size: {$ref: "#/components/schemas/Decimal"}

@@ -50,6 +50,7 @@ fn read_calls() -> Routes {
         ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
         ("/v1/handovers", get(members::handovers), &["asset", "known"]),
         ("/v1/header", get(members::header), &["asset", "height"]),
+        ("/v1/watermark", get(markets::watermark), &["market"]),
         ("/v1/locks", get(members::locks), &["asset"]),
         ("/v1/stream", get(stream::open), &[]),
     ]

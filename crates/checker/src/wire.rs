@@ -146,7 +146,7 @@ formats! {
         Salt,
     }
     #[derive(Copy)] pub struct TapeEntry {
-        pub order: Id, pub limit: Limit, pub rests: bool, pub filled: u64, pub trade: Option<TapeTrade>,
+        pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub trade: Option<TapeTrade>,
     }
     #[derive(Copy)] pub struct TapeTrade { pub fill: FillId, pub price: u64, pub lots: u64, pub is_claimant: bool }
     #[derive(Copy)] pub struct Replaced { pub order: Id, pub filled: u64, pub reserved: u64, pub counted: u64 }
@@ -184,10 +184,10 @@ formats! {
         Private, BadPass, KeyMayTrade,
     }
 
-    pub struct Terms { pub fill: FillId, pub trades: Vec<Trade> }
+    #[derive(Copy)] pub enum Flag { No, Yes, NoAt(u64), YesAt(u64) }
     pub struct Trade {
         pub leg: u16, pub market: u16, pub side: Side, pub price: u64, pub lots: u64,
-        pub claimant: Party, pub offer: Party, pub offer_is_taker: bool,
+        pub claimant: Party, pub offer: Party, pub offer_is_taker: Flag,
     }
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
@@ -199,9 +199,61 @@ formats! {
         Decided { terms: Option<Digest> }, Gathered, Certified,
     }
     pub struct Open { kind: Kind, pub legs: Legs }
-    pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>), Star(Box<Request>, Bytes<64>) }
+    pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>), Star(Box<Request>, Bytes<64>), Salted(Bytes<16>, Box<Kind>) }
     pub struct Leg { pub claimant: Party, pub limit: Limit, pub offers: Vec<Id>, escrowed_at: u64, post_only: bool }
     pub enum PanelStep { Prepare, Promise, Propose, Accepted((u64, u16), Option<Digest>), Outbid, Forget }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub salt: Option<Bytes<16>>,
+    pub fill: FillId,
+    pub trades: Vec<Trade>,
+}
+
+/// Comes before the salt of terms that have one, where others have their fill's home.
+const SALTED: u16 = u16::MAX;
+
+impl Serialize for Terms {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self.salt {
+            Some(salt) => (SALTED, salt, self.fill, &self.trades).serialize(to),
+            None => (self.fill, &self.trades).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Terms {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Parts;
+        impl<'de> serde::de::Visitor<'de> for Parts {
+            type Value = Option<Terms>;
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("terms")
+            }
+            fn visit_seq<A: serde::de::SeqAccess<'de>>(
+                self,
+                mut parts: A,
+            ) -> Result<Option<Terms>, A::Error> {
+                let (salt, home) = match parts.next_element()? {
+                    Some(SALTED) => (parts.next_element()?, parts.next_element()?),
+                    home => (None, home),
+                };
+                Ok(home.zip(parts.next_element()?).map(|(home, (sequence, trades))| Terms {
+                    salt,
+                    fill: FillId { home, sequence },
+                    trades,
+                }))
+            }
+        }
+        from.deserialize_tuple(4, Parts)?.ok_or_else(|| D::Error::custom("terms are cut short"))
+    }
+}
+
+impl Flag {
+    pub fn is_set(self) -> bool {
+        matches!(self, Self::Yes | Self::YesAt(_))
+    }
 }
 
 /// An Open's legs. An empty list before them says that the fill has the full panel.

@@ -27,9 +27,60 @@ fn party(trader: u64, group: u16) -> Party {
 fn terms() -> Terms {
     let Limit { market, side, lots, .. } = LIMIT;
     let (claimant, offer) = (party(0, 1), party(1, 0));
-    let trade =
-        Trade { leg: 0, market, side, price: 6000, lots, claimant, offer, offer_is_taker: false };
+    let trade = Trade {
+        leg: 0,
+        market,
+        side,
+        price: 6000,
+        lots,
+        claimant,
+        offer,
+        offer_is_taker: false,
+        time: None,
+    };
     Terms::new(FillId { home: GroupId(1), sequence: 7 }, vec![trade])
+}
+
+/// [`terms`] with a time and a salt.
+fn dated_terms() -> Terms {
+    let trades = vec![Trade { time: Some(TIME), offer_is_taker: true, ..terms().trades[0] }];
+    Terms { salt: Some(Tag([9; 16])), trades, ..terms() }
+}
+
+fn leg() -> Leg {
+    let (claimant, offers) = (party(0, 1), Vec::new());
+    Leg { claimant, limit: LIMIT, offers, escrowed_at: TIME, post_only: false }
+}
+
+/// Those with fields that format 5 has added.
+fn later_records() -> Vec<Record> {
+    let (Party { order: id, .. }, Terms { fill, salt, .. }) = (party(0, 1), dated_terms());
+    let (at, time) = (RecordRef { group: GroupId(1), height: 300, index: 2 }, Some(TIME));
+    let sent = |step| {
+        let message = Message::Fill(fill, step);
+        Record::Sent(Envelope { to: GroupId(0), sequence: 3, ack: 2, message })
+    };
+    let granted = Some((at, vec![Taken::from(&terms().trades[0])]));
+    let pledges = vec![Relayed { group: GroupId(0), funded: None, granted, time }];
+    let trades = vec![Print { fill, record: at, taker_side: Side::Sell, price: 6, lots: 4, time }];
+    let (market, levels) = (LIMIT.market, Vec::new());
+    let mark = Watermark { before: TIME, leads: vec![Lead { ms: 7, latest: TIME + 1 }] };
+    let query = Query::Watermark(Some(market)).into();
+    vec![
+        sent(Step::Open(Open { salt, ..Open::new(FillKind::Match, vec![leg()]) }.into())),
+        sent(Step::Gathered(Gathered { pledges, witnesses: Vec::new() }.into())),
+        Record::Filled(Filled::new(dated_terms(), vec![at], FillStage::Settled, 40)),
+        Record::Depth(Depth { market, sequence: 9, previous: None, levels, trades }),
+        Record::Tape(vec![TapeEntry {
+            order: id,
+            limit: LIMIT,
+            rests: true,
+            filled: 2,
+            trade: None,
+            time,
+        }]),
+        Record::Reading { id, query, reading: Reading::Watermark(mark) },
+    ]
 }
 
 /// The maker's share of [`terms`].
@@ -120,7 +171,8 @@ fn records() -> Vec<Record> {
     };
     let fate = Fate::Answered { answer: at, filled: 1, open: Some(open.clone().into()) };
     let levels = vec![Level { price: 6000, lots: 6 }];
-    let trades = vec![Print { fill, record: at, taker_side: Side::Sell, price: 6000, lots: 4 }];
+    let trades =
+        vec![Print { fill, record: at, taker_side: Side::Sell, price: 6000, lots: 4, time: None }];
     let balance = Balance { free: 500, escrowed: 40, sequence: 3, height: 300 };
     let read = |query, reading| Record::Reading { id, query: Box::new(query), reading };
     let mut replaced = fixture::Succession::new(&fixture::small_network(2, 1, 1).0, GroupId(1));
@@ -256,8 +308,16 @@ fn records() -> Vec<Record> {
         Record::Trickled { id, from: owner, to: party(1, 0).owner, amount: 1 },
         Record::Pooled { owner, transfers: 300, amount: 301 },
         Record::Tape(Vec::from(
-            [Some(TapeTrade { fill, price: 6000, lots: 1, is_claimant: true }), None]
-                .map(|trade| TapeEntry { order: id, limit: LIMIT, rests: true, filled: 2, trade }),
+            [Some(TapeTrade { fill, price: 6000, lots: 1, is_claimant: true }), None].map(
+                |trade| TapeEntry {
+                    order: id,
+                    limit: LIMIT,
+                    rests: true,
+                    filled: 2,
+                    trade,
+                    time: None,
+                },
+            ),
         )),
         share(FillStage::PairSettled, 2),
         Record::SharedStep(Box::new(SharedStep {
@@ -374,19 +434,14 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
         let step = PanelStep::Accepted(Ballot { number, by: fill.home }, Some(digest));
         said(group, Message::Panel(Box::new(Appeal { case, step })))
     };
-    let leg = Leg {
-        claimant: party(0, 1),
-        limit: LIMIT,
-        offers: Vec::new(),
-        escrowed_at: TIME,
-        post_only: false,
-    };
     let decision = Decision { terms: Some(digest), proof: Vec::new(), pledges: Vec::new() };
     let appealed = |bench, ballots: [u64; 3]| {
         let mut evidence = vec![
             step(
                 1,
-                Step::Open(Open { kind: FillKind::Partial, legs: vec![leg.clone()], bench }.into()),
+                Step::Open(
+                    Open { kind: FillKind::Partial, legs: vec![leg()], bench, salt: None }.into(),
+                ),
             ),
             step(0, Step::Granted(terms().trades.into())),
             step(1, Step::Decided(decision.clone().into())),
@@ -432,8 +487,13 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
         ("ready for other terms", false, ready([0, 1], Digest::ZERO)),
         ("acceptances of two ballots", false, appealed(Bench::Drawn, [1, 1, 2])),
     ];
-    let vector = |(about, valid, evidence)| {
-        let certificate = FillCertificate { terms: terms(), evidence };
+    let salted = ready([0, 1], dated_terms().digest(genesis.id()));
+    let later = [
+        (dated_terms(), ("with a time and a salt", true, salted.clone())),
+        (Terms { salt: None, ..dated_terms() }, ("without its salt", false, salted)),
+    ];
+    let vector = |(terms, (about, valid, evidence))| {
+        let certificate = FillCertificate { terms, evidence };
         let certificate: FillCertificate = codec::decode(&codec::encode(&certificate)).unwrap();
         assert_eq!(
             certificate.verify(&mut Verifier::new(genesis.clone())).is_ok(),
@@ -442,7 +502,7 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
         );
         json!({ "about": about, "valid": valid, "encoded": encoded(&certificate) })
     };
-    cases.map(vector).into()
+    cases.map(|case| (terms(), case)).into_iter().chain(later).map(vector).collect()
 }
 
 #[test]
@@ -456,7 +516,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "genesis": GenesisFile::clone(&genesis),
         "network": genesis.id(),
         "requests": requests(&genesis),
-        "records": records().iter().map(both).collect::<Value>(),
+        "records": records().iter().chain(&later_records()).map(both).collect::<Value>(),
         "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
         "merkle": merkle_trees(),
         "seal": seal(&genesis),

@@ -55,7 +55,7 @@ pub fn grant(genesis: &Genesis, open: &Open, maker: GroupId) -> Vec<Trade> {
     let trade = |(leg, Leg { claimant, limit, .. }): (u16, &Leg)| {
         let Limit { market, side, price, lots } = *limit;
         let (claimant, offer) = (*claimant, party(maker));
-        Trade { leg, market, side, price, lots, claimant, offer, offer_is_taker: false }
+        Trade { leg, market, side, price, lots, claimant, offer, offer_is_taker: false, time: None }
     };
     let trades = (0..).zip(&open.legs).map(trade);
     trades.filter(|trade| trade.maker_group(genesis) == Some(maker)).collect()

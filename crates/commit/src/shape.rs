@@ -76,6 +76,7 @@ pub(crate) fn is_grant(world: &impl World, open: &Open, maker: GroupId, trades: 
         let costs = |side| genesis.market(trade.market)?.cost(side, price, lots);
         trade.maker_group(genesis) == Some(maker)
             && trade.offer.order.group == maker
+            && trade.time == trades[0].time
             && [side, side.opposite()].into_iter().all(|side| costs(side).is_some_and(|c| c > 0))
             && (!trade.offer_is_taker || open.kind == FillKind::Match)
     };

@@ -26,6 +26,7 @@ impl Trading {
             self.take_record(wire, record, (*at, time));
             while let Some((_, trade)) = trades.next_if(|(of, _)| of == at) {
                 let OwnTrade { id, order, price, lots, is_taker, .. } = trade;
+                let time = trade.time.unwrap_or(time);
                 let fill = Execution::Fill { id: id.to_string(), price, lots, is_taker, time };
                 self.take_execution(wire, order, fill);
             }

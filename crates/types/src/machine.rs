@@ -1,8 +1,8 @@
 //! The contract between a group's ordering and its deterministic ledger.
 
 use crate::{
-    Account, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef, Rules,
-    Seat, Tag, codec::DecodeError,
+    Account, Digest, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef,
+    Rules, Seat, Tag, codec, codec::DecodeError,
 };
 use bytes::Bytes;
 
@@ -79,6 +79,12 @@ impl Output {
     pub fn keep_private(&mut self, secret: Tag) {
         assert!(self.records.is_empty(), "no record has been given its index");
         self.secret = Some(secret);
+    }
+
+    /// A secret for the next record, where accounts are private. It tells nothing of any other (A10).
+    pub fn salt(&self) -> Option<Tag> {
+        let hash = Digest::of(&codec::encode(&("terms", self.secret?, self.next_index())));
+        hash.0.first_chunk().copied().map(Tag)
     }
 
     /// Adds a message with any shares of it, and says where it will stand.

@@ -44,6 +44,8 @@ pub enum Query {
     Locks,
     /// The keys that may only read an account in this group. The answer is [`Reading::Keys`].
     ViewingKeys(Account),
+    /// Up to what time the trades of one market, or of all, have settled in this group (S5).
+    Watermark(Option<MarketId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +80,7 @@ pub enum Reading {
     Keys(Vec<PublicKey>),
     /// `None` for a moment after a founding or a handover, until the members have dealt them.
     Locks(Option<Box<crate::Locks>>),
+    Watermark(crate::Watermark),
 }
 
 /// What a record says in answer to a read.

@@ -1,5 +1,7 @@
 //! What a group's ledger says, and its members sign (R1).
 
+mod encoding;
+
 use crate::{
     Account, ActionId, Atoms, Envelope, Fate, FillId, GoneOffer, GroupId, Handover, Height, Level,
     Limit, Lots, MarketId, Query, ReadAnswer, Reading, Reason, RecordRef, Side, SignedRequest,
@@ -329,6 +331,7 @@ pub struct Depth {
 
 /// A trade as the public sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Print {
     pub fill: FillId,
     /// The [`Filled`] record.
@@ -336,6 +339,8 @@ pub struct Print {
     pub taker_side: Side,
     pub price: Ticks,
     pub lots: Lots,
+    /// As [`crate::Trade::time`].
+    pub time: Option<crate::Millis>,
 }
 
 // A commit holds thousands of records, so what is large and rare is boxed.

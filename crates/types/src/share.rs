@@ -83,7 +83,7 @@ impl Filled {
         let share = |(owner, own): (Account, Vec<(u32, Trade)>)| {
             let (positions, trades) = own.into_iter().unzip();
             let filled = Filled::new(
-                Terms { fill: *fill, trades, positions },
+                Terms { fill: *fill, salt: None, trades, positions },
                 vec![],
                 self.stage,
                 self.held_ms,
@@ -101,7 +101,8 @@ impl Envelope {
         let Message::Fill(fill, step) = &self.message else { return Vec::new() };
         let steps: Vec<_> = match step {
             Step::Open(open) if open.sole_claimant().is_none() => {
-                let own = |legs| Open { kind: open.kind.clone(), legs, bench: open.bench };
+                let own =
+                    |legs| Open { kind: open.kind.clone(), legs, bench: open.bench, salt: None };
                 let legs = by_owner(open.legs.iter().map(|leg| (leg.claimant.owner, leg.clone())));
                 legs.into_iter()
                     .map(|(owner, legs)| (owner, Step::Open(own(legs).into())))

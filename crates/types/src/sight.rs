@@ -40,6 +40,7 @@ impl Query {
             | Query::Book { .. }
             | Query::Handovers(_)
             | Query::Header(_)
+            | Query::Watermark(_)
             | Query::Locks => &[],
         }
     }

@@ -1,6 +1,9 @@
 //! What anyone may know of an order that has traded: its limit and its trades, but no account (A6).
 
-use crate::{ActionId, FillId, Limit, Lots, Ticks};
+use crate::{
+    ActionId, FillId, Limit, Lots, Millis, Ticks,
+    later::{TimedFlag, encoded_as},
+};
 use serde::{Deserialize, Serialize};
 
 /// Entries in one [`crate::Record::Tape`].
@@ -8,6 +11,7 @@ pub const MAX_TAPE: usize = 16;
 
 /// One step of an order, on the word of its own group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TapeEntry {
     pub order: ActionId,
     /// With the order's whole size. A sweep has the limit of this trade's leg, and all legs' size.
@@ -18,6 +22,8 @@ pub struct TapeEntry {
     pub filled: Lots,
     /// `None` ends an order that was claimed or traded, and is short of its size.
     pub trade: Option<TapeTrade>,
+    /// The trade's time, or that of the order's end. Entries from before format 5 have none.
+    pub time: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,4 +33,22 @@ pub struct TapeTrade {
     pub lots: Lots,
     /// Whether this order made the claim. If not, a [`crate::Claimed`] record reserved it.
     pub is_claimant: bool,
+}
+
+encoded_as!(TapeEntry, Encoded);
+
+#[derive(Serialize, Deserialize)]
+struct Encoded(ActionId, Limit, TimedFlag, Lots, Option<TapeTrade>);
+
+impl From<&TapeEntry> for Encoded {
+    fn from(&TapeEntry { order, limit, rests, filled, trade, time }: &TapeEntry) -> Encoded {
+        Encoded(order, limit, TimedFlag::new(rests, time), filled, trade)
+    }
+}
+
+impl From<Encoded> for TapeEntry {
+    fn from(Encoded(order, limit, flag, filled, trade): Encoded) -> TapeEntry {
+        let (rests, time) = flag.parts();
+        TapeEntry { order, limit, rests, filled, trade, time }
+    }
 }

@@ -311,6 +311,7 @@ mod tests {
             claimant,
             offer,
             offer_is_taker: false,
+            time: None,
         };
         let (fill, vote_at) = (FillId { home, sequence: 1 }, vote.place(0));
         let decision = Decision { terms: None, proof: Vec::new(), pledges: vec![vote] };

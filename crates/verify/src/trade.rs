@@ -2,8 +2,8 @@
 
 use crate::AccountCommit;
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, FillId, FillStage, Genesis, Lots, MarketId, Millis, Party,
-    Print, Record, RecordRef, Side, Terms, Ticks, Trade, limits::MAX_FEE_PPM,
+    Account, ActionId, Atoms, Fee, FillId, FillStage, Genesis, GroupId, Lots, MarketId, Millis,
+    Party, Print, Record, RecordRef, Side, Terms, Ticks, Trade, limits::MAX_FEE_PPM,
 };
 use std::fmt;
 
@@ -55,6 +55,8 @@ pub struct OwnTrade {
     pub received: Atoms,
     /// In the paying asset. `None` if the records at hand cannot show it.
     pub fee: Option<Atoms>,
+    /// As [`Trade::time`].
+    pub time: Option<Millis>,
 }
 
 impl OwnTrade {
@@ -65,7 +67,7 @@ impl OwnTrade {
         (id, trade): (TradeId, &Trade),
         is_claimant: bool,
     ) -> Option<(Account, OwnTrade)> {
-        let Trade { leg, price, lots, claimant, offer, .. } = *trade;
+        let Trade { leg, price, lots, claimant, offer, time, .. } = *trade;
         let (Party { order, owner }, counterparty, side) = match is_claimant {
             true => (claimant, offer, trade.side),
             false => (offer, claimant, trade.side.opposite()),
@@ -88,6 +90,7 @@ impl OwnTrade {
                 paid,
                 received,
                 fee,
+                time,
             },
         ))
     }
@@ -116,7 +119,7 @@ impl OwnTrade {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SettledTrade {
     pub trade: OwnTrade,
-    /// When the paying group settled it.
+    /// The trade's own time. One from before format 5 has that of its commit in the paying group.
     pub time: Millis,
     /// Its `Filled` record.
     pub at: RecordRef,
@@ -125,11 +128,26 @@ pub struct SettledTrade {
     pub position: u32,
 }
 
+/// Orders an account's trades by time, and then by asset, change and position.
+pub type Rank = (Millis, GroupId, u64, u32);
+
+impl SettledTrade {
+    pub fn rank(&self) -> Rank {
+        (self.time, self.at.group, self.sequence, self.position)
+    }
+}
+
 impl AccountCommit {
     /// [`AccountCommit::trades`], each with its time and its place in the account's history.
     pub fn settled_trades(&self, genesis: &Genesis) -> Vec<SettledTrade> {
-        let (time, sequence) = (self.proven.header().time, self.change.sequence);
-        let placed = |(position, (at, trade))| SettledTrade { trade, time, at, sequence, position };
+        let (settled, sequence) = (self.proven.header().time, self.change.sequence);
+        let placed = |(position, (at, trade)): (u32, (RecordRef, OwnTrade))| SettledTrade {
+            trade,
+            time: trade.time.unwrap_or(settled),
+            at,
+            sequence,
+            position,
+        };
         (0..).zip(self.trades(genesis)).map(placed).collect()
     }
 

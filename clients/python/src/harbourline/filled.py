@@ -61,7 +61,7 @@ def _read_filled(encoded: _Filled) -> Filled:
         return Filled(terms, proof, [*Stage][_WHOLE_STAGES.index(stage)], held_ms)
     if proof or not 0 < len(stage.positions) == len(terms.trades):
         raise ValueError("a share has a position for each trade, and no proof")
-    own = SharedTerms(terms.fill, terms.trades, stage.positions)
+    own = SharedTerms(terms.fill, terms.trades, stage.positions, salt=terms.salt)
     return Filled(own, proof, stage.stage, held_ms, stage.share)
 
 

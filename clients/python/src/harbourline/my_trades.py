@@ -47,5 +47,5 @@ class MyTrades:
         async with aclosing(follow(self.chain, None if after is None else cursor.whole)) as links:
             async for link in links:
                 known = known if link.sequence <= past else Instant.now()
-                for trade in filter(cursor.precedes, self.of(link)):
+                for trade in cursor.later(self.of(link)):
                     yield await self._with_fee(trade, known, is_latest=False)

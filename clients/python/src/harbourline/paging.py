@@ -2,79 +2,177 @@
 
 import re
 from bisect import bisect_right
-from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
-from typing import NamedTuple, Self, TypeVar
+from dataclasses import dataclass, replace
+from typing import Generic, Self, TypeVar
 
+from . import records as r
 from .chains import Chain, Link
 from .errors import BadRequest, HistoryEnds
 from .kept import back_to
+from .network import Market
 from .results import Listed, Order, PublicTrade, Trade
+from .watermarks import passed_watermark, read_watermark, settled_from
 
 L = TypeVar("L")
 T = TypeVar("T", Trade, PublicTrade)
 Row = TypeVar("Row", Order, Trade, PublicTrade)
+# The number of a link, and of a trade in it.
+_Place = tuple[int, int]
 _AFTER_ALL = 2**32
+_NOWHERE = (2**64, 0)
 # Some links have no trade.
 _SPARE_LINKS = 16
+_CURSOR = re.compile(r"([0-9]{1,20})(?:-([0-9]{1,9}))?(?:/([0-9]{1,20}(?:-[0-9]{1,20}){2}))?")
 
 
-class Cursor(NamedTuple):
-    """The number of a link, and of a trade in it."""
+@dataclass(frozen=True)
+class Cursor:
+    """Leads to the trades that settled after `place`.
 
-    sequence: int
-    trade: int
+    A page by time may have shown some of those. `shown` is then the time and place of its last.
+    """
+
+    place: _Place
+    shown: tuple[int, ...] = ()
 
     @classmethod
     def parse(cls, text: int | str | None) -> Self:
         """A bare sequence stands for the end of that link."""
-        found = re.fullmatch(r"([0-9]{1,20})(?:-([0-9]{1,9}))?", str(text))
+        found = _CURSOR.fullmatch(str(text))
         if not found:
             raise BadRequest(f"after must be a trade's cursor or a sequence, not {text!r:.80}")
-        return cls(int(found[1]), int(found[2] or _AFTER_ALL))
+        shown = tuple(map(int, found[3].split("-"))) if found[3] else ()
+        return cls((int(found[1]), int(found[2] or _AFTER_ALL)), shown)
+
+    def __str__(self) -> str:
+        place = self.place[:1] if self.place[1] == _AFTER_ALL else self.place
+        return "/".join("-".join(map(str, part)) for part in (place, self.shown) if part)
 
     @property
     def whole(self) -> int:
         """The last link that lies wholly behind the cursor."""
-        return self.sequence if self.trade == _AFTER_ALL else self.sequence - 1
+        sequence, trade = self.place
+        return sequence if trade == _AFTER_ALL else sequence - 1
 
-    def precedes(self, trade: Trade | PublicTrade) -> bool:
-        return self < self.parse(trade.cursor)
+    def later(self, trades: Iterable[T]) -> list[T]:
+        """Those that it leads to, each with a cursor that goes on from there."""
+        found = [it for it in trades if _place(it) > self.place and _rank(it) > self.shown]
+        if not self.shown:
+            return found
+        return [replace(it, cursor=str(Cursor(_place(it), self.shown))) for it in found]
 
 
-async def window(
-    chain: Chain[L],
-    trades_of: Callable[[Link[L]], list[T]],
-    finish: Callable[[list[T]], Awaitable[list[T]]],
-    since: int | None,
-    after: int | str | None,
-    limit: int,
-) -> Listed[T]:
-    """The first `limit` trades from `since` and `after`, or with neither the last, oldest first.
+@dataclass
+class Trades(Generic[L, T]):
+    """A market's trades, as a chain of its base group lists them.
 
-    `finish` completes them, and may move a trade's time back as far as that of the link before.
+    `finish` completes them. It may move the time of one from before format 5 back as far as that
+    of the link before.
     """
-    check_limit(limit)
-    cursor, found, pruned = Cursor.parse(after or 0), deque[T](), None
-    earliest, held = since if after is None else since or 0, limit
-    try:
-        async for link in back_to(chain, earliest, cursor.whole, size=limit + _SPARE_LINKS):
-            if since is not None and link.timestamp < since:
-                break
-            found.extendleft(reversed([t for t in trades_of(link) if cursor.precedes(t)]))
-            if since is None and after is None and len(found) >= limit:
-                latest = await finish(list(found)[-limit:])
-                return Listed(latest, chain.in_doubt, chain.history_away)
-            if len(found) > 2 * held:
-                found = deque(_enough(list(found), limit))
-                held = len(found)
-    except HistoryEnds as error:
-        pruned = error
-    trades = page(await finish(_enough(list(found), limit)), since or 0, limit)
-    if pruned:
-        pruned.kept = Listed(trades, chain.in_doubt)
-        raise pruned
-    return Listed(trades if after is None else trades[:limit], chain.in_doubt, chain.history_away)
+
+    market: Market
+    chain: Chain[L]
+    of: Callable[[Link[L]], list[T]]
+    finish: Callable[[list[T]], Awaitable[list[T]]]
+
+    async def page(self, since: int | None, after: int | str | None, limit: int) -> Listed[T]:
+        """The first `limit` from `since` and `after`, or with neither the last, oldest first."""
+        check_limit(limit)
+        if after is not None:
+            return await self._after(Cursor.parse(after), since or 0, limit)
+        mark = await passed_watermark(self.chain.brokers, self.market)
+        return await self._by_time(mark, since, limit)
+
+    async def _after(self, cursor: Cursor, since: int, limit: int) -> Listed[T]:
+        """In the order in which they settled."""
+        earliest, found, pruned = 0, list[T](), None
+        if since:
+            mark, _ = await read_watermark(self.chain.brokers, self.market)
+            earliest = settled_from(mark, since)
+        try:
+            async for link in back_to(
+                self.chain, earliest, cursor.whole, size=limit + _SPARE_LINKS
+            ):
+                if link.timestamp < earliest:
+                    break
+                later = [it for it in cursor.later(self.of(link)) if _time(it) >= since]
+                # Old trades of the earliest link may prove too early once they are finished.
+                if later:
+                    found = later + found[:limit]
+        except HistoryEnds as error:
+            pruned = error
+        trades = [it for it in await self.finish(found) if _time(it) >= since]
+        return self._listed(trades[:limit], pruned)
+
+    async def _by_time(self, mark: r.Watermark, since: int | None, limit: int) -> Listed[T]:
+        """Only those from before the watermark, so that a page from their last time skips none."""
+        found, pruned, held = list[T](), None, limit
+        # The first to settle of the trades that are too late for the page.
+        passed = _NOWHERE
+        earliest = None if since is None else settled_from(mark, since)
+        try:
+            async for link in back_to(self.chain, earliest, size=limit + _SPARE_LINKS):
+                if link.timestamp < (earliest or 0):
+                    break
+                listed: list[T] = [it for it in self.of(link) if _time(it) >= (since or 0)]
+                found += (it for it in listed if _time(it) < mark.before)
+                passed = min([passed, *(_place(it) for it in listed if _time(it) >= mark.before)])
+                if since is None and listed and len(found) >= limit:
+                    found = sorted(found, key=_rank)[-limit:]
+                    earliest = settled_from(mark, _time(found[0]))
+                elif len(found) > 2 * held:
+                    found, passed = _trimmed(found, limit, passed)
+                    held = len(found)
+        except HistoryEnds as error:
+            pruned = error
+        found, passed = _trimmed(found, limit, passed)
+        found = sorted(await self.finish(found), key=_rank)
+        found = [it for it in found if _time(it) >= (since or 0)]
+        trades = _with_cursors(found, passed)
+        return self._listed(page(trades, since, limit), pruned, mark.before)
+
+    def _listed(
+        self, trades: list[T], pruned: HistoryEnds | None, before: int | None = None
+    ) -> Listed[T]:
+        if pruned:
+            pruned.kept = Listed(trades, self.chain.in_doubt, before=before)
+            raise pruned
+        return Listed(trades, self.chain.in_doubt, self.chain.history_away, before)
+
+
+def _place(trade: Trade | PublicTrade) -> _Place:
+    return Cursor.parse(trade.cursor).place
+
+
+def _rank(trade: Trade | PublicTrade) -> tuple[int, ...]:
+    return _time(trade), *_place(trade)
+
+
+def _trimmed(trades: list[T], limit: int, passed: _Place) -> tuple[list[T], _Place]:
+    trades = sorted(trades, key=_rank)
+    kept: list[T] = _enough(trades, limit)
+    return kept, min([passed, *map(_place, trades[len(kept) :])])
+
+
+def _with_cursors(trades: list[T], passed: _Place) -> list[T]:
+    """Makes each cursor lead to just the later trades, which need not have settled later."""
+    places, later = [*map(_place, trades)], []
+    for place in reversed(places):
+        later.append(passed)
+        passed = min(passed, place)
+    shown, mended = (0, 0), []
+    for trade, place, first_later in zip(trades, places, reversed(later), strict=True):
+        shown, start = max(shown, place), place if place < first_later else _before(first_later)
+        is_plain = start == place == shown
+        mended.append(
+            trade if is_plain else replace(trade, cursor=str(Cursor(start, _rank(trade))))
+        )
+    return mended
+
+
+def _before(place: _Place) -> _Place:
+    return place[0] - 1, _AFTER_ALL
 
 
 def _enough(trades: list[T], limit: int) -> list[T]:

@@ -25,6 +25,17 @@ _FLAG: Codec = (
     lambda out, is_set: out.extend(bytes(is_set)),
 )
 
+# A flag, with the time that a later format has put beside it.
+TimedFlag = tuple[bool, Annotated[int | None, "follows if the flag's byte is 2 or 3"]]
+
+
+@dataclasses.dataclass(frozen=True)
+class After:
+    """Annotates a value that follows these bytes. Without them it is absent, and so `default`."""
+
+    mark: bytes
+    default: Any = None
+
 
 def _integer(bits: int) -> Codec:
     def read(data: bytes, at: int) -> tuple[int, int]:
@@ -54,6 +65,37 @@ def _integer(bits: int) -> Codec:
 
 
 _read_count, _write_count = _integer(64)
+
+
+def _read_timed_flag(data: bytes, at: int) -> tuple[Any, int]:
+    is_timed, is_set = ((False, False), (False, True), (True, False), (True, True))[data[at]]
+    time, at = _read_count(data, at + 1) if is_timed else (None, at + 1)
+    return (is_set, time), at
+
+
+def _write_timed_flag(out: bytearray, value: tuple[bool, int | None]) -> None:
+    out.append(value[0] + 2 * (value[1] is not None))
+    if value[1] is not None:
+        _write_count(out, value[1])
+
+
+def _after(kind: Any, after: After) -> Codec:
+    read_value, write_value = _codec(get_args(kind)[0] if after.default is None else kind)
+
+    def read(data: bytes, at: int) -> tuple[Any, int]:
+        if not data.startswith(after.mark, at):
+            return after.default, at
+        value, at = read_value(data, at + len(after.mark))
+        if value == after.default:
+            raise ValueError("a value is stated that is left out in its one form")
+        return value, at
+
+    def write(out: bytearray, value: Any) -> None:
+        if value != after.default:
+            out += after.mark
+            write_value(out, value)
+
+    return read, write
 
 
 def _sized(kind: type, length: int | range) -> Codec:
@@ -147,6 +189,10 @@ def _codec(kind: Any) -> Codec:
     origin, arguments = get_origin(kind), get_args(kind)
     if kind == Flag:
         return _FLAG
+    if kind == TimedFlag:
+        return _read_timed_flag, _write_timed_flag
+    if origin is Annotated and isinstance(arguments[1], After):
+        return _after(*arguments)
     if origin is Annotated:
         return _integer(arguments[1]) if arguments[0] is int else _sized(*arguments)
     if origin in (Union, UnionType):

@@ -5,7 +5,6 @@ import re
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from dataclasses import replace
-from decimal import Decimal
 from functools import partial
 from typing import Self, get_args
 
@@ -26,7 +25,7 @@ from .network import Asset, Market, Network
 from .order_history import OrderHistory
 from .order_pages import read_order_page
 from .orders import read_open_orders, read_orders
-from .paging import page, window
+from .paging import Trades, page
 from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
 from .results import (
@@ -44,6 +43,7 @@ from .steps import FillCertificate
 from .streams import follow, merged
 from .times import Tape, with_trade_times
 from .transport import Query, Route
+from .watermarks import read_watermark, settled_from
 from .wire import Id, Ref
 
 _CLAIMS_PAGE = 100
@@ -186,7 +186,7 @@ class Reader:
         return await read_order_page(self._brokers, self._owner, market, since, limit, ended)
 
     async def fetch_trade_times(self, orders: Sequence[Order]) -> list[Order]:
-        """The same orders, with the times of purchases, which settle after their answer."""
+        """The same orders, with the times that purchases from before format 5 lack."""
         return await with_trade_times(self._brokers, self._owner, orders)
 
     async def fetch_trading_keys(self, assets: Sequence[str] | None = None) -> dict[str, list[str]]:
@@ -323,9 +323,10 @@ class Reader:
         certificates: bool = False,
     ) -> Listed[Trade]:
         """The account's last `limit` trades, or its first from `since` or `after`, oldest first."""
-        mine = MyTrades(self._brokers, self.network.market(symbol), self._owner, certificates)
+        market = self.network.market(symbol)
+        mine = MyTrades(self._brokers, market, self._owner, certificates)
         with_fees = partial(mine.with_fees, is_latest=since is None and after is None)
-        return await window(mine.chain, mine.of, with_fees, since, after, limit)
+        return await Trades(market, mine.chain, mine.of, with_fees).page(since, after, limit)
 
     async def fetch_trades(
         self,
@@ -336,12 +337,13 @@ class Reader:
         after: int | str | None = None,
     ) -> Listed[PublicTrade]:
         """The market's last `limit` trades, or its first from `since` or `after`, oldest first."""
-        tape = Tape(self._brokers, self.network.market(symbol))
-        trades = await window(tape.chain, tape.of, tape.served, since, after, limit)
+        market = self.network.market(symbol)
+        tape = Tape(self._brokers, market)
+        trades = await Trades(market, tape.chain, tape.of, tape.served).page(since, after, limit)
         if not tape.away:
             return trades
         if since is None and after is None:
-            return Listed(trades, tape.chain.in_doubt, True)
+            return Listed(trades, tape.chain.in_doubt, True, trades.before)
         tape.away.kept = trades
         raise tape.away
 
@@ -360,14 +362,12 @@ class Reader:
         if not parts or parts[2] not in _UNIT_MS or limit < 1:
             raise BadRequest("a timeframe is like 30s, 1m, 4h or 1d, and a limit is 1 or more")
         interval = int(parts[1]) * _UNIT_MS[parts[2]]
-        trades: dict[int, list[tuple[Decimal, Decimal]]] = {}
         tape = Tape(self._brokers, market)
-        async with aclosing(tape.intervals(interval, since)) as past:
-            async for start, trade in past:
-                if since is None and len(trades) == limit and start not in trades:
-                    break
-                trades.setdefault(start, []).append((trade.price, trade.amount))
-        candles = (views.candle(start, trades[start][::-1]) for start in sorted(trades)[:limit])
+        trades = await tape.intervals(interval, since, limit)
+        starts = sorted(trades)[-limit:] if since is None else sorted(trades)[:limit]
+        candles = (
+            views.candle(start, [it[2:] for it in sorted(trades[start])]) for start in starts
+        )
         return Listed(candles, tape.chain.in_doubt, tape.chain.history_away or bool(tape.away))
 
     def watch_order_book(self, symbol: str, limit: int = 100) -> AsyncGenerator[OrderBook, None]:
@@ -399,6 +399,12 @@ class Reader:
         async with aclosing(follow(chain, after)) as links:
             async for link in links:
                 yield link.value.change
+
+    async def sequence_before_trades(self, symbol: str, since: int) -> int:
+        """The `after` for all of the account's trades in a market that are from `since` on."""
+        market = self.network.market(symbol)
+        mark, _ = await read_watermark(self._brokers, market)
+        return await self.sequence_before(market.base.symbol, settled_from(mark, since))
 
     async def sequence_before(self, asset: str, moment: Instant | int) -> int:
         """The `after` for every change in `asset` since a moment of this program, or a time."""

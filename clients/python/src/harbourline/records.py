@@ -1,7 +1,10 @@
 """What groups certify. Order is part of the format."""
 
+from collections.abc import Callable
+
 from .filled import Filled as Filled
 from .filled import Share as Share
+from .postcard import TimedFlag
 from .steps import Fill, FillId, Message, Step
 from .wire import (
     U8,
@@ -70,6 +73,9 @@ class Level:
     lots: int
 
 
+_Print = tuple[FillId, Ref, TimedFlag, int, int]
+
+
 @struct
 class Print:
     fill: FillId
@@ -77,6 +83,18 @@ class Print:
     taker_side: Side
     price: int
     lots: int
+    time: int | None = None
+
+    @staticmethod
+    def encoded_as() -> tuple[object, Callable[[_Print], "Print"], Callable[["Print"], _Print]]:
+        def read(encoded: _Print) -> Print:
+            fill, record, (is_sale, time), price, lots = encoded
+            return Print(fill, record, Side.SELL if is_sale else Side.BUY, price, lots, time)
+
+        def write(it: Print) -> _Print:
+            return it.fill, it.record, (it.taker_side is Side.SELL, it.time), it.price, it.lots
+
+        return _Print, read, write
 
 
 @struct
@@ -196,6 +214,11 @@ class ViewingKeysQuery:
     owner: PublicKey
 
 
+@struct
+class WatermarkQuery:
+    market: U16 | None
+
+
 Query = (
     HealthQuery
     | BalancesQuery
@@ -209,6 +232,7 @@ Query = (
     | KeysQuery
     | LocksQuery
     | ViewingKeysQuery
+    | WatermarkQuery
 )
 
 
@@ -311,6 +335,22 @@ class LocksReading:
     locks: Locks | None
 
 
+@struct
+class Lead:
+    """Some trades were dated up to `ms` after the commits that settled them, the last `latest`."""
+
+    ms: int
+    latest: int
+
+
+@struct
+class Watermark:
+    """Every trade that is dated before `before` has settled in this group (S5)."""
+
+    before: int
+    leads: tuple[Lead, ...]
+
+
 Result = (
     Health
     | Balances
@@ -324,6 +364,7 @@ Result = (
     | HeaderReading
     | Keys
     | LocksReading
+    | Watermark
 )
 
 
@@ -657,6 +698,9 @@ class TapeTrade:
     is_claimant: bool
 
 
+_Entry = tuple[Id, Limit, TimedFlag, int, TapeTrade | None]
+
+
 @struct
 class TapeEntry:
     order: Id
@@ -664,6 +708,19 @@ class TapeEntry:
     rests: bool
     filled: int
     trade: TapeTrade | None
+    time: int | None = None
+
+    @staticmethod
+    def encoded_as() -> tuple[object, Callable[[_Entry], object], Callable[["TapeEntry"], _Entry]]:
+        def read(encoded: _Entry) -> TapeEntry:
+            order, limit, (rests, time), filled, trade = encoded
+            return TapeEntry(order, limit, rests, filled, trade, time)
+
+        return (
+            _Entry,
+            read,
+            lambda it: (it.order, it.limit, (it.rests, it.time), it.filled, it.trade),
+        )
 
 
 @struct

@@ -78,9 +78,9 @@ class Leg:
 class Trade:
     """The account's side of a trade. `fee` is paid in `fee_asset`, on top of what the trade costs.
 
-    In a `Change`, `fee` is `None` if that is another asset. `timestamp` is when the base asset
-    settled, and is `None` where only the other asset's records are at hand. Outside an answer,
-    `certificate` may be missing, and `cursor` is what to pass as `after` for later trades.
+    In a `Change`, `fee` is `None` if that is another asset. A trade from before format 5 has the
+    `timestamp` at which its base asset settled, or `None` if that is not at hand. Outside an
+    answer, `certificate` may be missing, and `cursor` is what to pass as `after` for later trades.
     """
 
     id: str
@@ -175,13 +175,19 @@ class Listed(list[T]):
     """Rows from history. `in_doubt` names undecided fills whose trades they may leave out.
 
     `history_away` says that a member which is away may keep earlier rows that were asked for.
+    A list of trades by time has none from `before` on, since an earlier one may yet settle.
     """
 
     def __init__(
-        self, rows: Iterable[T], in_doubt: Iterable[str], history_away: bool = False
+        self,
+        rows: Iterable[T],
+        in_doubt: Iterable[str],
+        history_away: bool = False,
+        before: int | None = None,
     ) -> None:
         super().__init__(rows)
         self.in_doubt, self.history_away = tuple(sorted(set(in_doubt))), history_away
+        self.before = before
 
 
 class Swept(list[Trade]):

@@ -1,10 +1,12 @@
 """Fills, and the messages between groups that certify them. Order is part of the format."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import field
 from enum import StrEnum, auto
+from typing import Annotated
 
-from .postcard import Flag
+from .postcard import After, Flag, TimedFlag
 from .wire import (
     U16,
     Digest,
@@ -16,6 +18,7 @@ from .wire import (
     Ref,
     Side,
     SignedRequest,
+    Tag,
     struct,
 )
 
@@ -35,9 +38,12 @@ class Party:
     owner: PublicKey
 
 
+_Trade = tuple[U16, U16, Side, int, int, Party, Party, TimedFlag]
+
+
 @struct
 class Trade:
-    """`side` is the claimant's."""
+    """`side` is the claimant's. A trade from before format 5 has no `time`."""
 
     leg: U16
     market: U16
@@ -47,6 +53,15 @@ class Trade:
     claimant: Party
     offer: Party
     offer_is_taker: bool
+    time: int | None = None
+
+    @staticmethod
+    def encoded_as() -> tuple[object, Callable[[_Trade], "Trade"], Callable[["Trade"], _Trade]]:
+        def write(it: Trade) -> _Trade:
+            last = it.offer_is_taker, it.time
+            return it.leg, it.market, it.side, it.price, it.lots, it.claimant, it.offer, last
+
+        return _Trade, lambda it: Trade(*it[:7], *it[7]), write
 
     @property
     def taker(self) -> Party:
@@ -56,10 +71,20 @@ class Trade:
         return (self.claimant, self.side), (self.offer, self.side.opposite)
 
 
+_Terms = tuple[Annotated[Tag | None, After(b"\xff\xff\x03")], FillId, tuple[Trade, ...]]
+
+
 @struct
 class Terms:
+    """`salt` keeps their public hash from confirming a guess at their accounts (A10)."""
+
     fill: FillId
     trades: tuple[Trade, ...]
+    salt: Tag | None = field(default=None, kw_only=True)
+
+    @staticmethod
+    def encoded_as() -> tuple[object, Callable[[_Terms], "Terms"], Callable[["Terms"], _Terms]]:
+        return _Terms, lambda it: Terms(*it[1:], salt=it[0]), lambda t: (t.salt, t.fill, t.trades)
 
     def numbered(self) -> Iterator[tuple[int, Trade]]:
         """Each trade with its position among the whole fill's trades in its market, from 0."""
@@ -122,6 +147,7 @@ class Star:
 
 @struct
 class Open:
+    salt: Annotated[Tag | None, After(b"\x05")]
     kind: Partial | Whole | Match | SignedRequest | Star
     full_panel: Flag
     legs: tuple[Leg, ...]
@@ -181,10 +207,20 @@ class RelayedGrant:
 
 
 @struct
+class DatedGrant(RelayedGrant):
+    time: int
+
+
+@struct
+class NoGrant:
+    pass
+
+
+@struct
 class Relayed:
     group: U16
     funded: Ref | None
-    granted: RelayedGrant | None
+    granted: NoGrant | RelayedGrant | DatedGrant
 
 
 @struct

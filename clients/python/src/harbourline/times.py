@@ -1,13 +1,15 @@
 """When things happened, so that an order or a trade has one time in every call.
 
-An order's is that of its receipt. A trade's is that of the commit in which its base asset settled,
-which is the order of both the public feed and an account's trades.
+An order's is that of its receipt. A trade's is in its terms. One from before format 5 has none
+there, and takes that of the commit in which its base asset settled.
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Collection, Iterable, Sequence
+import itertools
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from decimal import Decimal
 from functools import partial
 
 from . import records as r
@@ -22,11 +24,14 @@ from .network import Market
 from .reading import Read
 from .results import Order, PublicTrade, Trade
 from .settling import OtherLeg
+from .watermarks import read_watermark, settled_from
 from .wire import Ref, Side
 
 _HEIGHTS_IN_A_CALL = 100
 # What has run must not wait long for its time. A read may itself wait 2.5 s for a fill.
 _SECONDS = 3.0
+# A trade's time, a number that rises as trades settle, its price and its amount.
+Tick = tuple[int, int, Decimal, Decimal]
 
 
 class Tape:
@@ -35,12 +40,15 @@ class Tape:
     def __init__(self, brokers: Brokers, market: Market) -> None:
         self.chain, self._market = DepthChain(brokers, market, Side.SELL), market
         self._times: dict[int, int] = {}
+        self._undated: set[str] = set()
         self.away: HistoryAway | None = None
 
     def of(self, link: Link[r.Depth]) -> list[PublicTrade]:
-        """Until they are `dated`, the trades have their delta's time, which is no earlier."""
-        if link.value.trades and link.value.trades[-1].record.height == link.height:
+        """Until they are `dated`, old trades have their delta's time, which is no earlier."""
+        heights = {it.record.height for it in link.value.trades if it.time is None}
+        if link.height in heights:
             self._times[link.height] = link.timestamp
+        self._undated |= {str(it.record) for it in link.value.trades if it.time is None}
         return views.public_trades(self._market, link.value, link.timestamp)
 
     async def dated(self, trades: Sequence[PublicTrade]) -> list[PublicTrade]:
@@ -53,38 +61,43 @@ class Tape:
 
     async def served(self, trades: Sequence[PublicTrade]) -> list[PublicTrade]:
         """Dates those whose time can be had, and sets `away` if another's may come back."""
-        heights = [Ref.parse(trade.place).height for trade in trades]
+        old = {it.place: Ref.parse(it.place).height for it in trades if it.place in self._undated}
         times, self._times = self._times, {}
-        wanted = sorted(set(heights) - times.keys())
+        wanted = sorted(set(old.values()) - times.keys())
         for start in range(0, len(wanted), _HEIGHTS_IN_A_CALL):
             times |= await self._fetch(wanted[start : start + _HEIGHTS_IN_A_CALL])
-        paired = zip(trades, heights, strict=True)
         return [
-            replace(each, timestamp=times[height]) for each, height in paired if height in times
+            replace(it, timestamp=times[old[it.place]]) if it.place in old else it
+            for it in trades
+            if it.place not in old or old[it.place] in times
         ]
 
-    async def intervals(
-        self, length: int, since: int | None
-    ) -> AsyncGenerator[tuple[int, PublicTrade], None]:
-        """Each trade, newest first, with the start of its interval, if that is from `since` on."""
-        newer, start = list[PublicTrade](), 0
+    async def intervals(self, length: int, since: int | None, count: int) -> dict[int, list[Tick]]:
+        """The trades by the start of their interval: from `since` on, or of the last `count`."""
+        mark, _ = await read_watermark(self.chain.brokers, self._market)
+        found, newer, turns = dict[int, list[Tick]](), list[PublicTrade](), itertools.count(0, -1)
 
-        async def exactly() -> list[tuple[int, PublicTrade]]:
-            timed = await (self.served if since is None else self.dated)(newer)
-            dated = [(t.timestamp - t.timestamp % length, t) for t in timed]
-            return [each for each in reversed(dated) if each[0] >= (since or 0)]
+        async def add_newer(settled_since: int) -> None:
+            # An old trade needs its exact time only if that may be in an earlier interval.
+            is_exact = all(it.timestamp // length <= settled_since // length for it in newer)
+            timed = (
+                newer if is_exact else await (self.served if since is None else self.dated)(newer)
+            )
+            for it in reversed(timed):
+                if (start := it.timestamp - it.timestamp % length) >= (since or 0):
+                    tick = it.timestamp, next(turns), it.price, it.amount
+                    found.setdefault(start, []).append(tick)
 
-        async for link in back_to(self.chain, since):
-            # Only the first delta of an interval can have trades of an earlier one.
-            is_within = link.timestamp >= start
-            for each in [(start, t) for t in reversed(newer)] if is_within else await exactly():
-                yield each
-            start = link.timestamp - link.timestamp % length
-            if start < (since or 0):
-                return
+        earliest, known = None if since is None else settled_from(mark, since), 0
+        async for link in back_to(self.chain, earliest):
+            await add_newer(link.timestamp)
+            if since is None and len(found) >= max(count, known + 1):
+                earliest, known = settled_from(mark, sorted(found)[-count]), len(found)
+            if link.timestamp < (earliest or 0):
+                return found
             newer = self.of(link)
-        for each in await exactly():
-            yield each
+        await add_newer(-length)
+        return found
 
     async def _fetch(self, heights: list[int]) -> dict[int, int]:
         def use(heights: Collection[int], read: Read) -> dict[int, int]:

@@ -71,7 +71,7 @@ def own_trades(
                 fee=None if rate is None else asset.amount.show(fee_on(paid, rate)),
                 fee_asset=asset.symbol,
                 taker_or_maker="taker" if is_taker else "maker",
-                timestamp=settled_at if at.group == market.base.group else None,
+                timestamp=trade.time or (settled_at if at.group == market.base.group else None),
                 place=str(at),
                 certificate=certificate,
             )

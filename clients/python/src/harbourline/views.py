@@ -142,7 +142,7 @@ def public_trades(market: Market, depth: r.Depth, timestamp: int) -> list[Public
             side=trade.taker_side,
             price=market.price.show(trade.price),
             amount=market.size.show(trade.lots),
-            timestamp=timestamp,
+            timestamp=trade.time or timestamp,
             place=str(trade.record),
             sequence=depth.sequence,
             cursor=f"{depth.sequence}-{number}",

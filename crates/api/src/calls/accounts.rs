@@ -196,6 +196,7 @@ fn own_trades(app: &App, commit: &AccountCommit) -> Vec<Value> {
         let legs: HashMap<_, _> = identified(&filled.terms).map(|(id, t)| (id, t.leg)).collect();
         rows.extend(OwnTrade::all_of(&app.genesis, &filled.terms, owner).map(|own| {
             let own = OwnTrade { fee: fees.get(&(own.id, own.order)).copied().flatten(), ..own };
+            let time = own.time.unwrap_or(time);
             let place = json!({ "at": text(at), "time": time, "leg": legs[&own.id] });
             merge(app.render.own_trade(owner, &own), place)
         }));

@@ -82,7 +82,10 @@ fn candles_span_deltas_and_a_full_page_ends_between_intervals() {
         let (group, taker_side) = (GroupId(0), Side::Buy);
         let fill = FillId { home: group, sequence: 1 };
         let record = RecordRef { group, height: 1, index: 0 };
-        prices.iter().map(|&price| Print { fill, record, taker_side, price, lots: 2 }).collect()
+        prices
+            .iter()
+            .map(|&price| Print { fill, record, taker_side, price, lots: 2, time: None })
+            .collect()
     };
     let mut chart = Chart { interval: 1000, limit: 2, candles: Vec::new(), reached: None };
     assert!(chart.take(5999, &prints(&[9, 7])));

@@ -89,3 +89,12 @@ pub async fn trades(call: Call) -> Result<Response> {
     call.proven(json!({ "trades": trades, "next": maybe(next), "in_doubt": in_doubt }), bundle)
         .await
 }
+
+/// The base group's, since it lists the market's trades.
+pub async fn watermark(call: Call) -> Result<Response> {
+    let (id, market) = call.market()?;
+    let read = call.read(market.base, Query::Watermark(Some(id))).await?;
+    let Reading::Watermark(mark) = &read.reading else { return Err(Error::senseless()) };
+    let facts = certified(&read, json!({ "before": mark.before, "leads": mark.leads }));
+    call.proven(facts, Bundle::from(&read)).await
+}

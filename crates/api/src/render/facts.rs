@@ -82,7 +82,7 @@ impl Render {
             "taker": super::party(&taker), "maker": super::party(&maker),
             "cost": self.amount(market.quote, cost(trade)),
             "pays": self.money(pays, trade.paid), "gets": self.money(gets, trade.received),
-            "fee": trade.fee.map(|fee| self.money(pays, fee)),
+            "fee": trade.fee.map(|fee| self.money(pays, fee)), "time": trade.time,
         });
         merge(fields, self.priced(id.market, price, lots))
     }

@@ -106,8 +106,8 @@ impl Render {
     pub fn prints(&self, depth: &Depth, time: Millis) -> Vec<Value> {
         let show = |(id, print): (TradeId, &Print)| {
             let facts = json!({
-                "id": text(id), "fill": text(print.fill), "at": text(print.record), "time": time,
-                "taker_side": print.taker_side,
+                "id": text(id), "fill": text(print.fill), "at": text(print.record),
+                "time": print.time.unwrap_or(time), "taker_side": print.taker_side,
             });
             merge(facts, self.priced(depth.market, print.price, print.lots))
         };
@@ -125,6 +125,7 @@ impl Render {
             "market": self.market(trade.market),
             "taker_side": if trade.offer_is_taker { trade.side.opposite() } else { trade.side },
             "cost": cost,
+            "time": trade.time,
             "taker": party(trade.taker()),
             "maker": party(trade.maker()),
         });

@@ -138,7 +138,7 @@ impl Order {
         let lots = self.parts.iter().map(|part| part.limit.lots).fold(0, u64::saturating_add);
         let (limit, filled) = (Limit { lots, ..self.parts.get(leg)?.limit }, self.filled() as u64);
         let (order, rests) = (self.origin.id, self.arrival.is_some());
-        Some(TapeEntry { order, limit, rests, filled, trade: None })
+        Some(TapeEntry { order, limit, rests, filled, trade: None, time: None })
     }
 
     fn is_reserved(&self) -> bool {

@@ -45,6 +45,7 @@ impl Replay {
                 let filled = earlier.entry(id).or_insert(entry.filled);
                 entry.filled = std::mem::replace(filled, filled.saturating_add(lots));
                 entry.trade = Some(TapeTrade { fill, price, lots, is_claimant });
+                entry.time = trade.time;
                 self.tape.0.entry(id).or_default().push_back(entry);
             }
         }
@@ -54,7 +55,11 @@ impl Replay {
         let id = entry.order;
         let due = match entry.trade {
             Some(_) => self.tape.0.get_mut(&id).and_then(VecDeque::pop_front),
-            None => self.orders.get(&id).filter(|it| it.is_over()).and_then(|it| it.on_tape(0)),
+            None => {
+                let ended = self.orders.get(&id).filter(|it| it.is_over());
+                let time = entry.time.map(|_| self.time);
+                ended.and_then(|it| it.on_tape(0)).map(|due| TapeEntry { time, ..due })
+            }
         };
         let is_true = due.as_ref() == Some(entry);
         require!(is_true, TrueRecords, "the tape has a trade, limit or total that {id} had not");

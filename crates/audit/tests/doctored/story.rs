@@ -67,7 +67,17 @@ fn leg(claimant: Party, limit: Limit) -> Leg {
 }
 
 fn buy(leg: u16, claimant: Party, offer: Party, Limit { market, price, lots, .. }: Limit) -> Trade {
-    Trade { leg, market, side: Side::Buy, price, lots, claimant, offer, offer_is_taker: false }
+    Trade {
+        leg,
+        market,
+        side: Side::Buy,
+        price,
+        lots,
+        claimant,
+        offer,
+        offer_is_taker: false,
+        time: None,
+    }
 }
 
 fn filled(fill: FillId, trades: &[Trade], proof: &[RecordRef], stage: FillStage) -> Record {

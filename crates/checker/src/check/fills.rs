@@ -93,7 +93,7 @@ pub fn limits_kept(view: &View, tally: &mut Tally) {
         let legs = act.legs();
         for paid in &act.trades {
             let (did, trade) = (paid.did, paid.trade);
-            let is_maker = (trade.offer.order == *id) != trade.offer_is_taker;
+            let is_maker = (trade.offer.order == *id) != trade.offer_is_taker.is_set();
             let kept = legs.get(act.leg_of(paid)).is_some_and(|(limit, offers)| {
                 limit.allows(did)
                     && paid.party.owner == act.request.owner
@@ -115,7 +115,7 @@ pub fn none_barred(view: &View, tally: &mut Tally) {
     for (id, act) in &view.acts {
         let post_only = act.resting().is_some_and(|order| order.tif == Tif::PostOnly);
         for trade in act.trades.iter().map(|paid| paid.trade) {
-            let takes = (trade.offer.order == *id) == trade.offer_is_taker;
+            let takes = (trade.offer.order == *id) == trade.offer_is_taker.is_set();
             let barred = trade.claimant.owner == trade.offer.owner || post_only && takes;
             require!(tally, !barred, "{id:?} may not have {trade:?}");
         }

@@ -70,6 +70,10 @@ impl<'a> Names<'a> {
             "buyer": buyer.owner, "buy_order": buyer.order.to_string(),
             "seller": seller.owner, "sell_order": seller.order.to_string(),
         });
+        if let Some(time) = trade.time.map(time_text) {
+            text += &format!("\n  time   {time}");
+            json["time"] = time.into();
+        }
         if let Some(atoms) = trade.fee {
             let paying = self.genesis.markets[id.market.index()].paying_group(side);
             let (fee, symbol) = self.amount(paying, atoms);

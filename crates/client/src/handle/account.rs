@@ -14,7 +14,7 @@ use tokio::time::timeout;
 /// The height at which a walk was cut short, and why that commit is not served.
 pub(super) type Cut = (Height, Unserved);
 
-/// Some of an account's trades, oldest first.
+/// Some of an account's trades, oldest first: by time from [`Start::Since`], and otherwise as they settled.
 #[derive(Clone, Debug)]
 pub struct TradePage {
     pub trades: Vec<SettledTrade>,
@@ -36,7 +36,8 @@ pub struct TradePage {
 #[derive(Clone, Debug)]
 pub enum Start {
     Latest,
-    /// The first at or after this group time.
+    /// The first that are dated at or after this. The page ends before the time of any trade that has
+    /// yet to settle, so a later one from its last time skips none (S5).
     Since(Millis),
     After(Bookmark),
 }
@@ -192,22 +193,26 @@ impl Client {
         start: Start,
         most: usize,
     ) -> Result<TradePage, Error> {
+        let after = match start {
+            Start::Latest => None,
+            Start::Since(time) => return self.trades_since((account, assets), time, most).await,
+            Start::After(bookmark) => Some(bookmark),
+        };
         let each = self.in_each(assets, |client, asset| {
-            let start = start.clone();
-            async move { client.trades_in((asset, account), &start, most).await }
+            let after = after.clone();
+            async move { client.trades_in((asset, account), after.as_ref(), most).await }
         });
         let parts = each.await.into_iter().map(|(asset, part)| Ok((asset, part?)));
         let mut parts = parts.collect::<Result<Vec<_>, Error>>()?;
         let mut trades = Vec::new();
-        while trades.len() < most || matches!(start, Start::Latest) {
+        while trades.len() < most || after.is_none() {
             let queues = parts.iter_mut().map(|(_, part)| &mut part.trades);
             let oldest = queues.filter(|queue| !queue.is_empty()).min_by_key(|queue| queue[0].time);
             let Some(trade) = oldest.and_then(VecDeque::pop_front) else { break };
             trades.push(trade);
         }
         trades.drain(..trades.len().saturating_sub(most));
-        let mut next =
-            if let Start::After(bookmark) = start { bookmark } else { Bookmark::default() };
+        let mut next = after.unwrap_or_default();
         for (asset, part) in &parts {
             match part.trades.front() {
                 Some(first) => next.set(*asset, first.sequence, first.position),
@@ -226,31 +231,28 @@ impl Client {
     async fn trades_in(
         &self,
         (asset, account): (GroupId, Account),
-        start: &Start,
+        after: Option<&Bookmark>,
         most: usize,
     ) -> Result<AssetTrades, Error> {
         let read = self.balance(asset, account).await?;
         let (head, in_doubt) = (read.value, read.in_doubt());
-        let (since, first) = match start {
-            Start::Latest => (0, (0, 0)),
-            Start::Since(time) => (*time, (0, 0)),
-            Start::After(bookmark) => (0, bookmark.get(asset)),
-        };
+        let (first, shown) = after.map_or(((0, 0), None), |it| (it.get(asset), it.shown));
         let mut trades = VecDeque::new();
         let visit = |commit: AccountCommit| {
             let found = commit.settled_trades(&self.genesis).into_iter().rev();
-            let wanted = found.filter(|t| t.time >= since && (t.sequence, t.position) >= first);
+            let wanted =
+                found.filter(|t| (t.sequence, t.position) >= first && Some(t.rank()) > shown);
             wanted.for_each(|trade| trades.push_front(trade));
-            if let Start::Latest = start {
+            if after.is_none() {
                 return trades.len() < most;
             }
             trades.truncate(most.saturating_add(1));
-            commit.proven.header().time >= since && commit.change.sequence > first.0
+            commit.change.sequence > first.0
         };
         let from = if head.sequence < first.0 { 0 } else { head.height };
         let cut = self.walk_back((asset, account), from, visit).await?;
-        let cut = self.cut_after(asset, cut, since).await?;
-        if cut == Some(Unserved::Away) && !matches!(start, Start::Latest) {
+        let cut = cut.map(|(_, why)| why);
+        if cut == Some(Unserved::Away) && after.is_some() {
             return Err(Unserved::Away.into());
         }
         Ok(AssetTrades { trades, sequence: head.sequence, cut, in_doubt })

@@ -15,6 +15,7 @@ mod shares;
 mod signers;
 mod stamping;
 mod trade;
+mod trades_since;
 mod tries;
 mod watch;
 

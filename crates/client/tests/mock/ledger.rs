@@ -125,6 +125,7 @@ impl Ledger {
             claimant,
             offer: rival(),
             offer_is_taker: false,
+            time: None,
         };
         let fill = FillId { home: claimant.order.group, sequence: self.answers.len() as u64 };
         let terms = Terms::new(fill, vec![trade]);
@@ -199,6 +200,9 @@ impl Ledger {
         let reading = match &query {
             Query::Locks => {
                 Reading::Locks(Some(self.locksmiths[id.group.index()].locks.locks.clone().into()))
+            }
+            Query::Watermark(_) => {
+                Reading::Watermark(Watermark { before: u64::MAX, leads: vec![] })
             }
             Query::Handovers(_) => Reading::Handovers(Vec::new()),
             Query::Fate(action) => Reading::Fate(self.fate(*action)),

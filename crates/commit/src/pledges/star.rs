@@ -8,7 +8,9 @@ use crate::{
     shape,
     world::{Origin, World},
 };
-use harbourline_types::{FillKind, Gathered, Genesis, GroupId, Open, Relayed, Taken, Trade};
+use harbourline_types::{
+    FillKind, Gathered, Genesis, GroupId, Millis, Open, Relayed, Taken, Trade,
+};
 use std::sync::Arc;
 
 impl Pledges {
@@ -76,8 +78,8 @@ impl Pledges {
     }
 
     fn note_relayed(&mut self, world: &impl World, relayed: &Relayed) {
-        let (Relayed { group, funded, granted }, open) = (relayed, &self.open);
-        let trades = |all: &[Taken]| all.iter().filter_map(|taken| trade(open, taken)).collect();
+        let (Relayed { group, funded, granted, time }, open) = (relayed, &self.open);
+        let trades = |all: &[Taken]| all.iter().filter_map(|it| trade(open, it, *time)).collect();
         let granted: Option<(_, Arc<[_]>)> = granted.as_ref().map(|(at, all)| (*at, trades(all)));
         if granted.as_ref().is_none_or(|(_, all)| shape::is_grant(world, open, *group, all))
             && let Some(pledge) = self.all.iter_mut().find(|p| p.group == *group && p.owes())
@@ -92,12 +94,17 @@ impl Pledge {
     fn relay(&self) -> Relayed {
         let taken = |all: &[Trade]| all.iter().map(Taken::from).collect();
         let granted = self.granted.as_ref().map(|(at, all)| (*at, taken(all)));
-        Relayed { group: self.group, funded: self.funded, granted }
+        let time = self.trades().and_then(|all| all.first()?.time);
+        Relayed { group: self.group, funded: self.funded, granted, time }
     }
 }
 
-fn trade(open: &Open, &Taken { leg, price, lots, offer }: &Taken) -> Option<Trade> {
+fn trade(
+    open: &Open,
+    &Taken { leg, price, lots, offer }: &Taken,
+    time: Option<Millis>,
+) -> Option<Trade> {
     let (claimant, limit) = open.legs.get(usize::from(leg)).map(|it| (it.claimant, it.limit))?;
     let (market, side) = (limit.market, limit.side);
-    Some(Trade { leg, market, side, price, lots, claimant, offer, offer_is_taker: false })
+    Some(Trade { leg, market, side, price, lots, claimant, offer, offer_is_taker: false, time })
 }

@@ -279,6 +279,7 @@ impl<'a> Planner<'a> {
             claimant: leg.claimant,
             offer: self.desk.party(slot),
             offer_is_taker,
+            time: None,
         }
     }
 }

@@ -98,7 +98,7 @@ impl Desk<'_> {
         if self.claims.holds[&fill].needs_note_heard() {
             self.cx.engine.follow_home(fill);
         }
-        self.cx.engine.grant(fill, plan.trades, out);
+        self.cx.grant(fill, plan.trades, out);
     }
 
     /// Refuses a claim for good (F3), with a record on each offer that it named or queued on.

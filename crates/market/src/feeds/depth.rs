@@ -26,7 +26,7 @@ pub struct Feed {
 }
 
 impl Feeds {
-    /// Notes a settled trade for the next delta, if this is the market's base group.
+    /// Notes a settled trade. The market's base group lists it in its next delta.
     pub fn print(
         &mut self,
         cx: &Context,
@@ -35,11 +35,12 @@ impl Feeds {
         record: RecordRef,
         trade: &Trade,
     ) {
-        let Trade { market, side, price, lots, offer_is_taker, .. } = *trade;
+        let Trade { market, side, price, lots, offer_is_taker, time, .. } = *trade;
+        self.leads.note(market, time.unwrap_or(cx.now), cx.now);
         if cx.half(market).0 == Side::Sell {
             let taker_side = if offer_is_taker { side.opposite() } else { side };
             let prints = &mut self.markets.entry(market).or_default().prints;
-            prints.push(Print { fill, record, taker_side, price, lots });
+            prints.push(Print { fill, record, taker_side, price, lots, time });
             offers.touch(market);
         }
     }

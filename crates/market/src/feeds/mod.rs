@@ -3,11 +3,13 @@
 
 mod depth;
 mod gone;
+mod leads;
 pub mod tape;
 pub mod tops;
 
 use crate::feeds::depth::Feed;
 use crate::feeds::gone::NamedGrants;
+use crate::feeds::leads::Leads;
 use crate::feeds::tape::Tape;
 use harbourline_types::{GoneOffer, MarketId};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,7 @@ use std::collections::BTreeMap;
 pub struct Feeds {
     markets: BTreeMap<MarketId, Feed>,
     named: NamedGrants,
+    pub leads: Leads,
     /// The offers that this commit has ended.
     #[serde(skip)]
     gone: Vec<GoneOffer>,

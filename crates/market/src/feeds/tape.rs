@@ -4,16 +4,22 @@
 use crate::book::offer::Offer;
 use crate::takers::Taker;
 use harbourline_types::{
-    ActionId, FillId, Limit, Lots, MAX_TAPE, Output, Record, TapeEntry, TapeTrade, Terms, Trade,
+    ActionId, FillId, Limit, Lots, MAX_TAPE, Millis, Output, Record, TapeEntry, TapeTrade, Terms,
+    Trade,
 };
 
 /// The entries of the commit under way.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tape(Vec<TapeEntry>);
 
-fn of_offer(order: ActionId, offer: &Offer, trade: Option<TapeTrade>) -> TapeEntry {
+fn of_offer(
+    order: ActionId,
+    offer: &Offer,
+    trade: Option<TapeTrade>,
+    time: Option<Millis>,
+) -> TapeEntry {
     let (limit, filled) = (offer.limit(offer.lots), offer.activity().filled);
-    TapeEntry { order, limit, rests: true, filled, trade }
+    TapeEntry { order, limit, rests: true, filled, trade, time }
 }
 
 fn traded(
@@ -27,13 +33,14 @@ fn traded(
 impl Tape {
     /// Notes a trade that `offer` does not count yet.
     pub fn offer_traded(&mut self, order: ActionId, offer: &Offer, fill: FillId, trade: &Trade) {
-        self.0.push(of_offer(order, offer, traded(fill, trade, trade.claimant.order == order)));
+        let listed = traded(fill, trade, trade.claimant.order == order);
+        self.0.push(of_offer(order, offer, listed, trade.time));
     }
 
-    pub fn offer_ended(&mut self, order: ActionId, offer: &Offer) {
+    pub fn offer_ended(&mut self, order: ActionId, offer: &Offer, now: Millis) {
         let (places, filled) = (offer.activity().places, offer.activity().filled);
         if (places > 0 || filled > 0) && filled < offer.lots {
-            self.0.push(of_offer(order, offer, None));
+            self.0.push(of_offer(order, offer, None, Some(now)));
         }
     }
 
@@ -43,14 +50,14 @@ impl Tape {
         let lots = legs.iter().fold(filled, |sum: Lots, leg| sum.saturating_add(leg.limit.lots));
         for trade in &terms.trades {
             let limit = Limit { lots, ..legs[usize::from(trade.leg)].limit };
-            let trade = traded(terms.fill, trade, true);
-            self.0.push(TapeEntry { order, limit, rests: false, filled, trade });
+            let (trade, time) = (traded(terms.fill, trade, true), trade.time);
+            self.0.push(TapeEntry { order, limit, rests: false, filled, trade, time });
             filled = filled.saturating_add(trade.map_or(0, |it| it.lots));
         }
     }
 
     /// Only an order of one leg can end short of its size, and that is then still staked.
-    pub fn taker_ended(&mut self, taker: &Taker) {
+    pub fn taker_ended(&mut self, taker: &Taker, now: Millis) {
         let ([leg], &[left @ (1..)], filled @ 1..) =
             (&taker.open.legs[..], &taker.staked[..], taker.filled)
         else {
@@ -63,6 +70,7 @@ impl Tape {
             rests: false,
             filled,
             trade: None,
+            time: Some(now),
         });
     }
 

@@ -1,6 +1,7 @@
 //! Acts on what the commit engine reports of fills, and goes on with the orders that they are for (F).
 
 mod claiming;
+mod dating;
 
 use crate::book::offer::Slot;
 use crate::exchange::Exchange;

@@ -123,7 +123,7 @@ impl Exchange {
     fn retire(&mut self, slot: Slot, out: &mut Output) {
         let offer = self.offers.remove(slot);
         self.feeds.list_gone(&self.cx, &offer);
-        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
+        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer, self.cx.now);
         self.accounts.unlock(offer.owner, offer.activity().bond);
         self.accounts.count_offer(offer.owner, -1);
         self.actions.retire(self.cx.now, &offer);

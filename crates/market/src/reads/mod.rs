@@ -11,7 +11,7 @@ use harbourline_commit::Engine;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
     Account, Action, Balance, FillId, Holding, MarketId, OrderDetail, Output, Query, Read, Reading,
-    Record, Request, TimeInForce, Which,
+    Record, Request, TimeInForce, Watermark, Which,
 };
 use serde::Serialize;
 
@@ -71,6 +71,10 @@ impl Exchange {
             Query::Orders { owner, which } => Reading::Orders(
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
             ),
+            Query::Watermark(market) => {
+                let before = self.cx.engine.oldest_opening(*market).unwrap_or(self.cx.now);
+                Reading::Watermark(Watermark { before, leads: self.feeds.leads.of(*market) })
+            }
             Query::Book { market, after, levels } => {
                 self.feeds.read_book(&self.cx, &mut self.offers, *market, *after, *levels, out)
             }

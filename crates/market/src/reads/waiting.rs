@@ -33,6 +33,7 @@ fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
             (&[], Some(Subject::Orders(*owner)))
         }
         Query::Book { market, .. } => (&[], Some(Subject::Book(*market))),
+        Query::Watermark(market) => (&[], Some(market.map_or(Subject::AnyTrade, Subject::Book))),
     };
     accounts.iter().copied().map(Subject::Balance).chain(other)
 }
@@ -115,8 +116,8 @@ impl Exchange {
             Query::Book { market, levels, .. } if self.cx.serves(*market) => {
                 self.levels(*market).min(MAX_PAGE.min(*levels) as usize) / 4
             }
-            // It looks at every open fill.
-            Query::Health => self.cx.engine.open_fills() / 16,
+            // They look at every open fill.
+            Query::Health | Query::Watermark(_) => self.cx.engine.open_fills() / 16,
             _ => 0,
         };
         READ_WORK + entries

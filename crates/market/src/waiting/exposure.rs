@@ -22,6 +22,7 @@ pub enum Subject {
     Orders(Account),
     Order(ActionId),
     Book(MarketId),
+    AnyTrade,
     /// An account's offers in the other half of a market, which its own claims cancel only after the
     /// market's delay (O6). With a time, only by the claims of its requests with that admit-by time.
     OwnOffers(Account, MarketId, Option<Millis>),
@@ -157,6 +158,7 @@ impl Exchange {
 
     /// The orders that the fill holds. Their escrow may come back, or go in part as a fee.
     fn note_escrow(&self, fill: &Undecided, hold: &Hold, note: &mut impl FnMut(Subject, Atoms)) {
+        note(Subject::AnyTrade, 0);
         let mut note_funds = |owner: Account, fee: Option<Fee>, escrow| {
             note(Subject::Balance(owner), escrow);
             fee.into_iter().for_each(|fee| note(Subject::Balance(fee.to), escrow));

@@ -30,5 +30,6 @@ mod stops;
 mod sweeps;
 mod switches;
 mod tape;
+mod times;
 mod traces;
 mod waiting;

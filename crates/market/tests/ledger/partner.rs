@@ -101,6 +101,7 @@ impl Liar {
                     claimant,
                     offer,
                     offer_is_taker,
+                    time: None,
                 });
                 left -= lots;
             }

@@ -59,6 +59,7 @@ pub fn weight(input: &Input) -> u64 {
             Query::Book { levels, .. } => 4 + *levels as usize / 8,
             Query::Handovers(_) | Query::Header(_) => 40,
             Query::Health
+            | Query::Watermark(_)
             | Query::Locks
             | Query::Keys(_)
             | Query::ViewingKeys(_)

@@ -456,17 +456,24 @@ fn a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof() {
 }
 
 #[test]
-#[should_panic(expected = "a public record confirms a guess")]
-fn known_issue_a_guess_at_all_parties_of_a_fill_can_be_checked_against_its_ready() {
+fn a_guess_at_all_parties_of_a_fill_cannot_be_checked_against_its_ready() {
     let mut net = guarded();
     let commits = commits_of_a_trade(&mut net);
     let records = || commits.iter().flat_map(Extract::decoded).map(|(_, record)| record);
-    let guess = records().find_map(|record| match record {
-        Record::Filled(filled) => Some(Step::Ready(filled.terms.digest(net.genesis.id()))),
+    let terms = records().find_map(|record| match record {
+        Record::Filled(filled) => Some(filled.terms),
         _ => None,
     });
-    let confirms = |it: Record| it.is_public() && it.step().map(|it| it.1) == guess.as_ref();
-    assert!(guess.is_none() || !records().any(confirms), "a public record confirms a guess");
+    let confirms = |terms: &Terms| {
+        let ready = Step::Ready(terms.digest(net.genesis.id()));
+        records().any(|it| it.is_public() && it.step().is_some_and(|it| *it.1 == ready))
+    };
+    let terms = terms.expect("the trade has settled");
+    assert!(confirms(&terms), "its parties can check it");
+    assert!(!confirms(&Terms { salt: None, ..terms.clone() }), "a public record confirms a guess");
+    let salt = terms.salt.expect("only the salt is unknown").0;
+    let shows_salt = |it: Record| codec::encode(&it).windows(salt.len()).any(|part| part == salt);
+    assert!(!records().filter(Record::is_public).any(shows_salt));
 }
 
 #[test]

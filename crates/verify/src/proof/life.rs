@@ -20,6 +20,11 @@ impl<T> Dated<T> {
     pub(super) fn with<U>(&self, value: U) -> Dated<U> {
         Dated { at: self.at, time: self.time, value }
     }
+
+    /// The same with a trade's own time, if that has one.
+    pub(super) fn dated(self, time: Option<Millis>) -> Dated<T> {
+        Dated { time: time.unwrap_or(self.time), ..self }
+    }
 }
 
 /// What shows that an order has had no other fills.
@@ -183,7 +188,7 @@ fn trades(
         }
         let own = OwnTrade::all_of(genesis, &filled.terms, owner);
         let new = own.filter(|trade| trade.order == order && seen.insert(trade.id));
-        trades.extend(new.map(|trade| record.with(trade)));
+        trades.extend(new.map(|trade| record.with(trade).dated(trade.time)));
     }
     trades
 }

@@ -77,7 +77,7 @@ pub struct Finding {
     pub owner: Option<Account>,
     /// Its refusal; or else its receipt, with its limit if it took a place in the book.
     pub start: Dated<Option<Limit>>,
-    /// All of its trades up to `end`, when they settled. Only a proof of a limit shows fees.
+    /// All of its trades up to `end`. Only a proof of a limit shows fees.
     pub trades: Vec<Dated<OwnTrade>>,
     pub tape: Vec<Dated<TapeEntry>>,
     pub end: Dated<End>,

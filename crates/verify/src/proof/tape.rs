@@ -12,7 +12,8 @@ impl<'a> Life<'a> {
         let mut entries = Vec::new();
         for record in &records {
             let Record::Tape(tape) = record.value else { continue };
-            entries.extend(tape.iter().filter(|it| it.order == order).map(|it| record.with(*it)));
+            let own = tape.iter().filter(|it| it.order == order);
+            entries.extend(own.map(|it| record.with(*it).dated(it.time)));
         }
         let open = records.last().and_then(|last| Some(last.with(open_in(last.value, order)?)));
         let (start, offer) = match (entries.first(), &open) {

@@ -345,6 +345,7 @@ impl Sheet<'_> {
             let pays = self.genesis.markets[id.market.index()].paying_group(side) == self.group;
             let role = if trade.is_taker { "taker" } else { "maker" };
             let row = Row {
+                time: trade.time.map_or_else(|| blank.time.clone(), crate::time_text),
                 entry: "trade".into(),
                 amount: self.amount(if pays { trade.paid } else { trade.received }, !pays),
                 order: trade.order.to_string(),

@@ -28,7 +28,6 @@ fn a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade() {
 }
 
 #[test]
-#[should_panic(expected = "one trade has two times")]
 fn a_trade_has_one_time_for_both_parties() {
     let (answer, history) = (&CORPUS.case("ioc").answer, history());
     let trade = answer.trades().next().unwrap();

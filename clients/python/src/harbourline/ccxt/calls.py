@@ -112,7 +112,8 @@ class Calls(Connection):
     ) -> Any:
         name, options = self._market(symbol).symbol, accept(params, "after")
         trades = await self._client.fetch_trades(name, since, limit or _LIMIT, **options)
-        return Listed(map(self._show.trade, trades), trades.in_doubt, trades.history_away)
+        rows = map(self._show.trade, trades)
+        return Listed(rows, trades.in_doubt, trades.history_away, trades.before)
 
     async def fetch_ohlcv(
         self,
@@ -144,7 +145,8 @@ class Calls(Connection):
     ) -> Any:
         name, options = self._market(symbol).symbol, accept(params, "after")
         trades = await self._reader.fetch_my_trades(name, since, limit or _LIMIT, **options)
-        return Listed(map(self._show.trade, trades), trades.in_doubt, trades.history_away)
+        rows = map(self._show.trade, trades)
+        return Listed(rows, trades.in_doubt, trades.history_away, trades.before)
 
     async def fetch_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         order = await self._reader.fetch_order(
@@ -234,8 +236,7 @@ class Calls(Connection):
             elif isinstance(request, Unpriced) and isinstance(result, Refused):
                 is_new = result.reason is Reason.ZERO_AMOUNT
                 results[n] = Refused(result.id, Reason.NOT_ENOUGH_OFFERED) if is_new else result
-        dated = iter(await client.fetch_trade_times([o for o in results if isinstance(o, Order)]))
-        return [next(dated) if isinstance(result, Order) else result for result in results]
+        return results
 
     async def _first_try(self, retry: OrderRequest, used: DuplicateId) -> Order | HarbourlineError:
         """A market order's limit follows the book, so its retry may differ in that alone."""
@@ -317,7 +318,7 @@ class Calls(Connection):
             raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
         else:
             new = await self._named_edits.run(name, market, side, edit)
-        return self._orders(await client.fetch_trade_times([new]))[0]
+        return self._orders([new])[0]
 
     async def cancel_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         """The id alone says which order it is. The result has that order's own symbol."""

@@ -24,6 +24,8 @@ class Watches(Calls):
         self._feeds: dict[Hashable, Feed[Any]] = {}
         # The `since` and `after` that each market's `watch_my_trades` was last given.
         self._starts: dict[str, _Start] = {}
+        # Trades do not settle in order of time, so only the `since` that starts a feed drops any.
+        self._first_since: dict[Hashable, int | None] = {}
 
     async def retire(self, why: str) -> None:
         await asyncio.gather(*(feed.close(why) for feed in self._feeds.values()))
@@ -82,6 +84,7 @@ class Watches(Calls):
         def trades(last: list[PublicTrade] | None) -> AsyncGenerator[list[PublicTrade], None]:
             return self._client.watch_trades(name, last[-1].sequence if last else None, began=began)
 
+        since = self._first_since.setdefault(("trades", name), since)
         batches = await self._next(("trades", name), trades)
         return _from(since, [self._show.trade(trade) for batch in batches for trade in batch])
 
@@ -99,9 +102,10 @@ class Watches(Calls):
         async def trades(last: Trade | None) -> AsyncGenerator[Trade, None]:
             nonlocal after
             after = last.cursor if last else after
-            if after is None:
-                base = self._market(name).base.symbol
-                after = await self._reader.sequence_before(base, began if since is None else since)
+            if after is None and since is None:
+                after = await self._reader.sequence_before(self._market(name).base.symbol, began)
+            elif after is None and since is not None:
+                after = await self._reader.sequence_before_trades(name, since)
             async with aclosing(self._reader.watch_my_trades(name, after)) as stream:
                 async for trade in stream:
                     yield trade
@@ -109,8 +113,10 @@ class Watches(Calls):
         feed, before = self._feeds.get(("mine", name)), self._starts.get(name, (None, None))
         if feed and _moves(feed, before, (since, after)):
             feed.start_over(trades)
+            self._first_since["mine", name] = since
         self._starts[name] = since, before[1] if after is None else after
-        return _from(since, [*map(self._show.trade, await self._next(("mine", name), trades))])
+        first = self._first_since.setdefault(("mine", name), since)
+        return _from(first, [*map(self._show.trade, await self._next(("mine", name), trades))])
 
     async def watch_orders(
         self,

@@ -1,0 +1,15 @@
+//! Gives trades their one time, as they are granted (F2).
+
+use crate::context::Context;
+use harbourline_types::{FillId, Output, Trade};
+
+impl Context {
+    /// Each payer's pledge has come by now. So the time is no earlier than the fill's locks in either
+    /// group of a trade, whichever clock is ahead (S5).
+    pub fn grant(&mut self, fill: FillId, mut trades: Vec<Trade>, out: &mut Output) {
+        let payers = trades.iter().map(|trade| self.market(trade.market).paying_group(trade.side));
+        let time = payers.map(|payer| self.clocks.after(payer, self.now)).max();
+        trades.iter_mut().for_each(|trade| trade.time = time);
+        self.engine.grant(fill, trades, out);
+    }
+}
