@@ -52,7 +52,8 @@ impl Verifier {
         let header = &extract.header;
         let decode = |(index, bytes): &(u32, Vec<u8>)| {
             let at = Ref { group: header.group, height: header.height, index: *index };
-            let record: Option<Record> = postcard::from_bytes(bytes).ok();
+            // A last field that is left out then reads as none.
+            let record: Option<Record> = postcard::from_bytes(&[bytes, &[0][..]].concat()).ok();
             let record = record
                 .filter(|record| bytes.starts_with(&encode(record)))
                 .with_context(|| format!("record {at:?} is not as documented"))?;

@@ -133,7 +133,7 @@ formats! {
         PartlyAdmitted,
         Duplicate { id: Id, owner: Key, first: Id, same: bool },
         Effects { id: Id, owner: Key, replaced: Option<Replaced>, own_offers: Vec<Id>, totals: Option<(u64, u64, u64)> },
-        Stopped { owner: Key, market: Option<u16>, by: Option<Id> },
+        Stopped { owner: Key, market: Option<u16>, by: Option<Id>, under_way: Option<Vec<FillId>> },
         Round,
         Bonded { id: Id, owner: Key, amount: u64, until: u64 },
         Noted { id: Id, owner: Key },
@@ -144,6 +144,7 @@ formats! {
         Tape(Vec<TapeEntry>),
         SharedStep { whole: u32, owner: Key },
         Salt,
+        SwitchDone { owner: Key, stopped: Ref, closed: u32, finished: Vec<(FillId, Id, u64)> },
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub trade: Option<TapeTrade>,
@@ -407,6 +408,8 @@ impl Record {
             | Self::NothingToCancel { owner, .. }
             | Self::Acknowledged { owner, .. }
             | Self::StopDone { owner, .. }
+            | Self::SwitchDone { owner, .. }
+            | Self::Stopped { owner, under_way: Some(_), .. }
             | Self::Closing { owner, .. }
             | Self::Released { owner, .. }
             | Self::Bonded { owner, .. }

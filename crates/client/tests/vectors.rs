@@ -54,7 +54,7 @@ fn leg() -> Leg {
 
 /// Those with fields that format 5 has added.
 fn later_records() -> Vec<Record> {
-    let (Party { order: id, .. }, Terms { fill, salt, .. }) = (party(0, 1), dated_terms());
+    let (Party { order: id, owner }, Terms { fill, salt, .. }) = (party(0, 1), dated_terms());
     let (at, time) = (RecordRef { group: GroupId(1), height: 300, index: 2 }, Some(TIME));
     let sent = |step| {
         let message = Message::Fill(fill, step);
@@ -80,6 +80,13 @@ fn later_records() -> Vec<Record> {
             time,
         }]),
         Record::Reading { id, query, reading: Reading::Watermark(mark) },
+        Record::Stopped { owner, market: None, by: None, under_way: vec![fill] },
+        Record::SwitchDone {
+            owner,
+            stopped: at,
+            closed: 1,
+            finished: vec![Finished { fill, order: id, lots: 3 }],
+        },
     ]
 }
 
@@ -277,7 +284,7 @@ fn records() -> Vec<Record> {
             own_offers: vec![party(0, 0).order],
             totals: Some(Totals { trades: 9000, cost: 54_090_000, fee: 5 }),
         })),
-        Record::Stopped { owner, market: Some(market), by: Some(id) },
+        Record::Stopped { owner, market: Some(market), by: Some(id), under_way: Vec::new() },
         Record::Refused { id, owner, reason: Reason::UnusableAccount },
         Record::Bonded { id, owner, amount: 11, until: TIME },
         Record::Refused { id, owner, reason: Reason::BondNeeded },

@@ -11,7 +11,6 @@ use crate::context::Context;
 use crate::exchange::{Exchange, Origin};
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
-use crate::haste::Haste;
 use crate::members::Members;
 use crate::purges::Purges;
 use crate::salts::Salts;
@@ -50,11 +49,9 @@ pub enum Section {
     Pools(Millis),
     InheritedIds(Millis),
     IdsKnownFrom,
-    Hasty,
     Tidings,
     Waiters,
     Salts,
-    Graces,
     Tries(Millis),
     OldStops(Millis),
 }
@@ -172,8 +169,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
             .chain(whole(Section::Salts, ledger.salts.0))
             .chain(account_tables)
             .chain(offer_tables)
-            .chain(action_tables)
-            .chain(ledger.purges.haste.save()),
+            .chain(action_tables),
     )
 }
 
@@ -196,7 +192,7 @@ impl Parts {
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
         let (mut parts, mut head) = (Parts::new(origin), Vec::new());
-        let (mut haste, mut tidings) = (Haste::default(), None);
+        let mut tidings = None;
         let mut waiters = Vec::new();
         for chunk in chunks {
             let (section, bytes) = postcard::take_from_bytes(chunk)?;
@@ -210,11 +206,8 @@ impl Parts {
             parts.accounts.load(section, bytes)?;
             parts.actions.load(section, bytes)?;
             parts.offers.load(section, bytes)?;
-
-            haste.load(section, bytes)?;
         }
         parts.head = codec::decode(&head)?;
-        parts.head.purges.haste.restore(haste);
         parts.head.members.tidings = tidings;
         parts.head.engine.restore_waiters(waiters);
         let followers = parts.head.claims.holds().iter().filter(|(_, it)| it.needs_note_heard());

@@ -82,7 +82,6 @@ impl Exchange {
                 Timer::Retry(order) if self.takers.get(&order).is_none() => {}
                 Timer::Retry(order) => self.attempt(order, out),
                 Timer::Serve(fill) => self.serve_waiter(fill, out),
-                Timer::Stop => self.give_up_expired_claims(out),
             }
             self.follow_through(out);
         }
@@ -100,7 +99,6 @@ impl Exchange {
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
         self.claims.begin_commit();
-        self.purges.haste.begin_commit(self.cx.now);
         self.purges.closes_left = CLOSES_PER_COMMIT;
     }
 
@@ -109,7 +107,6 @@ impl Exchange {
         if self.accounts.first_due_switch(&self.cx).is_some() {
             self.fire_switches(out);
             self.fire_busy_switches(out);
-            self.give_up_stopped_fills(out);
         }
         self.expire(out);
         self.serve_deferred(out);

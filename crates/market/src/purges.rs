@@ -6,7 +6,6 @@ use crate::book::offer::Offer;
 use crate::book::offers::Offers;
 use crate::book::owners::Pick;
 use crate::context::Context;
-use crate::haste::Haste;
 use crate::tables::{Key, Mark};
 use crate::takers::{Taker, Takers};
 use harbourline_types::limits::MAX_FINISHED;
@@ -37,6 +36,8 @@ pub struct Purge {
     pub signed: Signing,
     /// The orders before it in its own request, which share its serial.
     pub earlier: Vec<Key>,
+    /// Whether its record has listed fills that were under way.
+    pub has_listed: bool,
     /// What its orders have still traded, in fills that were under way.
     pub finished: BTreeMap<(FillId, ActionId), Lots>,
 }
@@ -66,6 +67,7 @@ impl Purge {
             takers: 1,
             signed: Signing::default(),
             earlier: Vec::new(),
+            has_listed: false,
             finished: BTreeMap::new(),
         }
     }
@@ -109,7 +111,6 @@ impl Purge {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Purges {
     by_owner: BTreeMap<AccountNo, Vec<Purge>>,
-    pub haste: Haste,
     /// How many more orders they may close in this commit.
     #[serde(skip)]
     pub closes_left: usize,
@@ -215,7 +216,7 @@ impl Purges {
         offer.is_live(cx.now) && purges.next().is_none() && !accounts.is_overdue(cx, offer.owner)
     }
 
-    /// Lists what stopped orders trade in a fill, for the cancel-alls that wait for it.
+    /// Lists what stopped orders trade in a fill, for the stops that wait for it.
     pub fn note_finished(
         &mut self,
         cx: &Context,
@@ -245,10 +246,7 @@ impl Purges {
                     || taker.is_some_and(|it| it.is_in(market))
             };
             for purge in self.by_owner.get_mut(&owner).into_iter().flatten() {
-                if purge.id.is_some()
-                    && purge.finished.len() < MAX_FINISHED
-                    && purge.covers(placed, is_in)
-                {
+                if purge.finished.len() < MAX_FINISHED && purge.covers(placed, is_in) {
                     purge.finished.entry((terms.fill, order)).or_insert(lots);
                 }
             }

@@ -367,8 +367,6 @@ pub enum Timer {
     /// An order that died tries again (C5), or one that waits may have its turn (B2, C8). It may have
     /// been cancelled since.
     Retry(ActionId),
-    /// A stopped order's fill has had its grace (O8).
-    Stop,
     /// A claim that would cancel its owner's offers has had its market's delay (J7).
     Serve(FillId),
 }

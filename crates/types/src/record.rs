@@ -120,6 +120,10 @@ pub enum Record {
         market: Option<MarketId>,
         /// The cancel-all; none for the dead man's switch.
         by: Option<ActionId>,
+        /// The fills that hold those orders, and follow their course. At most [`limits::MAX_FINISHED`].
+        /// If there are any, the cancel-all's answer or a [`Record::SwitchDone`] comes when all have ended.
+        #[serde(with = "crate::later::trailing")]
+        under_way: Vec<FillId>,
     },
     /// The last record of each commit of formats 2 to 4. It names the blocks that were ordered.
     Round(crate::Digest),
@@ -170,6 +174,15 @@ pub enum Record {
     Salt {
         secret: crate::Tag,
         index: u32,
+    },
+    /// The fills that a fired switch found under way have all ended, and so have its orders (O8).
+    SwitchDone {
+        owner: Account,
+        /// Its [`Record::Stopped`].
+        stopped: RecordRef,
+        closed: u32,
+        /// As in [`Record::StopDone`].
+        finished: Vec<Finished>,
     },
 }
 
@@ -367,9 +380,12 @@ impl Record {
         }
     }
 
-    /// The fills that finished while the cancel-all which this answers was waiting.
+    /// What the orders of the stop that this ends have still traded.
     pub fn finished(&self) -> &[Finished] {
-        if let Record::StopDone { finished, .. } = self { finished } else { &[] }
+        match self {
+            Record::StopDone { finished, .. } | Record::SwitchDone { finished, .. } => finished,
+            _ => &[],
+        }
     }
 
     /// This record as the answer to a read, if it is one.
@@ -432,8 +448,10 @@ impl Record {
             | Record::Noted { owner, .. }
             | Record::Bonded { owner, .. }
             | Record::Pooled { owner, .. }
+            | Record::SwitchDone { owner, .. }
             | Record::Trickled { from: owner, .. }
             | Record::Account(AccountChange { account: owner, .. }) => visit(owner),
+            Record::Stopped { owner, under_way, .. } if !under_way.is_empty() => visit(owner),
             Record::Transferred { from, to, .. } | Record::FeePaid { from, to, .. } => {
                 [from, to].into_iter().for_each(visit)
             }

@@ -1,10 +1,11 @@
 """What groups certify. Order is part of the format."""
 
 from collections.abc import Callable
+from typing import Annotated
 
 from .filled import Filled as Filled
 from .filled import Share as Share
-from .postcard import TimedFlag
+from .postcard import After, TimedFlag
 from .steps import Fill, FillId, Message, Step
 from .wire import (
     U8,
@@ -610,9 +611,12 @@ class Effects:
 
 @struct
 class Stopped:
+    """A cancel-all, or with no `by` a fired switch. The fills `under_way` follow their course."""
+
     owner: PublicKey
     market: U16 | None
     by: Id | None
+    under_way: Annotated[tuple[FillId, ...], After(b"\x01", ())] = ()
 
 
 @struct
@@ -662,6 +666,16 @@ class Finished:
 class StopDone(Acknowledged):
     """A cancel-all that had to wait for fills, which then settled."""
 
+    finished: tuple[Finished, ...]
+
+
+@struct
+class SwitchDone:
+    """The fills that the switch which fired at `stopped` found under way have all ended."""
+
+    owner: PublicKey
+    stopped: Ref
+    closed: U32
     finished: tuple[Finished, ...]
 
 
@@ -767,6 +781,7 @@ Record = (
     | Tape
     | SharedStep
     | Salt
+    | SwitchDone
 )
 
 
@@ -790,7 +805,9 @@ def concerns(record: object, account: bytes) -> bool:
     match record:
         case Escrowed() | Completed() | Closed() | Closing() | Released() | Bonded() | Noted():
             return record.owner == account
-        case Pooled(owner=owner) | Trickled(from_=owner):
+        case Stopped():
+            return record.owner == account and bool(record.under_way)
+        case Pooled(owner=owner) | Trickled(from_=owner) | SwitchDone(owner=owner):
             return owner == account
         case Transferred() | FeePaid():
             return account in (record.from_, record.to)

@@ -57,6 +57,10 @@ impl Fills {
         self.to_fund = Some(sweep);
     }
 
+    pub fn get(&self, id: FillId) -> Option<&Fill> {
+        self.open.get(&id)
+    }
+
     /// Takes an open fill out, until [`Replay::keep_or_end`].
     pub fn take(&mut self, id: FillId) -> Option<Fill> {
         self.open.remove(&id)

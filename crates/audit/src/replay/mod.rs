@@ -15,6 +15,7 @@ mod stops;
 mod streams;
 mod switches;
 mod tape;
+mod under_way;
 
 use crate::{
     GroupReport, GroupSummary, Network, Violation,
@@ -43,6 +44,7 @@ pub(crate) struct Replay {
     bonds: crate::Map<ActionId, bonds::Bond>,
     stops: stops::Stops,
     switches: switches::Switches,
+    under_way: under_way::UnderWay,
     vacated: Option<replacing::Vacated>,
     fills: fills::Fills,
     awaited: answers::Awaited,
@@ -68,6 +70,7 @@ impl Replay {
             bonds: Default::default(),
             stops: Default::default(),
             switches: Default::default(),
+            under_way: Default::default(),
             vacated: None,
             fills: Default::default(),
             awaited: Default::default(),
@@ -135,7 +138,12 @@ impl Replay {
             Record::PartlyAdmitted { request, skipped } => self.admitted(request, &skipped),
             Record::Duplicate(duplicate) => self.actions.pass_over(duplicate.id),
             Record::Effects(effects) => self.effects(&effects),
-            Record::Stopped { owner, market, by } => self.stopped(owner, market, by),
+            Record::Stopped { owner, market, by, under_way } => {
+                self.stopped(owner, market, by)?;
+                self.note_under_way(owner, by, under_way);
+                Ok(())
+            }
+            Record::SwitchDone { owner, stopped, .. } => self.switch_done(owner, stopped),
             Record::Escrowed(receipt) => self.escrowed(&receipt),
             Record::Completed(completed) => self.completed(&completed),
             Record::Refused { id, reason, .. } => self.refused(id, reason),

@@ -1,6 +1,6 @@
 //! A fill that has its certificate: its trades against what was reserved and signed (F5, F7).
 
-use super::{Replay, fills::Fill};
+use super::{Replay, fills::Fill, orders::Order};
 use crate::{
     summary::{Settlement, shorten, spot},
     violation::{Check, fault, require},
@@ -100,6 +100,14 @@ impl Replay {
         // A sweep's certificate answers it, and may come before the stop that its settling follows.
         let is_over = fill.certified.is_none() && order.is_some_and(|it| self.stops.have_ended(it));
         require!(!is_over, CancelIsFinal, "{order_id} trades after its cancel-all was answered");
+        let has_traded = |it: &&Order| it.is_sweep && fill.certified.is_some();
+        let is_unlisted =
+            order.filter(|it| !has_traded(it)).is_some_and(|it| self.stops.leave_out(it, id));
+        require!(
+            !is_unlisted,
+            CancelIsFinal,
+            "{order_id} trades after a stop that did not list {id}"
+        );
         let was_held = lots > 0 && fill.use_up(order_id, index, lots);
         require!(was_held, NoOverfill, "fill {id} takes more of {order_id} than it held");
         if order.is_some_and(|order| !order.parts[index].named.is_empty()) {

@@ -5,7 +5,7 @@ use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Action, ActionId, MarketId, Millis, Rule, Stamp};
+use harbourline_types::{Account, Action, ActionId, FillId, MarketId, Millis, Rule, Stamp};
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
 const SESSIONS: usize = 4;
@@ -39,6 +39,8 @@ struct Stop {
     earlier: Box<[ActionId]>,
     /// The later stops of its market that other sessions, or the switch, have made.
     successors: usize,
+    /// The fills that it found under way, if its record has them all.
+    listed: Option<Vec<FillId>>,
 }
 
 impl Stop {
@@ -81,6 +83,19 @@ impl Stops {
     pub fn spare(&self, order: &Order) -> bool {
         let mut met = self.of(order).filter(|it| order.number <= it.through && it.is_for(order));
         met.next().is_some() && !self.cover(order)
+    }
+
+    /// Gives the owner's last stop its list of fills.
+    pub fn list(&mut self, owner: &Account, fills: Vec<FillId>) {
+        if let Some(stop) = self.0.get_mut(owner).and_then(|all| all.last_mut()) {
+            stop.listed = Some(fills);
+        }
+    }
+
+    /// Whether a stop has ended the order, and did not list `fill`.
+    pub fn leave_out(&self, order: &Order, fill: FillId) -> bool {
+        let lacks = |stop: &Stop| stop.listed.as_ref().is_some_and(|all| !all.contains(&fill));
+        self.of(order).any(|stop| stop.covers(order) && lacks(stop))
     }
 
     pub fn acknowledge(&mut self, owner: &Account, id: ActionId) {
@@ -149,6 +164,7 @@ impl Replay {
             seen,
             earlier,
             successors: 0,
+            listed: None,
         });
         Ok(())
     }

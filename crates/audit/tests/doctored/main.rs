@@ -420,8 +420,10 @@ fn an_offer_is_claimed_or_a_switch_set_again_though_that_is_due() {
 fn a_switch_fires_that_was_never_set_or_is_not_due() {
     let Party { order: id, owner } = party(0, 0, 5);
     let set = Story::trade().admitted(0, 0, 5, Action::CancelAllAfter { after_ms: Some(1) });
-    let (rules, fired) =
-        (Record::Rules(Rules::NEWEST), Record::Stopped { owner, market: None, by: None });
+    let (rules, fired) = (
+        Record::Rules(Rules::NEWEST),
+        Record::Stopped { owner, market: None, by: None, under_way: Vec::new() },
+    );
     rejects_addition(vec![rules.clone(), fired.clone()], StaysFillable);
     rejects_addition(
         vec![rules, set, Record::Acknowledged { id, owner, closed: 0 }, fired],

@@ -141,7 +141,7 @@ impl Rig {
     /// Has a cancel-all close `count` orders that the session never had.
     fn stop_others(&mut self, id: ActionId, count: u32, is_answered: bool) -> &mut Rig {
         let owner = self.wire.state.account;
-        self.record(Record::Stopped { owner, market: None, by: Some(id) });
+        self.record(Record::Stopped { owner, market: None, by: Some(id), under_way: vec![] });
         for _ in 0..count {
             let order = ActionId::new(BASE, 1, &owner, self.history.len() as u64);
             let cause = CloseCause::CancelAll;

@@ -8,7 +8,7 @@ use crate::bounds::MAX_WAITING;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::tables::Mark;
-use harbourline_types::{Finished, MarketId, Output, Party, Reason, Record, Request};
+use harbourline_types::{MarketId, Output, Party, Reason, Request};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -30,9 +30,9 @@ impl Exchange {
         }
         let earlier = request.identified().take(position).map(|(id, _)| (&id).into()).collect();
         let signed = Signing::of(request, self.cx.group, out.height());
-        let purge =
+        let mut purge =
             Purge { id: Some(party.order), market, signed, earlier, ..Purge::of_switch(out) };
-        self.stop(party.owner, &purge, out);
+        self.stop(party.owner, &mut purge, out);
         let Some(account) = account.filter(|_| self.accounts.has_funds(&party.owner)) else {
             self.acknowledge(party, 0, out);
             return Ok(());
@@ -50,7 +50,6 @@ impl Exchange {
 
     /// Shares what is left of the commit's allowance among the accounts, and then among their purges.
     pub(crate) fn continue_purges(&mut self, out: &mut Output) {
-        self.give_up_stopped_fills(out);
         self.purges.note_stopped_takers(&self.takers);
         let owners = self.purges.owners();
         let (closes, withdrawals) = (self.purges.closes_left, self.withdrawals());
@@ -93,22 +92,8 @@ impl Exchange {
         self.follow_through(out);
         while purge.closing.pop_if(|key| self.offers.find(key).is_none()).is_some() {}
         let Some(purge) = self.purges.advance(owner, at, purge) else { return true };
-        if let Some(order) = purge.id {
-            let party = Party { order, owner: *self.accounts.key(owner) };
-            self.answer_stop(party, purge, out);
-        }
+        self.tell_stop_done(*self.accounts.key(owner), purge, out);
         false
-    }
-
-    fn answer_stop(&mut self, party: Party, purge: Purge, out: &mut Output) {
-        let (Party { order: id, owner }, closed) = (party, purge.closed);
-        let list = |((fill, order), lots)| Finished { fill, order, lots };
-        let finished: Vec<_> = purge.finished.into_iter().map(list).collect();
-        if finished.is_empty() {
-            self.acknowledge(party, closed, out);
-        } else {
-            self.actions.answer(&id, Record::StopDone { id, owner, closed, finished }, 0, out);
-        }
     }
 
     fn purge_next(&mut self, owner: AccountNo, purge: &mut Purge, out: &mut Output) {

@@ -145,15 +145,10 @@ impl Exchange {
     }
 
     pub(crate) fn expire(&mut self, out: &mut Output) {
-        let mut is_any_held = false;
         for _ in 0..CLOSES_PER_COMMIT {
             let due = self.offers.next_expiry().filter(|(time, _)| *time <= out.time());
             let Some((_, slot)) = due else { break };
             self.close(slot, CloseCause::Expired, out);
-            is_any_held |= self.offers.get(slot).is_some();
-        }
-        if is_any_held {
-            self.give_up_expired_claims(out);
         }
         self.follow_through(out);
         self.withdraw_expired(out);

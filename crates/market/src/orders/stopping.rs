@@ -1,26 +1,27 @@
-//! A cancel-all or a fired switch ends every order that was signed before it, wherever that order
-//! is: on its way here, waiting, in a fill or in the book (O8).
+//! A cancel-all or a fired switch ends every order that was signed before it: on its way here,
+//! waiting or in the book. It leaves alone a fill that has opened, lists it, and tells its end (O8).
 
 use crate::accounts::AccountNo;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
-use crate::book::offer::Offer;
-use crate::claims::hold::Hold;
+use crate::book::offer::Slot;
+use crate::book::owners::Pick;
 use crate::exchange::Exchange;
-use crate::haste::GRACE_MS;
 use crate::purges::Purge;
-use crate::waits::Timer;
+use harbourline_types::limits::MAX_FINISHED;
 use harbourline_types::{
-    Account, Action, ActionId, CloseCause, FillId, Leg, Output, Reason, Record, Request,
-    TimeInForce,
+    Account, Action, ActionId, FillId, Finished, Output, Party, Reason, Record, Request,
 };
-use std::iter::repeat;
+use std::collections::BTreeSet;
 
 impl Exchange {
     /// Bars the owner's earlier orders that have yet to be escrowed.
-    pub(crate) fn stop(&mut self, owner: Account, purge: &Purge, out: &mut Output) {
+    pub(crate) fn stop(&mut self, owner: Account, purge: &mut Purge, out: &mut Output) {
         let Purge { id: by, market, signed, .. } = *purge;
-        out.push(Record::Stopped { owner, market, by });
+        let account = self.accounts.find(&owner);
+        let under_way = account.map(|it| self.fills_under_way(it, purge)).unwrap_or_default();
+        purge.has_listed = !under_way.is_empty();
+        out.push(Record::Stopped { owner, market, by, under_way });
         self.accounts.note_stop(&self.cx, out.height(), owner, market, signed.serial);
         let is_meant = |id: ActionId, request: &Request, action: &Action| {
             let is_later = Serial::of(request.stamp).follows(signed.serial) == Some(true);
@@ -30,7 +31,7 @@ impl Exchange {
         self.end_waiting(&owner, is_meant, Reason::Stopped, out);
     }
 
-    /// Refuses an order that a stop has ended, or that its owner's switch is about to.
+    /// Refuses an order that a stop has ended, or whose owner's switch is overdue.
     pub(super) fn check_stops(
         &mut self,
         owner: &Account,
@@ -38,91 +39,50 @@ impl Exchange {
         signed: Signing,
     ) -> Verdict {
         self.accounts.check_stops(&self.cx, owner, order, signed)?;
-        if self.accounts.find_overdue(&self.cx, owner).is_some() {
-            return Err(Reason::Stopped);
-        }
-
-        let claims = match order {
-            Action::Place(it) if it.tif == TimeInForce::Gtc => self.tops.crosses(&it.limit),
-            _ => order.only_takes(),
-        };
-        if claims { self.purges.haste.admit(&self.cx, &self.accounts, owner) } else { Ok(()) }
+        self.accounts.find_overdue(&self.cx, owner).map_or(Ok(()), |_| Err(Reason::Stopped))
     }
 
-    /// The purges that are to end an order which claims in this fill with funds of this group, each
-    /// with its owner.
-    fn purges_of_fill<'a>(
-        &'a self,
-        fill: FillId,
-        hold: &'a Hold,
-    ) -> impl Iterator<Item = (AccountNo, &'a Purge)> {
-        let may_rest = fill.home == self.cx.group && hold.open.kind.sweep().is_none();
-        let legs = if may_rest { &hold.open.legs[..] } else { &[] };
-        let offer = |leg: &Leg| Some(&self.offers[self.offers.slot_of(&leg.claimant.order)?]);
-        let of_offer = |it: &'a Offer| {
-            repeat(it.owner).zip(self.purges.purges_of((it.owner, it.placed()), |m| m == it.market))
+    /// The fills that hold an order which `purge` ends. A sweep that has its certificate has traded already.
+    fn fills_under_way(&self, owner: AccountNo, purge: &Purge) -> Vec<FillId> {
+        let takers = self.takers.of_owner(owner).filter(|it| !it.answered);
+        let takers = takers.filter(|it| purge.covers(it.placed(), |market| it.is_in(market)));
+        let mut fills: BTreeSet<_> = takers.filter_map(|taker| taker.fill).collect();
+        let is_ended = |slot: &Slot| {
+            let offer = &self.offers[*slot];
+            offer.owner == owner && purge.covers(offer.placed(), |market| market == offer.market)
         };
-        let taker = self.takers.get(&hold.first_leg().claimant.order).into_iter();
-        let of_taker = taker.flat_map(|it| repeat(it.owner).zip(self.purges.of_taker(Some(it))));
-        legs.iter().filter_map(offer).flat_map(of_offer).chain(of_taker)
+        // An owner may have a million offers, and a group tens of thousands of fills.
+        let holds = self.claims.holds();
+        if (self.accounts.get(owner).open_orders as usize) < holds.len() {
+            let pick = Pick { market: purge.market, ..Pick::default() };
+            let own =
+                self.offers.owned(owner, pick, None).map(|(_, slot, _)| slot).filter(is_ended);
+            fills.extend(own.flat_map(|slot| &self.offers[slot].activity().holders));
+        } else {
+            let held = holds.iter().filter(|(_, it)| it.reserved.iter().any(|it| is_ended(&it.0)));
+            fills.extend(held.map(|(fill, _)| fill));
+        }
+        fills.into_iter().take(MAX_FINISHED).collect()
     }
 
-    /// Gives up the fills in which stopped orders claim, unless this group is already Ready (F4).
-    pub(crate) fn give_up_stopped_fills(&mut self, out: &mut Output) {
-        if self.purges.is_empty() {
-            return;
-        }
-        let stopped = |fill: &FillId, hold: &Hold| {
-            let mut purges = self.purges_of_fill(*fill, hold).peekable();
-            purges.peek()?;
-            let since = self.cx.engine.undecided_since(*fill);
-            let mut switches =
-                purges.filter(|(_, it)| it.id.is_none()).map(|(owner, _)| owner).peekable();
-            let by_switch = switches.peek().is_some();
-            // One that is past its deadline has been given up, but may yet be appealed too late.
-
-            let due = since.map(|since| since + GRACE_MS).or(by_switch.then_some(0))?;
-            let hasty = switches.find(|owner| self.purges.haste.allows(&self.cx, Some(*owner)));
-            Some((*fill, due, by_switch, hasty))
-        };
-        let fills = self.claims.holds().iter().filter_map(|(fill, hold)| stopped(fill, hold));
-        let (fills, now) = (fills.collect::<Vec<_>>(), self.cx.now);
-        let young = fills.iter().filter(|(_, due, ..)| now < *due);
-        let mut users: Vec<_> = young.filter_map(|(.., hasty)| *hasty).collect();
-        for (fill, due, by_switch, _) in fills {
-            if now < due && by_switch {
-                self.purges.haste.charge(&self.cx, std::mem::take(&mut users));
-            } else if now < due {
-                self.cx.waits.set_timer(due, Timer::Stop);
-                continue;
+    /// Answers a cancel-all whose orders have all ended. A switch has something to add only if it
+    /// has listed fills.
+    pub(super) fn tell_stop_done(&mut self, owner: Account, purge: Purge, out: &mut Output) {
+        let list = |((fill, order), lots)| Finished { fill, order, lots };
+        let (closed, finished) =
+            (purge.closed, Vec::from_iter(purge.finished.into_iter().map(list)));
+        match purge.id {
+            Some(order) if finished.is_empty() => {
+                self.acknowledge(Party { order, owner }, closed, out)
             }
-            self.cx.engine.give_up(fill, out);
-            // A cancel-all's answer waits for the fill. Nothing tells a switch's owner to wait.
-            if by_switch {
-                self.cx.engine.appeal_soon(fill, out);
+            Some(id) => {
+                self.actions.answer(&id, Record::StopDone { id, owner, closed, finished }, 0, out);
             }
-            self.follow_through(out);
-        }
-    }
-
-    /// The same for offers that have expired while they claim, with the same grace (O11).
-    pub(crate) fn give_up_expired_claims(&mut self, out: &mut Output) {
-        let has_expired = |leg: &Leg| {
-            let offer = self.offers.slot_of(&leg.claimant.order).map(|slot| &self.offers[slot]);
-            offer.is_some_and(|offer| offer.activity().closing == Some(CloseCause::Expired))
-        };
-        let own = self.claims.holds().iter().filter(|(fill, hold)| {
-            fill.home == self.cx.group && hold.open.legs.iter().any(has_expired)
-        });
-        let due = own.filter_map(|(fill, _)| Some((*fill, self.cx.engine.undecided_since(*fill)?)));
-        let due: Vec<_> = due.collect();
-        for (fill, since) in due {
-            if self.cx.now < since + GRACE_MS {
-                self.cx.waits.set_timer(since + GRACE_MS, Timer::Stop);
-            } else {
-                self.cx.engine.give_up(fill, out);
-                self.follow_through(out);
+            None if purge.has_listed => {
+                let stopped = purge.began.record(self.cx.group);
+                out.push(Record::SwitchDone { owner, stopped, closed, finished });
             }
+            None => {}
         }
     }
 }

@@ -51,8 +51,8 @@ impl Exchange {
 
     pub(super) fn fire(&mut self, account: AccountNo, out: &mut Output) {
         self.accounts.disarm_switch(account);
-        let purge = Purge::of_switch(out);
-        self.stop(*self.accounts.key(account), &purge, out);
+        let mut purge = Purge::of_switch(out);
+        self.stop(*self.accounts.key(account), &mut purge, out);
         self.start_purge(account, purge, out);
     }
 }

@@ -59,12 +59,6 @@ impl Exchange {
         }
     }
 
-    /// The time until which a short switch waits for its owner's last claim, if it does (O8).
-    fn hold_switch(&mut self, owner: &Account, action: &Action) -> Option<Millis> {
-        let Action::CancelAllAfter { after_ms: Some(after) } = action else { return None };
-        self.purges.haste.hold_switch(self.cx.now, owner, *after)
-    }
-
     /// Whether the delay of `action` is still running. If so, the ledger wakes at its end.
     pub(super) fn is_delayed(
         &mut self,
@@ -73,7 +67,6 @@ impl Exchange {
         (since, has_waited): (Arrival, bool),
     ) -> bool {
         let until = since.time + self.delay_of(owner, action, has_waited);
-        let until = until.max(self.hold_switch(owner, action).unwrap_or(0));
         if self.cx.now < until {
             self.cx.waits.wake_by(until);
         }

@@ -58,93 +58,77 @@ fn a_switch_that_is_due_fires_before_its_accounts_next_request() {
     assert_eq!(outcome, (0, Err(Reason::Stopped)));
 }
 
+/// The fills that the last stop in `group` has listed, and the lots that its end says they traded.
+fn listed_and_traded(s: &Script, group: GroupId, trader: u64) -> (usize, Lots) {
+    let mut own = s.records(group).filter(|it| it.concerns(&account(trader)));
+    let listed = own.find_map(|record| match record {
+        Record::Stopped { under_way, .. } => Some(under_way),
+        _ => None,
+    });
+    let listed = listed.expect("the owner's history has the firing");
+    let (mut traded, mut told) = (0, None);
+    for record in own {
+        match record {
+            Record::Filled(it) => {
+                assert!(told.is_none() && listed.contains(&it.terms.fill), "a fill is not listed");
+                traded += it.terms.trades.iter().map(|trade| trade.lots).sum::<Lots>();
+            }
+            Record::SwitchDone { finished, .. } => {
+                told = Some(finished.iter().map(|it| it.lots).sum())
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(told, Some(traded), "the switch's end does not say what traded");
+    (listed.len(), traded)
+}
+
 #[test]
-fn a_switch_that_is_due_ends_its_accounts_claim_before_the_grant_is_heard() {
+fn a_switch_that_is_overdue_lists_its_accounts_claim_before_the_grant_is_heard() {
     let mut s = armed();
     s.rest(BUYER, buy(5, 1));
     until_due(&mut s, 15);
     let ioc = s.place(LAST, sell(5, 1), Ioc);
     s.finish();
-    let outcome = s.outcome(ioc);
-    assert_eq!(outcome, Err(Reason::Stopped));
-}
-
-/// Each of `strangers` in turn aims a switch at a fill of its own. Then trader 1's switch fires 100 ms
-/// into a fill. Gives the refusals, whether a grant could still make that fill 10 ms later, and what
-/// became of its order.
-fn after_hasty(strangers: [u64; 36]) -> (usize, bool, Result<Lots, Reason>) {
-    let mut s = Script::new(2, 40);
-    s.rest(0, sell(100, 100));
-    s.cut.insert(BASE);
-    let mut settings = Vec::new();
-    for stranger in strangers {
-        s.place(stranger, buy(100, 1), Fok);
-        settings.push(s.act(stranger, QUOTE, switch(0)));
-        s.run_for(7);
-    }
-    settings.push(s.act(1, QUOTE, switch(100)));
-    s.run_for(7);
-    let late = s.place(1, buy(100, 1), Fok);
-    s.run_for(110);
-    let fill = FillId { home: QUOTE, sequence: 37 };
-    let is_open = s.groups[1].exchange.engine().undecided_since(fill).is_some();
-    s.finish();
-    let refusals = settings.into_iter().filter(|id| s.outcome(*id).is_err()).count();
-    (refusals, is_open, s.outcome(late))
+    assert_eq!((s.outcome(ioc), listed_and_traded(&s, BASE, LAST)), (Ok(1), (1, 1)));
 }
 
 #[test]
-fn a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own() {
-    assert_eq!(after_hasty([2; 36]), (0, false, Err(Reason::Stopped)));
-}
-
-#[test]
-fn no_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration() {
-    let strangers = std::array::from_fn(|n| 2 + n as u64);
-    assert_eq!(after_hasty(strangers), (0, false, Err(Reason::Overloaded)));
-}
-
-/// Accounts 2 to 32 each end a fill with a switch. A maker's group is then 50 ms away.
-fn spent() -> Script {
+fn a_switch_cannot_back_out_of_a_claim_and_holds_up_nobody() {
     let mut s = Script::new(2, 40);
     s.rest(0, sell(100, 100));
-    for stranger in 2..33 {
-        s.place(stranger, buy(100, 1), Fok);
-        s.act(stranger, QUOTE, switch(0));
-        s.run_for(7);
-    }
     s.conditions.delay_ms = (50, 50);
-    s
-}
-
-#[test]
-fn past_the_ration_a_short_switch_waits_for_its_owners_last_claim_and_for_no_later_one() {
-    let mut s = spent();
-    let (sent, first) = (s.now, s.place(1, buy(100, 1), Ioc));
-    let setting = s.act(1, QUOTE, switch(0));
-    let mut later = Vec::new();
-    for tif in [Ioc, Fok, Gtc] {
-        s.run_for(60);
-        later.push(s.place(1, buy(100, 1), tif));
+    for trader in 1..40 {
+        let (sent, fok) = (s.now, s.place(trader, buy(100, 1), Fok));
+        let setting = s.act(trader, QUOTE, switch(0));
+        assert_eq!([setting, fok].map(|id| s.outcome(id)), [Ok(0), Ok(1)]);
+        assert!(s.answers[&setting].0 < sent + 55);
     }
-    assert_eq!([first, setting].map(|id| s.outcome(id)), [Ok(1), Ok(0)]);
-    assert_eq!(s.answers[&setting].0, sent + 50 + 250);
-    assert!(later.into_iter().all(|id| s.outcome(id) == Err(Reason::Overloaded)));
     s.finish();
+    (1..40).for_each(|trader| assert_eq!(listed_and_traded(&s, QUOTE, trader), (1, 1)));
 }
 
 #[test]
-fn past_the_ration_nothing_else_is_held_up() {
-    let mut s = spent();
-    let sent = s.now;
-    let short = s.act(1, QUOTE, switch(100));
-    s.run_for(2);
-    let quote = s.place(1, buy(50, 1), Gtc);
-    let taker = s.place(35, buy(100, 1), Ioc);
-    let long = s.act(35, QUOTE, switch(250));
+fn a_switch_lists_the_fills_that_hold_its_offers_however_many_it_has() {
+    for offers in [1, 9] {
+        let mut s = Script::new(2, 4);
+        s.flood(0, Order::new(sell(100, 9 / offers as u64), Gtc), offers);
+        s.rest(3, sell(101, 1));
+        s.act(0, BASE, switch(12));
+        [1, 1, 2].into_iter().for_each(|trader| _ = s.place(trader, buy(100, 1), Ioc));
+        s.finish();
+        assert_eq!(listed_and_traded(&s, BASE, 0), (3, 3));
+    }
+}
+
+#[test]
+fn a_switch_that_finds_no_fill_adds_nothing_to_its_owners_history() {
+    let mut s = Script::new(2, 1);
+    s.rest(0, sell(100, 1));
+    s.act(0, BASE, switch(0));
     s.finish();
-    assert_eq!([short, quote, long, taker].map(|id| s.outcome(id)), [Ok(0), Ok(0), Ok(0), Ok(1)]);
-    assert!([short, quote, long].iter().all(|id| s.answers[id].0 < sent + 55));
+    let own = s.records(BASE).filter(|it| it.concerns(&account(0)));
+    assert_eq!(own.filter(|it| !matches!(it, Record::Account(_))).count(), 2);
 }
 
 /// Drops what history need not keep, and counts the records of `owner`'s switch that are left.
@@ -196,8 +180,8 @@ fn a_switch_that_was_last_set_with_no_funds_holds_and_audits_once_there_are_some
     }
 }
 
-/// An ioc's grant is lost in a cut, and its owner's switch fires `after_ms` later. Gives its outcome.
-fn cut_off_after_the_grant(after_ms: Millis, cut: fn(&mut Script)) -> Result<Lots, Reason> {
+/// An ioc's grant is lost in a cut, and its owner's switch fires `after_ms` later. Gives what it trades.
+fn cut_off_after_the_grant(after_ms: Millis, cut: fn(&mut Script)) -> Option<Lots> {
     let mut s = Script::new(5, 2);
     s.rest(0, sell(100, 1));
     s.act(1, QUOTE, switch(after_ms));
@@ -206,40 +190,38 @@ fn cut_off_after_the_grant(after_ms: Millis, cut: fn(&mut Script)) -> Result<Lot
     cut(&mut s);
     s.run_for(6_000);
     s.finish();
-    s.outcome(ioc)
+    let mut later = s.records(QUOTE).skip_while(|it| !matches!(it, Record::Stopped { .. }));
+    later.find(|it| it.is_answer() && it.subject() == Some(ioc))?;
+    let (listed, traded) = listed_and_traded(&s, QUOTE, 1);
+    assert_eq!((listed, traded), (1, s.outcome(ioc).unwrap_or(0)), "{after_ms} ms");
+    Some(traded)
 }
 
 #[test]
-fn a_group_whose_switch_has_fired_is_the_first_to_ask_the_panel() {
-    for after_ms in (800..2_500).step_by(150) {
-        let outcome = cut_off_after_the_grant(after_ms, |s| _ = s.apart.insert((BASE, QUOTE)));
-        assert_eq!(outcome, Err(Reason::Stopped), "{after_ms} ms");
-    }
+fn a_fill_that_is_made_after_the_switch_of_a_group_that_is_cut_off_is_listed() {
+    assert_eq!(cut_off_after_the_grant(800, |s| _ = s.cut.insert(QUOTE)), Some(1));
 }
 
 #[test]
-#[should_panic(expected = "traded after its switch had fired")]
-fn known_issue_a_fill_is_made_after_the_switch_of_a_group_that_is_cut_off() {
-    let outcome = cut_off_after_the_grant(800, |s| _ = s.cut.insert(QUOTE));
-    assert_ne!(outcome, Ok(1), "the ioc traded after its switch had fired");
-}
-
-#[test]
-#[should_panic(expected = "traded after its switch had fired")]
-fn known_issue_a_fill_is_made_after_a_switch_if_the_other_group_has_already_asked_the_panel() {
-    // The groups are apart, and both reach the panel.
-    for after_ms in (2_500..3_200).step_by(50) {
-        let mut s = Script::new(5, 2);
-        s.rest(0, sell(100, 1));
-        s.act(1, QUOTE, switch(after_ms));
-        s.place(1, buy(100, 1), Ioc);
-        s.run_for(6);
+fn so_is_one_that_the_panel_decides_whenever_the_switch_fires() {
+    let part = |s: &mut Script| {
         s.apart.insert((BASE, QUOTE));
         s.conditions.delay_ms = (100, 100);
-        s.run_for(6_000);
-        s.finish();
-        let mut later = s.records(QUOTE).skip_while(|it| !matches!(it, Record::Stopped { .. }));
-        let has_traded = later.any(|it| matches!(it, Record::Filled(_)));
-        assert!(!has_traded, "the ioc traded after its switch had fired, at {after_ms} ms");
-    }
+    };
+    let times = (800..2_500).step_by(150).chain((2_500..3_200).step_by(50));
+    assert!(
+        times.filter_map(|after_ms| cut_off_after_the_grant(after_ms, part)).sum::<Lots>() > 20
+    );
+}
+
+#[test]
+fn a_switch_tells_when_the_fill_that_it_listed_has_been_aborted() {
+    let mut s = Script::new(5, 2);
+    s.rest(0, sell(100, 1));
+    s.cut.insert(BASE);
+    s.act(1, QUOTE, switch(800));
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    assert_eq!(s.outcome(ioc), Err(Reason::Stopped));
+    s.finish();
+    assert_eq!(listed_and_traded(&s, QUOTE, 1), (1, 0));
 }

@@ -40,7 +40,7 @@ pub fn check(world: &World, records: &Records) -> Result<()> {
     }
     let ran = admitted(world, records);
     let stop = |(at, time, record): &(RecordRef, Millis, Record)| {
-        let &Record::Stopped { owner, market, by } = record else { return None };
+        let &Record::Stopped { owner, market, by, .. } = record else { return None };
         let by = by.and_then(|id| ran.get(&id).copied());
         let not_before = not_before(world, (*at, *time), by);
         Some(Stop { at: *at, owner, market, by, not_before })
@@ -139,14 +139,19 @@ fn stopped_at(order: ActionId, records: &Records) -> Option<RecordRef> {
     found.map(|(at, ..)| *at)
 }
 
-/// The order is neither escrowed nor claimed after the stop. A cancel-all's answer lists what it has
-/// still traded, and it trades no more after that.
+/// The order is neither escrowed nor claimed after the stop, and trades only in fills that the stop
+/// has listed. The stop's end lists what it has still traded, and it trades no more after that.
 fn check_ended(
     order: ActionId,
     (stop, by): (RecordRef, Option<ActionId>),
     records: &Records,
 ) -> Result<()> {
     let (mut is_answered, mut traded) = (false, BTreeSet::new());
+    let under_way = records.iter().find_map(|(at, _, record)| match record {
+        Record::Stopped { under_way, .. } if *at == stop => Some(&under_way[..]),
+        _ => None,
+    });
+    let is_listed = |fill| under_way.is_some_and(|all| all.contains(&fill));
     for (at, _, record) in records.iter().filter(|(at, ..)| at.group == stop.group && *at > stop) {
         let goes_on = match record {
             Record::Escrowed(receipt) => receipt.id == order,
@@ -157,11 +162,12 @@ fn check_ended(
                 let mut trades = filled.terms.trades.iter();
                 let trades = trades.any(|it| [it.claimant.order, it.offer.order].contains(&order));
                 traded.extend(trades.then_some(filled.terms.fill));
-                trades && is_answered
+                trades && (is_answered || !is_listed(filled.terms.fill))
             }
             _ => false,
         };
         if matches!(record, Record::Acknowledged { id, .. } | Record::StopDone { id, .. } if Some(*id) == by)
+            || matches!(record, Record::SwitchDone { stopped, .. } if *stopped == stop)
         {
             let listed = record.finished().iter().filter(|it| it.order == order);
             let listed: BTreeSet<_> = listed.map(|it| it.fill).collect();

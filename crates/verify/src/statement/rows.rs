@@ -4,8 +4,8 @@ use super::cells::{number, text};
 use super::{AssetStatement, Statement};
 use crate::{AccountCommit, OwnTrade, Proven, Signed, request_in, saved::to_text};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Completed, Escrowed, FillStage, Filled, Genesis, GroupId,
-    Limit, Record, RecordRef, Scale,
+    Account, Action, ActionId, Atoms, Completed, Escrowed, FillId, FillStage, Filled, Genesis,
+    GroupId, Limit, Record, RecordRef, Scale,
 };
 use hashbrown::HashMap;
 
@@ -128,6 +128,18 @@ fn carrying(mut row: Row, prefix: &str, extract: &str) -> Vec<Row> {
     let more =
         pieces.map(|piece| Row { certificate: format!("{CONTINUED}{piece}"), ..Row::default() });
     [row].into_iter().chain(more).collect()
+}
+
+/// The first of some `fills`, so that a cell can hold them.
+fn listed(fills: impl Iterator<Item = FillId>) -> String {
+    const MOST: usize = 100;
+    let fills = std::collections::BTreeSet::from_iter(fills);
+    let first = Vec::from_iter(fills.iter().take(MOST).map(ToString::to_string)).join(" ");
+    match fills.len() {
+        0 => "none".to_owned(),
+        1..=MOST => first,
+        all => format!("{first} and {} more", all - MOST),
+    }
 }
 
 /// Makes the rows of one asset.
@@ -318,6 +330,17 @@ impl Sheet<'_> {
                 self.claiming.remove(order);
                 vec![about("released", order, format!("frees {}", self.scale.format(*amount)))]
             }
+            Record::Stopped { by, under_way, .. } => vec![Row {
+                entry: "stopped".into(),
+                order: by.map(|id| id.to_string()).unwrap_or_default(),
+                note: format!("fills under way: {}", listed(under_way.iter().copied())),
+                ..blank.clone()
+            }],
+            Record::SwitchDone { finished, .. } => vec![Row {
+                entry: "switch done".into(),
+                note: format!("fills that traded: {}", listed(finished.iter().map(|it| it.fill))),
+                ..blank.clone()
+            }],
             &Record::Pooled { transfers, amount, .. } => vec![Row {
                 entry: "transfer".into(),
                 amount: self.amount(amount, true),

@@ -1,0 +1,57 @@
+//! A stop lists each fill that still holds one of its orders, and a switch tells of their end (O8).
+
+use super::Replay;
+use crate::Map;
+use crate::violation::{Check, fault, require};
+use harbourline_types::{Account, ActionId, FillId, RecordRef, Rules, limits::MAX_FINISHED};
+
+/// The first rules under which a stop lists its fills.
+const SINCE: Rules = Rules(5);
+
+/// The switches that have listed fills and not yet told of their end, by their records.
+#[derive(Default)]
+pub(super) struct UnderWay(Map<RecordRef, Firing>);
+
+struct Firing {
+    owner: Account,
+    fills: Vec<FillId>,
+    /// The number of the last order that was escrowed before it.
+    through: u64,
+}
+
+impl Replay {
+    /// Follows [`Replay::stopped`].
+    pub(super) fn note_under_way(
+        &mut self,
+        owner: Account,
+        by: Option<ActionId>,
+        fills: Vec<FillId>,
+    ) {
+        if self.rules >= SINCE && fills.len() < MAX_FINISHED {
+            self.stops.list(&owner, fills.clone());
+        }
+        if by.is_none() && !fills.is_empty() {
+            self.under_way
+                .0
+                .insert(self.at, Firing { owner, fills, through: self.orders.arrivals });
+        }
+    }
+
+    pub(super) fn switch_done(&mut self, owner: Account, stopped: RecordRef) -> Check {
+        let firing = self.under_way.0.remove(&stopped).filter(|it| it.owner == owner);
+        let Firing { fills, through, .. } = firing
+            .ok_or_else(|| fault!(TrueRecords, "no switch of {owner}'s waits at {stopped}"))?;
+        for id in fills {
+            let Some(fill) = self.fills.get(id) else { continue };
+            let mut held = fill.reservations.iter().filter_map(|it| self.orders.get(&it.order));
+            // A sweep has traded once it is certified.
+            let goes_on = held.any(|it| {
+                it.owner == owner
+                    && it.number <= through
+                    && !(it.is_sweep && fill.certified.is_some())
+            });
+            require!(!goes_on, CancelIsFinal, "{owner}'s switch is done, though fill {id} goes on");
+        }
+        Ok(())
+    }
+}
