@@ -959,7 +959,7 @@ components:
         client_id: {type: [string, "null"]}
         trades: {type: array, items: {$ref: "#/components/schemas/OwnTrade"}}
         paged: {type: boolean, description: "True if there were too many trades to list. `record.fills` has the place of each fill, for /v1/records."}
-        reason: {$ref: "#/components/schemas/Reason"}
+        reason: {$ref: "#/components/schemas/Reason", description: "Why it was refused. An order that is `cancelled` or `unfilled` has one unless no more was offered."}
         market: {type: [string, "null"]}
         filled: {type: [string, "null"]}
         resting: {type: [string, "null"]}
@@ -1138,7 +1138,7 @@ components:
         |---|---|---|
         | admitted | owner, signer, admit_by, actions (each an Action with `id`), and `skipped` if the actions at those positions did not run | What the owner signed. |
         | escrowed | id, owner, amount, offer (a Limit or null), claiming | The escrow receipt. It is the answer unless `claiming`. |
-        | completed | id, owner, receipt, fills (places), filled_lots, resting_lots | An arriving order has taken all that it will. |
+        | completed | id, owner, receipt, fills (places), filled_lots, resting_lots, reason (or null) | An arriving order has taken all that it will. `reason` says why size was released that might have traded. |
         | refused | id, owner, reason, message | The action is over and changed nothing. |
         | closed | order, owner, cause, cancel (id or null), filled_lots, released_lots | The order left the book; nothing fills after this. It answers a cancel. |
         | closing | order, owner, cause, cancel, released_lots | It left the book, but fills hold some of its size. |

@@ -108,7 +108,7 @@ formats! {
     pub enum Record {
         Admitted,
         Escrowed { id: Id, owner: Key, amount: u64, offer: Option<Limit>, claiming: bool },
-        Completed { id: Id, owner: Key, receipt: Ref, fills: Vec<Ref>, filled: u64, resting: u64 },
+        Completed { id: Id, owner: Key, receipt: Ref, fills: Vec<Ref>, filled: u64, resting: u64, reason: Option<Reason> },
         Refused { id: Id, owner: Key, reason: Reason },
         Closed { order: Id, owner: Key, cause: Cause, filled: u64, released: u64 },
         NothingToCancel { id: Id, owner: Key, order: Id, fate: Fate },

@@ -80,6 +80,15 @@ fn later_records() -> Vec<Record> {
             time,
         }]),
         Record::Reading { id, query, reading: Reading::Watermark(mark) },
+        Record::Completed(Completed {
+            id,
+            owner,
+            receipt: at,
+            fills: vec![],
+            filled: 0,
+            resting: 0,
+            reason: Some(Reason::FillAborted),
+        }),
         Record::Stopped { owner, market: None, by: None, under_way: vec![fill] },
         Record::SwitchDone {
             owner,
@@ -200,6 +209,7 @@ fn records() -> Vec<Record> {
             fills: vec![at],
             filled: 3,
             resting: 1,
+            reason: None,
         }),
         Record::Refused { id, owner, reason: Reason::InsufficientFunds },
         Record::Refused { id, owner, reason: Reason::Superseded },

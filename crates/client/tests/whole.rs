@@ -115,7 +115,15 @@ async fn an_answer_whose_first_records_are_pruned_is_not_called_forged() {
         let receipt = ledger.say(group, Record::Escrowed(escrowed));
         ledger.commit();
         ledger.time += 5;
-        let completed = Completed { id, owner, receipt, fills: Vec::new(), filled: 0, resting: 0 };
+        let completed = Completed {
+            id,
+            owner,
+            receipt,
+            fills: Vec::new(),
+            filled: 0,
+            resting: 0,
+            reason: None,
+        };
         let at = ledger.say(group, Record::Completed(completed));
         ledger.commit();
         (id, at, opened)

@@ -13,7 +13,9 @@ use crate::trading::Trading;
 use crate::wire::Wire;
 use harbourline_client::{AccountCommit, OwnTrade};
 use harbourline_console::remark;
-use harbourline_types::{ActionId, CloseCause, Escrowed, Millis, Reason, Record, RecordRef};
+use harbourline_types::{
+    ActionId, CloseCause, Completed, Escrowed, Millis, Reason, Record, RecordRef,
+};
 
 /// The ExecRestatementReason for an order that has less size than was asked for.
 const PARTIAL_DECLINE: u8 = 5;
@@ -39,7 +41,7 @@ impl Trading {
         record: &Record,
         (at, time): (RecordRef, Millis),
     ) {
-        let unfilled = match record {
+        let (unfilled, reason) = match record {
             Record::Escrowed(receipt) => return self.take_receipt(wire, receipt, time),
             Record::Closed(closed) => {
                 if closed.cause == CloseCause::CancelAll {
@@ -62,15 +64,16 @@ impl Trading {
             Record::Closing { order, cause: CloseCause::CancelAll, .. } => {
                 return self.note_swept(wire, (*order, false), (at, time));
             }
-            Record::Completed(completed) => completed.id,
-            Record::Released { order, .. } => *order,
+            Record::Completed(completed) => (completed.id, completed.reason),
+            Record::Released { order, .. } => (*order, None),
             _ => return,
         };
         // An order that may rest ends with a Closed record, or its last fill.
         let Some(mut order) = wire.state.holding(unfilled) else { return };
         let of_replacement = order.replacement_by(unfilled).map(|it| it.terms.is_immediate());
         if of_replacement.unwrap_or(order.terms.is_immediate()) {
-            let why = "the rest did not fill".into();
+            let mut why = "the rest did not fill".to_owned();
+            why.extend(reason.map(|it| format!(", since {}", Completed::explain(it))));
             self.take_execution(wire, unfilled, Execution::Close { end: End::Canceled, why, time });
         }
     }

@@ -218,6 +218,20 @@ pub struct Completed {
     pub filled: Lots,
     /// What stays in the book. All other size is released.
     pub resting: Lots,
+    /// Why size was released that might have traded. There is none if no more was offered (O10).
+    #[serde(with = "crate::later::trailing")]
+    pub reason: Option<Reason>,
+}
+
+impl Completed {
+    /// Its `reason` in words. Those of a refusal could say that nothing has changed.
+    pub fn explain(reason: Reason) -> String {
+        match reason {
+            Reason::Stopped => "a cancel-all or a dead man's switch ended it".to_owned(),
+            Reason::CancelledFirst => "a cancel ended it".to_owned(),
+            other => other.to_string(),
+        }
+    }
 }
 
 /// An order has left the book unfilled or part filled. Nothing fills after this record (O4).

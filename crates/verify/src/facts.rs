@@ -176,6 +176,8 @@ pub struct OrderFacts {
     pub resting: Lots,
     /// What neither filled, rests nor was counted for a replaced order, if the signed size is known.
     pub released: Option<Lots>,
+    /// Why that was released, unless no more was offered. [`Completed::explain`] has it in words.
+    pub reason: Option<Reason>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -417,6 +419,7 @@ impl Case<'_> {
             filled: 0,
             resting: limit.lots,
             released: Some(0),
+            reason: None,
         })
     }
 
@@ -455,7 +458,7 @@ impl Case<'_> {
             _ => None,
         };
         let market = limit.map(|limit| limit.market).or_else(|| only_market(self.trades()));
-        Ok(OrderFacts { status, limit, market, filled, resting, released })
+        Ok(OrderFacts { status, limit, market, filled, resting, released, reason: done.reason })
     }
 
     /// Whether an ioc for `filled` lots can have these totals, at its limit or better and its fee.

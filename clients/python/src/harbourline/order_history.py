@@ -23,7 +23,7 @@ from .results import BareOrder, Order, Trade
 from .streams import follow
 from .times import with_trade_times
 from .trades import fee_on
-from .wire import Action, Id, Limit, Place, Side, Sweep, Take
+from .wire import Reason, Action, Id, Limit, Place, Side, Sweep, Take
 
 Signed = tuple[Action, str | None]
 
@@ -39,6 +39,7 @@ class _Life:
     changed_at: int = 0
     is_answered_for_good: bool = False
     has_release: bool = False
+    reason: Reason | None = None
     ended_legs: set[tuple[str, Side, str]] = field(default_factory=set)
 
     @property
@@ -202,6 +203,7 @@ class OrderHistory:
                     life.has_release &= not is_later
                 case r.Completed(id=id, resting=resting):
                     self._lives[id].is_answered_for_good |= not resting
+                    self._lives[id].reason = record.reason
                 case r.Closed(order=id):
                     self._lives[id].is_answered_for_good = True
                 case r.Released(order=id):
@@ -249,7 +251,7 @@ class OrderHistory:
         is_open = not is_over and counted + filled < limit.lots
         order = views.order(network, id, limit, (counted, filled), is_open, life.placed_at)
         in_doubt = self.in_doubt if is_open else ()
-        return replace(order, as_of=life.changed_at, trades=trades, in_doubt=in_doubt)
+        return replace(order, as_of=life.changed_at, trades=trades, in_doubt=in_doubt, reason=life.reason)
 
     def _legs(self, id: Id, sweep: Sweep, client_id: str | None) -> list[Order]:
         """One order for each side of a market. Only its home lists a sweep that is unfilled."""

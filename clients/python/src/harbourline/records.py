@@ -386,6 +386,7 @@ class Completed:
     fills: tuple[Ref, ...]
     filled: int
     resting: int
+    reason: Annotated[Reason | None, After(b"\x01\x01")] = None
 
 
 @struct

@@ -8,7 +8,7 @@ from typing import Literal, NamedTuple, TypedDict, TypeVar, get_args
 from .network import Amount
 from .records import Record
 from .steps import FillCertificate
-from .wire import Side, TimeInForce, struct
+from .wire import Reason, Side, TimeInForce, struct
 
 T = TypeVar("T")
 SideName = Side | Literal["buy", "sell"]
@@ -131,7 +131,8 @@ class Order:
     that this one replaced had filled or reserved.
     A leg of a sweep has the sweep's id, and in `sweep` the symbols of all its legs.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
-    account's own offers that gave way to it.
+    account's own offers that gave way to it. `reason` says why the rest of an order that never
+    rests was released, unless no more was offered.
     """
 
     id: str
@@ -155,6 +156,7 @@ class Order:
     cancelled_own: tuple[str, ...] = ()
     in_doubt: tuple[str, ...] = ()
     sweep: tuple[str, ...] = ()
+    reason: Reason | None = None
 
 
 @struct

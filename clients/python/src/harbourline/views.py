@@ -92,6 +92,7 @@ def placed(
         else None,
         totals=_totals(network, answer, action.limit),
         cancelled_own=answer.own_offers,
+        reason=done.reason if isinstance(done, r.Completed) else None,
     )
 
 

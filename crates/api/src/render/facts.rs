@@ -2,7 +2,7 @@
 
 use super::{Render, maybe, merge, text};
 use harbourline_client::{Effect, Facts, OrderFacts, OwnTrade};
-use harbourline_types::{Account, Atoms, GroupId, Party, Side, Totals};
+use harbourline_types::{Account, Atoms, Completed, GroupId, Party, Side, Totals};
 use serde_json::{Value, json};
 
 /// In the quote asset.
@@ -46,13 +46,15 @@ impl Render {
                 "reserved": size(old.reserved), "counted": size(old.counted),
             })
         });
-        json!({
+        let why = |reason| json!({ "reason": reason, "message": Completed::explain(reason) });
+        let sizes = json!({
             "market": order.market.and_then(|market| self.market(market)),
             "filled": size(order.filled), "resting": size(order.resting),
             "released": order.released.and_then(size), "replaced": replaced,
             "totals": self.totals(facts, order),
             "own_offers_cancelled": facts.own_offers.iter().map(text).collect::<Value>(),
-        })
+        });
+        merge(sizes, order.reason.map_or(json!({}), why))
     }
 
     /// The group's own totals, or else the sums over the trades at hand.

@@ -20,8 +20,9 @@ const ENDINGS = {
     trades.length > 0
       ? `The other ${resting} ${isFresh ? "is in" : "went into"} the book.`
       : `Escrowed, and ${isFresh ? "resting in" : "went into"} the book.`,
-  unfilled: () => "Nothing was offered at that price.",
-  cancelled: ({ order, released }) => (order ? "Cancelled." : `The other ${released} did not fill, and is released.`),
+  unfilled: ({ message }) => (message ? `Nothing traded, since ${message}.` : "Nothing was offered at that price."),
+  cancelled: ({ order, released, message }) =>
+    order ? "Cancelled." : `The other ${released} did not fill, and is released${message ? `, since ${message}` : ""}.`,
   refused: ({ message }) => `Refused: ${message}.`,
   nothing_to_cancel: () => "The order was no longer open.",
 };

@@ -438,7 +438,15 @@ fn an_arriving_offer_that_is_neither_stopped_nor_expired_does_not_rest() {
     let Record::Escrowed(receipt) = &mut records[1] else { panic!() };
     receipt.claiming = true;
     let (receipt, fills) = (at(0, 5, 1), Vec::new());
-    records.push(Record::Completed(Completed { id, owner, receipt, fills, filled: 0, resting: 0 }));
+    records.push(Record::Completed(Completed {
+        id,
+        owner,
+        receipt,
+        fills,
+        filled: 0,
+        resting: 0,
+        reason: None,
+    }));
     rejects_addition(records, StaysFillable);
 }
 

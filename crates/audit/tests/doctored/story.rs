@@ -87,7 +87,7 @@ fn filled(fill: FillId, trades: &[Trade], proof: &[RecordRef], stage: FillStage)
 
 fn completed(Party { order: id, owner }: Party, filled: Lots) -> Record {
     let (receipt, fills) = (at(id.group.0, 1, 1), Vec::new());
-    Record::Completed(Completed { id, owner, receipt, fills, filled, resting: 0 })
+    Record::Completed(Completed { id, owner, receipt, fills, filled, resting: 0, reason: None })
 }
 
 pub const FILL: FillId = FillId { home: GroupId(1), sequence: 1 };

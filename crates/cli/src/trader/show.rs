@@ -101,6 +101,10 @@ impl<'a> Names<'a> {
             }
             json["released"] = released.into();
         }
+        if let Some(reason) = order.reason {
+            detail += &format!(", since {}", harbourline_types::Completed::explain(reason));
+            json["reason"] = json!(reason);
+        }
         if let Some(limit) = &order.limit {
             let [market, side, size, price] = self.limit(limit);
             let asked = format!("{side} {size} {market} at {price}");

@@ -164,6 +164,7 @@ impl Ledger {
                     let fill = self.fill(Party { order: id, owner }, order.limit);
                     let (filled, fills) = (order.limit.lots, vec![fill]);
                     Record::Completed(Completed {
+                        reason: None,
                         id,
                         owner,
                         receipt: fill,

@@ -86,7 +86,7 @@ impl Exchange {
         let claimant = filled.terms.trades.first().map(|trade| trade.claimant.owner);
         out.push_filled(filled, claimant);
         if let Some(order) = self.taker_in(fill).filter(|order| order.group == self.cx.group) {
-            self.complete(&order, out);
+            self.complete(&order, None, out);
             let open = self.takers[&order].open.clone();
             self.desk().leave_line(&order, &open);
         }

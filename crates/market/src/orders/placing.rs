@@ -218,7 +218,7 @@ impl Exchange {
             let (mut fills, filled) =
                 (activity.arriving.take().unwrap_or_default(), activity.filled);
             fills.extend(effects);
-            let completed = Completed { id, owner, receipt, fills, filled, resting };
+            let completed = Completed { id, owner, receipt, fills, filled, resting, reason: None };
             activity.completed = Some(Mark::from(out.push(Record::Completed(completed))));
         });
     }

@@ -139,7 +139,10 @@ impl Exchange {
         let refusal = failure.filter(|_| changed_nothing && !found_nothing);
         if refusal.is_none() && !taker.answered {
             self.feeds.tape.taker_ended(taker, self.cx.now);
-            self.complete(order, out);
+            let is_cancelled =
+                failure == Some(Reason::Contended) && self.cx.waits.has(ForEnd(*order));
+            let reason = if is_cancelled { Some(Reason::CancelledFirst) } else { failure };
+            self.complete(order, reason.filter(|_| !found_nothing), out);
         }
         // A Completed record stands for the release too, except a sweep's.
         let taker = self.unstake(order, refusal.is_some() || !is_partial, out);
@@ -153,7 +156,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn complete(&mut self, order: &ActionId, out: &mut Output) {
+    pub(crate) fn complete(&mut self, order: &ActionId, reason: Option<Reason>, out: &mut Output) {
         let group = self.cx.group;
         let taker = self.takers.get_mut(order);
         taker.answered = true;
@@ -161,7 +164,7 @@ impl Exchange {
         let (receipt, mut fills, filled) =
             (taker.receipt.record(group), taker.fills.clone(), taker.filled);
         fills.extend(self.takers.tell_effects(Party { order: id, owner }, out));
-        let completed = Completed { id, owner, receipt, fills, filled, resting: 0 };
+        let completed = Completed { id, owner, receipt, fills, filled, resting: 0, reason };
         self.actions.answer(order, Record::Completed(completed), filled, out);
         self.answer_watchers(order, out);
     }

@@ -192,20 +192,40 @@ fn an_ioc_names_all_of_more_own_offers_than_it_could_set_aside() {
 }
 
 #[test]
-#[should_panic(expected = "as if the book were empty")]
-fn known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted() {
-    let answer = |is_cut| {
+fn an_aborted_ioc_that_replaced_an_order_says_that_it_was_aborted() {
+    let reason = |is_cut| {
         let mut s = Script::new(5, 1);
         let bid = s.rest(0, buy(100, 10));
         s.cut.extend(Some(BASE).filter(|_| is_cut));
         let ioc = s.order(0, replacing(bid, buy(102, 10), Ioc));
-        s.answer(ioc)
+        let Record::Completed(completed) = s.answer(ioc) else { panic!("it was refused") };
+        completed.reason
     };
-    assert_ne!(answer(true), answer(false), "it is answered as if the book were empty");
+    assert_eq!([true, false].map(reason), [Some(Reason::FillAborted), None]);
+}
+
+#[test]
+fn an_ioc_that_is_ended_between_two_fills_says_by_what() {
+    for reason in [Reason::Stopped, Reason::CancelledFirst] {
+        let mut s = Script::new(2, 2);
+        (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
+        s.flood(1, Order::new(sell(100, 1), Gtc), 1_025);
+        let order = s.place(0, buy(100, 2_000), Ioc);
+        s.run_for(2);
+        let is_stop = reason == Reason::Stopped;
+        s.act(
+            0,
+            QUOTE,
+            if is_stop { Action::CancelAll { market: None } } else { Action::Cancel { order } },
+        );
+        let Record::Completed(completed) = s.answer(order) else { panic!("it was refused") };
+        s.finish();
+        assert_eq!((completed.filled, completed.reason), (1_024, Some(reason)));
+    }
 }
 
 /// An ioc finds `first` offers of `maker`'s and no others. Or there is one more, but its second fill
-/// is aborted. Asserts that the two answers differ in more than the own offers that they list.
+/// is aborted. Only then has its answer a reason.
 fn abort_the_second_fill(maker: u64, first: usize) {
     let answer = |is_cut| {
         let mut s = Script::new(5, 2);
@@ -221,21 +241,19 @@ fn abort_the_second_fill(maker: u64, first: usize) {
         s.cut.extend(Some(BASE).filter(|_| is_cut));
         let Record::Completed(completed) = s.answer(ioc) else { panic!("it was refused") };
         s.finish();
-        (completed.filled, completed.resting, completed.fills.len())
+        completed.reason
     };
     const SECOND: FillId = FillId { home: QUOTE, sequence: 2 };
-    assert_ne!(answer(true), answer(false), "it is answered as if nothing more were offered");
+    assert_eq!([true, false].map(answer), [Some(Reason::FillAborted), None]);
 }
 
 #[test]
-#[should_panic(expected = "as if nothing more were offered")]
-fn known_issue_an_aborted_ioc_that_had_already_traded_does_not_say_that_it_was_aborted() {
+fn an_aborted_ioc_that_had_already_traded_says_that_it_was_aborted() {
     abort_the_second_fill(1, 1_024);
 }
 
 #[test]
-#[should_panic(expected = "as if nothing more were offered")]
-fn known_issue_an_aborted_ioc_that_had_cancelled_own_offers_does_not_say_that_it_was_aborted() {
+fn an_aborted_ioc_that_had_cancelled_own_offers_says_that_it_was_aborted() {
     abort_the_second_fill(0, 300);
 }
 

@@ -263,7 +263,8 @@ impl Sheet<'_> {
     /// filled.
     fn completion(&mut self, done: &Completed, row: Row) -> Option<Row> {
         let limit = self.claiming.remove(&done.id);
-        let note = if done.filled == 0 { "nothing filled" } else { "completed" }.to_owned();
+        let mut note = if done.filled == 0 { "nothing filled" } else { "completed" }.to_owned();
+        note.extend(done.reason.map(|reason| format!("; {}", Completed::explain(reason))));
         let row = Some(Row { note, ..row }).filter(|_| done.resting == 0)?;
         Some(match limit {
             Some(limit) => Row {
