@@ -226,7 +226,17 @@ async fn a_share_is_certified_though_its_sweep_was_half_settled_at_the_upgrade()
     let owner = trader().account();
     let claimant = Party { order: ActionId::new(home, START, &owner, 1), owner };
     let (market, side, offer_is_taker) = (MarketId(0), Side::Buy, false);
-    let trade = Trade { leg: 0, market, side, price: 9, lots: 1, claimant, offer, offer_is_taker };
+    let trade = Trade {
+        leg: 0,
+        market,
+        side,
+        price: 9,
+        lots: 1,
+        claimant,
+        offer,
+        offer_is_taker,
+        time: None,
+    };
     let terms = Terms::new(FillId { home, sequence: 1 }, vec![trade]);
     let whole = Filled::new(terms, Vec::new(), FillStage::PairSettled, 0);
     let (paid, share) = {

@@ -85,6 +85,7 @@ fn a_tape_that_flatters_a_limit_or_leaves_a_trade_out() {
         let mut story = Story::trade();
         story.groups[1][0].push(Record::Rules(Rules::NEWEST));
         story.groups[1][1].push(Record::Tape(vec![TapeEntry {
+            time: None,
             order,
             limit,
             rests: false,

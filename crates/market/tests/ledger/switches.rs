@@ -190,10 +190,11 @@ fn cut_off_after_the_grant(after_ms: Millis, cut: fn(&mut Script)) -> Option<Lot
     cut(&mut s);
     s.run_for(6_000);
     s.finish();
+    let outcome = s.outcome(ioc);
     let mut later = s.records(QUOTE).skip_while(|it| !matches!(it, Record::Stopped { .. }));
     later.find(|it| it.is_answer() && it.subject() == Some(ioc))?;
     let (listed, traded) = listed_and_traded(&s, QUOTE, 1);
-    assert_eq!((listed, traded), (1, s.outcome(ioc).unwrap_or(0)), "{after_ms} ms");
+    assert_eq!((listed, traded), (1, outcome.unwrap_or(0)), "{after_ms} ms");
     Some(traded)
 }
 

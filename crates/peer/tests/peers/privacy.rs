@@ -7,8 +7,8 @@ use harbourline_peer::wire::{PeerMessage, PrivateRead, decode_frame};
 use harbourline_types::fixture::{peer_key, trader_key};
 use harbourline_types::{
     Account, BrokerMessage, Bytes, ClientMessage, Credentials, Disclosure, Extract, Fate, Feed,
-    Fetch, Input, Mention, Pass, Reason, Record, RecordRef, Request, Select, Stamp, Step, Topic,
-    Which, codec, merkle,
+    Fetch, Input, Mention, Pass, Reason, Record, RecordRef, Request, Select, Stamp, Step, Terms,
+    Topic, Which, codec, merkle,
 };
 use std::collections::BTreeMap;
 use std::{cell::RefCell, rc::Rc, sync::Arc};
