@@ -2,7 +2,7 @@
 
 use crate::evidence::Certified;
 use crate::signing::{Domain, hash, message};
-use crate::wire::{Digest, Genesis, Message, Open, PanelStep, Record, Step, Terms, Trade};
+use crate::wire::{Digest, Genesis, Message, Open, PanelStep, Record, Step, Terms, Trade, Trades};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 const DRAWN_GROUPS: usize = 8;
@@ -132,7 +132,7 @@ impl Certificate<'_> {
         let makers: BTreeSet<_> = trades.iter().map(|trade| self.maker(trade)).collect();
         makers.into_iter().all(|group| {
             let own = trades.iter().filter(|trade| self.maker(trade) == group);
-            self.says(group, &Step::Granted(own.cloned().collect()))
+            self.says(group, &Step::Granted(Trades(own.cloned().collect())))
         })
     }
 }

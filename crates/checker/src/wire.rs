@@ -196,7 +196,7 @@ formats! {
         Note, Appeals, GiveWay,
     }
     pub enum Step {
-        Open(Open), Funded(Digest), Granted(Vec<Trade>), Refused, Ready(Digest), GiveUp, Concede,
+        Open(Open), Funded(Digest), Granted(Trades), Refused, Ready(Digest), GiveUp, Concede,
         Decided { terms: Option<Digest> }, Gathered, Certified,
     }
     pub struct Open { kind: Kind, pub legs: Legs }
@@ -209,7 +209,7 @@ formats! {
 pub struct Terms {
     pub salt: Option<Bytes<16>>,
     pub fill: FillId,
-    pub trades: Vec<Trade>,
+    pub trades: Trades,
 }
 
 /// Comes before the salt of terms that have one, where others have their fill's home.
@@ -251,7 +251,60 @@ impl<'de> Deserialize<'de> for Terms {
     }
 }
 
+/// Trades, of which one that has the time of the one before is encoded without it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Trade>", into = "Vec<Trade>")]
+pub struct Trades(pub Vec<Trade>);
+
+impl From<Vec<Trade>> for Trades {
+    fn from(mut all: Vec<Trade>) -> Self {
+        let mut last = None;
+        for flag in all.iter_mut().map(|it| &mut it.offer_is_taker) {
+            last = flag.time().or(last);
+            *flag = flag.at(last);
+        }
+        Self(all)
+    }
+}
+
+impl From<Trades> for Vec<Trade> {
+    fn from(Trades(mut all): Trades) -> Self {
+        let mut last = None;
+        for flag in all.iter_mut().map(|it| &mut it.offer_is_taker) {
+            if std::mem::replace(&mut last, flag.time()) == flag.time() {
+                *flag = flag.at(None);
+            }
+        }
+        all
+    }
+}
+
+impl std::ops::Deref for Trades {
+    type Target = Vec<Trade>;
+    fn deref(&self) -> &Vec<Trade> {
+        &self.0
+    }
+}
+
+impl std::ops::DerefMut for Trades {
+    fn deref_mut(&mut self) -> &mut Vec<Trade> {
+        &mut self.0
+    }
+}
+
 impl Flag {
+    pub fn time(self) -> Option<u64> {
+        if let Self::NoAt(time) | Self::YesAt(time) = self { Some(time) } else { None }
+    }
+
+    fn at(self, time: Option<u64>) -> Self {
+        if self.is_set() {
+            time.map_or(Self::Yes, Self::YesAt)
+        } else {
+            time.map_or(Self::No, Self::NoAt)
+        }
+    }
+
     pub fn is_set(self) -> bool {
         matches!(self, Self::Yes | Self::YesAt(_))
     }

@@ -43,7 +43,7 @@ fn terms() -> Terms {
 
 /// [`terms`] with a time and a salt.
 fn dated_terms() -> Terms {
-    let trades = vec![Trade { time: Some(TIME), offer_is_taker: true, ..terms().trades[0] }];
+    let trades = vec![Trade { time: Some(TIME), offer_is_taker: true, ..terms().trades[0] }; 2];
     Terms { salt: Some(Tag([9; 16])), trades, ..terms() }
 }
 
@@ -62,7 +62,8 @@ fn later_records() -> Vec<Record> {
     };
     let granted = Some((at, vec![Taken::from(&terms().trades[0])]));
     let pledges = vec![Relayed { group: GroupId(0), funded: None, granted, time }];
-    let trades = vec![Print { fill, record: at, taker_side: Side::Sell, price: 6, lots: 4, time }];
+    let trades =
+        vec![Print { fill, record: at, taker_side: Side::Sell, price: 6, lots: 4, time }; 2];
     let (market, levels) = (LIMIT.market, Vec::new());
     let mark = Watermark { before: TIME, leads: vec![Lead { ms: 7, latest: TIME + 1 }] };
     let query = Query::Watermark(Some(market)).into();

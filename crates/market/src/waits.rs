@@ -367,6 +367,8 @@ pub enum Timer {
     /// An order that died tries again (C5), or one that waits may have its turn (B2, C8). It may have
     /// been cancelled since.
     Retry(ActionId),
+    /// An expired offer's claim has had its time (O11).
+    Expiry,
     /// A claim that would cancel its owner's offers has had its market's delay (J7).
     Serve(FillId),
 }

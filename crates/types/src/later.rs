@@ -55,6 +55,55 @@ macro_rules! encoded_as {
 }
 pub(crate) use encoded_as;
 
+/// For `#[serde(with)]` on a list of trades, prints or tape entries. One that has the time of the one
+/// before leaves it out. So none with no time may follow one that has one.
+pub(crate) mod times_once {
+    use crate::{Millis, Print, TapeEntry, Trade};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub trait Timed: Copy {
+        fn time(&mut self) -> &mut Option<Millis>;
+    }
+
+    macro_rules! timed {
+        ($($name:ident),*) => {$(
+            impl Timed for $name {
+                fn time(&mut self) -> &mut Option<Millis> {
+                    &mut self.time
+                }
+            }
+        )*};
+    }
+    timed!(Trade, Print, TapeEntry);
+
+    pub fn serialize<T: Timed + Serialize, S: Serializer>(
+        all: &[T],
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        let (mut last, is_text) = (None, to.is_human_readable());
+        to.collect_seq(all.iter().copied().map(|mut item| {
+            if std::mem::replace(&mut last, *item.time()) == *item.time() && !is_text {
+                *item.time() = None;
+            }
+            item
+        }))
+    }
+
+    pub fn deserialize<'de, T, L, D>(from: D) -> Result<L, D::Error>
+    where
+        T: Timed + Deserialize<'de>,
+        L: From<Vec<T>> + AsRef<[T]>,
+        D: Deserializer<'de>,
+    {
+        let (mut all, mut last) = (Vec::<T>::deserialize(from)?, None);
+        for time in all.iter_mut().map(Timed::time) {
+            last = time.or(last);
+            *time = last;
+        }
+        Ok(all.into())
+    }
+}
+
 /// For `#[serde(with)]` on the last field of a [`crate::Record`], which is always encoded by itself.
 /// The default value takes no bytes, and any other follows a 1.
 pub(crate) mod trailing {

@@ -167,7 +167,7 @@ pub enum Record {
         amount: Atoms,
     },
     /// What this commit did to orders that have been claimed or have traded, for anyone to see (A6).
-    Tape(Vec<crate::TapeEntry>),
+    Tape(#[serde(with = "crate::later::times_once")] Vec<crate::TapeEntry>),
     /// One claimant's share of the [`Record::Sent`] that it follows (A8).
     SharedStep(Box<crate::SharedStep>),
     /// Keeps the hash of the record after it from confirming a guess (A9). `index` is its own.
@@ -353,6 +353,7 @@ pub struct Depth {
     /// The new size at each price that changed; 0 where none is left.
     pub levels: Vec<Level>,
     /// The trades that settled. Only the market's base group lists them.
+    #[serde(with = "crate::later::times_once")]
     pub trades: Vec<Print>,
 }
 

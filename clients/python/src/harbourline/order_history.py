@@ -23,7 +23,7 @@ from .results import BareOrder, Order, Trade
 from .streams import follow
 from .times import with_trade_times
 from .trades import fee_on
-from .wire import Reason, Action, Id, Limit, Place, Side, Sweep, Take
+from .wire import Action, Id, Limit, Place, Reason, Side, Sweep, Take
 
 Signed = tuple[Action, str | None]
 
@@ -251,7 +251,9 @@ class OrderHistory:
         is_open = not is_over and counted + filled < limit.lots
         order = views.order(network, id, limit, (counted, filled), is_open, life.placed_at)
         in_doubt = self.in_doubt if is_open else ()
-        return replace(order, as_of=life.changed_at, trades=trades, in_doubt=in_doubt, reason=life.reason)
+        return replace(
+            order, as_of=life.changed_at, trades=trades, in_doubt=in_doubt, reason=life.reason
+        )
 
     def _legs(self, id: Id, sweep: Sweep, client_id: str | None) -> list[Order]:
         """One order for each side of a market. Only its home lists a sweep that is unfilled."""

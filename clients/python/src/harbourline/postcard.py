@@ -27,6 +27,8 @@ _FLAG: Codec = (
 
 # A flag, with the time that a later format has put beside it.
 TimedFlag = tuple[bool, Annotated[int | None, "follows if the flag's byte is 2 or 3"]]
+# Annotates a list, in which an item that has the `time` of the one before is encoded without it.
+TIMES_ONCE = "times once"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -77,6 +79,21 @@ def _write_timed_flag(out: bytearray, value: tuple[bool, int | None]) -> None:
     out.append(value[0] + 2 * (value[1] is not None))
     if value[1] is not None:
         _write_count(out, value[1])
+
+
+def _with_times(items: tuple[Any, ...]) -> tuple[Any, ...]:
+    last, timed = None, []
+    for item in items:
+        if last is not None and item.time == last:
+            raise ValueError("a time is stated that is left out in its one form")
+        last = last if item.time is None else item.time
+        timed.append(item if item.time == last else dataclasses.replace(item, time=last))
+    return tuple(timed)
+
+
+def _without_times(items: tuple[Any, ...]) -> list[Any]:
+    paired = zip(items, (None, *(item.time for item in items)), strict=False)
+    return [dataclasses.replace(it, time=None) if it.time == last else it for it, last in paired]
 
 
 def _after(kind: Any, after: After) -> Codec:
@@ -191,6 +208,8 @@ def _codec(kind: Any) -> Codec:
         return _FLAG
     if kind == TimedFlag:
         return _read_timed_flag, _write_timed_flag
+    if origin is Annotated and arguments[1] == TIMES_ONCE:
+        return _mapped(_codec(arguments[0]), _with_times, _without_times)
     if origin is Annotated and isinstance(arguments[1], After):
         return _after(*arguments)
     if origin is Annotated:

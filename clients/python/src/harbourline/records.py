@@ -5,7 +5,7 @@ from typing import Annotated
 
 from .filled import Filled as Filled
 from .filled import Share as Share
-from .postcard import After, TimedFlag
+from .postcard import TIMES_ONCE, After, TimedFlag
 from .steps import Fill, FillId, Message, Step
 from .wire import (
     U8,
@@ -497,7 +497,7 @@ class Depth:
     sequence: int
     previous: Ref | None
     levels: tuple[Level, ...]
-    trades: tuple[Print, ...]
+    trades: Annotated[tuple[Print, ...], TIMES_ONCE]
 
 
 @struct
@@ -740,7 +740,7 @@ class TapeEntry:
 
 @struct
 class Tape:
-    entries: tuple[TapeEntry, ...]
+    entries: Annotated[tuple[TapeEntry, ...], TIMES_ONCE]
 
 
 Record = (

@@ -6,7 +6,7 @@ from dataclasses import field
 from enum import StrEnum, auto
 from typing import Annotated
 
-from .postcard import After, Flag, TimedFlag
+from .postcard import TIMES_ONCE, After, Flag, TimedFlag
 from .wire import (
     U16,
     Digest,
@@ -71,7 +71,8 @@ class Trade:
         return (self.claimant, self.side), (self.offer, self.side.opposite)
 
 
-_Terms = tuple[Annotated[Tag | None, After(b"\xff\xff\x03")], FillId, tuple[Trade, ...]]
+Trades = Annotated[tuple[Trade, ...], TIMES_ONCE]
+_Terms = tuple[Annotated[Tag | None, After(b"\xff\xff\x03")], FillId, Trades]
 
 
 @struct
@@ -160,7 +161,7 @@ class Funded:
 
 @struct
 class Granted:
-    trades: tuple[Trade, ...]
+    trades: Trades
 
 
 @struct

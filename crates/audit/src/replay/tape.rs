@@ -55,12 +55,10 @@ impl Replay {
         let id = entry.order;
         let due = match entry.trade {
             Some(_) => self.tape.0.get_mut(&id).and_then(VecDeque::pop_front),
-            None => {
-                let ended = self.orders.get(&id).filter(|it| it.is_over());
-                let time = entry.time.map(|_| self.time);
-                ended.and_then(|it| it.on_tape(0)).map(|due| TapeEntry { time, ..due })
-            }
+            None => self.orders.get(&id).filter(|it| it.is_over()).and_then(|it| it.on_tape(0)),
         };
+        let now = entry.time.map(|_| self.time);
+        let due = due.map(|due| TapeEntry { time: due.time.or(now), ..due });
         let is_true = due.as_ref() == Some(entry);
         require!(is_true, TrueRecords, "the tape has a trade, limit or total that {id} had not");
         Ok(())

@@ -36,11 +36,12 @@ impl Feeds {
         trade: &Trade,
     ) {
         let Trade { market, side, price, lots, offer_is_taker, time, .. } = *trade;
-        self.leads.note(market, time.unwrap_or(cx.now), cx.now);
+        let time = time.unwrap_or(cx.now);
+        self.leads.note(market, time, cx.now);
         if cx.half(market).0 == Side::Sell {
             let taker_side = if offer_is_taker { side.opposite() } else { side };
             let prints = &mut self.markets.entry(market).or_default().prints;
-            prints.push(Print { fill, record, taker_side, price, lots, time });
+            prints.push(Print { fill, record, taker_side, price, lots, time: Some(time) });
             offers.touch(market);
         }
     }

@@ -37,10 +37,10 @@ impl Tape {
         self.0.push(of_offer(order, offer, listed, trade.time));
     }
 
-    pub fn offer_ended(&mut self, order: ActionId, offer: &Offer, now: Millis) {
+    pub fn offer_ended(&mut self, order: ActionId, offer: &Offer) {
         let (places, filled) = (offer.activity().places, offer.activity().filled);
         if (places > 0 || filled > 0) && filled < offer.lots {
-            self.0.push(of_offer(order, offer, None, Some(now)));
+            self.0.push(of_offer(order, offer, None, None));
         }
     }
 
@@ -57,7 +57,7 @@ impl Tape {
     }
 
     /// Only an order of one leg can end short of its size, and that is then still staked.
-    pub fn taker_ended(&mut self, taker: &Taker, now: Millis) {
+    pub fn taker_ended(&mut self, taker: &Taker) {
         let ([leg], &[left @ (1..)], filled @ 1..) =
             (&taker.open.legs[..], &taker.staked[..], taker.filled)
         else {
@@ -70,11 +70,13 @@ impl Tape {
             rests: false,
             filled,
             trade: None,
-            time: Some(now),
+            time: None,
         });
     }
 
+    /// The end of an order has the commit's time, and so has a trade that was granted before format 5.
     pub fn publish(&mut self, out: &mut Output) {
+        self.0.iter_mut().for_each(|entry| _ = entry.time.get_or_insert(out.time()));
         for entries in self.0.chunks(MAX_TAPE) {
             out.push(Record::Tape(entries.to_vec()));
         }

@@ -2,6 +2,7 @@
 
 mod claiming;
 mod dating;
+mod expiry;
 
 use crate::book::offer::Slot;
 use crate::exchange::Exchange;

@@ -123,7 +123,7 @@ impl Exchange {
     fn retire(&mut self, slot: Slot, out: &mut Output) {
         let offer = self.offers.remove(slot);
         self.feeds.list_gone(&self.cx, &offer);
-        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer, self.cx.now);
+        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
         self.accounts.unlock(offer.owner, offer.activity().bond);
         self.accounts.count_offer(offer.owner, -1);
         self.actions.retire(self.cx.now, &offer);
@@ -145,10 +145,15 @@ impl Exchange {
     }
 
     pub(crate) fn expire(&mut self, out: &mut Output) {
+        let mut is_any_held = false;
         for _ in 0..CLOSES_PER_COMMIT {
             let due = self.offers.next_expiry().filter(|(time, _)| *time <= out.time());
             let Some((_, slot)) = due else { break };
             self.close(slot, CloseCause::Expired, out);
+            is_any_held |= self.offers.get(slot).is_some();
+        }
+        if is_any_held {
+            self.give_up_expired_claims(out);
         }
         self.follow_through(out);
         self.withdraw_expired(out);

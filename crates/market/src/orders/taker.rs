@@ -138,7 +138,7 @@ impl Exchange {
         let changed_nothing = taker.fills.is_empty() && !self.takers.has_effects(order);
         let refusal = failure.filter(|_| changed_nothing && !found_nothing);
         if refusal.is_none() && !taker.answered {
-            self.feeds.tape.taker_ended(taker, self.cx.now);
+            self.feeds.tape.taker_ended(taker);
             let is_cancelled =
                 failure == Some(Reason::Contended) && self.cx.waits.has(ForEnd(*order));
             let reason = if is_cancelled { Some(Reason::CancelledFirst) } else { failure };

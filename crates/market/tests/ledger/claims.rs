@@ -57,16 +57,21 @@ fn losers_wait_no_longer_than_a_lone_taker_and_late_ones_cost_no_message() {
 
 #[test]
 fn a_home_that_has_given_up_the_winner_refuses_no_racer_behind_it() {
-    for stopped_after in [150, 300, 398, 399, 450] {
+    for (deaf_for, expected) in [
+        (2_300, [Err(Reason::FillAborted), Ok(1)]),
+        (2_250, [Err(Reason::FillAborted), Ok(1)]),
+        (1_800, [Ok(1), Err(Reason::OfferGone)]),
+    ] {
         let mut s = Script::with(2, 3, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
         let offer = s.rest(0, sell(100, 1));
         s.run_for(500);
-        let takes = [1, 2].map(|trader| s.take(trader, buy(100, 1), offer));
-        s.run_for(stopped_after);
-        s.act(1, QUOTE, Action::CancelAll { market: None });
-        let outcomes = takes.map(|take| s.outcome(take));
-        let expected = [[Err(Reason::Stopped), Ok(1)], [Ok(1), Err(Reason::OfferGone)]];
-        assert_eq!(outcomes, expected[usize::from(stopped_after >= 399)], "{stopped_after}");
+        let (sent, winner) = (s.now, s.take(1, buy(100, 1), offer));
+        s.deaf.insert(QUOTE);
+        s.run_for(1_700);
+        let racer = s.take(2, buy(100, 1), offer);
+        s.run_until(sent + deaf_for);
+        s.deaf.clear();
+        assert_eq!([winner, racer].map(|take| s.outcome(take)), expected, "{deaf_for}");
         s.finish();
     }
 }
@@ -159,15 +164,15 @@ fn a_take_of_a_live_offer_on_the_wrong_side_or_market_is_not_told_that_it_is_gon
 #[test]
 fn a_small_fok_behind_very_many_reserved_offers_is_retried_and_not_called_too_large() {
     for (lots, now) in [(1, Ok(1)), (1_100, Err(Reason::TooManyOffers))] {
-        let mut s = Script::new(2, 4);
+        let mut s = Script::new(3, 4);
         s.flood(0, Order::new(sell(100, 1), Gtc), 1_200);
         s.conditions.delay_ms = (100, 100);
-        let rivals = [1, 2].map(|trader| s.place(trader, buy(100, 600), Ioc));
+        let in_vain = s.sweep(1, &[(buy(100, 600), &[]), (on(2, sell(1, 1)), &[])]);
+        let rivals = [in_vain, s.place(2, buy(100, 600), Ioc)];
         s.run_for(10);
         let fok = s.place(3, buy(100, lots), Fok);
-        s.act(1, QUOTE, Action::CancelAllAfter { after_ms: Some(0) });
         s.finish();
-        assert_eq!(rivals.map(|ioc| s.outcome(ioc)), [Err(Reason::Stopped), Ok(600)]);
+        assert_eq!(rivals.map(|it| s.outcome(it)), [Err(Reason::NotEnoughOffered), Ok(600)]);
         let outcome = s.outcome(fok);
         assert_eq!(outcome, now);
     }

@@ -132,7 +132,7 @@ fn a_delayed_cancel_all_counts_the_iocs_that_it_ends() {
     let iocs = [(); 3].map(|()| s.place(1, buy(100, 1), Ioc));
     s.run_for(20);
     let stop = s.act(1, QUOTE, Action::CancelAll { market: None });
-    s.run_for(600);
+    s.answer(stop);
     s.finish();
     assert_eq!(iocs.map(|ioc| s.outcome(ioc)), [Err(Reason::Stopped); 3]);
     let Record::Acknowledged { closed, .. } = s.answer(stop) else { panic!() };

@@ -26,28 +26,29 @@ fn takers(offer: ActionId) -> [Action; 4] {
 }
 
 #[test]
-fn an_escrowed_taker_never_fills_after_a_cancel_all_or_the_switch() {
-    for kind in 0..4 {
+fn an_escrowed_taker_fills_after_a_cancel_all_or_the_switch_only_in_the_fill_that_it_lists() {
+    for (kind, is_healed) in (0..4).flat_map(|kind| [(kind, true), (kind, false)]) {
         for stop in [CANCEL_ALL, switch(0)] {
             let mut s = Script::new(5, 2);
-            let offer = s.request(0, BASE, vec![quote(100)]);
+            let offer = s.rest(0, sell(100, 1));
             s.cut.insert(BASE);
-            let taker = s.act(1, QUOTE, takers(offer.action_id(offer.actions[0].0))[kind].clone());
+            let taker = s.act(1, QUOTE, takers(offer)[kind].clone());
             s.run_for(50);
             let stopping = s.act(1, QUOTE, stop.clone());
-            s.run_for(if stop == CANCEL_ALL { 650 } else { 10 });
-            s.submit(0, &offer);
-            s.run_for(10);
+            s.run_for(if is_healed { 650 } else { 5_000 });
             s.cut.clear();
-            let closed = u32::from(stop == CANCEL_ALL);
-            assert_eq!(
-                s.answer(stopping),
-                Record::Acknowledged { id: stopping, owner: account(1), closed }
-            );
-            assert!(stop != CANCEL_ALL || s.holds(1, QUOTE) == (0, 0), "answered with escrow held");
-            assert_eq!(s.outcome(taker), Err(Reason::Stopped), "{kind}: {stop:?}");
+            let answer = s.answer(stopping);
+            assert!(stop != CANCEL_ALL || s.holds(1, QUOTE).1 == 0, "answered with escrow held");
+            let outcome = if is_healed { Ok(1) } else { Err(Reason::Stopped) };
+            assert_eq!(s.outcome(taker), outcome, "{kind}: {stop:?}");
             s.finish();
-            assert_eq!(s.trades, 0);
+            let fill = FillId { home: QUOTE, sequence: 1 };
+            let lists = |it: &Record| matches!(it, Record::Stopped { under_way, .. } if *under_way == [fill]);
+            assert!(s.records(QUOTE).any(lists) && s.trades == u64::from(is_healed));
+            let done = s.records(QUOTE).find(|it| matches!(it, Record::SwitchDone { .. }));
+            let end = if stop == CANCEL_ALL { &answer } else { done.expect("the switch ends") };
+            let traded = is_healed.then_some(Finished { fill, order: taker, lots: 1 });
+            assert_eq!(end.finished(), traded.as_slice());
         }
     }
 }
@@ -85,13 +86,13 @@ fn a_fok_that_queues_behind_a_rival_is_stopped() {
 }
 
 #[test]
-fn an_arriving_offer_does_not_take_after_its_switch_has_fired() {
+fn an_arriving_offer_does_not_claim_again_after_its_switch_has_fired() {
     let mut s = Script::new(5, 2);
     s.rest(0, sell(100, 1));
     s.cut.insert(BASE);
     let order = s.place(1, buy(100, 1), Gtc);
     s.act(1, QUOTE, switch(20));
-    s.run_for(40);
+    s.answer(order);
     s.finish();
     assert_eq!((s.trades, s.closed(order)), (0, Some((CloseCause::DeadMansSwitch, 0, 1))));
     assert!(matches!(s.answer(order), Record::Completed(Completed { resting: 0, .. })));

@@ -78,12 +78,19 @@ impl<'de> Visitor<'de> for OpenFields {
 /// Stands where terms have their fill's home, if a salt comes first. No group has this number.
 const SALTED: GroupId = GroupId(u16::MAX);
 
+#[derive(Serialize)]
+struct TradesOut<'a>(#[serde(with = "crate::later::times_once")] &'a [Trade]);
+
+#[derive(Deserialize)]
+struct TradesIn(#[serde(with = "crate::later::times_once")] Vec<Trade>);
+
 impl Serialize for Terms {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let trades = TradesOut(&self.trades);
         match self.salt {
             _ if to.is_human_readable() => Terms::serialize(self, to),
-            Some(salt) => (SALTED, salt, self.fill, &self.trades).serialize(to),
-            None => (self.fill, &self.trades).serialize(to),
+            Some(salt) => (SALTED, salt, self.fill, trades).serialize(to),
+            None => (self.fill, trades).serialize(to),
         }
     }
 }
@@ -111,7 +118,8 @@ impl<'de> Visitor<'de> for TermsFields {
             SALTED => (Some(next(&mut fields)?), next(&mut fields)?),
             home => (None, FillId { home, sequence: next(&mut fields)? }),
         };
-        Ok(Terms { salt, ..Terms::new(fill, next(&mut fields)?) })
+        let TradesIn(trades) = next(&mut fields)?;
+        Ok(Terms { salt, ..Terms::new(fill, trades) })
     }
 }
 
