@@ -272,6 +272,34 @@ paths:
                 properties:
                   keys: {type: array, items: {$ref: "#/components/schemas/Account"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/grants:
+    get:
+      operationId: grants
+      summary: The rights of the account's keys in one asset.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/Asset"
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: A key that has expired is listed until it is revoked.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Certified"]
+                required: [grants]
+                properties:
+                  grants:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, rights, transferred_today]
+                      properties:
+                        key: {$ref: "#/components/schemas/Account"}
+                        rights: {$ref: "#/components/schemas/Rights"}
+                        transferred_today: {$ref: "#/components/schemas/Decimal"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/history:
     get:
       operationId: accountHistory
@@ -779,7 +807,8 @@ components:
         not_authorised, fee_too_high, too_late, expired, cancelled_first, nothing_to_replace, would_take, offer_gone,
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
-        unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old, key_may_trade]
+        unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old, key_may_trade,
+        offers_not_granted, fee_not_granted, over_daily_limit, too_small]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -897,9 +926,27 @@ components:
         - title: cancel_all_after
           description: The dead man's switch. Without `after_ms` it is disarmed.
           properties: {type: {const: cancel_all_after}, after_ms: {type: integer, minimum: 0, maximum: 9007199254740991}}
-        - title: grant_key, grant_viewing_key or revoke_key
+        - title: grant_key
+          description: Gives the key these rights in place of any that it has.
           required: [key]
-          properties: {type: {enum: [grant_key, grant_viewing_key, revoke_key]}, key: {$ref: "#/components/schemas/Account"}}
+          properties: {type: {const: grant_key}, key: {$ref: "#/components/schemas/Account"}, rights: {$ref: "#/components/schemas/Rights"}}
+        - title: grant_viewing_key or revoke_key
+          required: [key]
+          properties: {type: {enum: [grant_viewing_key, revoke_key]}, key: {$ref: "#/components/schemas/Account"}}
+    Rights:
+      type: object
+      description: What a key may do in one asset. One that may trade can still lose the funds there, by bad trades.
+      properties:
+        trade: {type: boolean, default: true, description: "Place and cancel orders that the book serves best price first, and set the switch."}
+        name_offers: {type: boolean, default: false, description: "Name offers in a take or a sweep, and so pass better ones."}
+        fee:
+          type: [object, "null"]
+          description: The one payee that its orders may give a fee, and the most.
+          required: [to, ppm]
+          properties: {to: {$ref: "#/components/schemas/Account"}, ppm: {type: integer, minimum: 0, maximum: 50000}}
+        withdraw: {type: boolean, default: false, description: Transfer any amount to the asset's reserve.}
+        daily_limit: {$ref: "#/components/schemas/Decimal", description: How much else it may transfer in a day by UTC. It needs the request's `asset`.}
+        expires_at: {type: [integer, "null"], minimum: 0, maximum: 9007199254740991, description: The group time from which it may do nothing.}
     Limit:
       type: object
       required: [market, side, price, size]

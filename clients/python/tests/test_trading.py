@@ -237,6 +237,30 @@ async def test_a_trading_key_and_the_dead_mans_switch(dev: Dev, trader: NewTrade
             await bot.create_order(MARKET, "limit", "buy", 1, 100)
 
 
+async def test_a_key_has_only_the_rights_of_its_grant(dev: Dev, trader: NewTrader) -> None:
+    owner, other, key = await trader(), await trader(), hl.Key.generate()
+    offer = await other.create_order(MARKET, "limit", "sell", "0.001", 900_000)
+    fee = hl.BrokerFee(other.account, 1000)
+    await owner.grant_key(key.public, ["EUR"])
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
+        with pytest.raises(hl.Refused, match="offers_not_granted"):
+            await bot.take(offer.id, MARKET, "buy", "0.001", 900_000)
+        with pytest.raises(hl.Refused, match="fee_not_granted"):
+            await bot.create_order(MARKET, "limit", "buy", 1, 100, fee=fee)
+        await owner.grant_key(key.public, name_offers=True, fee=fee, daily_limits={"EUR": 5})
+        assert (await bot.take(offer.id, MARKET, "buy", "0.001", 900_000, fee=fee)).filled
+        await bot.transfer("EUR", 3, other.account)
+        with pytest.raises(hl.Refused, match="over_daily_limit"):
+            await bot.transfer("EUR", 3, other.account)
+        grants = await bot.fetch_grants(["BTC", "EUR"])
+    assert [(it.daily_limit, it.transferred_today, it.fee) for (it,) in grants.values()] == [
+        (0, 0, fee),
+        (5, 3, fee),
+    ]
+    with pytest.raises(hl.BadRequest, match="daily limit"):
+        await owner.grant_key(key.public, ["BTC"], daily_limits={"EUR": 5})
+
+
 async def test_a_watched_book_reaches_past_its_snapshot(trader: NewTrader) -> None:
     client = await trader()
     bids = [hl.OrderRequest(MARKET, "buy", "0.001", 1000 - 10 * n) for n in range(40)]

@@ -6,8 +6,8 @@ use crate::render::text;
 use base64::prelude::*;
 use harbourline_client::{Options, admitting_group};
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Fee, Genesis, GroupId, Millis, Order, PublicKey, Request,
-    Side, Stamp, SweepLeg, TimeInForce, codec, limits,
+    Account, Action, ActionId, Asset, ClientId, Fee, Genesis, GroupId, Millis, Order, PublicKey,
+    Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -86,6 +86,8 @@ enum DraftAction {
     },
     GrantKey {
         key: PublicKey,
+        #[serde(default)]
+        rights: DraftRights,
     },
     GrantViewingKey {
         key: PublicKey,
@@ -105,6 +107,30 @@ struct DraftFee {
 impl DraftFee {
     fn build(self) -> Fee {
         Fee { to: self.to, ppm: self.ppm }
+    }
+}
+
+/// What is left out is as in the default [`Rights`].
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct DraftRights {
+    trade: Option<bool>,
+    name_offers: bool,
+    fee: Option<DraftFee>,
+    withdraw: bool,
+    daily_limit: Option<String>,
+    expires_at: Option<Millis>,
+}
+
+impl DraftRights {
+    fn build(&self, asset: Option<&Asset>) -> Result<Rights> {
+        let DraftRights { trade, name_offers, fee, withdraw, expires_at, .. } = *self;
+        let daily_limit = match &self.daily_limit {
+            Some(amount) => asset.ok_or_else(needs_asset)?.scale().parse(amount)?,
+            None => 0,
+        };
+        let (trade, fee) = (trade.unwrap_or(true), fee.map(DraftFee::build));
+        Ok(Rights { trade, name_offers, fee, withdraw, daily_limit, expires_at })
     }
 }
 
@@ -137,6 +163,11 @@ impl DraftAction {
             self,
             Self::Place { .. } | Self::Cancel { .. } | Self::Take { .. } | Self::Sweep { .. }
         )
+    }
+
+    fn has_amount(&self) -> bool {
+        matches!(self, Self::Transfer { .. })
+            || matches!(self, Self::GrantKey { rights, .. } if rights.daily_limit.is_some())
     }
 
     fn is_full_size(&self) -> Result<bool> {
@@ -178,7 +209,9 @@ impl DraftAction {
                 Action::CancelAll { market: market.map(|(id, _)| id) }
             }
             Self::CancelAllAfter { after_ms } => Action::CancelAllAfter { after_ms: *after_ms },
-            Self::GrantKey { key } => Action::GrantKey { key: *key },
+            Self::GrantKey { key, rights } => {
+                Action::grant(*key, rights.build(group.and_then(|group| genesis.asset(group)))?)
+            }
             Self::GrantViewingKey { key } => Action::GrantViewingKey { key: *key },
             Self::RevokeKey { key } => Action::RevokeKey { key: *key },
         })
@@ -196,7 +229,7 @@ impl Draft {
         }
         // An amount means nothing without its asset, so a transfer never has one guessed for it.
         let actions = || self.actions.iter().map(|numbered| &numbered.action);
-        let pays = actions().any(|action| matches!(action, DraftAction::Transfer { .. }));
+        let pays = actions().any(DraftAction::has_amount);
         let first = actions().find(|action| action.implies_group() && !pays);
         Ok(admitting_group(genesis, &first.ok_or_else(needs_asset)?.build(genesis, None)?, None)?)
     }

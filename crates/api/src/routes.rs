@@ -46,6 +46,7 @@ fn read_calls() -> Routes {
             &["asset", "after", "limit", "details", "id", "client_id", "signer"],
         ),
         ("/v1/accounts/{account}/keys", get(accounts::keys), &["asset", "viewing"]),
+        ("/v1/accounts/{account}/grants", get(accounts::grants), &["asset"]),
         ("/v1/depth", get(markets::depth), &["market", "limit", "bids_after", "asks_after"]),
         ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
         ("/v1/handovers", get(members::handovers), &["asset", "known"]),

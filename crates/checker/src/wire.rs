@@ -84,6 +84,11 @@ formats! {
         GrantKey { key: Key },
         RevokeKey { key: Key },
         GrantViewingKey { key: Key },
+        GrantRights { key: Key, rights: Rights },
+    }
+    pub struct Rights {
+        pub trade: bool, pub name_offers: bool, pub fee: Option<Fee>, pub withdraw: bool, pub daily_limit: u64,
+        pub expires_at: Option<u64>,
     }
     #[derive(Copy)]
     pub struct Order {
@@ -183,6 +188,7 @@ formats! {
         SelfTrade, Superseded, TooManyOffers, InDoubt,
         Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
         Private, BadPass, KeyMayTrade,
+        OffersNotGranted, FeeNotGranted, OverDailyLimit, TooSmall,
     }
 
     #[derive(Copy)] pub enum Flag { No, Yes, NoAt(u64), YesAt(u64) }

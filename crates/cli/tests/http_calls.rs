@@ -138,7 +138,12 @@ fn every_kind_of_action_gets_its_certified_answer() {
         in_btc(0, json!({ "type": "grant_key", "key": account(9) }))["type"],
         "acknowledged"
     );
-    assert_eq!(in_btc(9, transfer)["reason"], "not_authorised");
+    assert_eq!(in_btc(9, transfer.clone())["reason"], "not_authorised");
+    let rights = json!({ "daily_limit": "1" });
+    in_btc(0, json!({ "type": "grant_key", "key": account(9), "rights": rights }));
+    assert_eq!(in_btc(9, transfer)["reason"], "over_daily_limit");
+    let grants = api.get(&format!("/v1/accounts/{}/grants?asset=BTC", account(0)));
+    assert_eq!(grants["grants"][0]["rights"]["daily_limit"], "1.00000000");
     let old = in_btc(9, order("sell", "1", "61000", json!({ "tif": "post_only" })));
     let new = in_btc(9, order("sell", "2", "60000", json!({ "replaces": old["id"] })));
     assert_eq!(

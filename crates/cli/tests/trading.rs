@@ -210,21 +210,35 @@ fn keys_transfers_and_mistakes() {
     assert_eq!(dev.text("dave", "balances"), "ASSET  FREE    ESCROWED\nEUR    100.00  0.00\n");
 
     let sell = format!("sell BTC/EUR 1 70000 --account {alice}");
-    dev.fails("dave", &sell, "may not do this");
+    dev.fails("dave", &sell, "has no grant to do this");
     dev.text("alice", &format!("key grant {dave}"));
     dev.id("dave", &sell);
-    dev.fails("dave", &format!("transfer BTC 1 {dave} --account {alice}"), "may not do this");
+    dev.fails(
+        "dave",
+        &format!("transfer BTC 1 {dave} --account {alice}"),
+        "has no grant to do this",
+    );
     dev.text("alice", &format!("key revoke {dave} --asset BTC"));
-    dev.fails("dave", &sell, "may not do this");
+    dev.fails("dave", &sell, "has no grant to do this");
     assert_eq!(
         dev.json("alice", &format!("key revoke {dave} --asset BTC"))["status"],
         "not_granted"
     );
     dev.fails("alice", &format!("key revoke {alice}"), "own key always signs");
     dev.fails("alice", &format!("key grant {dave} --view-only --asset EUR"), "revoke it first");
-    let granted =
-        ["EUR", "GOLD"].map(|asset| json!({ "asset": asset, "key": dave, "may": "trade" }));
+    let granted = ["EUR", "GOLD"].map(|asset| {
+        json!({ "asset": asset, "key": dave, "may": "trade", "transferred_today": "", "expires": "" })
+    });
     assert_eq!(dev.json("alice", "key list"), json!(granted));
+    let pay = |amount| format!("transfer EUR {amount} {dave} --account {alice}");
+    let rights = "--no-trading --daily-limit EUR=10 --expires-in 90d";
+    dev.fails("alice", &format!("key grant {dave} {rights} --asset BTC"), "not in --asset");
+    dev.text("alice", &format!("key grant {dave} {rights} --asset EUR"));
+    dev.text("dave", &pay("7.50"));
+    dev.fails("dave", &pay("2.51"), "past the daily limit");
+    let listed = dev.json("alice", "key list --asset EUR")[0].take();
+    assert_eq!([&listed["may"], &listed["transferred_today"]], ["transfer 10.00 a day", "7.50"]);
+    assert!(listed["expires"].as_str().unwrap().ends_with('Z'));
     dev.text("alice", &format!("cancel 0-1-{}", "0".repeat(32)));
     dev.text("alice", "statement alice.csv --asset BTC");
     dev.text("alice", "verify alice.csv");

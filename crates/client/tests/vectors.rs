@@ -167,6 +167,8 @@ fn requests(genesis: &Genesis) -> Value {
 
 fn records() -> Vec<Record> {
     let Party { order: id, owner } = party(0, 1);
+    let (fee, expires_at) = (Some(Fee { to: owner, ppm: 250 }), Some(TIME));
+    let rights = Rights { fee, withdraw: true, daily_limit: 500, expires_at, ..Rights::default() };
     let (at, fill, market) =
         (RecordRef { group: id.group, height: 300, index: 2 }, terms().fill, LIMIT.market);
     let open = OpenOrder {
@@ -318,6 +320,12 @@ fn records() -> Vec<Record> {
         read(Query::Keys(owner), Reading::Keys(vec![party(1, 0).owner])),
         read(Query::Locks, Reading::Locks(Some(locks().into()))),
         Record::Noted { id, owner, action: Action::GrantKey { key: party(1, 0).owner }.into() },
+        Record::Noted { id, owner, action: Action::grant(owner, rights).into() },
+        read(
+            Query::Grants(owner),
+            Reading::Grants(vec![Grant { key: owner, rights, transferred: 7 }]),
+        ),
+        Record::Refused { id, owner, reason: Reason::TooSmall },
         Record::Passing(Box::new(Passing {
             reads: Spans(vec![(1, 2), (7, 1)]),
             requests: Spans(vec![(4, 2)]),

@@ -55,9 +55,16 @@ impl Exchange {
     }
 
     /// Whether `key` is the owner's, or `account` has granted it, to trade or only to view (A2).
-    pub fn may_read(&self, account: &Account, key: &PublicKey) -> bool {
+    /// A quiet group's time stands still, so the caller says what time it is.
+    pub fn may_read(
+        &self,
+        account: &Account,
+        key: &PublicKey,
+        now: harbourline_types::Millis,
+    ) -> bool {
+        let now = now.max(self.cx.now);
         account == key
-            || self.accounts.settings_of(account).is_some_and(|settings| settings.has_granted(key))
+            || self.accounts.settings_of(account).is_some_and(|it| it.lets_read(key, now))
     }
 
     pub(crate) fn desk(&mut self) -> Desk<'_> {

@@ -204,9 +204,11 @@ impl Peer {
         if gate.waiting.is_empty() || replica.is_executing() && can_wait {
             return;
         }
+        let now = replica.wall_time(self.cx.now.monotonic);
         let (mut others, ledger) = (std::mem::take(&mut gate.waiting), replica.machine());
         let granted = Vec::from_iter(others.extract_if(.., |it| {
-            replica.is_caught_up() && it.is_granted(|account, key| ledger.may_read(account, key))
+            replica.is_caught_up()
+                && it.is_granted(|account, key| ledger.may_read(account, key, now))
         }));
         drop(ledger);
         granted.into_iter().for_each(|it| self.let_in(it.from, it.question));
@@ -275,8 +277,10 @@ impl Peer {
         answer.query.accounts().iter().any(|account| {
             viewers.revoked_at(&(ours, *account)).is_some() && {
                 let pass = self.shared.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
-                let may_read =
-                    |key| key == *account || self.member.replica.machine().may_read(account, &key);
+                let now = self.member.replica.wall_time(self.cx.now.monotonic);
+                let may_read = |key| {
+                    key == *account || self.member.replica.machine().may_read(account, &key, now)
+                };
                 !self.sees_all(pass) && !pass.map(|pass| pass.leave.key).is_some_and(may_read)
             }
         })

@@ -38,7 +38,7 @@ pub enum Query {
     Handovers(Vec<Digest>),
     /// The digest of the header that this group's history has at a height.
     Header(Height),
-    /// The trading keys that an account has granted in this group.
+    /// The keys with rights that an account has granted in this group, unless they have expired.
     Keys(Account),
     /// The keys with which a trader can seal its own requests (J8).
     Locks,
@@ -46,6 +46,8 @@ pub enum Query {
     ViewingKeys(Account),
     /// Up to what time the trades of one market, or of all, have settled in this group (S5).
     Watermark(Option<MarketId>),
+    /// An account's keys in this group with their rights, also those that have expired (O7).
+    Grants(Account),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +83,7 @@ pub enum Reading {
     /// `None` for a moment after a founding or a handover, until the members have dealt them.
     Locks(Option<Box<crate::Locks>>),
     Watermark(crate::Watermark),
+    Grants(Vec<crate::Grant>),
 }
 
 /// What a record says in answer to a read.

@@ -32,13 +32,13 @@ pub enum Reason {
     Overflow,
     #[error("the free balance is too small")]
     InsufficientFunds,
-    #[error("the signing key may not do this for the owner")]
+    #[error("the signing key has no grant to do this for the owner, or its grant has expired")]
     NotAuthorised,
     #[error("the fee is above the limit")]
     FeeTooHigh,
     #[error("the admit-by time passed, and the action was never admitted")]
     TooLate,
-    #[error("the order had already expired")]
+    #[error("the order or grant had already expired")]
     Expired,
     #[error("a cancel for this order came first")]
     CancelledFirst,
@@ -102,4 +102,14 @@ pub enum Reason {
     BadPass,
     #[error("the key may trade: revoke it first, and then let it view")]
     KeyMayTrade,
+    #[error("the key's grant does not let it name offers, which could pass better ones")]
+    OffersNotGranted,
+    #[error("the key's grant does not name this fee's payee, or allows a smaller fee")]
+    FeeNotGranted,
+    #[error("the transfer would take its key past the daily limit of its grant")]
+    OverDailyLimit,
+    #[error(
+        "the issuer has had too many withdrawals as small as this today: withdraw more, or try tomorrow"
+    )]
+    TooSmall,
 }

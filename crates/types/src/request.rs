@@ -130,7 +130,7 @@ pub enum Action {
     CancelAllAfter {
         after_ms: Option<Millis>,
     },
-    /// Lets `key` place and cancel for the owner in this group. It cannot transfer or grant.
+    /// Gives `key` the default [`crate::Rights`] in this group, in place of any that it has.
     GrantKey {
         key: PublicKey,
     },
@@ -142,6 +142,11 @@ pub enum Action {
     GrantViewingKey {
         key: PublicKey,
     },
+    /// As `GrantKey`, with other rights (O7).
+    GrantRights {
+        key: PublicKey,
+        rights: Box<crate::Rights>,
+    },
 }
 
 impl Action {
@@ -152,8 +157,9 @@ impl Action {
 
     /// Whether it lifts a safeguard, and so must cite the height at which that was set (O5).
     pub fn reverses(&self) -> bool {
-        use Action::{CancelAllAfter, GrantKey, GrantViewingKey};
-        matches!(self, GrantKey { .. } | GrantViewingKey { .. } | CancelAllAfter { after_ms: None })
+        use Action::{CancelAllAfter, GrantKey, GrantRights, GrantViewingKey};
+        matches!(self, GrantKey { .. } | GrantRights { .. } | GrantViewingKey { .. })
+            || matches!(self, CancelAllAfter { after_ms: None })
     }
 
     /// Whether it only takes something back, or tends the switch that would: a cancel, a stop, a
@@ -174,9 +180,10 @@ impl Action {
 
     /// The key that it grants or revokes.
     pub fn changed_key(&self) -> Option<&PublicKey> {
-        use Action::{GrantKey, GrantViewingKey, RevokeKey};
+        use Action::{GrantKey, GrantRights, GrantViewingKey, RevokeKey};
         match self {
             GrantKey { key } | GrantViewingKey { key } | RevokeKey { key } => Some(key),
+            GrantRights { key, .. } => Some(key),
             _ => None,
         }
     }

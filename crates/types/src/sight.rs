@@ -34,6 +34,7 @@ impl Query {
             Query::OpenOrders { owner, .. }
             | Query::Orders { owner, .. }
             | Query::Keys(owner)
+            | Query::Grants(owner)
             | Query::ViewingKeys(owner) => std::slice::from_ref(owner),
             Query::Health
             | Query::Fate(_)

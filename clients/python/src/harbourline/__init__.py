@@ -25,6 +25,7 @@ from .errors import (
     Unavailable,
 )
 from .fills import certificate_file, verify_certificate
+from .grants import Grant
 from .keys import Key
 from .network import Network
 from .proofs import Proof
@@ -64,6 +65,7 @@ __all__ = [
     "DuplicateId",
     "Forged",
     "Forgotten",
+    "Grant",
     "HarbourlineError",
     "HistoryAway",
     "HistoryEnds",

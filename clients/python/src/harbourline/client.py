@@ -24,6 +24,7 @@ from .errors import (
     Refused,
     Unavailable,
 )
+from .grants import granting
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
 from .old_transfers import SEARCHED_MS, old_transfer
@@ -257,9 +258,30 @@ class Client(Reader):
         """The dead man's switch, for orders that give `assets`. A repeat resets it; 0 disarms."""
         await self._set(self._assets(assets), wire.CancelAllAfter(timeout_ms or None))
 
-    async def grant_key(self, public: str, assets: Sequence[str] | None = None) -> None:
-        """Lets another key place and cancel for this account. It cannot transfer."""
-        await self._set(self._assets(assets), wire.GrantKey(self._trading_key(public)))
+    async def grant_key(
+        self,
+        public: str,
+        assets: Sequence[str] | None = None,
+        *,
+        trade: bool = True,
+        name_offers: bool = False,
+        fee: BrokerFee | None = None,
+        withdraw: bool = False,
+        daily_limits: Mapping[str, Amount] | None = None,
+        expires_at: int | None = None,
+    ) -> None:
+        """Gives another key these rights, in place of any that it has.
+
+        By default it places and cancels through the book, with no fee. It can still lose all the
+        funds in `assets` by bad trades. `daily_limits` is how much it may transfer, by asset.
+        """
+        key, held = self._trading_key(public), self._assets(assets)
+        limits = {self.network.asset(symbol): most for symbol, most in (daily_limits or {}).items()}
+        if not limits.keys() <= set(held):
+            raise BadRequest("an asset with a daily limit must be one of assets")
+        rights = wire.Rights(trade, name_offers, _fee(fee), withdraw, 0, expires_at)
+        each = {it: replace(rights, daily_limit=it.amount.count(limits[it])) for it in limits}
+        await self._set_each([(it.group, granting(key, each.get(it, rights))) for it in held])
 
     async def grant_viewing_key(self, public: str, assets: Sequence[str] | None = None) -> None:
         """Lets another key read this account, and do nothing else."""
@@ -380,8 +402,11 @@ class Client(Reader):
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])
 
     async def _set(self, assets: Sequence[Asset], action: Action) -> list[r.Acknowledged]:
-        """Runs `action` in every group, and then raises the least certain error, if any."""
-        results = await self.batch([(asset.group, action) for asset in assets])
+        return await self._set_each([(asset.group, action) for asset in assets])
+
+    async def _set_each(self, actions: Sequence[tuple[int, Action]]) -> list[r.Acknowledged]:
+        """Runs each group's action, and then raises the least certain error, if any."""
+        results = await self.batch(actions)
         results.sort(key=lambda result: not isinstance(result, OutcomeUnknown))
         records = [_raising(result).record for result in results]
         return [record for record in records if isinstance(record, r.Acknowledged)]

@@ -20,9 +20,7 @@ Verdict = (
     | r.Transferred
     | r.Acknowledged
 )
-_SETTINGS = (
-    wire.CancelAll | wire.CancelAllAfter | wire.GrantKey | wire.RevokeKey | wire.GrantViewingKey
-)
+_SETTINGS = wire.CancelAll | wire.CancelAllAfter | wire.KeyGrant | wire.RevokeKey
 
 
 @struct

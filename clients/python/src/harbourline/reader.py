@@ -17,6 +17,7 @@ from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
 from .errors import BadRequest, Forged, HistoryAway, HistoryEnds, OrderNotFound, Unavailable
+from .grants import Grant, grant_view
 from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
@@ -196,6 +197,20 @@ class Reader:
     async def fetch_viewing_keys(self, assets: Sequence[str] | None = None) -> dict[str, list[str]]:
         """The keys that may only read it."""
         return await self._keys(r.ViewingKeysQuery(self._owner), {"viewing": "true"}, assets)
+
+    async def fetch_grants(self, assets: Sequence[str] | None = None) -> dict[str, list[Grant]]:
+        """Each key's rights, by asset. One that has expired is listed until it is revoked."""
+        query, path = r.GrantsQuery(self._owner), f"/v1/accounts/{self._owner.hex()}/grants"
+
+        async def granted(asset: Asset) -> tuple[str, list[Grant]]:
+            found = await self._brokers.read(
+                path,
+                {"asset": asset.symbol},
+                lambda read: read.reading(asset.group, query, r.Grants),
+            )
+            return asset.symbol, [grant_view(asset, grant) for grant in found.grants]
+
+        return dict(await asyncio.gather(*map(granted, self._assets(assets))))
 
     async def _keys(
         self, query: r.Query, kind: Query, assets: Sequence[str] | None

@@ -21,6 +21,7 @@ from .wire import (
     PublicKey,
     Reason,
     Ref,
+    Rights,
     Side,
     SignedRequest,
     Tag,
@@ -220,6 +221,11 @@ class WatermarkQuery:
     market: U16 | None
 
 
+@struct
+class GrantsQuery:
+    owner: PublicKey
+
+
 Query = (
     HealthQuery
     | BalancesQuery
@@ -234,6 +240,7 @@ Query = (
     | LocksQuery
     | ViewingKeysQuery
     | WatermarkQuery
+    | GrantsQuery
 )
 
 
@@ -352,6 +359,18 @@ class Watermark:
     leads: tuple[Lead, ...]
 
 
+@struct
+class Grant:
+    key: PublicKey
+    rights: Rights
+    transferred: int
+
+
+@struct
+class Grants:
+    grants: tuple[Grant, ...]
+
+
 Result = (
     Health
     | Balances
@@ -366,6 +385,7 @@ Result = (
     | Keys
     | LocksReading
     | Watermark
+    | Grants
 )
 
 

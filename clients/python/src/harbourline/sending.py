@@ -278,9 +278,7 @@ def _takes_back(action: Action) -> bool:
 
 def _reverses(action: Action) -> bool:
     """Whether it lifts a safeguard, and so must cite the height at which that was set (O5)."""
-    return isinstance(
-        action, wire.GrantKey | wire.GrantViewingKey
-    ) or action == wire.CancelAllAfter(None)
+    return isinstance(action, wire.KeyGrant) or action == wire.CancelAllAfter(None)
 
 
 def _sorted_extras(item: Item) -> list[Extra]:

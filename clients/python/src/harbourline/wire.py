@@ -84,6 +84,10 @@ class Reason(StrEnum):
     PRIVATE = auto()
     BAD_PASS = auto()
     KEY_MAY_TRADE = auto()
+    OFFERS_NOT_GRANTED = auto()
+    FEE_NOT_GRANTED = auto()
+    OVER_DAILY_LIMIT = auto()
+    TOO_SMALL = auto()
 
 
 @struct
@@ -251,6 +255,22 @@ class GrantViewingKey:
     key: PublicKey
 
 
+@struct
+class Rights:
+    trade: bool = True
+    name_offers: bool = False
+    fee: Fee | None = None
+    withdraw: bool = False
+    daily_limit: int = 0
+    expires_at: int | None = None
+
+
+@struct
+class GrantRights:
+    key: PublicKey
+    rights: Rights
+
+
 Action = (
     Place
     | Cancel
@@ -262,7 +282,9 @@ Action = (
     | GrantKey
     | RevokeKey
     | GrantViewingKey
+    | GrantRights
 )
+KeyGrant = GrantKey | GrantViewingKey | GrantRights
 
 
 @struct

@@ -98,6 +98,19 @@ pub async fn keys(call: Call) -> Result<Response> {
     call.proven(certified(&read, json!({ "keys": keys })), Bundle::from(&read)).await
 }
 
+pub async fn grants(call: Call) -> Result<Response> {
+    let (group, render) = (call.asset()?, &call.app.render);
+    let read = call.read(group, Query::Grants(call.required("account")?)).await?;
+    let Reading::Grants(grants) = &read.reading else { return Err(Error::senseless()) };
+    let rows = grants.iter().map(|it| {
+        let (rights, used) =
+            (render.rights(group, &it.rights), render.amount(group, it.transferred));
+        json!({ "key": it.key, "rights": rights, "transferred_today": used })
+    });
+    let answer = json!({ "grants": rows.collect::<Value>() });
+    call.proven(certified(&read, answer), Bundle::from(&read)).await
+}
+
 fn orders_query(call: &Call) -> Result<Query> {
     let (owner, limit) = (call.required("account")?, call.limit()?);
     let (after, signer) = (call.optional("after")?, call.optional("signer")?);

@@ -190,9 +190,17 @@ impl Render {
                 json!({ "type": "cancel_all_after", "after_ms": after_ms })
             }
             Action::GrantKey { key } => json!({ "type": "grant_key", "key": key }),
+            Action::GrantRights { key, rights } => {
+                json!({ "type": "grant_key", "key": key, "rights": self.rights(group, rights) })
+            }
             Action::GrantViewingKey { key } => json!({ "type": "grant_viewing_key", "key": key }),
             Action::RevokeKey { key } => json!({ "type": "revoke_key", "key": key }),
         }
+    }
+
+    /// A key's rights as `/v1/prepare` takes them.
+    pub fn rights(&self, group: GroupId, rights: &harbourline_types::Rights) -> Value {
+        merge(json!(rights), json!({ "daily_limit": self.amount(group, rights.daily_limit) }))
     }
 
     /// The members in the epoch of a verified header, by seat.

@@ -3,14 +3,15 @@
 use super::{
     Replay,
     client_ids::{self, ClientIds, Name},
+    keys::{self, Keys},
 };
 use crate::{
     Map, Set,
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, GroupId, Millis, PublicKey, Reason, Rule,
-    Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, GroupId, Millis, PublicKey, Reason, Rights,
+    Rule, Rules, SignedRequest, Stamp,
 };
 use std::sync::Arc;
 
@@ -27,6 +28,8 @@ enum End {
 #[derive(Clone)]
 pub(super) struct Signed {
     owner: Account,
+    /// The key that signed it in the owner's place.
+    pub delegate: Option<PublicKey>,
     pub action: Action,
     /// Those under which it was admitted.
     pub rules: Rules,
@@ -51,7 +54,7 @@ pub(super) struct Actions {
     /// How many more times each will end that old rules admitted again.
     repeats: Map<ActionId, u32>,
     cancelled_first: Set<(ActionId, Account)>,
-    keys: Set<(Account, PublicKey)>,
+    pub keys: Keys,
     /// Actions of a key that was not granted when they were admitted. Rules 2 and 3 let them wait.
     ungranted: Map<ActionId, (PublicKey, Signed)>,
     /// The cancel-alls at work, which may take several commits.
@@ -145,8 +148,8 @@ impl Actions {
         }
     }
 
-    fn grant(&mut self, owner: Account, key: PublicKey) {
-        self.keys.insert((owner, key));
+    fn grant(&mut self, owner: Account, key: PublicKey, rights: Rights) {
+        self.keys.grant(owner, key, rights);
         let its = self.ungranted.extract_if(|_, (signer, it)| (it.owner, *signer) == (owner, key));
         for (id, (_, signed)) in its.collect::<Vec<_>>() {
             self.admit(id, signed);
@@ -185,7 +188,9 @@ impl Replay {
             if signed.request.group == self.group { 0 } else { self.grace().saturating_add(skew) };
         let (request, actions) = (&signed.request, &mut self.actions);
         let delegate = request.signer.filter(|key| *key != request.owner);
-        let stranger = delegate.filter(|key| !actions.keys.contains(&(request.owner, *key)));
+        let rights = delegate.and_then(|key| actions.keys.rights(request.owner, key));
+        let rights = rights.filter(|it| it.expires_at.is_none_or(|end| self.time < end));
+        let stranger = delegate.filter(|_| rights.is_none());
         let is_exact = self.rules.has(Rule::WholeAnswers) && request.group == self.group;
         let may_wait = is_exact && !self.rules.has(Rule::OwnDelays);
         if stranger.is_some() && !may_wait || request.admit_by.saturating_add(grace) < self.time {
@@ -209,8 +214,12 @@ impl Replay {
                 self.evidence.outdated.get_or_insert(fault.at(self.at));
                 *actions.repeats.entry(id).or_default() += 1;
             }
-            let owner_only =
-                matches!(action, Action::Transfer { .. }) || action.changed_key().is_some();
+            // What moves funds is held against the key's rights when it runs.
+            let owner_only = match action {
+                Action::Transfer { .. } => self.rules < keys::SINCE,
+                _ if action.limits().next().is_some() => false,
+                _ => action.changed_key().is_some() || rights.is_some_and(|it| !it.trade),
+            };
             let for_us = request.group == self.group || matches!(action, Action::Sweep { .. });
             if for_us && !(owner_only && delegate.is_some()) && !actions.ended.contains_key(&id) {
                 let before_stop =
@@ -219,6 +228,7 @@ impl Replay {
                 let name = extras.client_id().filter(|_| is_exact);
                 let admitted = Signed {
                     owner: request.owner,
+                    delegate,
                     action: action.clone(),
                     rules: self.rules,
                     stamp: request.stamp,
@@ -266,18 +276,19 @@ impl Replay {
         to: Account,
         amount: Atoms,
     ) -> Check {
-        let as_signed =
-            self.actions.run(id, &from, self.time)?.action == Action::Transfer { to, amount };
-        require!(as_signed, Signed, "{id} is not this transfer");
+        let Signed { action, delegate, .. } = self.actions.run(id, &from, self.time)?;
+        require!(action == Action::Transfer { to, amount }, Signed, "{id} is not this transfer");
+        self.check_rights(id, (from, delegate), &action)?;
         self.check_payee(id, &to)
     }
 
     pub(super) fn acknowledged(&mut self, id: ActionId, owner: Account) -> Check {
         let actions = &mut self.actions;
         match actions.run(id, &owner, self.time)?.action {
-            Action::GrantKey { key } => actions.grant(owner, key),
+            Action::GrantKey { key } => actions.grant(owner, key, Rights::default()),
+            Action::GrantRights { key, rights } => actions.grant(owner, key, *rights),
             Action::GrantViewingKey { .. } => {}
-            Action::RevokeKey { key } => _ = actions.keys.remove(&(owner, key)),
+            Action::RevokeKey { key } => actions.keys.revoke(owner, key),
             Action::CancelAllAfter { after_ms } => self.switch_set(owner, after_ms)?,
             Action::CancelAll { .. } => self.stops.acknowledge(&owner, id),
             _ => return Err(fault!(TrueRecords, "{id} is acknowledged, but was not carried out")),
@@ -286,12 +297,11 @@ impl Replay {
     }
 
     pub(super) fn noted(&self, id: ActionId, owner: Account, action: &Action) -> Check {
-        let is_true = match *action {
-            Action::GrantKey { key } => self.actions.keys.contains(&(owner, key)),
-            Action::RevokeKey { key } | Action::GrantViewingKey { key } => {
-                !self.actions.keys.contains(&(owner, key))
+        let is_true = match action.changed_key() {
+            Some(key) => {
+                self.actions.keys.rights(owner, *key) == action.granted_rights().map(|it| it.1)
             }
-            _ => matches!(action, Action::Cancel { .. }),
+            None => matches!(action, Action::Cancel { .. }),
         };
         require!(is_true, TrueRecords, "{id} is noted as something that it did not do");
         Ok(())

@@ -7,6 +7,7 @@ mod bonds;
 mod claims;
 mod client_ids;
 mod fills;
+mod keys;
 mod orders;
 mod replacing;
 mod settling;

@@ -244,6 +244,7 @@ impl Replay {
     pub(super) fn escrowed(&mut self, receipt: &Escrowed) -> Check {
         let Escrowed { id, owner, amount, .. } = *receipt;
         let mut signed = self.actions.run(id, &owner, self.time)?;
+        self.check_rights(id, (owner, signed.delegate), &signed.action)?;
         if self.actions.is_barred(id, owner) {
             let fault = fault!(CancelIsFinal, "{id} runs after its cancel was acknowledged");
             // Earlier rules forgot the cancel while the order waited for its turn.

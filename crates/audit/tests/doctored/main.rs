@@ -145,6 +145,52 @@ fn a_trading_key_that_is_not_granted_or_that_transfers() {
 }
 
 #[test]
+fn a_trading_key_that_goes_past_its_rights() {
+    let offered = limit(0, Side::Sell, 9, 1);
+    let (gtc, fee) = (TimeInForce::Gtc, Some(Fee { to: trader(2), ppm: 1 }));
+    let (usual, pay) = (Rights::default(), Action::Transfer { to: trader(2), amount: 5 });
+    let sell = limit(0, Side::Sell, 1, 1);
+    let take = Action::Take { limit: sell, offer: party(1, 1, 9).order, fee: None };
+    for (action, enough, too_few) in [
+        (place(offered, gtc, None), usual, Rights { trade: false, ..usual }),
+        (place(offered, gtc, None), usual, Rights { expires_at: Some(1), ..usual }),
+        (place(offered, gtc, fee), Rights { fee, ..usual }, usual),
+        (take, Rights { name_offers: true, ..usual }, usual),
+        (
+            pay,
+            Rights { daily_limit: 5, ..usual },
+            Rights { daily_limit: 4, withdraw: true, ..usual },
+        ),
+    ] {
+        let is_faulted = |rights| {
+            let mut story = Story::trade();
+            let request = story.request(0, 0, 6, action.clone()).request;
+            let request = Request { signer: Some(trader(9)), ..request };
+            let (id, owner) = (request.identified().next().unwrap().0, trader(0));
+            let (offer, claiming) = (Some(offered), false);
+            let runs = match action {
+                Action::Transfer { to, amount } => {
+                    Record::Transferred { id, from: owner, to, amount }
+                }
+                _ => Record::Escrowed(Escrowed { id, owner, amount: 10, offer, claiming }),
+            };
+            let grant = story.request(0, 0, 5, Action::grant(trader(9), rights));
+            let granted = grant.request.identified().next().unwrap().0;
+            let signed = request.sign(story.network.genesis.id(), &trader_key(9));
+            story.groups[0].push(vec![
+                Record::Rules(Rules::NEWEST),
+                Record::Admitted(grant.into()),
+                Record::Acknowledged { id: granted, owner, closed: 0 },
+                Record::Admitted(signed.into()),
+                runs,
+            ]);
+            story.audit(&story.sign()).violations.iter().any(|it| it.promise == Signed)
+        };
+        assert_eq!([enough, too_few].map(is_faulted), [false, true], "{action:?}");
+    }
+}
+
+#[test]
 fn a_transfer_that_runs_twice() {
     rejects_addition(Story::trade().groups[0][3][2..4].to_vec(), AtMostOnce);
 }

@@ -2,6 +2,7 @@
 
 use super::options::{Assets, Online};
 use super::report::Report;
+use super::rights::RightsOptions;
 use super::show;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
@@ -15,17 +16,23 @@ pub enum Key {
     New(KeyFile),
     /// Print the key's account
     Show(KeyFile),
-    /// Let another key read your account, and place and cancel for you. It cannot transfer
+    /// Let another key read your account, and place and cancel for you
+    ///
+    /// By default it cannot transfer, withdraw, name offers or pay a fee. Whoever has it can still
+    /// lose all your funds in these assets by bad trades: in a thin or empty book, or by crossing
+    /// the spread again and again. A new grant takes the place of the key's last one.
     Grant {
         #[command(flatten)]
         key: TradingKey,
         /// Let it only read. A key that may trade must be revoked first
-        #[arg(long)]
+        #[arg(long, conflicts_with = "RightsOptions")]
         view_only: bool,
+        #[command(flatten)]
+        rights: Box<RightsOptions>,
     },
     /// Withdraw a grant
     Revoke(TradingKey),
-    /// List an account's trading and viewing keys
+    /// List an account's keys, with their rights
     List(super::look::Holdings),
 }
 
@@ -56,8 +63,10 @@ impl Key {
             Key::New(file) => (keyfile::create(&file.key)?, file.json),
             Key::Show(file) => (keyfile::load(&file.key)?, file.json),
             Key::List(args) => return args.keys().await,
-            Key::Grant { key, view_only: false } => return key.run(Change::Trade).await,
-            Key::Grant { key, view_only: true } => return key.run(Change::View).await,
+            Key::Grant { key, view_only: false, rights } => {
+                return key.run(Change::Trade(rights)).await;
+            }
+            Key::Grant { key, view_only: true, .. } => return key.run(Change::View).await,
             Key::Revoke(key) => return key.run(Change::Revoke).await,
         };
         let shown = key.public().checksummed();
@@ -66,7 +75,7 @@ impl Key {
 }
 
 enum Change {
-    Trade,
+    Trade(Box<RightsOptions>),
     View,
     Revoke,
 }
@@ -76,14 +85,17 @@ impl TradingKey {
         let ((client, genesis), trader) = (self.online.connect()?, self.online.signer.trader()?);
         ensure!(self.trading_key != trader.account(), "an account's own key always signs for it");
         let groups = self.assets.groups(&genesis)?;
-        let results = match change {
-            Change::Trade => client.grant_key(&trader, &groups, self.trading_key).await,
+        let results = match &change {
+            Change::Trade(options) => {
+                let rights = options.in_each(&client, &groups).await?;
+                client.grant_rights(&trader, &groups, self.trading_key, |it| rights[&it]).await
+            }
             Change::View => client.grant_viewing_key(&trader, &groups, self.trading_key).await,
             Change::Revoke => client.revoke_key(&trader, &groups, self.trading_key).await,
         };
         self.online.print_each(&genesis, results, |answers| match change {
             Change::Revoke => show::revoked(&genesis, answers),
-            Change::Trade | Change::View => show::done_in(&genesis, "granted", answers),
+            Change::Trade(_) | Change::View => show::done_in(&genesis, "granted", answers),
         })
     }
 }

@@ -71,19 +71,16 @@ impl Holdings {
     pub async fn keys(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
         let (groups, owner) = (self.assets.groups(&genesis)?, self.online.signer.account()?);
-        let (trading, viewing) =
-            tokio::join!(client.trading_keys(&groups, owner), client.viewing_keys(&groups, owner));
-        let results = trading.into_iter().zip(viewing).map(|((group, trading), (_, viewing))| {
-            (group, trading.and_then(|it| Ok([(it.value, "trade"), (viewing?.value, "view")])))
+        let (grants, viewing) =
+            tokio::join!(client.grants(&groups, owner), client.viewing_keys(&groups, owner));
+        let results = grants.into_iter().zip(viewing).map(|((group, grants), (_, viewing))| {
+            (group, grants.and_then(|grants| Ok((grants, viewing?.value))))
         });
         self.online.print_each(&genesis, results.collect(), |granted| {
-            let rows = granted.iter().flat_map(|(group, kinds)| {
-                let symbol = &genesis.assets[group.index()].symbol;
-                kinds.iter().flat_map(move |(keys, may)| {
-                    keys.iter().map(move |key| [symbol.clone(), key.checksummed(), may.to_string()])
-                })
+            let rows = granted.iter().flat_map(|(group, (grants, viewers))| {
+                super::rights::rows(&genesis.assets[group.index()], grants, viewers)
             });
-            Report::table(["asset", "key", "may"], rows)
+            Report::table(["asset", "key", "may", "transferred_today", "expires"], rows)
         })
     }
 

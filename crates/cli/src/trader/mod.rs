@@ -10,6 +10,7 @@ mod prepare;
 mod prove;
 mod repeat;
 mod report;
+mod rights;
 mod sent;
 mod show;
 mod signers;

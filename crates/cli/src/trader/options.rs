@@ -18,9 +18,13 @@ const LONGEST: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// Reads a duration such as `500ms`, `30s` or `2h`.
 pub fn duration(text: &str) -> Result<Duration, String> {
-    let parsed = text.parse::<jiff::SignedDuration>().ok().and_then(|d| Duration::try_from(d).ok());
+    let days = jiff::SpanRelativeTo::days_are_24_hours();
+    let parsed = text.parse::<jiff::Span>().and_then(|span| span.to_duration(days));
+    let parsed = parsed.ok().and_then(|duration| Duration::try_from(duration).ok());
     let usable = |duration: &Duration| (Duration::from_millis(1)..=LONGEST).contains(duration);
-    parsed.filter(usable).ok_or_else(|| "expected a duration such as 500ms, 30s, 5m or 48h".into())
+    parsed
+        .filter(usable)
+        .ok_or_else(|| "expected a duration such as 500ms, 30s, 5m, 48h or 90d".into())
 }
 
 /// Reads a date or a time, which is in UTC unless it ends in an offset.

@@ -205,6 +205,13 @@ impl<'a> Names<'a> {
             Action::CancelAllAfter { after_ms: Some(ms) } => format!("cancel all after {ms} ms"),
             Action::CancelAllAfter { after_ms: None } => "disarm the switch".to_owned(),
             Action::GrantKey { key } => format!("grant the key {}", key.checksummed()),
+            Action::GrantRights { key, ref rights } => {
+                let words = rights.in_words(&self.genesis.assets[signed.id.group.index()].scale());
+                let until = rights
+                    .expires_at
+                    .map(|end| format!(" until {}", harbourline_client::time_text(end)));
+                format!("let the key {} {words}{}", key.checksummed(), until.unwrap_or_default())
+            }
             Action::GrantViewingKey { key } => {
                 format!("grant the viewing key {}", key.checksummed())
             }

@@ -3,7 +3,7 @@
 use super::{Client, Error, PerGroup};
 use crate::{Access, Answer, Certified, Reader, Trader, Unserved};
 use harbourline_types::{
-    Account, Action, Extract, GroupId, Pass, PublicKey, Query, Reading, Reason,
+    Account, Action, Extract, Grant, GroupId, Pass, PublicKey, Query, Reading, Reason, Rights,
 };
 use std::sync::Arc;
 
@@ -53,6 +53,34 @@ impl Client {
         key: PublicKey,
     ) -> PerGroup {
         self.act_in_each(trader, Action::GrantViewingKey { key }, groups).await
+    }
+
+    /// Gives `key` the `rights` for each of `groups`, in place of any that it has there (O7).
+    pub async fn grant_rights(
+        &self,
+        trader: &Trader,
+        groups: &[GroupId],
+        key: PublicKey,
+        rights: impl Fn(GroupId) -> Rights,
+    ) -> PerGroup {
+        self.act_in_each_with(trader, |group| Action::grant(key, rights(group)), groups).await
+    }
+
+    /// The keys that `owner` has given rights in each of `assets`, with those rights.
+    pub async fn grants(
+        &self,
+        assets: &[GroupId],
+        owner: Account,
+    ) -> PerGroup<Certified<Vec<Grant>>> {
+        self.in_each(assets, |client, asset| async move {
+            match client.read(asset, Query::Grants(owner)).await? {
+                Certified { value: Reading::Grants(value), proof } => {
+                    Ok(Certified { value, proof })
+                }
+                _ => Err(Error::Nonsense),
+            }
+        })
+        .await
     }
 
     /// The keys that may only read `owner`'s account in each of `assets`.

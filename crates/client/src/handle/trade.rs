@@ -357,7 +357,8 @@ impl Client {
         self.act_in_each(trader, Action::CancelAllAfter { after_ms }, groups).await
     }
 
-    /// Lets `key` place and cancel for the trader in `groups`.
+    /// Lets `key` place and cancel for the trader in `groups`, through the book and with no fee. It can
+    /// still lose the funds there by bad trades. [`Client::grant_rights`] gives more, or less.
     pub async fn grant_key(&self, trader: &Trader, groups: &[GroupId], key: PublicKey) -> PerGroup {
         self.act_in_each(trader, Action::GrantKey { key }, groups).await
     }
@@ -378,11 +379,21 @@ impl Client {
         action: Action,
         groups: &[GroupId],
     ) -> PerGroup {
+        self.act_in_each_with(trader, move |_| action.clone(), groups).await
+    }
+
+    /// The same, with an action of one kind for each group.
+    pub(super) async fn act_in_each_with(
+        &self,
+        trader: &Trader,
+        action: impl Fn(GroupId) -> Action,
+        groups: &[GroupId],
+    ) -> PerGroup {
         // Its place among this client's calls is fixed now, and not when the groups' tasks start.
-        let placed = action.clone();
+        let Some(placed) = groups.first().map(|group| action(*group)) else { return Vec::new() };
         let sequence = self.call(move |hub| hub.driver.core().sequence(&placed)).await.ok();
         self.in_each(groups, |client, group| {
-            let (trader, action) = (trader.clone(), action.clone());
+            let (trader, action) = (trader.clone(), action(group));
             let options = Options { sequence, ..Options::in_group(group) };
             async move { client.act(&trader, action, options).await }
         })

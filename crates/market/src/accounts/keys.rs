@@ -1,5 +1,6 @@
 //! Who may act for an account: its trading keys, its stops and its dead man's switch (O5, O8).
 
+use crate::accounts::rights::TradingKey;
 use crate::accounts::settings::{Change, Settings, SwitchSet};
 use crate::accounts::stops::{KEYS, Serial, Signing};
 use crate::accounts::{AccountNo, Accounts};
@@ -8,25 +9,12 @@ use crate::bounds::MAX_KEYS;
 use crate::context::Context;
 use harbourline_types::{
     Account, Action, Height, MarketId, Millis, Output, Party, PublicKey, Reason, Record, Request,
+    Rights,
 };
 
 impl Accounts {
     pub fn settings_of(&self, account: &Account) -> Option<&Settings> {
         self.settings(self.find(account)?)
-    }
-
-    /// Checks that the request's signer may do `action` for the owner. A trading key may neither
-    /// transfer nor change keys.
-    pub fn authorise(&self, request: &Request, action: &Action) -> Verdict {
-        let Some(signer) = request.signer.filter(|signer| *signer != request.owner) else {
-            return Ok(());
-        };
-        let may = match action {
-            Action::Transfer { .. } | Action::GrantKey { .. } | Action::RevokeKey { .. } => false,
-            Action::GrantViewingKey { .. } => false,
-            _ => self.settings_of(&request.owner).is_some_and(|s| s.keys.contains(&signer)),
-        };
-        if may { Ok(()) } else { Err(Reason::NotAuthorised) }
     }
 
     /// Refuses an account or a key that nobody can sign for.
@@ -47,20 +35,24 @@ impl Accounts {
         self.settings_mut(account).note_change(change, now, is_backed);
     }
 
-    /// Whether `key` may be granted, to trade or only to view. If so, whether that is news, and whether
+    /// Whether `key` may be granted `rights`, or with none only to view. If so, whether that is news, and whether
     /// it makes one key more.
     pub fn check_grant(
         &self,
         cx: &Context,
         owner: &Account,
-        (key, may_trade): (&PublicKey, bool),
+        (key, rights): (&PublicKey, Option<Rights>),
         signed: Signing,
     ) -> Result<(bool, bool), Reason> {
         let none = Settings::default();
         let known = self.settings_of(owner).unwrap_or(&none);
-        let (trades, is_added) = (known.keys.contains(key), !known.has_granted(key));
-        let is_new = is_added || may_trade && !trades;
-        let of_its_kind = if may_trade { &known.keys } else { &known.viewers };
+        let (held, is_added) = (known.trading_key(key), !known.has_granted(key));
+        let (trades, may_trade) = (held.is_some(), rights.is_some());
+        let is_new = is_added || rights != held.map(|it| it.rights);
+        let of_its_kind = if may_trade { known.keys.len() } else { known.viewers.len() };
+        if is_new && may_trade && held.is_some_and(|it| !it.was_granted_before(signed)) {
+            return Err(Reason::Superseded);
+        }
         let is_remembered = !known.has_stale_changes(cx.now, cx.longest_validity());
         if trades && !may_trade {
             return Err(Reason::KeyMayTrade);
@@ -70,7 +62,7 @@ impl Accounts {
                 || self.old_stops.bars(cx, owner, signed, |it| it == Some(KEYS)))
         {
             return Err(Reason::Superseded);
-        } else if is_new && of_its_kind.len() >= MAX_KEYS {
+        } else if is_new && !trades && of_its_kind >= MAX_KEYS {
             return Err(Reason::TooManyOpen);
         } else if is_new && !known.has_free_grant(cx.now) && !self.has_funds(owner) {
             return Err(Reason::BondNeeded);
@@ -83,9 +75,9 @@ impl Accounts {
         &mut self,
         cx: &Context,
         account: AccountNo,
-        (key, may_trade): (&PublicKey, bool),
+        (key, rights): (&PublicKey, Option<Rights>),
         (is_new, is_added): (bool, bool),
-        signed: Signing,
+        (signed, height): (Signing, harbourline_types::Height),
     ) -> Action {
         self.settings_kept += u32::from(is_added);
         let is_unpaid = is_new && !self.has_funds(self.key(account));
@@ -93,10 +85,14 @@ impl Accounts {
         if is_unpaid {
             settings.use_free_grant(cx.now);
         }
-        let action = if may_trade {
+        let action = if let Some(rights) = rights {
             settings.viewers.retain(|viewer| viewer != key);
-            settings.keys.extend(is_new.then_some(*key));
-            Action::GrantKey { key: *key }
+            if settings.trading_key(key).is_none() {
+                settings.keys.push(TradingKey::new(*key));
+            }
+            let held = settings.keys.iter_mut().filter(|it| it.key == *key);
+            held.for_each(|it| it.grant(rights, signed, height));
+            Action::grant(*key, rights)
         } else {
             settings.viewers.extend(is_new.then_some(*key));
             Action::GrantViewingKey { key: *key }
@@ -119,7 +115,7 @@ impl Accounts {
         if was_granted && settings.has_later_change(key, signed.serial) {
             return Err(Reason::Superseded);
         }
-        settings.keys.retain(|granted| granted != key);
+        settings.keys.retain(|granted| granted.key != *key);
         settings.viewers.retain(|granted| granted != key);
         self.settings_kept -= u32::from(was_granted);
         self.note_change(

@@ -7,6 +7,7 @@ pub mod dust;
 mod keys;
 mod old_stops;
 mod opening;
+pub mod rights;
 mod saving;
 mod settings;
 pub mod stops;

@@ -1,12 +1,13 @@
 //! What an owner has set for its account, and what keeps an earlier request from undoing that (O5).
 
+use crate::accounts::rights::TradingKey;
 use crate::accounts::stops::{Serial, Signing};
 use harbourline_types::{Height, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Settings {
-    pub keys: Vec<PublicKey>,
+    pub keys: Vec<TradingKey>,
     /// When the switch fires.
     pub switch: Option<Millis>,
     switch_set: SwitchSet,
@@ -63,7 +64,17 @@ impl Settings {
     }
 
     pub fn has_granted(&self, key: &PublicKey) -> bool {
-        self.keys.contains(key) || self.viewers.contains(key)
+        self.trading_key(key).is_some() || self.viewers.contains(key)
+    }
+
+    pub fn trading_key(&self, key: &PublicKey) -> Option<&TradingKey> {
+        self.keys.iter().find(|it| it.key == *key)
+    }
+
+    /// Whether `key` has a grant of either kind that has not expired.
+    pub fn lets_read(&self, key: &PublicKey, now: Millis) -> bool {
+        self.trading_key(key).is_some_and(|it| !it.rights.have_expired(now))
+            || self.viewers.contains(key)
     }
 
     /// The upgrade from format 2 gave a height to every account with settings, so that shows nothing.

@@ -8,7 +8,8 @@ use crate::accounts::stops::{KEYS, Signing};
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::{
-    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request,
+    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights,
+    limits,
 };
 
 impl Exchange {
@@ -28,20 +29,30 @@ impl Exchange {
     pub(super) fn grant_key(
         &mut self,
         party: Party,
-        (key, may_trade): (&PublicKey, bool),
+        (key, rights): (&PublicKey, Option<Rights>),
         signed: Signing,
         out: &mut Output,
     ) -> Verdict {
         self.accounts.check_trading_key(party, key)?;
         self.accounts.check_usable(Some(key))?;
+        rights.iter().try_for_each(|rights| self.check_rights(rights))?;
         let (is_new, is_added) =
-            self.accounts.check_grant(&self.cx, &party.owner, (key, may_trade), signed)?;
+            self.accounts.check_grant(&self.cx, &party.owner, (key, rights), signed)?;
         let account = self.enter_for_setting(party, is_added, out)?;
-        let action =
-            self.accounts.add_key(&self.cx, account, (key, may_trade), (is_new, is_added), signed);
+        let (news, signed) = ((is_new, is_added), (signed, out.height()));
+        let action = self.accounts.add_key(&self.cx, account, (key, rights), news, signed);
         self.acknowledge(party, 0, out);
         self.accounts.note(party, action, is_new, out);
         Ok(())
+    }
+
+    fn check_rights(&mut self, rights: &Rights) -> Verdict {
+        if rights.have_expired(self.cx.now) {
+            return Err(Reason::Expired);
+        } else if rights.fee.is_some_and(|fee| fee.ppm > limits::MAX_FEE_PPM) {
+            return Err(Reason::FeeTooHigh);
+        }
+        self.accounts.check_usable(rights.fee.as_ref().map(|fee| &fee.to))
     }
 
     /// The answer counts the key if it had been granted. Only a later change by the same session
@@ -90,8 +101,8 @@ impl Exchange {
     pub(super) fn transfer(
         &mut self,
         party: Party,
-        to: &Account,
-        amount: Atoms,
+        (to, amount): (&Account, Atoms),
+        signer: Option<PublicKey>,
         out: &mut Output,
     ) -> Verdict {
         if amount == 0 {
@@ -104,6 +115,7 @@ impl Exchange {
         self.accounts.post_bond(&self.cx, party, bond, out);
         let payee = self.accounts.enter(to);
         self.accounts.pay(payer, payee, amount);
+        self.accounts.count_transfer(&self.cx, (payer, signer), (to, amount));
         let (Party { order: id, owner: from }, to) = (party, *to);
         let record = match payer != payee && self.accounts.pool_if_dust(&self.cx, payee, amount) {
             true => Record::Trickled { id, from, to, amount },

@@ -93,7 +93,7 @@ impl Exchange {
     ) -> Verdict {
         let (request, action) = (&signed.request, &signed.request.actions[position].1);
         let signing = self.cx.signing(request, out)?;
-        self.accounts.authorise(request, action)?;
+        self.accounts.authorise(&self.cx, request, action)?;
         if matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. }) {
             if self.actions.is_barred(request.admit_by, &party) {
                 return Err(Reason::CancelledFirst);
@@ -114,13 +114,19 @@ impl Exchange {
                 self.take(party, (limit, offer, fee), serial, out)
             }
             Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, out),
-            Action::Transfer { to, amount } => self.transfer(party, to, *amount, out),
+            Action::Transfer { to, amount } => {
+                self.transfer(party, (to, *amount), request.signer, out)
+            }
             Action::CancelAll { market } => {
                 self.cancel_all(party, *market, (request, position), out)
             }
             Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, request, out),
-            Action::GrantKey { key } => self.grant_key(party, (key, true), signing, out),
-            Action::GrantViewingKey { key } => self.grant_key(party, (key, false), signing, out),
+            Action::GrantKey { key }
+            | Action::GrantRights { key, .. }
+            | Action::GrantViewingKey { key } => {
+                let rights = action.granted_rights().map(|(_, rights)| rights);
+                self.grant_key(party, (key, rights), signing, out)
+            }
             Action::RevokeKey { key } => self.revoke_key(party, key, signing, out),
         }
     }

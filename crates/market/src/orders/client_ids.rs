@@ -123,7 +123,7 @@ impl Exchange {
         if term != Term::Day || has_room {
             return Ok((term, None));
         }
-        self.accounts.authorise(request, action)?;
+        self.accounts.authorise(&self.cx, request, action)?;
         if first_tried.is_some() && !is_ahead {
             self.actions.names.cut_short_at = Some(now);
             return Ok((Term::Minute, None));

@@ -67,7 +67,7 @@ impl Exchange {
         };
         let party = open.legs[0].claimant;
         let signing = Signing::of(&signed.request, self.cx.group, out.height());
-        self.accounts.authorise(&signed.request, action)?;
+        self.accounts.authorise(&self.cx, &signed.request, action)?;
         if party.order.group != fill.home {
             return Err(Reason::WrongGroup);
         } else if !self.may_fund(party) {

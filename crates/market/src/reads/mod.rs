@@ -62,8 +62,12 @@ impl Exchange {
                 Reading::OpenOrders(page.into_iter().map(view).collect())
             }
             Query::Keys(owner) => {
-                let settings = self.accounts.find(owner).and_then(|at| self.accounts.settings(at));
-                Reading::Keys(settings.map(|settings| settings.keys.clone()).unwrap_or_default())
+                let grants = self.accounts.grants(owner, self.cx.now);
+                let live = grants.filter(|grant| !grant.rights.have_expired(self.cx.now));
+                Reading::Keys(live.map(|grant| grant.key).collect())
+            }
+            Query::Grants(owner) => {
+                Reading::Grants(self.accounts.grants(owner, self.cx.now).collect())
             }
             Query::ViewingKeys(owner) => Reading::Keys(
                 self.accounts.settings_of(owner).map(|it| it.viewers.clone()).unwrap_or_default(),

@@ -22,6 +22,7 @@ fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
         Query::Health
         | Query::Locks
         | Query::Keys(_)
+        | Query::Grants(_)
         | Query::ViewingKeys(_)
         | Query::Handovers(_)
         | Query::Header(_) => (&[], None),

@@ -33,14 +33,9 @@ fn is_order(action: &Action) -> bool {
 
 /// Whether both set the switch, or both change one key.
 fn set_the_same(one: &Action, other: &Action) -> bool {
-    use Action::{CancelAllAfter, GrantKey, GrantViewingKey, RevokeKey};
     match (one, other) {
-        (CancelAllAfter { .. }, CancelAllAfter { .. }) => true,
-        (
-            GrantKey { key } | GrantViewingKey { key } | RevokeKey { key },
-            GrantKey { key: other } | GrantViewingKey { key: other } | RevokeKey { key: other },
-        ) => key == other,
-        _ => false,
+        (Action::CancelAllAfter { .. }, Action::CancelAllAfter { .. }) => true,
+        _ => one.changed_key().is_some_and(|key| other.changed_key() == Some(key)),
     }
 }
 
@@ -132,7 +127,7 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
-        let may_wait = self.accounts.authorise(&signed.request, action).is_ok();
+        let may_wait = self.accounts.authorise(&self.cx, &signed.request, action).is_ok();
         if may_wait && self.is_delayed(&party.owner, action, (arrival, ticket != Ticket::MAX)) {
             return false;
         }

@@ -22,6 +22,7 @@ mod orders;
 mod partner;
 mod random;
 mod reads;
+mod rights;
 mod room;
 mod script;
 mod shelter;

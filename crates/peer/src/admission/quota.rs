@@ -62,6 +62,7 @@ pub fn weight(input: &Input) -> u64 {
             | Query::Watermark(_)
             | Query::Locks
             | Query::Keys(_)
+            | Query::Grants(_)
             | Query::ViewingKeys(_)
             | Query::Fate(_)
             | Query::Orders { .. } => 4,

@@ -313,6 +313,13 @@ impl Sheet<'_> {
                 };
                 match &**action {
                     Action::GrantKey { key } => vec![of_key("key granted", key)],
+                    Action::GrantRights { key, rights } => {
+                        let until = rights
+                            .expires_at
+                            .map(|end| format!(" until {}", crate::time_text(end)));
+                        let note = rights.in_words(&self.scale) + &until.unwrap_or_default();
+                        vec![Row { account: key.to_string(), ..about("key granted", id, note) }]
+                    }
                     Action::GrantViewingKey { key } => vec![of_key("viewing key granted", key)],
                     Action::RevokeKey { key } => vec![of_key("key revoked", key)],
                     Action::Cancel { order } => {

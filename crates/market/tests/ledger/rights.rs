@@ -1,0 +1,175 @@
+//! O7: a granted key does only what its grant allows.
+
+use crate::client_ids::wait;
+use crate::harness::Conditions;
+use crate::script::*;
+use harbourline_types::TimeInForce::{Gtc, Ioc};
+use harbourline_types::*;
+use std::sync::Arc;
+
+const OWNER: u64 = 0;
+const KEY: u64 = 1;
+const MAKER: u64 = 2;
+const ISSUER: u64 = 3;
+
+/// The last of four traders issues every asset.
+pub fn with_issuer(groups: u16) -> Script {
+    let (genesis, opening) = fixture::small_network(groups, 4, FUNDS);
+    let mut file = GenesisFile::clone(&genesis);
+    file.assets.iter_mut().for_each(|asset| asset.reserve = Some(account(ISSUER)));
+    let restoring = Conditions { restores: 0.3, ..Conditions::CALM };
+    Script::on((Arc::new(Genesis::new(file).unwrap()), opening.into()), restoring, 1)
+}
+
+fn grant(s: &mut Script, group: GroupId, rights: Rights) -> Result<Lots, Reason> {
+    let id = s.act(OWNER, group, Action::grant(account(KEY), rights));
+    s.outcome(id)
+}
+
+fn by_key(s: &mut Script, action: Action) -> Result<Lots, Reason> {
+    let request = Request { signer: Some(account(KEY)), ..s.request(OWNER, QUOTE, vec![action]) };
+    let id = s.submit(KEY, &request);
+    s.outcome(id)
+}
+
+fn pay(to: u64, amount: Atoms) -> Action {
+    Action::Transfer { to: account(to), amount }
+}
+
+fn listed(s: &mut Script) -> Vec<Grant> {
+    let Reading::Grants(grants) = s.read(QUOTE, Query::Grants(account(OWNER))) else { panic!() };
+    grants
+}
+
+#[test]
+fn a_key_passes_a_better_offer_only_if_it_may_name_offers() {
+    let mut s = with_issuer(2);
+    s.rest(MAKER, sell(5, 10));
+    let (dear, limit) = (s.rest(MAKER, sell(900, 2)), buy(900, 1));
+    let sweep = |offers| Action::Sweep { legs: vec![SweepLeg { limit, offers }], fee: None };
+    let named = [Action::Take { limit, offer: dear, fee: None }, sweep(vec![dear])];
+    assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
+    for action in named.clone() {
+        assert_eq!(by_key(&mut s, action), Err(Reason::OffersNotGranted));
+    }
+    let orders = [Gtc, Ioc, TimeInForce::Fok].map(|tif| Action::Place(Order::new(limit, tif)));
+    for action in orders.into_iter().chain([sweep(Vec::new())]) {
+        assert_eq!(by_key(&mut s, action), Ok(1));
+    }
+    assert_eq!(grant(&mut s, QUOTE, Rights { name_offers: true, ..Rights::default() }), Ok(0));
+    named.into_iter().for_each(|action| assert_eq!(by_key(&mut s, action), Ok(1)));
+    s.finish();
+    let prices = Vec::from_iter(s.settled(QUOTE).iter().map(|trade| trade.price));
+    assert_eq!(prices, [5, 5, 5, 5, 900, 900]);
+}
+
+#[test]
+fn each_group_that_pays_for_a_sweep_holds_it_to_its_own_grant() {
+    let mut s = with_issuer(3);
+    let offers = [sell(5, 1), on(1, sell(5, 1))].map(|limit| s.rest(MAKER, limit));
+    let limits = [buy(5, 1), on(1, buy(5, 1))];
+    let other = s.payer(&limits[1]);
+    let legs = [0, 1].map(|leg| SweepLeg { limit: limits[leg], offers: vec![offers[leg]] });
+    let sweep = Action::Sweep { legs: legs.into(), fee: None };
+    let naming = Rights { name_offers: true, ..Rights::default() };
+    assert_eq!([grant(&mut s, QUOTE, naming), grant(&mut s, other, Rights::default())], [Ok(0); 2]);
+    assert_eq!(by_key(&mut s, sweep.clone()), Err(Reason::OffersNotGranted));
+    assert_eq!(grant(&mut s, other, naming), Ok(0));
+    assert_eq!(by_key(&mut s, sweep), Ok(2));
+    s.finish();
+}
+
+#[test]
+fn a_key_pays_only_the_fee_that_its_grant_names() {
+    let mut s = with_issuer(2);
+    let offer = s.rest(MAKER, sell(1_000, 9));
+    let fee = |to, ppm| Some(Fee { to: account(to), ppm });
+    let with = |fee, limit| {
+        let sweep = Action::Sweep { legs: vec![SweepLeg { limit, offers: Vec::new() }], fee };
+        let place = Action::Place(Order { fee, ..Order::new(limit, Ioc) });
+        [place, sweep, Action::Take { limit, offer, fee }]
+    };
+    let run = |s: &mut Script, fee| with(fee, buy(1_000, 1)).map(|action| by_key(s, action));
+    let naming = Rights { name_offers: true, ..Rights::default() };
+    assert_eq!(grant(&mut s, QUOTE, naming), Ok(0));
+    assert_eq!(run(&mut s, fee(MAKER, 1)), [Err(Reason::FeeNotGranted); 3]);
+    assert_eq!(grant(&mut s, QUOTE, Rights { fee: fee(MAKER, 2_000), ..naming }), Ok(0));
+    for other in [fee(MAKER, 2_001), fee(KEY, 1)] {
+        assert_eq!(run(&mut s, other), [Err(Reason::FeeNotGranted); 3]);
+    }
+    for allowed in [fee(MAKER, 2_000), fee(MAKER, 1_000), None] {
+        assert_eq!(run(&mut s, allowed), [Ok(1); 3]);
+    }
+    let greedy = Rights { fee: fee(MAKER, limits::MAX_FEE_PPM + 1), ..naming };
+    assert_eq!(grant(&mut s, QUOTE, greedy), Err(Reason::FeeTooHigh));
+    s.finish();
+}
+
+#[test]
+fn a_key_withdraws_or_transfers_within_its_daily_limit() {
+    let mut s = with_issuer(2);
+    let withdrawing = Rights { trade: false, withdraw: true, ..Rights::default() };
+    assert_eq!(grant(&mut s, QUOTE, withdrawing), Ok(0));
+    let others = [
+        pay(MAKER, 1),
+        Action::Place(Order::new(buy(1, 1), Gtc)),
+        Action::CancelAll { market: None },
+        Action::grant(account(KEY), Rights { daily_limit: 1, ..withdrawing }),
+    ];
+    for action in others {
+        assert_eq!(by_key(&mut s, action), Err(Reason::NotAuthorised));
+    }
+    assert_eq!(grant(&mut s, QUOTE, Rights { daily_limit: 100, ..withdrawing }), Ok(0));
+    let tries = [(ISSUER, 500), (MAKER, 60), (KEY, 41), (KEY, 40), (MAKER, 1)];
+    let over = Err(Reason::OverDailyLimit);
+    let outcomes = tries.map(|(to, amount)| by_key(&mut s, pay(to, amount)));
+    assert_eq!(outcomes, [Ok(0), Ok(0), over, Ok(0), over]);
+
+    let raised = Rights { daily_limit: 110, withdraw: false, ..withdrawing };
+    assert_eq!(grant(&mut s, QUOTE, raised), Ok(0));
+    assert_eq!(listed(&mut s), [Grant { key: account(KEY), rights: raised, transferred: 100 }]);
+    assert_eq!([11, 10].map(|amount| by_key(&mut s, pay(ISSUER, amount))), [over, Ok(0)]);
+    wait(&mut s, LIMIT_DAY_MS);
+    assert_eq!(listed(&mut s)[0].transferred, 0);
+    assert_eq!([111, 110].map(|amount| by_key(&mut s, pay(MAKER, amount))), [over, Ok(0)]);
+    s.finish();
+    assert_eq!(s.holds(OWNER, QUOTE), (-720, 0));
+}
+
+#[test]
+fn a_key_does_nothing_once_its_grant_has_expired() {
+    let mut s = with_issuer(2);
+    let ending = Rights { expires_at: Some(s.now + 5_000), ..Rights::default() };
+    let quote = || Action::Place(Order::new(buy(1, 1), Gtc));
+    assert_eq!((grant(&mut s, QUOTE, ending), by_key(&mut s, quote())), (Ok(0), Ok(0)));
+    s.run_for(5_000);
+    assert_eq!(by_key(&mut s, quote()), Err(Reason::NotAuthorised));
+    assert_eq!(s.read(QUOTE, Query::Keys(account(OWNER))), Reading::Keys(Vec::new()));
+    assert_eq!(listed(&mut s)[0].rights, ending);
+    assert_eq!(grant(&mut s, QUOTE, ending), Err(Reason::Expired));
+    assert_eq!((grant(&mut s, QUOTE, Rights::default()), by_key(&mut s, quote())), (Ok(0), Ok(0)));
+    s.finish();
+}
+
+#[test]
+fn a_withheld_grant_does_not_widen_the_rights_of_a_later_one() {
+    let wide = Action::grant(account(KEY), Rights { daily_limit: 9, ..Rights::default() });
+    for (is_repeat, session) in [(false, 7), (true, 7), (false, 8), (true, 8)] {
+        let mut s = with_issuer(2);
+        let sign = |s: &mut Script, action, session, sequence| {
+            let request = s.request(OWNER, QUOTE, vec![action]);
+            Request { stamp: request.stamp.map(|it| Stamp { session, sequence, ..it }), ..request }
+        };
+        if is_repeat {
+            assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
+        }
+        let withheld = sign(&mut s, wide.clone(), 7, 1);
+        let narrow = sign(&mut s, Action::GrantKey { key: account(KEY) }, session, 2);
+        let outcomes = [narrow, withheld].map(|request| {
+            let id = s.submit(OWNER, &request);
+            s.outcome(id)
+        });
+        assert_eq!(outcomes, [Ok(0), Err(Reason::Superseded)]);
+        assert_eq!(by_key(&mut s, pay(KEY, 1)), Err(Reason::NotAuthorised));
+    }
+}
