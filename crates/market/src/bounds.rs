@@ -17,7 +17,7 @@ pub struct Room {
     /// Client ids of orders, open or over, and of transfers.
     pub free_order_ids: u64,
     pub free_transfer_ids: u64,
-    /// Transfers of less than a bond that one account's history lists one by one in a day (O15).
+    /// Transfers of less than a bond that one account's history lists in a day, however small (O15).
     pub listed_dust: u32,
 }
 

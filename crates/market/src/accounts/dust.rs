@@ -1,5 +1,5 @@
 //! A stranger's tiny transfers do not lengthen an account's history (O15). Past a daily allowance
-//! they are summed, and the sum shows when the account next changes or is read.
+//! the tiniest are summed, and the sum shows when the account next changes or is read.
 
 use crate::accounts::{AccountNo, Accounts};
 use crate::bounds::CLOSES_PER_COMMIT;
@@ -10,6 +10,8 @@ use harbourline_types::{Account, Atoms, Millis, Output, Query, Record};
 use serde::{Deserialize, Serialize};
 
 const DAY_MS: Millis = 86_400_000;
+/// After this many times the allowance in a day, only a whole bond is listed.
+const MOST_ALLOWANCES: u128 = 256;
 
 /// The tiny transfers that a payee's history has listed one by one since `day`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,25 +55,34 @@ pub struct Dust {
 }
 
 impl Accounts {
-    /// Counts a transfer that `payee` has been credited with. Returns whether it went in the pool.
-    pub fn pool_if_dust(&mut self, cx: &Context, payee: AccountNo, amount: Atoms) -> bool {
-        if amount >= self.bond(cx) {
-            return false;
+    /// Whether `payee`'s history has had its fill of transfers as small as `amount` today. Past the
+    /// allowance, the least that it lists rises with each one, so that filling it gives real money away.
+    pub fn is_dust(&self, cx: &Context, payee: &Account, amount: Atoms) -> bool {
+        let listed = || self.dust.listed.search(&self.find(payee)?.0).map(|it| it.transfers);
+        let (bond, allowance) = (self.bond(cx), cx.room.listed_dust);
+        let is_too_little = |listed: u32| {
+            let share = u128::from(bond) * u128::from(listed);
+            u128::from(amount) <= share.div_ceil(u128::from(allowance) * MOST_ALLOWANCES)
+        };
+        amount < bond && listed().is_some_and(|listed| listed >= allowance && is_too_little(listed))
+    }
+
+    /// Counts a transfer that `payee`'s history lists.
+    pub fn list(&mut self, cx: &Context, payee: AccountNo, amount: Atoms) {
+        if amount < self.bond(cx) {
+            let listed = self.dust.listed.search(&payee.0).cloned();
+            let listed = listed.unwrap_or(Listed { payee: payee.0, day: cx.now, transfers: 0 });
+            self.dust.listed.put(listed.day, Listed { transfers: listed.transfers + 1, ..listed });
         }
-        let (key, day) = (*self.key(payee), cx.now);
-        let dust = &mut self.dust;
-        let listed = dust.listed.search(&payee.0).cloned();
-        let listed = listed.unwrap_or(Listed { payee: payee.0, day, transfers: 0 });
-        if listed.transfers < cx.room.listed_dust {
-            dust.listed.put(listed.day, Listed { transfers: listed.transfers + 1, ..listed });
-            return false;
-        }
-        let payee = key;
+    }
+
+    /// Counts one that it does not, though it is in the balance.
+    pub fn pool(&mut self, cx: &Context, payee: Account, amount: Atoms) {
+        let (dust, day) = (&mut self.dust, cx.now);
         let pool = dust.pools.search(&payee).cloned();
         let pool = pool.unwrap_or(Pool { payee, day, transfers: 0, amount: 0 });
         let (transfers, amount) = (pool.transfers + 1, pool.amount.saturating_add(amount));
         dust.pools.put(pool.day, Pool { transfers, amount, ..pool });
-        true
     }
 
     /// Shows the pool of each account whose balance this commit may state, and those of past days.

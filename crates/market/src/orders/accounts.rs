@@ -110,6 +110,11 @@ impl Exchange {
         }
         self.accounts.check_usable(Some(to))?;
         let payer = self.funded(&party.owner, amount)?;
+        let is_dust = *to != party.owner && self.accounts.is_dust(&self.cx, to, amount);
+        // A withdrawal that lost its payer could not be paid out.
+        if is_dust && self.cx.reserve() == Some(*to) {
+            return Err(Reason::TooSmall);
+        }
         let bond = self.room_for_payee(&party.owner, to, amount)?;
         let bond = bond + self.room_for_transfer_id(party, amount.saturating_add(bond))?;
         self.accounts.post_bond(&self.cx, party, bond, out);
@@ -117,7 +122,12 @@ impl Exchange {
         self.accounts.pay(payer, payee, amount);
         self.accounts.count_transfer(&self.cx, (payer, signer), (to, amount));
         let (Party { order: id, owner: from }, to) = (party, *to);
-        let record = match payer != payee && self.accounts.pool_if_dust(&self.cx, payee, amount) {
+        if is_dust {
+            self.accounts.pool(&self.cx, to, amount);
+        } else if payer != payee {
+            self.accounts.list(&self.cx, payee, amount);
+        }
+        let record = match is_dust {
             true => Record::Trickled { id, from, to, amount },
             false => Record::Transferred { id, from, to, amount },
         };

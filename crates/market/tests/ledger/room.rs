@@ -230,11 +230,48 @@ fn dust_is_in_the_payees_balance_at_once_and_in_its_history_as_one_sum() {
     };
     assert_eq!((history(&s), read[0].sequence), (vec![1, 1, 1, 47], 4));
 
-    [2, 2, BOND, 3].into_iter().for_each(|amount| assert_eq!(pay(&mut s, amount), Ok(0)));
-    assert_eq!(history(&s)[4..], [BOND, 4]);
+    [1, 1, BOND, 1].into_iter().for_each(|amount| assert_eq!(pay(&mut s, amount), Ok(0)));
+    assert_eq!(history(&s)[4..], [BOND, 2]);
     wait(&mut s, limits::ORDER_ID_MS);
     s.read(QUOTE, Query::Health);
-    assert_eq!((pay(&mut s, 1), &history(&s)[6..]), (Ok(0), &[3, 1][..]));
+    assert_eq!((pay(&mut s, 1), &history(&s)[6..]), (Ok(0), &[1, 1][..]));
+    s.finish();
+}
+
+/// The amounts that `payee`'s history has with their payer.
+fn named_in_history(s: &Script, payee: u64) -> Vec<Atoms> {
+    let amount = |record: &Record| match *record {
+        Record::Transferred { to, amount, .. } if to == account(payee) => Some(amount),
+        _ => None,
+    };
+    s.records(QUOTE).filter_map(amount).collect()
+}
+
+#[test]
+fn a_flood_of_dust_does_not_take_the_payer_from_a_small_payment() {
+    let mut s = small_group(100);
+    let pay = |amount| Action::Transfer { to: account(1), amount };
+    (0..50).for_each(|_| assert_eq!(run(&mut s, STRANGER, pay(1)), Ok(0)));
+    (0..50).for_each(|_| assert_eq!(run(&mut s, 0, pay(BOND / 2)), Ok(0)));
+    assert_eq!(named_in_history(&s, 1), [vec![1; 3], vec![BOND / 2; 50]].concat());
+    s.finish();
+}
+
+#[test]
+fn a_withdrawal_names_its_payer_or_is_refused_and_a_flood_of_them_is_bounded() {
+    let (mut s, issuer) = (crate::rights::with_issuer(2), 3);
+    s.set_room(Room { listed_dust: 1, ..Room::STANDARD });
+    let (bond, mut paid) = (limits::bond_for(3 * FUNDS), Vec::new());
+    for amount in (1..bond).flat_map(|amount| [amount; 20]).chain([bond; 20]) {
+        match run(&mut s, 0, Action::Transfer { to: account(issuer), amount }) {
+            Ok(_) => paid.push(amount),
+            Err(reason) => assert!(reason == Reason::TooSmall && amount < bond, "{reason}"),
+        }
+    }
+    assert_eq!(named_in_history(&s, issuer), paid);
+    assert_eq!(s.holds(0, QUOTE).0, -(paid.iter().sum::<Atoms>() as i64));
+    let small = paid.iter().filter(|amount| **amount < bond).count();
+    assert!((200..=256).contains(&small), "{small}");
     s.finish();
 }
 
