@@ -88,6 +88,7 @@ fn every_described_call_tells_the_story_of_a_trade() {
     assert_eq!(column(&claims(second), "reserved_lots"), json!(["100", "250"]));
     assert_eq!(claims(third), json!([]));
     let keys = format!("/v1/accounts/{}/keys?asset=BTC", account(0));
+    api.get(&format!("/v1/accounts/{}/grants?asset=BTC", account(0)));
     assert_eq!(api.try_call(0, &keys, None).unwrap().1["keys"], json!([]));
     let proof = api.try_call(0, &format!("/v1/proofs/claims/{first}"), None).unwrap().1;
     std::fs::write(api.dir.path().join("proof.json"), proof.to_string()).unwrap();

@@ -227,7 +227,7 @@ fn keys_transfers_and_mistakes() {
     dev.fails("alice", &format!("key revoke {alice}"), "own key always signs");
     dev.fails("alice", &format!("key grant {dave} --view-only --asset EUR"), "revoke it first");
     let granted = ["EUR", "GOLD"].map(|asset| {
-        json!({ "asset": asset, "key": dave, "may": "trade", "transferred_today": "", "expires": "" })
+        json!({ "asset": asset, "key": dave, "may": "trade", "transferred_today": null, "expires": null })
     });
     assert_eq!(dev.json("alice", "key list"), json!(granted));
     let pay = |amount| format!("transfer EUR {amount} {dave} --account {alice}");

@@ -18,7 +18,7 @@ pub fn with_issuer(groups: u16) -> Script {
     let mut file = GenesisFile::clone(&genesis);
     file.assets.iter_mut().for_each(|asset| asset.reserve = Some(account(ISSUER)));
     let restoring = Conditions { restores: 0.3, ..Conditions::CALM };
-    Script::on((Arc::new(Genesis::new(file).unwrap()), opening.into()), restoring, 1)
+    Script::on((Arc::new(Genesis::new(file).unwrap()), opening), restoring, 1)
 }
 
 fn grant(s: &mut Script, group: GroupId, rights: Rights) -> Result<Lots, Reason> {
