@@ -1,15 +1,24 @@
 //! A quick range of seeds.
 
 use harbourline_sim::{Fairness, Kind, Seeds, simulate, simulate_plain, simulate_private};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// What `run` gives for each seed, on several threads.  A seed that fails is named.
+fn each<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> anyhow::Result<T> + Sync) -> Vec<T> {
+    const THREADS: usize = 8;
+    let run = |seed| run(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    let share = |first| Vec::from_iter(seeds.clone().skip(first).step_by(THREADS).map(run));
+    std::thread::scope(|scope| {
+        let threads: [_; THREADS] = std::array::from_fn(|first| scope.spawn(move || share(first)));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let mut seen = std::collections::BTreeSet::new();
-    for seed in 0..120 {
-        let run =
-            simulate(seed, &[], false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-        seen.extend(run.counts.into_keys());
-    }
+    let runs = each(0..120, |seed| simulate(seed, &[], false));
+    let seen = BTreeSet::from_iter(runs.into_iter().flat_map(|run| run.counts.into_keys()));
     for path in [
         "answer Filled",
         "answer OfferGone",
@@ -30,13 +39,8 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 
 #[test]
 fn members_that_lie_break_no_promise_where_accounts_are_private() {
-    let mut seen = std::collections::BTreeSet::new();
-    for seed in 0..24 {
-        let run = simulate_private(seed, &[Kind::Liars], false);
-        seen.extend(
-            run.unwrap_or_else(|error| panic!("seed {seed}: {error:#}")).counts.into_keys(),
-        );
-    }
+    let runs = each(0..24, |seed| simulate_private(seed, &[Kind::Liars], false));
+    let seen = BTreeSet::from_iter(runs.into_iter().flat_map(|run| run.counts.into_keys()));
     for path in ["fault Lie", "share of a fill"] {
         assert!(seen.contains(path), "no seed reached: {path}");
     }
@@ -44,10 +48,7 @@ fn members_that_lie_break_no_promise_where_accounts_are_private() {
 
 #[test]
 fn trust_in_a_group_outlives_all_its_keys() {
-    for seed in 0..12 {
-        let run = simulate(seed, &[Kind::Succession], false);
-        run.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    }
+    each(0..12, |seed| simulate(seed, &[Kind::Succession], false));
 }
 
 /// In this seed the home refuses a take of the taker's own offer before the offer's group sees it (C9).
@@ -81,11 +82,12 @@ fn both_copies_of_a_ledger_pass_over_a_commit_of_parts() {
 
 #[test]
 fn one_seed_gives_one_run() {
-    for seed in 1_000..1_040 {
+    each(1_000..1_040, |seed| {
         let [first, second] =
             [(); 2].map(|()| simulate(seed, &[], false).map_err(|e| e.to_string()));
         assert_eq!(first, second, "seed {seed}");
-    }
+        Ok(())
+    });
 }
 
 #[test]

@@ -2,14 +2,25 @@
 
 use harbourline_checker::check::check;
 use harbourline_checker::log::{self, Event};
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Mutex;
+use std::time::Duration;
+
+/// The UDP port of the same number is a lock on the runs' ports, between processes too.
+fn take_turn() -> UdpSocket {
+    loop {
+        match UdpSocket::bind("127.0.0.1:9100") {
+            Ok(turn) => return turn,
+            Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse),
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
 
 /// Runs `harbourline-check run`, which must pass, and gives its record. One network runs at a time.
 pub fn run(options: &str) -> Vec<Event> {
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock();
+    let _turn = take_turn();
     let checker = Path::new(env!("CARGO_BIN_EXE_harbourline-check"));
     let binary = std::env::var_os("HARBOURLINE")
         .map_or(checker.with_file_name("harbourline"), PathBuf::from);
