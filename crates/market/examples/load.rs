@@ -41,6 +41,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 .iter_mut()
                 .for_each(|group| (group.applied, group.actions) = (Vec::new(), 0));
             (net.messages, net.tops, net.extracts) = (0, 0, 0);
+            (net.claims, net.matches, net.waits) = Default::default();
             net.now
         });
         if net.now >= frozen.0 {
@@ -55,10 +56,20 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("messages between groups: {}, of which {} tops", net.messages, net.tops);
     println!("actions in all, the warm-up's included: {all}");
     println!("extracts that carried them: {}", net.extracts);
+    report_line(net);
     sent.iter().for_each(|(tag, sent)| report_waits(net, tag, sent));
     let busiest = net.groups.iter_mut().max_by_key(|group| group.actions).ok_or("no groups")?;
     report_speed(busiest, seconds);
     report_size(busiest)
+}
+
+fn report_line(net: &Net) {
+    let mut waits: Vec<_> = net.waits.values().collect();
+    waits.sort_unstable();
+    let [p50, p99, most] = [50, 99, 100]
+        .map(|percent| *waits.get(waits.len().saturating_sub(1) * percent / 100).unwrap_or(&&0));
+    println!("claims: {}, of which {} matches", net.claims, net.matches);
+    println!("  {} waited, for {p50} commits at p50, {p99} at p99 and {most} at most", waits.len());
 }
 
 fn report_waits(net: &Net, tag: &str, sent: &[(ActionId, Millis)]) {

@@ -163,6 +163,12 @@ impl Exchange {
         })
     }
 
+    /// The claims that have no answer yet, and no place on an offer (C1).
+    pub fn waiting_claims(&self) -> impl Iterator<Item = FillId> {
+        let holds = self.claims.holds().iter();
+        holds.filter(|(_, hold)| hold.owes_grant && hold.wait_until.is_none()).map(|it| *it.0)
+    }
+
     /// Takes time in proportion to the fills in flight.
     pub fn counts(&self) -> Counts {
         Counts {

@@ -93,6 +93,10 @@ pub struct Net {
     pub tops: u64,
     /// How many signed extracts have carried those messages.
     pub extracts: u64,
+    /// Claims sent, the matches among them, and for each that has waited, how many commits it has.
+    pub claims: u64,
+    pub matches: u64,
+    pub waits: HashMap<FillId, u64>,
     transit: BTreeMap<Millis, Vec<(GroupId, Input)>>,
 }
 
@@ -131,6 +135,9 @@ impl Net {
             messages: 0,
             tops: 0,
             extracts: 0,
+            claims: 0,
+            matches: 0,
+            waits: HashMap::default(),
             transit: BTreeMap::new(),
             genesis,
             opening,
@@ -192,6 +199,7 @@ impl Net {
         let restore = self.rng.random_bool(self.conditions.restores);
         let group = &mut self.groups[id.index()];
         let records = group.apply(self.now + group.ahead);
+        group.exchange.waiting_claims().for_each(|fill| *self.waits.entry(fill).or_default() += 1);
         if restore {
             group.renew_twin();
         }
@@ -239,6 +247,10 @@ impl Net {
                 Record::Sent(envelope) => {
                     self.messages += 1;
                     self.tops += u64::from(matches!(envelope.message, Message::Top { .. }));
+                    if let Message::Fill(_, Step::Open(open)) = &envelope.message {
+                        self.claims += 1;
+                        self.matches += u64::from(open.kind == FillKind::Match);
+                    }
                 }
                 Record::Filled(filled) if filled.stage != FillStage::Certified => {
                     let is_base =
