@@ -87,13 +87,8 @@ impl Links {
         self.with(to).tops.remove(&market);
     }
 
-    pub fn flush_top(&mut self, to: GroupId, market: MarketId, out: &mut Output) {
-        let is_due = |link: &Link| link.tops.contains_key(&market) && link.outbox.flows(out.time());
-        if self.each.get(&to).is_some_and(is_due)
-            && let Some(price) = self.with(to).tops.remove(&market)
-        {
-            self.send(to, Message::Top { market, price }, out);
-        }
+    pub fn holds_top(&self, to: GroupId, market: MarketId) -> bool {
+        self.each.get(&to).is_some_and(|link| link.tops.contains_key(&market))
     }
 
     pub fn send(&mut self, to: GroupId, message: Message, out: &mut Output) {

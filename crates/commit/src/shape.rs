@@ -32,7 +32,8 @@ pub(crate) fn ends<'a>(genesis: &'a Genesis, open: &'a Open) -> impl Iterator<It
 /// Checks all but the trader's signature of an Open from `home`.
 pub(crate) fn check_open(genesis: &Genesis, home: GroupId, open: &Open) -> Result<(), Reason> {
     let named: usize = open.legs.iter().map(|leg| leg.offers.len()).sum();
-    if !(1..=MAX_LEGS).contains(&open.legs.len()) || named > MAX_NAMED_OFFERS {
+    let most = if open.kind == FillKind::Match { MAX_TRADES } else { MAX_LEGS };
+    if !(1..=most).contains(&open.legs.len()) || named > MAX_NAMED_OFFERS {
         return Err(Reason::Malformed);
     }
     for leg in &open.legs {

@@ -68,6 +68,8 @@ impl Exchange {
                 self.revisit(slot, out);
             } else if let Some(fill) = self.claims.next_woken() {
                 self.serve(fill, out);
+            } else if let Some(market) = self.claims.lines.next_stirred() {
+                self.serve_first(market, out);
             } else {
                 return;
             }
@@ -186,6 +188,7 @@ impl Machine for Exchange {
         self.pass_deadlines(out);
         self.serve_waiters(out);
         self.resume_actions(out);
+        self.tend_lines(out);
         self.tend_markets(out);
         self.close_books(out);
         self.resume_reads(out);
@@ -199,6 +202,7 @@ impl Machine for Exchange {
             self.purges.all().any(|purge| purge.scanning).then_some(self.cx.now),
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),
+            self.claims.lines.next_timer(),
             self.members.next_timer(),
             self.accounts.next_timer(),
             self.offers.next_expiry().map(|(time, _)| time),

@@ -173,14 +173,7 @@ impl Purges {
         !self.is_empty() && self.of_taker(takers.get(order)).next().is_some()
     }
 
-    /// Whether a book may still list an offer that has expired or been stopped.
-    pub fn leave_dead_offers(&self, cx: &Context, accounts: &Accounts, offers: &Offers) -> bool {
-        offers.expired(cx.now).next().is_some()
-            || accounts.has_overdue_switches(cx)
-            || self.all().any(|purge| purge.withdrawing)
-    }
-
-    /// The same for one market's book.
+    /// Whether a market's book may still list an offer that has expired or been stopped.
     pub fn leave_dead_offers_in(
         &self,
         cx: &Context,

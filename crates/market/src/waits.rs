@@ -1,7 +1,6 @@
 //! The one list of all that waits, each for one cause and in order of arrival, and the timers that
 //! end those waits. An event looks only at its own cause.
 
-use crate::accounts::AccountNo;
 use crate::claims::shelter::Sheltered;
 use crate::waiting::load::{Load, taking_back};
 use harbourline_types::{
@@ -28,17 +27,9 @@ pub struct ForOwner(pub Account);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForEnd(pub ActionId);
 
-/// A trader's iocs in a market that need further fills. Only the first claims (B2).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ForOwnTurn(pub AccountNo, pub MarketId);
-
 /// Other homes' sweeps, for which this group has yet to find the funds (S1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForFunds;
-
-/// Claims that need a commit with room for them, or their market cleared of dead offers (B2) or a cross (M3).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ForRoom(pub MarketId);
 
 /// Claims that hold nothing here, behind the ties that came before them (C7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -122,9 +113,7 @@ causes! {
     held: ForClaims => HeldCommit,
     requests: ForOwner => WaitingRequest,
     cancels: ForEnd => Party,
-    iocs: ForOwnTurn => ActionId,
     sweeps: ForFunds => UnfundedSweep,
-    claims: ForRoom => FillId,
     sheltered: ForTies => Sheltered,
     reads: ForFills => (Seat, Arrival, Box<Read>),
 }
@@ -217,10 +206,6 @@ impl Waits {
         let (&ticket, _) =
             self.find(cause)?.first_key_value().filter(|(_, it)| is_due(C::peek(it)))?;
         self.remove(cause, ticket)
-    }
-
-    pub fn pop(&mut self, cause: impl Cause) {
-        self.pop_if(cause, |_| true);
     }
 
     /// Ends every wait for `cause`.
@@ -317,9 +302,7 @@ impl Waits {
 
     /// The time at which an empty commit would next end a wait.
     pub fn next_timer(&self, now: Millis) -> Option<Millis> {
-        let is_behind = self.has_any::<ForAllowance>()
-            || self.has_any::<ForClaims>()
-            || self.has_any::<ForRoom>();
+        let is_behind = self.has_any::<ForAllowance>() || self.has_any::<ForClaims>();
         [is_behind.then_some(now), self.wake_at, self.timers.first().map(|(at, _)| *at)]
             .into_iter()
             .flatten()
@@ -364,7 +347,7 @@ pub enum Timer {
     Market(MarketId),
     /// A claim has queued for as long as it may (C3).
     WaitOver(FillId),
-    /// An order that died tries again (C5), or one that waits may have its turn (B2, C8). It may have
+    /// An order that died tries again (C5), or one that waits may have its turn (C8). It may have
     /// been cancelled since.
     Retry(ActionId),
     /// An expired offer's claim has had its time (O11).

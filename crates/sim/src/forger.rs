@@ -55,6 +55,9 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
         Message::Top { price, .. } | Message::FreshTop { price, .. } => {
             *price = Some(rng.random_range(0..200))
         }
+        Message::Ladder(ladder) => {
+            ladder.rungs.fill_with(|| (rng.random_range(0..200), rng.random()));
+        }
         _ => {}
     }
 }

@@ -163,6 +163,11 @@ pub struct FillId {
     pub sequence: u64,
 }
 
+impl FillId {
+    /// Sorts before all others.
+    pub const FIRST: FillId = FillId { home: GroupId(0), sequence: 0 };
+}
+
 impl fmt::Display for FillId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.home, self.sequence)

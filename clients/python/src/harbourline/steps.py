@@ -364,7 +364,20 @@ class GiveWay:
     would_take: tuple[U16, ...]
 
 
-Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note | Appeals | GiveWay
+@struct
+class Rung:
+    price: int
+    lots: int
+
+
+@struct
+class Ladder:
+    market: U16
+    rungs: tuple[Rung, ...]
+    arriving: Id | None
+
+
+Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note | Appeals | GiveWay | Ladder
 
 
 class Stage(StrEnum):

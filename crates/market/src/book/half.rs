@@ -13,13 +13,15 @@ pub type Levels = BTreeMap<u64, Lots>;
 /// An offer and its place in the book.
 pub type Placed = (Priority, Slot);
 
-fn placed(offers: &BTreeMap<Priority, Slot>) -> impl Iterator<Item = Placed> {
+fn placed(offers: &BTreeMap<Priority, Slot>) -> impl Iterator<Item = Placed> + Clone {
     offers.iter().map(|(priority, slot)| (*priority, *slot))
 }
 
 #[derive(Debug)]
 struct Level {
     lots: Lots,
+    /// Those that a new claim could take.
+    open: Lots,
     /// Set once [`Book::published`] has it, which spares a busy price that lookup.
     is_noted: bool,
 }
@@ -72,22 +74,23 @@ impl Book {
             }
         }
         file(&mut self.held, before.held, after.held);
-        if before.shown != after.shown {
-            self.resize(priority.0, before.shown, after.shown);
+        if (before.shown, before.open) != (after.shown, after.open) {
+            self.resize(priority.0, before, after);
         }
     }
 
     /// Swaps one offer's share of a level.
-    fn resize(&mut self, rank: u64, before: Lots, after: Lots) {
+    fn resize(&mut self, rank: u64, before: Standing, after: Standing) {
         let mut entry = match self.levels.entry(rank) {
             Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => entry.insert_entry(Level { lots: 0, is_noted: false }),
+            Entry::Vacant(entry) => entry.insert_entry(Level { lots: 0, open: 0, is_noted: false }),
         };
         let level = entry.get_mut();
-        if !std::mem::replace(&mut level.is_noted, true) {
+        if before.shown != after.shown && !std::mem::replace(&mut level.is_noted, true) {
             self.published.entry(rank).or_insert(level.lots);
         }
-        level.lots = level.lots - before + after;
+        level.lots = level.lots - before.shown + after.shown;
+        level.open = level.open - before.open + after.open;
         if level.lots == 0 {
             entry.remove();
         }
@@ -108,24 +111,23 @@ impl Book {
         self.levels.range((from, Bound::Unbounded)).map(|(rank, level)| (*rank, level.lots))
     }
 
-    /// The rank of the best price that a claim could get now.
-    pub fn best(&self) -> Option<u64> {
-        let returned = self.returned.first_key_value().map(|(priority, _)| priority.0);
-        self.queues.keys().next().copied().into_iter().chain(returned).min()
+    /// The same with the lots that a new claim could take.
+    pub fn open_levels(&self, from: u64) -> impl Iterator<Item = (u64, Lots)> {
+        self.levels.range(from..).map(|(rank, level)| (*rank, level.open))
     }
 
     /// The free offers, in order of priority.
     pub fn free(
         &self,
         links: &Links,
-        priority: impl Fn(Slot) -> Priority,
-    ) -> impl Iterator<Item = Placed> {
+        priority: impl Fn(Slot) -> Priority + Clone,
+    ) -> impl Iterator<Item = Placed> + Clone {
         let queued = self.queues.values().flat_map(|queue| links.iter(*queue)).map(Slot);
         merge(queued.map(move |slot| (priority(slot), slot)), placed(&self.returned))
     }
 
     /// The held offers, in order of priority.
-    pub fn held(&self) -> impl Iterator<Item = Placed> {
+    pub fn held(&self) -> impl Iterator<Item = Placed> + Clone {
         placed(&self.held)
     }
 

@@ -135,6 +135,8 @@ pub struct Standing {
     pub held: bool,
     /// What it adds to the published depth.
     pub shown: Lots,
+    /// The part of that which a new claim could take.
+    pub open: Lots,
 }
 
 impl Offer {
@@ -191,10 +193,13 @@ impl Offer {
         if activity.closing.is_some() || self.flags.is_withdrawn() {
             return Standing::default();
         }
+        let free = self.unreserved() > 0 && activity.queue.is_empty();
+        let rests = activity.arriving.is_none();
         Standing {
-            free: self.unreserved() > 0 && activity.queue.is_empty(),
+            free,
             held: activity.reserved > 0 || !activity.queue.is_empty(),
-            shown: if activity.arriving.is_some() { 0 } else { self.remaining() },
+            shown: if rests { self.remaining() } else { 0 },
+            open: if rests && free { self.unreserved() } else { 0 },
         }
     }
 

@@ -185,12 +185,12 @@ impl Offers {
         &mut self.books[market.index()]
     }
 
-    fn placed_free(&self, market: MarketId) -> impl Iterator<Item = Placed> {
+    fn placed_free(&self, market: MarketId) -> impl Iterator<Item = Placed> + Clone {
         self.book(market).free(&self.queued, |slot| self[slot].priority())
     }
 
     /// The offers that a new claim could take from, in order of priority.
-    pub fn free(&self, market: MarketId) -> impl Iterator<Item = Slot> {
+    pub fn free(&self, market: MarketId) -> impl Iterator<Item = Slot> + Clone {
         self.placed_free(market).map(|(_, slot)| slot)
     }
 

@@ -9,7 +9,7 @@ use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Reach};
 use crate::tables::Lookup;
 use harbourline_types::limits::MAX_TRADES;
-use harbourline_types::{Account, MarketId, Reason};
+use harbourline_types::{Account, FillKind, MarketId, Reason};
 
 /// The offers that this commit's claims have visited.
 #[derive(Clone, Debug, Default)]
@@ -32,11 +32,14 @@ impl Desk<'_> {
         }
         let market = self.cx.made_here(&hold.open).next().unwrap_or(hold.first_leg()).limit.market;
         let own = work.by_owner.get(&hold.first_leg().claimant.owner).copied().unwrap_or(0);
-        let (waits, dies) = (Decision::Defer(market), Decision::Refuse(Reason::Contended));
+        let waits = Decision::Defer(market);
         if work.all >= CLAIM_WORK_PER_COMMIT {
-            Reach { offers: 0, past_it: waits }
+            let is_match = hold.open.kind == FillKind::Match;
+            Reach { offers: if is_match { LEAST_OFFERS } else { 0 }, past_it: waits }
         } else if own > 0 && work.long < LONG_CLAIM_WORK_PER_COMMIT || own >= MAX_TRADES {
-            Reach { offers: MAX_TRADES.saturating_sub(own).max(SPENT_OFFERS), past_it: dies }
+            let dies = hold.is_all_or_none().then_some(Decision::Refuse(Reason::Contended));
+            let offers = MAX_TRADES.saturating_sub(own).max(SPENT_OFFERS);
+            Reach { offers, past_it: dies.unwrap_or(waits) }
         } else if work.long >= LONG_CLAIM_WORK_PER_COMMIT {
             Reach { offers: LEAST_OFFERS, past_it: waits }
         } else {

@@ -1,7 +1,7 @@
 //! What this group holds for one fill: reservations, and places in offers' queues.
 
 use crate::book::offer::Slot;
-use crate::tables::Key;
+use crate::tables::{Key, Mark};
 use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -27,6 +27,30 @@ pub struct Hold {
     pub noted: Note,
     /// Since when a sweep has kept another claim from an offer here (C6).
     pub in_the_way_since: Option<Millis>,
+    /// When its claim on this group's offers came.
+    pub came: Came,
+    /// Whether that is for offers, which rest with what they do not get.
+    pub is_of_offers: bool,
+    /// Whether it goes on from a claim that was cut short (C11).
+    pub goes_on: bool,
+    /// Whether the line of the market's home waits for it (M7).
+    pub is_awaited: bool,
+    /// The rank of the best price that its end may give back to the other half (M6).
+    pub gives_back: Option<u64>,
+}
+
+/// A moment, by the time, by this group's records, and by the best prices that it has been told.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Came {
+    pub time: Millis,
+    pub mark: Mark,
+    pub tops: u64,
+}
+
+impl Default for Came {
+    fn default() -> Came {
+        Came { time: 0, mark: Mark::FIRST, tops: 0 }
+    }
 }
 
 /// Orders rival claims for wait-die (C5). An order keeps its age through its retries.

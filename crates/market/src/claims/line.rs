@@ -1,130 +1,217 @@
-//! Rival sweeps wait in line at their home, and a claim that is bound to lose never leaves it (C8).
-//!
-//! A sweep in line holds no offer and waits only for earlier ones, so it is in no cycle. The line
-//! saves messages and decides nothing: a sweep that has waited for too long goes on regardless.
+//! Each market's line: the claims that have no answer yet, in certified order, and the places that
+//! are kept for claims to come (C1). A match never stands in it.
 
-use crate::claims::rivals::Turn;
-use crate::claims::{Claims, Desk};
-use crate::waits::Timer;
-use harbourline_types::limits::MAX_NAMED_OFFERS;
-use harbourline_types::{
-    ActionId, FillId, FillKind, Filled, GroupId, Leg, Lots, Millis, Note, Open, Output, Reason,
-};
+use crate::claims::Claims;
+use harbourline_types::{ActionId, FillId, Height, MarketId, Millis};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// The later fills among which the home looks for a race's losers. Any others wait for their answer.
-const MAX_LOSERS: usize = 4096;
+/// What the first in a line waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    /// A commit with room for it (B2), or its market cleared of dead offers (O11).
+    Room,
+    /// The claim for which its place is kept (C11).
+    Claim,
+    /// Older orders of its own side, which cross what it would take (M6).
+    Cross,
+    /// The end of a match that holds a better offer (M7).
+    Match,
+    /// The end of a better offer's claim on arrival (M7).
+    Arrival,
+}
 
-impl Claims {
-    /// Why the claim can never be granted, if its makers have told as much.
-    pub fn doom(&self, open: &Open) -> Option<Reason> {
-        let least = |leg: &Leg| if open.kind == FillKind::Partial { 1 } else { leg.limit.lots };
-        self.rivals.sizes.doom(&open.legs, least)
+/// How far a claim that was cut short has come. Its home opens the next one as the fill ends, so its
+/// answer to a later question shows that there is none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutShort {
+    InFill(FillId),
+    Ended,
+    Asked(Height),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holder {
+    Claim(FillId),
+    Place(ActionId, Option<CutShort>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    pub holder: Holder,
+    /// When its order first came here.
+    pub since: Millis,
+    /// When a claim is refused, or a place is given up.
+    pub until: Millis,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub turns: VecDeque<Turn>,
+    pub wait: Wait,
+    /// When it needs a commit, if no input brings one.
+    pub wake_at: Millis,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lines {
+    /// No line is empty.
+    each: BTreeMap<MarketId, Line>,
+    /// The markets in which the first may now go on.
+    #[serde(skip)]
+    stirred: BTreeSet<MarketId>,
+}
+
+impl Turn {
+    pub fn claim(&self) -> Option<FillId> {
+        if let Holder::Claim(fill) = self.holder { Some(fill) } else { None }
+    }
+
+    fn is_kept_for(&self, order: ActionId) -> bool {
+        matches!(self.holder, Holder::Place(it, _) if it == order)
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        matches!(self.holder, Holder::Place(_, Some(_)))
     }
 }
 
-impl Desk<'_> {
-    /// Whether `order` may open a fill now. If not, it has a timer. It keeps its turn through its
-    /// retries.
-    pub fn has_turn(&mut self, order: ActionId, open: &Open) -> bool {
-        if !self.cx.is_spanning(open) {
-            return true;
-        }
-        let (now, rivals) = (self.cx.now, &mut self.claims.rivals);
-        match rivals.turns.get(&order) {
-            Some(Turn::Claims { .. }) => return true,
-            Some(Turn::Waits { .. }) => {}
-            None => rivals.join(order, &open.legs),
-        }
-        let until = open.legs[0].escrowed_at.saturating_add(self.cx.genesis.timings.claim_wait_ms);
-        let waits = now < until && rivals.wait_for_rivals(order, &open.legs);
-        rivals
-            .turns
-            .insert(order, if waits { Turn::Waits { until } } else { Turn::Claims { since: now } });
-        if waits {
-            self.cx.waits.set_timer(until, Timer::Retry(order));
-        }
-        !waits
+impl Lines {
+    pub fn get(&self, market: MarketId) -> Option<&Line> {
+        self.each.get(&market)
     }
 
-    /// Takes a sweep out of line. Gives the longest that it kept one waiting which may yet fill.
-    pub fn leave_line(&mut self, order: &ActionId, open: &Open) -> Millis {
-        let Some(turn) = self.claims.rivals.turns.remove(order) else { return 0 };
-        let mut kept = 0;
-        for next in self.claims.rivals.leave(order, &open.legs) {
-            if self.wake_sweep(next)
-                && let (Turn::Claims { since }, theirs) = (turn, &self.takers[&next].open)
-                && self.claims.doom(theirs).is_none()
-            {
-                kept = kept.max(self.cx.now - since.max(theirs.legs[0].escrowed_at));
-            }
-        }
-        kept
+    pub fn get_mut(&mut self, market: MarketId) -> Option<&mut Line> {
+        self.each.get_mut(&market)
     }
 
-    /// Has a sweep look again in this commit, and says whether it was waiting.
-    fn wake_sweep(&mut self, sweep: ActionId) -> bool {
-        let now = self.cx.now;
-        let Some(Turn::Waits { until }) = self.claims.rivals.turns.get_mut(&sweep) else {
-            return false;
-        };
-        if *until > now {
-            self.cx.waits.clear_timer(std::mem::replace(until, now), Timer::Retry(sweep));
-            self.cx.waits.set_timer(now, Timer::Retry(sweep));
-        }
-        true
+    pub fn markets(&self) -> Vec<MarketId> {
+        self.each.keys().copied().collect()
     }
 
-    fn learn_size(&mut self, offer: ActionId, lots: Lots) -> Lots {
-        for sweep in self.claims.rivals.waiting_for(&offer) {
-            self.wake_sweep(sweep);
-        }
-        self.claims.rivals.sizes.learn(self.cx.now, offer, lots)
+    pub fn first(&self, market: MarketId) -> Option<&Turn> {
+        self.get(market)?.turns.front()
     }
 
-    /// Takes a maker group's word on its own offers.
-    pub(super) fn take_sizes(
+    pub fn claims(&self, market: MarketId) -> impl Iterator<Item = FillId> {
+        self.get(market).into_iter().flat_map(|line| line.turns.iter().filter_map(Turn::claim))
+    }
+
+    pub fn waits_for(&self, market: MarketId, wait: Wait) -> bool {
+        self.get(market).is_some_and(|line| line.wait == wait)
+    }
+
+    pub fn any_waits_for(&self, wait: Wait) -> bool {
+        self.each.values().any(|line| line.wait == wait)
+    }
+
+    fn enter(&mut self, market: MarketId, wait: Wait) -> &mut Line {
+        self.each.entry(market).or_insert(Line { turns: VecDeque::new(), wait, wake_at: 0 })
+    }
+
+    /// Puts `turn` last. If it is also the first, the line waits for `wait`.
+    pub fn join(&mut self, market: MarketId, turn: Turn, wait: Wait) {
+        self.enter(market, wait).turns.push_back(turn);
+    }
+
+    /// Keeps the first place for the next claim of an order that `fill` has left short (C11).
+    pub fn keep_first(
         &mut self,
-        from: GroupId,
-        fill: FillId,
-        note: &Note,
-        out: &mut Output,
+        market: MarketId,
+        (order, fill): (ActionId, FillId),
+        since: Millis,
     ) {
-        let is_sure = note.counting_from.is_none_or(|first| self.cx.engine.were_in_time(first));
-        if !is_sure {
-            return;
-        }
-        let theirs = note.left.iter().take(MAX_NAMED_OFFERS).filter(|(id, _)| id.group == from);
-        for &(offer, lots) in theirs {
-            let was_gone = self.claims.rivals.sizes.of(&offer) == Some(0);
-            let lots = self.learn_size(offer, lots);
-            let hold = self.claims.hold_mut(fill);
-            if note.counting_from.is_none() {
-                let room = hold.noted.left.len() < MAX_NAMED_OFFERS;
-                hold.noted.left.extend(room.then_some((offer, lots)));
-            } else if lots == 0 && !was_gone && hold.first_leg().offers == [offer] {
-                self.end_race(fill, offer, out);
-            }
+        let holder = Holder::Place(order, Some(CutShort::InFill(fill)));
+        let line = self.enter(market, Wait::Claim);
+        line.turns.push_front(Turn { holder, since, until: Millis::MAX });
+        line.wait = Wait::Claim;
+    }
+
+    /// Gives a claim the place that was kept for its order, and returns that as it was.
+    pub fn fill_place(
+        &mut self,
+        market: MarketId,
+        (order, fill): (ActionId, FillId),
+        until: Millis,
+    ) -> Option<Turn> {
+        let turn = self.get_mut(market)?.turns.iter_mut().find(|turn| turn.is_kept_for(order))?;
+        let place = std::mem::replace(turn, Turn { holder: Holder::Claim(fill), until, ..*turn });
+        self.stir(market);
+        Some(place)
+    }
+
+    /// Takes the first turn out. The line stays until [`Lines::put_back`] or [`Lines::go_on`].
+    pub fn take_first(&mut self, market: MarketId) -> Option<Turn> {
+        self.get_mut(market)?.turns.pop_front()
+    }
+
+    pub fn put_back(&mut self, market: MarketId, turn: Turn, wait: Wait) {
+        let line = self.enter(market, wait);
+        line.turns.push_front(turn);
+        line.wait = wait;
+    }
+
+    /// Has a line that has lost a turn go on with the next.
+    pub fn go_on(&mut self, market: MarketId) {
+        if self.first(market).is_none() {
+            self.each.remove(&market);
+        } else {
+            self.stirred.insert(market);
         }
     }
 
-    /// A sweep has its certificate, so what it takes comes off the sizes that it met.
-    pub fn use_up_sizes(&mut self, filled: &Filled) {
-        let hold = self.claims.holds.get_mut(&filled.terms.fill);
-        for (offer, lots) in hold.map(|it| std::mem::take(&mut it.noted.left)).unwrap_or_default() {
-            let trades = filled.terms.trades.iter().filter(|trade| trade.offer.order == offer);
-            self.learn_size(offer, trades.fold(lots, |left, it| left.saturating_sub(it.lots)));
+    pub fn retain(&mut self, market: MarketId, keeps: impl FnMut(&Turn) -> bool) {
+        let Some(line) = self.get_mut(market) else { return };
+        let before = line.turns.len();
+        line.turns.retain(keeps);
+        if line.turns.len() < before {
+            self.go_on(market);
         }
     }
 
-    /// Refuses the takes from `first` on that name an offer of which nothing can come back (C9).
-    fn end_race(&mut self, first: FillId, offer: ActionId, out: &mut Output) {
-        let later = self.claims.holds.range(first..).take(MAX_LOSERS);
-        let losers = later.filter(|(fill, hold)| {
-            let is_take = hold.open.kind == FillKind::Partial && hold.first_leg().offers == [offer];
-            fill.home == self.cx.group && is_take
-        });
-        for fill in losers.map(|(fill, _)| *fill).collect::<Vec<_>>() {
-            self.cx.engine.presume_refused(fill, Reason::OfferGone, out);
+    /// Has the first look again, unless only a new commit can help it.
+    pub fn stir(&mut self, market: MarketId) {
+        if self.get(market).is_some_and(|line| line.wait != Wait::Room) {
+            self.stirred.insert(market);
         }
+    }
+
+    pub fn next_stirred(&mut self) -> Option<MarketId> {
+        self.stirred.pop_first()
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.each.values().map(|line| line.wake_at).min()
+    }
+}
+
+impl Claims {
+    /// A claim that takes a place counts from when that was kept.
+    pub fn go_on_from(&mut self, fill: FillId, place: &Turn) {
+        let hold = self.hold_mut(fill);
+        (hold.came.time, hold.goes_on) = (place.since, place.is_cut_short());
+    }
+}
+
+#[allow(dead_code, reason = "the ends of offers are about to use these")]
+impl Claims {
+    /// When the order that is first in a market's line came here.
+    pub fn line_since(&self, market: MarketId) -> Option<Millis> {
+        self.lines.first(market).map(|turn| turn.since)
+    }
+
+    /// Keeps the last place for an order that has yet to claim.
+    pub fn keep_place(
+        &mut self,
+        market: MarketId,
+        order: ActionId,
+        (since, until): (Millis, Millis),
+    ) {
+        let turn = Turn { holder: Holder::Place(order, None), since, until };
+        self.lines.join(market, turn, Wait::Claim);
+    }
+
+    pub fn drop_place(&mut self, market: MarketId, order: ActionId) {
+        self.lines.retain(market, |turn| !turn.is_kept_for(order));
     }
 }

@@ -4,10 +4,12 @@ use crate::book::offer::Slot;
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::plan::MAX_DEAD;
+use crate::feeds::ladder;
 use crate::feeds::tops::Cross;
 use crate::waits::Timer;
 use harbourline_types::{
-    FillId, FillKind, MarketId, Match, Millis, Output, Query, Reading, Reason, Record, Side, limits,
+    ActionId, FillKind, Leg, MarketId, Match, Millis, Output, Query, Reading, Reason, Record, Side,
+    limits,
 };
 
 /// The least time between a match that failed and one that a hint opens.
@@ -15,15 +17,31 @@ const HINT_GAP_MS: Millis = 100;
 /// How often a crossed market looks whether its other group is back in reach.
 const REACH_GAP_MS: Millis = 500;
 
+/// The offers in a match, unless the last one has used up as many. So one lot cannot have a whole
+/// book reserved.
+const FIRST_LEGS: usize = 64;
+
 impl Desk<'_> {
-    /// The rank of the best price that a claim could get now. Behind many dead offers it is unknown
-    /// until they are withdrawn.
-    pub(super) fn best_live(&self, market: MarketId) -> Option<u64> {
-        if !self.purges.leave_dead_offers(self.cx, self.accounts, self.offers) {
-            return self.offers.book(market).best();
-        }
-        let mut first = self.offers.free(market).take(MAX_DEAD).map(|slot| &self.offers[slot]);
-        first.find(|offer| self.is_live(offer)).map(|offer| offer.priority().0)
+    pub(super) fn is_home(&self, market: MarketId) -> bool {
+        self.cx.group < self.cx.half(market).1
+    }
+
+    /// The offers that count for a best price or a cross, best first. Those behind many dead ones
+    /// are unknown until these are withdrawn.
+    pub(super) fn on_offer(&self, market: MarketId) -> impl Iterator<Item = Slot> {
+        let mut dead = 0;
+        let counts = move |slot: Slot| {
+            let offer = &self.offers[slot];
+            let counts = self.is_live(offer) && offer.activity().arriving.is_none();
+            dead += usize::from(!counts);
+            (dead < MAX_DEAD).then_some(counts.then_some(slot))
+        };
+        self.offers.free(market).map_while(counts).flatten()
+    }
+
+    /// The rank of the best price that a claim could get now.
+    fn best_live(&self, market: MarketId) -> Option<u64> {
+        self.on_offer(market).next().map(|slot| self.offers[slot].priority().0)
     }
 
     /// The rank of the best price that a claim could get, now or by waiting.
@@ -33,19 +51,16 @@ impl Desk<'_> {
 
     /// M2: the offers for which this group, as the market's home, would now claim.
     fn crossing(&self, market: MarketId) -> impl Iterator<Item = Slot> {
-        let is_home = self.cx.group < self.cx.half(market).1;
-        let is_idle = is_home && self.tops.cross(market).is_some_and(|c| c.open.is_none());
-        let free = is_idle.then(|| self.offers.free(market));
-        let crosses = |slot: &Slot| {
-            let offer = &self.offers[*slot];
-            self.is_live(offer) && self.tops.crosses(&offer.limit(0))
-        };
-        free.into_iter().flatten().take_while(crosses).take(limits::MAX_LEGS)
+        let cross = self.tops.cross(market).filter(|it| self.is_home(market) && it.open.is_none());
+        let most = cross.map_or(0, |it| if it.is_wide { limits::MAX_TRADES } else { FIRST_LEGS });
+        let crosses = |slot: &Slot| self.tops.crosses(&self.offers[*slot].limit(0));
+        self.on_offer(market).take(most).take_while(crosses)
     }
 
     /// Opens a match if the book is crossed, or sets a timer if the last one failed too recently.
     pub fn match_if_due(&mut self, market: MarketId, out: &mut Output) {
-        if self.crossing(market).next().is_none() {
+        let first = self.claims.lines.first(market);
+        if self.crossing(market).next().is_none() || first.is_some_and(|it| it.is_cut_short()) {
             return;
         }
         let Cross { failed_at, pause, .. } = *self.tops.cross_mut(market);
@@ -65,14 +80,25 @@ impl Desk<'_> {
         self.cx.engine.admits(self.cx.half(market).1, self.cx.now).is_err()
     }
 
-    /// M3: resting offers that cross are older than an order which is about to claim, so they go
-    /// first. The home opens a match for them, and each group tells the other their price.
+    /// M3: resting offers that cross are older than an order which is about to claim, so the home
+    /// opens a match for them first, unless a claim that waits here may be older still.
     pub fn let_resting_go_first(&mut self, market: MarketId, out: &mut Output) {
-        if self.cx.group < self.cx.half(market).1 {
+        if self.claims.lines.get(market).is_none() {
             self.match_if_due(market, out);
         }
-        let best = self.best_live(market);
-        self.tops.tell_first(self.cx, market, best, out);
+    }
+
+    /// Tells the other group what this half has on offer, ahead of what is sent next.
+    pub fn tell_ladder(&mut self, market: MarketId, arriving: Option<ActionId>, out: &mut Output) {
+        if self.is_held_off(market) {
+            return;
+        }
+        let book = self.offers.book(market);
+        let levels = self.best_live(market).into_iter().flat_map(|best| book.open_levels(best));
+        let levels = levels.take(limits::MAX_RUNGS * 4).filter(|(_, lots)| *lots > 0);
+        let rungs = ladder::rungs(self.cx.half(market).0, levels);
+        self.tops.tell_ladder(self.cx, (market, arriving), rungs, out);
+        self.offers.touch(market);
     }
 
     fn open_match(&mut self, market: MarketId, out: &mut Output) -> bool {
@@ -84,22 +110,27 @@ impl Desk<'_> {
             self.match_if_due(market, out);
         } else {
             // Claims there wait for as long as the old price stands.
-            self.tops.note_claim(market);
+            self.tell_ladder(market, None, out);
         }
         fill.is_some()
     }
 
-    pub fn after_match(&mut self, fill: FillId, hold: &Hold, aborted: Option<Reason>) {
-        let market = hold.first_leg().limit.market;
+    pub fn after_match(&mut self, hold: &Hold, aborted: Option<Reason>) {
+        let (legs, market) = (&hold.open.legs, hold.first_leg().limit.market);
         self.offers.touch(market);
-        let is_latest = self.tops.cross_mut(market).open.take_if(|open| *open == fill).is_some();
-        // An offer that gave way is still in the table, closing, until this match has let it go.
-        let is_first_open = self
-            .offers
-            .slot_of(&hold.first_leg().claimant.order)
-            .is_some_and(|slot| self.offers[slot].activity().closing.is_none());
-        if aborted.is_some() && is_latest && is_first_open {
+        // An offer that is used up or gave way is still in the table, until this match has let it go.
+        let is_open = |leg: &Leg| {
+            let offer = self.offers.slot_of(&leg.claimant.order).map(|slot| &self.offers[slot]);
+            offer.is_some_and(|it| it.remaining() > 0 && it.activity().closing.is_none())
+        };
+        let is_wide = legs.get(FIRST_LEGS - 1).is_some_and(|leg| !is_open(leg));
+        let has_failed = aborted.is_some() && is_open(&legs[0]);
+        let cross = self.tops.cross_mut(market);
+        (cross.open, cross.is_wide) = (None, is_wide);
+        if has_failed {
             self.tops.back_off(self.cx, market);
+        } else {
+            cross.pause = 0;
         }
     }
 

@@ -4,15 +4,17 @@ mod allowance;
 mod fitting;
 mod harm;
 pub mod hold;
-mod line;
+mod leftovers;
+pub mod line;
 mod matching;
 mod notes;
 mod own_offers;
 mod plan;
 mod queue;
 mod reserving;
+mod rival_sweeps;
 mod rivals;
-mod serving;
+pub mod serving;
 mod sharing;
 pub mod shelter;
 mod sizes;
@@ -24,8 +26,10 @@ use crate::book::offer::{Offer, Slot};
 use crate::book::offers::Offers;
 use crate::claims::allowance::ClaimWork;
 use crate::claims::hold::Hold;
+use crate::claims::line::Lines;
 use crate::claims::rivals::Rivals;
 use crate::claims::shelter::Shelter;
+use crate::claims::yielding::OwnClaim;
 use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
@@ -39,6 +43,9 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Claims {
     holds: BTreeMap<FillId, Box<Hold>>,
+    pub lines: Lines,
+    /// This group's own claims but for sweeps, by market and in the order in which they were sent.
+    own: BTreeMap<(MarketId, FillId), OwnClaim>,
     shelters: BTreeMap<MarketId, Shelter>,
     rivals: Rivals,
     #[serde(skip)]
@@ -81,12 +88,24 @@ impl Claims {
     /// Notes that this group has locked funds for `fill`.
     pub fn hold_funds(&mut self, fill: FillId, open: Arc<Open>) {
         self.hold(fill, open).locked = true;
+        self.note_own(fill, false);
+    }
+
+    fn note_own(&mut self, fill: FillId, is_of_offers: bool) {
+        let own = OwnClaim::of(&self.holds[&fill], is_of_offers);
+        self.own.extend(own.map(|own| ((own.limit.market, fill), own)));
+    }
+
+    fn own_in(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
+        let all = self.own.range((market, FillId::FIRST)..);
+        all.take_while(move |((it, _), _)| *it == market).map(|((_, fill), own)| (*fill, own))
     }
 
     /// Lets go of a fill that is over.
     pub fn end(&mut self, fill: FillId) -> Option<Box<Hold>> {
         let hold = self.holds.remove(&fill)?;
         assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
+        self.own.remove(&(hold.first_leg().limit.market, fill));
         Some(hold)
     }
 }

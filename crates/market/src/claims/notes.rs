@@ -3,7 +3,6 @@
 use crate::claims::hold::Hold;
 use crate::claims::{Claims, Desk};
 use crate::takers::{Takers, list_own_offers};
-use crate::waits::ForRoom;
 use harbourline_types::{FillId, FillKind, GroupId, Note, Output};
 
 impl Desk<'_> {
@@ -20,23 +19,9 @@ impl Desk<'_> {
 
     /// Gives more time to a claim that waits for rivals. One that several groups grant would keep
     /// its other offers tied for that long, so it is tried again instead (C5, C10).
-    pub(super) fn allow_for_wait(&mut self, fill: FillId, out: &mut Output) {
+    pub fn allow_for_wait(&mut self, fill: FillId, out: &mut Output) {
         if !self.cx.is_spanning(&self.claims.holds[&fill].open) {
             self.cx.engine.allow_for_wait(fill, out);
-        }
-    }
-
-    /// The same for the claims that have stood long in `line`. A commit has room for only so many, so
-    /// the line grows whenever commits are few, as in a failover.
-    pub fn allow_for_line(&mut self, line: ForRoom, out: &mut Output) {
-        let (cx, holds) = (&self.cx, &self.claims.holds);
-        let long = cx.genesis.timings.claim_wait_ms / 4;
-        let has_stood = |fill: &FillId| {
-            holds.get(fill).is_some_and(|hold| hold.owes_grant)
-                && cx.engine.undecided_since(*fill).is_some_and(|since| since + long <= cx.now)
-        };
-        for fill in cx.waits.waiters(line).copied().filter(has_stood).collect::<Vec<_>>() {
-            self.allow_for_wait(fill, out);
         }
     }
 
@@ -48,8 +33,14 @@ impl Desk<'_> {
     }
 
     /// A group may speak only of its own offers, and only if it makes a leg of the fill. One that only
-    /// pays may say that a sweep outranks its owner's others (S1).
+    /// pays may say that a sweep outranks its owner's others (S1). A home may say that it waits (M7).
     pub fn take_note(&mut self, from: GroupId, fill: FillId, note: Note, out: &mut Output) {
+        if let Some(hold) =
+            self.claims.holds.get_mut(&fill).filter(|_| fill.home == from && from != self.cx.group)
+        {
+            hold.is_awaited = true;
+            self.claims.lines.stir(hold.first_leg().limit.market);
+        }
         let hold = self.claims.holds.get(&fill).filter(|_| fill.home == self.cx.group);
         if hold.is_some_and(|hold| hold.open.legs.iter().any(|leg| self.cx.maker_of(leg) == from)) {
             self.take_sizes(from, fill, &note, out);

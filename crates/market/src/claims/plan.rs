@@ -18,14 +18,13 @@ pub enum Decision {
     Grant,
     /// It is short only by size that other fills hold or queue for.
     Queue,
-    /// The commit has no room for it, too many dead offers lie before the live ones, or older offers
-    /// cross them.
+    /// The commit has no room for it, or too many dead offers lie before the live ones.
     Defer(MarketId),
     Refuse(Reason),
 }
 
 /// How many offers a claim may use, and what becomes of one that needs more (B2). One that takes
-/// what there is keeps what it has found.
+/// what there is keeps what it has found, unless it waits.
 #[derive(Clone, Copy)]
 pub struct Reach {
     pub offers: usize,
@@ -45,6 +44,13 @@ pub struct Plan {
     pub evicted: Vec<(Slot, CloseCause)>,
     /// The legs of a match that must give way themselves.
     pub give_way: GiveWay,
+}
+
+impl Plan {
+    /// The offers that were visited for it (B2).
+    pub fn work(&self) -> usize {
+        self.offers.len() + self.evicted.len() + self.searched
+    }
 }
 
 pub(super) struct Planner<'a> {
@@ -76,14 +82,19 @@ impl<'a> Planner<'a> {
     fn what_there_is(&mut self) -> Decision {
         let mut otherwise = Decision::Refuse(Reason::NotEnoughOffered);
         let is_match = self.hold.open.kind == FillKind::Match;
+        let mut free = self.desk.offers.free(self.hold.first_leg().limit.market).peekable();
         for (position, leg) in self.legs() {
             let is_named = !leg.offers.is_empty();
-            let free = self.desk.offers.free(leg.limit.market);
-            let found =
-                if is_named { self.named(position, leg) } else { self.walk(position, leg, free) };
+            while position > 0 && free.next_if(|slot| self.is_spent(*slot)).is_some() {}
+            let found = match is_named {
+                true => self.named(position, leg),
+                false => self.walk(position, leg, free.clone()),
+            };
             match found {
-                Err(_) if self.plan.is_cut && !self.plan.trades.is_empty() => {}
+                // A match never waits. Its home opens the next.
+                Err(Decision::Defer(_)) if is_match => {}
                 Err(Decision::Defer(market)) => return Decision::Defer(market),
+                Err(_) if self.plan.is_cut && !self.plan.trades.is_empty() => {}
                 // Its home cancels it, so the legs behind it are next.
                 Err(Decision::Refuse(why @ (Reason::SelfTrade | Reason::WouldTake)))
                     if is_match =>
@@ -233,6 +244,11 @@ impl<'a> Planner<'a> {
             return Err(Decision::Refuse(Reason::TooManyOffers));
         }
         if self.dead > MAX_DEAD { Err(Decision::Defer(offer.market)) } else { Ok(true) }
+    }
+
+    /// Whether the earlier legs of a match have left nothing of an offer.
+    fn is_spent(&self, slot: Slot) -> bool {
+        self.seen.get(&slot) == Some(&None) || self.is_used_up(slot, &self.desk.offers[slot])
     }
 
     fn is_used_up(&self, slot: Slot, offer: &Offer) -> bool {

@@ -21,6 +21,11 @@ impl Claims {
                 own: Vec::new(),
                 noted: Default::default(),
                 in_the_way_since: None,
+                came: Default::default(),
+                is_of_offers: false,
+                goes_on: false,
+                is_awaited: false,
+                gives_back: None,
             })
         })
     }
@@ -49,8 +54,12 @@ impl Desk<'_> {
             }
         };
         let open = Arc::new(Open::new(kind, slots.iter().map(leg).collect()));
+        if open.kind == FillKind::Partial {
+            self.tell_ladder(open.legs[0].limit.market, Some(open.legs[0].claimant.order), out);
+        }
         let fill = self.cx.engine.open(open.clone(), out)?;
         self.claims.hold(fill, open);
+        self.claims.note_own(fill, true);
         slots.iter().for_each(|slot| self.reserve(fill, *slot, self.offers[*slot].unreserved()));
         Ok(fill)
     }

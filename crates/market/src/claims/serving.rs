@@ -1,51 +1,63 @@
 //! Serves other groups' claims on this group's offers, in certified order (C1, F2).
 
 use crate::book::offer::Slot;
+use crate::claims::Desk;
+use crate::claims::hold::Came;
+use crate::claims::line::Wait;
 use crate::claims::plan::{Decision, Plan};
-use crate::claims::{Claims, Desk};
+use crate::tables::Mark;
 use harbourline_types::{
-    ClaimResult, Claimed, FillId, GiveWay, MarketId, Note, Open, Output, Reason, Record,
+    ClaimResult, Claimed, FillId, FillKind, GiveWay, MarketId, Note, Open, Output, Reason, Record,
 };
 use std::sync::Arc;
 
-impl Claims {
-    /// Notes that `fill` claims this group's offers, and has no answer yet.
-    pub fn await_grant(&mut self, fill: FillId, open: Arc<Open>) {
-        self.hold(fill, open).owes_grant = true;
-    }
+pub enum Judged {
+    /// It has its answer, or waits outside its line for a delay or for ties.
+    Out,
+    Waits(MarketId, Wait),
+    /// The offers that the plan evicts must be closed before it is carried out.
+    Due(Decision, Plan),
 }
 
 impl Desk<'_> {
-    /// Decides on a claim, unless it has its answer or now waits for a delay or for ties. The offers that the plan
-    /// evicts must be closed before it is carried out.
-    pub fn judge(
-        &mut self,
-        fill: FillId,
-        may_wait: bool,
-        out: &mut Output,
-    ) -> Option<(Decision, Plan)> {
-        let hold = self.claims.holds.get(&fill).filter(|hold| hold.owes_grant)?;
+    /// Notes that `fill` claims this group's offers, and has no answer yet.
+    pub fn await_grant(&mut self, fill: FillId, open: Arc<Open>, out: &Output) {
+        let (order, market) = (open.legs[0].claimant.order, open.legs[0].limit.market);
+        let is_of_offers = match open.kind {
+            FillKind::Partial => self.tops.is_arriving(market, order),
+            _ => open.kind == FillKind::Match,
+        };
+        let came = Came { time: self.cx.now, mark: Mark::next(out), tops: self.tops.heard() };
+        let hold = self.claims.hold(fill, open);
+        (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);
+    }
+
+    /// Decides on a claim. One that has had its wait for ties or for a delay gets no second one.
+    pub fn judge(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Judged {
+        let Some(hold) = self.claims.holds.get(&fill).filter(|hold| hold.owes_grant) else {
+            return Judged::Out;
+        };
         let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
+        let may_wait = may_wait && hold.open.kind != FillKind::Match && !hold.goes_on;
         if !is_queued
             && self.cx.is_spanning(&hold.open)
             && self.claims.is_in_debt(self.cx, fill.home, owner)
         {
             self.turn_down(fill, Reason::AbortBudget, out);
-            return None;
+            return Judged::Out;
         }
-        if may_wait && let Some(market) = self.yield_to_cross(fill, out) {
-            return Some((Decision::Defer(market), Plan::default()));
-        }
-        let (mut decision, mut plan) = self.plan(fill, &self.claims.holds[&fill]);
-        self.charge_claim(owner, plan.offers.len() + plan.evicted.len() + plan.searched);
+        let (mut decision, mut plan) = match self.plan_in_turn(fill) {
+            Ok(planned) => planned,
+            Err((market, wait)) => return Judged::Waits(market, wait),
+        };
         if self.waits_out_delay(fill, decision, &plan, out) {
-            return None;
+            return Judged::Out;
         }
         self.survey_waiters(&plan);
         self.note_harm(fill, decision, &plan);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
             self.allow_for_wait(fill, out);
-            return None;
+            return Judged::Out;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
             if decision == Decision::Queue && self.may_wait(fill, &plan).is_some() {
                 self.tell_rank(fill, out);
@@ -53,17 +65,37 @@ impl Desk<'_> {
             decision = Decision::Refuse(Reason::Contended);
         }
         self.evict(fill, decision, &mut plan, out);
-        Some((decision, plan))
+        Judged::Due(decision, plan)
     }
 
-    /// Returns the market in which the claim must wait for a later commit, if it must.
+    /// What a claim gets, or what it must wait for in a market's line.
+    fn plan_in_turn(&mut self, fill: FillId) -> Result<(Decision, Plan), (MarketId, Wait)> {
+        let hold = &self.claims.holds[&fill];
+        let is_new =
+            hold.open.kind != FillKind::Match && hold.wait_until.is_none() && !hold.goes_on;
+        if let Some(market) = is_new.then(|| self.cross_before(hold)).flatten() {
+            return Err((market, Wait::Cross));
+        }
+        let (decision, plan) = self.plan(fill, hold);
+        let (owner, work) = (hold.first_leg().claimant.owner, plan.work());
+        let wait = match decision {
+            Decision::Defer(market) => Some((market, Wait::Room)),
+            _ => is_new.then(|| self.offer_before(hold, &plan)).flatten(),
+        };
+        match wait {
+            Some((_, Wait::Room)) | None => self.charge_claim(owner, work),
+            Some(_) => self.claims.work.all += work,
+        }
+        wait.map_or(Ok((decision, plan)), Err)
+    }
+
     pub fn carry_out(
         &mut self,
         fill: FillId,
         decision: Decision,
         mut plan: Plan,
         out: &mut Output,
-    ) -> Option<MarketId> {
+    ) {
         let is_queued = self.claims.holds[&fill].wait_until.is_some();
         if plan.give_way != GiveWay::default() {
             self.cx.engine.send_give_way(fill, std::mem::take(&mut plan.give_way), out);
@@ -72,10 +104,9 @@ impl Desk<'_> {
             Decision::Grant => self.grant(fill, plan, out),
             Decision::Queue if is_queued => {}
             Decision::Queue => self.queue(fill, &plan, out),
-            Decision::Defer(market) => return Some(market),
+            Decision::Defer(_) => unreachable!("such a claim waits in line"),
             Decision::Refuse(reason) => self.turn_down(fill, reason, out),
         }
-        None
     }
 
     fn grant(&mut self, fill: FillId, plan: Plan, out: &mut Output) {
@@ -98,6 +129,10 @@ impl Desk<'_> {
         if self.claims.holds[&fill].needs_note_heard() {
             self.cx.engine.follow_home(fill);
         }
+        self.note_rest(fill, &plan.trades);
+        if plan.is_cut {
+            self.keep_its_place(fill);
+        }
         self.cx.grant(fill, plan.trades, out);
     }
 
@@ -113,6 +148,7 @@ impl Desk<'_> {
             }
         }
         self.withdraw(fill, reason, out);
+        self.note_rest(fill, &[]);
         self.send_note(fill, self.sizes_named(fill), out);
         self.cx.engine.refuse(fill, reason, out);
     }

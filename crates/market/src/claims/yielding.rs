@@ -1,66 +1,121 @@
-//! A new book claim waits while the offers that it would take are due to older ones (M3).
+//! A claim passes no older order: neither one of its own side that crosses what it would take (M6),
+//! nor a better offer that only its own claim holds (M7).
 
-use crate::book::offer::rank;
+use crate::book::offer::{Priority, Slot};
 use crate::claims::Desk;
-use harbourline_types::{FillId, FillKind, Leg, Limit, MarketId, Millis, Output};
+use crate::claims::hold::Hold;
+use crate::claims::line::Wait;
+use crate::claims::plan::Plan;
+use harbourline_types::{FillId, FillKind, Leg, Limit, Lots, MarketId, Note, Output};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// A claim's wait for a match.
-pub struct Yield {
-    market: MarketId,
-    /// Whether the stream that the match needs is behind.
-    is_held_up: bool,
+/// A claim that this group has open for one order or one match.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwnClaim {
+    /// The best price of its legs, and all their lots.
+    pub limit: Limit,
+    /// Set if offers claim, which says what waiting for them is called.
+    pub holds_offers: Option<Wait>,
 }
 
+/// The own claims of a market that are weighed against the other half's sizes. Any later one is
+/// taken to leave a rest.
+const MAX_WEIGHED: usize = 1024;
+
 impl Desk<'_> {
-    /// `None` unless the claim would take a free offer that crosses the other group's best price,
-    /// and may still wait for a match to clear that.
-    pub fn must_yield(&self, fill: FillId) -> Option<Yield> {
-        let hold = self.claims.holds.get(&fill)?;
-        let is_new = hold.open.kind != FillKind::Match && hold.wait_until.is_none();
-        let leg = self.cx.made_here(&hold.open).find(|leg| is_new && self.would_pass(leg))?;
-        let (market, engine) = (leg.limit.market, &self.cx.engine);
-        let since = engine.undecided_since(fill).filter(|_| hold.owes_grant)?;
-        let long = self.cx.genesis.timings.claim_wait_ms;
-        // The claim has brought an acknowledgement of all that its group had heard. A shorter lag
-        // is normal for a busy stream, which any trader can make.
-        let is_held_up = engine.is_held_up(fill)
-            || !engine.has_acked_up_to(self.cx.half(market).1, since.saturating_sub(long));
-        let wait = if is_held_up { long } else { self.patience(market) };
-        (self.cx.now < since.saturating_add(wait)).then_some(Yield { market, is_held_up })
-    }
-
-    fn would_pass(&self, leg: &Leg) -> bool {
-        let (market, side) = (leg.limit.market, leg.limit.side.opposite());
-        let is_due = |price| {
-            leg.limit.side.accepts(leg.limit.price, price)
-                && self.tops.crosses(&Limit { market, side, price, lots: 0 })
+    /// The market in which the claim would take an offer that an older order of its side crosses.
+    pub(super) fn cross_before(&self, hold: &Hold) -> Option<MarketId> {
+        let would_pass = |leg: &&Leg| {
+            let Limit { market, side, price, .. } = leg.limit;
+            let Some(older) = self.tops.best_before(self.cx, market, hold.came.tops) else {
+                return false;
+            };
+            let first = match leg.offers.is_empty() {
+                true => self.on_offer(market).next(),
+                false => self.named(leg).into_iter().find(|it| self.offers[*it].standing().free),
+            };
+            let offered = first.map(|slot| self.offers[slot].price);
+            offered.is_some_and(|it| side.accepts(price, it) && side.accepts(older, it))
         };
-        leg.offers.is_empty() && self.best_live(market).is_some_and(|it| is_due(rank(side, it)))
+        self.cx.made_here(&hold.open).find(would_pass).map(|leg| leg.limit.market)
     }
 
-    /// Any trader can make a cross that takes long to clear. So unless a stream is behind, a claim
-    /// waits for one only while no cancel that was sent on seeing it can run (J7).
-    fn patience(&self, market: MarketId) -> Millis {
-        match self.cx.genesis.cancel_delay(market) {
-            0 => self.cx.genesis.timings.claim_wait_ms / 4,
-            delay => delay / 2,
+    /// The market in which `plan` would pass an offer that its own claim may bring back.
+    pub(super) fn offer_before(&self, hold: &Hold, plan: &Plan) -> Option<(MarketId, Wait)> {
+        let legs = (0..).zip(&hold.open.legs);
+        let mut legs =
+            legs.filter(|(_, leg)| leg.offers.is_empty() && self.cx.maker_of(leg) == self.cx.group);
+        legs.find_map(|(position, leg)| {
+            let market = leg.limit.market;
+            let mut unsure = self.unsure_claims(market).peekable();
+            unsure.peek()?;
+            let last = self.last_taken(plan, position, leg);
+            let is_passed = |(slot, _): &(Slot, Lots)| {
+                let offer = &self.offers[*slot];
+                offer.receipt < hold.came.mark
+                    && leg.limit.side.accepts(leg.limit.price, offer.price)
+                    && last.is_none_or(|last| offer.priority() < last)
+                    && *self.accounts.key(offer.owner) != leg.claimant.owner
+                    && self.is_live(offer)
+            };
+            let (_, wait) =
+                unsure.find(|(fill, _)| self.claims.holds[fill].reserved.iter().any(is_passed))?;
+            (wait == Wait::Match || !self.is_awaited_by_home(hold, market))
+                .then_some((market, wait))
+        })
+    }
+
+    /// The place of the worst offer that a leg takes, if it gets all that it wants.
+    fn last_taken(&self, plan: &Plan, position: u16, leg: &Leg) -> Option<Priority> {
+        let trades = || plan.trades.iter().filter(|trade| trade.leg == position);
+        let is_short = trades().map(|trade| trade.lots).sum::<Lots>() < leg.limit.lots;
+        let last = trades().next_back().filter(|_| !is_short || plan.is_cut)?;
+        Some(self.offers[self.offers.slot_of(&last.offer.order)?].priority())
+    }
+
+    /// This group's claims that may leave offers with a rest: its match, and the arriving orders
+    /// that the other half, by its last word, cannot fill after the claims ahead of them.
+    fn unsure_claims(&self, market: MarketId) -> impl Iterator<Item = (FillId, Wait)> {
+        let (ladder, side) = (self.tops.their_ladder(market), self.cx.half(market).0);
+        let mut taken: Lots = 0;
+        self.claims.own_in(market).enumerate().filter_map(move |(count, (fill, own))| {
+            let within =
+                ladder.iter().take_while(|(price, _)| side.accepts(own.limit.price, *price));
+            let left = within.last().map_or(0, |(_, lots)| lots.saturating_sub(taken));
+            taken += left.min(own.limit.lots);
+            let is_sure = left >= own.limit.lots && count < MAX_WEIGHED;
+            Some((fill, own.holds_offers.filter(|it| *it == Wait::Match || !is_sure)?))
+        })
+    }
+
+    /// Two arriving orders may each stand behind a claim that waits for the other. The market's home
+    /// then goes first.
+    fn is_awaited_by_home(&self, first: &Hold, market: MarketId) -> bool {
+        let is_awaited = |fill| self.claims.holds.get(&fill).is_some_and(|it| it.is_awaited);
+        !self.is_home(market)
+            && (first.is_awaited || self.claims.lines.claims(market).any(is_awaited))
+    }
+
+    /// As a market's home, tells the other group for which of its orders' claims the line waits.
+    pub fn tell_awaited(&mut self, market: MarketId, out: &mut Output) {
+        if !(self.is_home(market) && self.claims.lines.waits_for(market, Wait::Arrival)) {
+            return;
+        }
+        let arrivals = self.unsure_claims(market).filter(|(_, wait)| *wait == Wait::Arrival);
+        for (fill, _) in arrivals.collect::<Vec<_>>() {
+            if !std::mem::replace(&mut self.claims.hold_mut(fill).is_awaited, true) {
+                let note = Note { more: true, ..Note::default() };
+                self.cx.engine.send_note_to(self.cx.half(market).1, fill, note, out);
+            }
         }
     }
 
-    /// The market in which a claim now waits for a match, if it does.
-    pub(super) fn yield_to_cross(&mut self, fill: FillId, out: &mut Output) -> Option<MarketId> {
-        let Yield { market, is_held_up } = self.must_yield(fill)?;
-        if is_held_up {
-            self.cx.engine.hold_up(fill, out);
-        }
-        Some(market)
-    }
-
-    /// The book claims of this group that were opened behind one of its offers' which is now out of
-    /// time. A stream that came back would have them take what that offer has lost.
-    pub fn behind_late_claims(&self) -> Vec<FillId> {
-        let (cx, mut late, mut behind) = (&self.cx, BTreeSet::new(), Vec::new());
+    /// Notes this group's claims that are out of time, and gives its book claims that were opened
+    /// behind such a one of its offers. A stream that came back would have them take what that offer
+    /// has lost.
+    pub fn behind_late_claims(&mut self) -> Vec<FillId> {
+        let (cx, mut lost, mut late, mut behind) = (&self.cx, BTreeSet::new(), vec![], vec![]);
         let first = FillId { home: cx.group, sequence: 0 };
         let own = self.claims.holds.range(first..).take_while(|(fill, _)| fill.home == cx.group);
         for (fill, hold) in own {
@@ -68,16 +123,30 @@ impl Desk<'_> {
             let timings = &cx.genesis.timings;
             let deadline = since + timings.fill_deadline_ms;
             let wait = if cx.engine.has_waited(*fill) { timings.longest_wait_ms() } else { 0 };
-            let is_of_offers = hold.open.kind.sweep().is_none() && !hold.reserved.is_empty();
-            let follows = |leg: &Leg| leg.offers.is_empty() && late.contains(&leg.limit.market);
+            let follows = |leg: &Leg| leg.offers.is_empty() && lost.contains(&leg.limit.market);
             if hold.open.legs.iter().any(follows) {
                 behind.push(*fill);
-            } else if is_of_offers && deadline.saturating_add(wait) <= cx.now {
-                late.insert(hold.first_leg().limit.market);
-            } else if late.is_empty() && cx.now < deadline {
+            } else if deadline.saturating_add(wait) <= cx.now {
+                late.push(*fill);
+                if hold.open.kind.sweep().is_none() && !hold.reserved.is_empty() {
+                    lost.insert(hold.first_leg().limit.market);
+                }
+            } else if lost.is_empty() && cx.now < deadline {
                 break;
             }
         }
+        late.iter().chain(&behind).for_each(|fill| self.note_doomed(*fill));
         behind
+    }
+}
+
+impl OwnClaim {
+    /// `None` for a sweep.
+    pub fn of(hold: &Hold, is_of_offers: bool) -> Option<OwnClaim> {
+        let lots = hold.open.legs.iter().map(|leg| leg.limit.lots).fold(0, Lots::saturating_add);
+        let wait = if hold.open.kind == FillKind::Match { Wait::Match } else { Wait::Arrival };
+        let limit = Limit { lots, ..hold.first_leg().limit };
+        let own = OwnClaim { limit, holds_offers: is_of_offers.then_some(wait) };
+        hold.open.kind.sweep().is_none().then_some(own)
     }
 }

@@ -3,9 +3,11 @@
 
 mod depth;
 mod gone;
+pub mod ladder;
 mod leads;
 pub mod tape;
 pub mod tops;
+pub mod unheard;
 
 use crate::feeds::depth::Feed;
 use crate::feeds::gone::NamedGrants;

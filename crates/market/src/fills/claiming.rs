@@ -1,32 +1,48 @@
 //! Leads each claim to its answer in certified order, and closes the offers that must give way (C1, O6).
 
+use crate::claims::line::{Holder, Turn, Wait};
+use crate::claims::serving::Judged;
 use crate::exchange::Exchange;
-use crate::waits::{ForRoom, ForTies};
-use harbourline_types::{CloseCause, FillId, FillKind, GiveWay, GroupId, MarketId, Open, Output};
+use crate::waits::ForTies;
+use harbourline_types::{
+    CloseCause, FillId, FillKind, GiveWay, GroupId, MarketId, Open, Output, Reason,
+};
 use std::sync::Arc;
 
 impl Exchange {
     /// A claim has arrived, with its funds locked.
     pub(super) fn take_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
-        // M3: the other group's resting offers that cross are older than this claim.
-        for leg in open.legs.iter().filter(|leg| leg.offers.is_empty()) {
-            if self.cx.maker_of(leg) == self.cx.group {
-                self.desk().match_if_due(leg.limit.market, out);
-            }
+        self.desk().await_grant(fill, open.clone(), out);
+        let (order, market) = (open.legs[0].claimant.order, open.legs[0].limit.market);
+        if open.kind == FillKind::Match {
+            return self.serve_match(fill, market, out);
         }
-        let is_blocked = |market: &MarketId| self.cx.waits.has(ForRoom(*market));
-        let blocked = self.cx.made_here(&open).map(|leg| leg.limit.market).find(is_blocked);
-        let blocked = blocked.filter(|it| open.kind != FillKind::Match || !self.awaits_match(*it));
-        self.claims.await_grant(fill, open);
-        match blocked {
-            Some(market) => self.cx.waits.push(ForRoom(market), fill),
+        let (turn, lines) = (self.turn_of(fill), &mut self.claims.lines);
+        if let Some(place) = lines.fill_place(market, (order, fill), turn.until) {
+            return self.claims.go_on_from(fill, &place);
+        }
+        let has_line = |market: &MarketId| lines.get(*market).is_some();
+        let market = self.cx.made_here(&open).map(|leg| leg.limit.market).find(has_line);
+        match market {
+            Some(market) => lines.join(market, turn, Wait::Room),
             None => self.serve(fill, out),
         }
     }
 
-    fn awaits_match(&mut self, market: MarketId) -> bool {
-        let first = self.cx.waits.waiters(ForRoom(market)).next().copied();
-        first.is_some_and(|first| self.desk().must_yield(first).is_some())
+    fn turn_of(&self, fill: FillId) -> Turn {
+        let until = self.cx.now.saturating_add(self.cx.genesis.timings.longest_wait_ms());
+        Turn { holder: Holder::Claim(fill), since: self.claims.holds()[&fill].came.time, until }
+    }
+
+    /// A match goes before the claims that must still wait, but gets nothing between two fills of one order.
+    fn serve_match(&mut self, fill: FillId, market: MarketId, out: &mut Output) {
+        while !self.claims.lines.waits_for(market, Wait::Room) && self.serve_first(market, out) {}
+        if self.claims.lines.first(market).is_some_and(Turn::is_cut_short) {
+            self.desk().turn_down(fill, Reason::Contended, out);
+        } else {
+            self.serve(fill, out);
+        }
+        self.desk().tell_ladder(market, None, out);
     }
 
     /// Gives a claim its answer, if it has none and there is one to give.
@@ -40,34 +56,28 @@ impl Exchange {
     }
 
     fn serve_or_defer(&mut self, fill: FillId, may_wait: bool, out: &mut Output) {
-        if let Some(market) = self.try_serve(fill, may_wait, out) {
-            self.cx.waits.push(ForRoom(market), fill);
+        if let Some((market, wait)) = self.try_serve(fill, may_wait, out) {
+            let turn = self.turn_of(fill);
+            self.claims.lines.join(market, turn, wait);
         }
     }
 
-    /// Serves the claims that were held up, until one is held up again. Markets take turns to be first.
-    pub(crate) fn serve_deferred(&mut self, out: &mut Output) {
-        let mut markets: Vec<_> = self.cx.waits.causes::<ForRoom>().collect();
-        if !markets.is_empty() {
-            let first = out.height() as usize % markets.len();
-            markets.rotate_left(first);
-        }
-        for line in markets {
-            while let Some(fill) = { self.cx.waits.waiters(line).next().copied() }
-                && self.try_serve(fill, true, out).is_none()
-            {
-                self.cx.waits.pop(line);
-                self.follow_through(out);
+    /// Returns what the claim must wait for, and in which market, if it must.
+    pub(super) fn try_serve(
+        &mut self,
+        fill: FillId,
+        may_wait: bool,
+        out: &mut Output,
+    ) -> Option<(MarketId, Wait)> {
+        match self.desk().judge(fill, may_wait, out) {
+            Judged::Out => {}
+            Judged::Waits(market, wait) => return Some((market, wait)),
+            Judged::Due(decision, plan) => {
+                plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out));
+                self.desk().carry_out(fill, decision, plan, out);
             }
-            self.desk().allow_for_line(line, out);
         }
-    }
-
-    /// Returns the market in which the claim must wait for a later commit, if it must.
-    fn try_serve(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Option<MarketId> {
-        let (decision, plan) = self.desk().judge(fill, may_wait, out)?;
-        plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out));
-        self.desk().carry_out(fill, decision, plan, out)
+        None
     }
 
     /// Serves, in order, the waiters whose ties are over or whose time is up.

@@ -3,6 +3,7 @@
 mod claiming;
 mod dating;
 mod expiry;
+mod lines;
 
 use crate::book::offer::Slot;
 use crate::exchange::Exchange;
@@ -24,17 +25,13 @@ impl Exchange {
             Event::Ended { fill, aborted, held_ms } => self.end(fill, aborted, held_ms, out),
             Event::Note { from, fill, note } => self.desk().take_note(from, fill, note, out),
             Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
-            Event::Top { market, price, .. } => {
-                self.tops.take_top(market, price);
-                self.offers.touch(market);
-            }
+            Event::Top { market, price, .. } => self.take_top(market, price),
+            Event::Ladder(ladder) => self.tops.take_ladder(*ladder),
             Event::TopWanted { market, height } => {
                 self.tops.want(market, height);
                 self.offers.touch(market);
             }
-            Event::TopAnswered { market, height } => {
-                self.tops.question(market).answered = height;
-            }
+            Event::TopAnswered { market, height } => self.take_top_answer(market, height),
         }
     }
 
@@ -151,6 +148,7 @@ impl Exchange {
         let (taker, arrival) = (self.taker_in(fill), self.arrival_in(fill));
         self.claims.credit_closed_offers(&mut self.takers, fill);
         let Some(hold) = self.claims.end(fill) else { return };
+        self.desk().note_end(fill, &hold, (aborted, held_ms));
         if aborted.is_some() && hold.locked {
             out.push(Record::Aborted { fill, held_ms });
         }
@@ -160,9 +158,7 @@ impl Exchange {
             }
             (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
             (None, Some(slot)) => self.continue_arrival(slot, hold.brimming, out),
-            (None, None) if fill.home == self.cx.group => {
-                self.desk().after_match(fill, &hold, aborted)
-            }
+            (None, None) if fill.home == self.cx.group => self.desk().after_match(&hold, aborted),
             (None, None) => {}
         }
     }

@@ -5,9 +5,10 @@ use crate::book::offer::Slot;
 use crate::bounds::{
     CLOSES_PER_COMMIT, MAX_WAITING, URGENT_WITHDRAWALS_PER_COMMIT, WITHDRAWALS_PER_COMMIT,
 };
+use crate::claims::line::Wait;
 use crate::exchange::Exchange;
 use crate::money;
-use crate::waits::{ForEnd, ForRoom};
+use crate::waits::ForEnd;
 use harbourline_types::{
     Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record,
 };
@@ -162,7 +163,7 @@ impl Exchange {
     /// How many dead offers this commit withdraws for expiry, and again for stops. A claim that
     /// waits has a deadline, and commits may be far apart.
     pub(super) fn withdrawals(&self) -> usize {
-        let is_urgent = self.cx.waits.has_any::<ForRoom>();
+        let is_urgent = self.claims.lines.any_waits_for(Wait::Room);
         if is_urgent { URGENT_WITHDRAWALS_PER_COMMIT } else { WITHDRAWALS_PER_COMMIT }
     }
 

@@ -144,7 +144,8 @@ impl Exchange {
         out: &mut Output,
     ) {
         let Limit { market, side, price, lots } = order.limit;
-        let (crosses, now) = (self.tops.crosses(&order.limit), self.cx.now);
+        let crosses = order.tif == TimeInForce::Gtc && self.tops.will_cross(&order.limit);
+        let now = self.cx.now;
         // M2: it is newer than all that has been heard from the other group, even if that clock is
         // ahead. It may cross an offer there that is reserved, and so in no best price.
         let escrowed_at = self.cx.clocks.after(self.cx.half(market).1, now);

@@ -8,7 +8,7 @@ use crate::exchange::Exchange;
 use crate::orders::retries::retry_at;
 use crate::takers::Taker;
 use crate::waiting::exposure::note_stake;
-use crate::waits::{ForEnd, ForOwnTurn, Timer};
+use crate::waits::{ForEnd, Timer};
 use harbourline_types::{
     ActionId, Completed, Escrowed, Fee, FillKind, Millis, Open, Output, Party, Reason, Record,
 };
@@ -67,9 +67,10 @@ impl Exchange {
         } else if !self.desk().has_turn(order, &open) {
             return;
         }
-        for leg in open.legs.iter().filter(|leg| leg.offers.is_empty()) {
+        for leg in &open.legs {
             if self.cx.payer_of(&leg.limit) == self.cx.group {
                 self.desk().let_resting_go_first(leg.limit.market, out);
+                self.desk().tell_ladder(leg.limit.market, None, out);
             }
         }
         match self.cx.engine.open(open.clone(), out) {
@@ -90,11 +91,6 @@ impl Exchange {
         let cancelled = self.cx.waits.causes().filter_map(|ForEnd(order)| self.takers.get(&order));
         let idle = stopped.chain(cancelled).filter(|taker| taker.fill.is_none());
         for order in idle.map(|taker| taker.party().order).collect::<BTreeSet<_>>() {
-            let line = self.line_of(&order);
-            let place = self.cx.waits.line(line).skip(1).find(|(_, it)| **it == order);
-            if let Some((ticket, _)) = place {
-                self.cx.waits.remove(line, ticket);
-            }
             self.attempt(order, out);
             self.follow_through(out);
         }
@@ -119,7 +115,7 @@ impl Exchange {
             self.finish(&order, Some(Reason::Stopped), out);
         } else if is_partial && hold.brimming && taker.staked[0] > 0 {
             Arc::make_mut(&mut taker.open).legs[0].limit.lots = taker.staked[0];
-            self.continue_in_turn(order, out);
+            self.attempt(order, out);
         } else if let Some(again) = again.filter(|_| !is_partial && died && !taker.answered) {
             self.cx.waits.set_timer(again, Timer::Retry(order));
         } else {
@@ -129,7 +125,6 @@ impl Exchange {
 
     /// Answers a taker, if it has no answer yet, and frees the rest of its escrow.
     fn finish(&mut self, order: &ActionId, failure: Option<Reason>, out: &mut Output) {
-        self.pass_turn(order);
         let taker = &self.takers[order];
         let is_partial = taker.open.kind == FillKind::Partial;
         let is_ioc = is_partial && taker.open.legs[0].offers.is_empty();
@@ -182,32 +177,5 @@ impl Exchange {
             out.push(Record::Released { order: *order, owner: taker.party().owner, amount });
         }
         taker
-    }
-
-    fn line_of(&self, taker: &ActionId) -> ForOwnTurn {
-        let taker = &self.takers[taker];
-        ForOwnTurn(taker.owner, taker.open.legs[0].limit.market)
-    }
-
-    /// Opens an ioc's next fill once its trader's earlier ones have ended. Side by side they would
-    /// only share one allowance, in far more fills.
-    fn continue_in_turn(&mut self, order: ActionId, out: &mut Output) {
-        let line = self.line_of(&order);
-        let first = self.cx.waits.waiters(line).next().copied();
-        if first != Some(order) {
-            self.cx.waits.push(line, order);
-        }
-        if first.is_none_or(|first| first == order) {
-            self.attempt(order, out);
-        }
-    }
-
-    /// Lets the next in line go on, if it was this taker's turn.
-    fn pass_turn(&mut self, order: &ActionId) {
-        let (line, waits) = (self.line_of(order), &mut self.cx.waits);
-        let next = waits
-            .pop_if(line, |first| first == order)
-            .and_then(|_| waits.waiters(line).next().copied());
-        next.into_iter().for_each(|next| waits.set_timer(self.cx.now, Timer::Retry(next)));
     }
 }

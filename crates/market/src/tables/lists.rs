@@ -65,7 +65,7 @@ impl Links {
         list.length -= 1;
     }
 
-    pub fn iter(&self, list: List) -> impl Iterator<Item = u32> {
+    pub fn iter(&self, list: List) -> impl Iterator<Item = u32> + Clone {
         let position = |at: u32| (at != END).then_some(at);
         std::iter::successors(position(list.first), move |at| position(self.0[*at as usize].after))
     }
@@ -78,9 +78,9 @@ impl Links {
 
 /// The items of two ascending runs, ascending. One that is in both comes once.
 pub fn merge<T: Ord + Copy>(
-    one: impl Iterator<Item = T>,
-    other: impl Iterator<Item = T>,
-) -> impl Iterator<Item = T> {
+    one: impl Iterator<Item = T> + Clone,
+    other: impl Iterator<Item = T> + Clone,
+) -> impl Iterator<Item = T> + Clone {
     let (mut one, mut other) = (one.peekable(), other.peekable());
     std::iter::from_fn(move || {
         let next = *one.peek().into_iter().chain(other.peek()).min()?;

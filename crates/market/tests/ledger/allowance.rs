@@ -27,7 +27,7 @@ fn timed(
 
 /// A book of `offers` single lots at 100.
 fn deep_book(traders: u32, offers: usize) -> Script {
-    let mut s = Script::with(2, traders, Conditions { restores: 0.01, ..Conditions::CALM }, 1);
+    let mut s = Script::with(3, traders, Conditions { restores: 0.01, ..Conditions::CALM }, 1);
     for _ in 0..offers / 2_000 {
         s.flood(0, Order::new(sell(100, 1), Gtc), 2_000);
     }
@@ -35,14 +35,19 @@ fn deep_book(traders: u32, offers: usize) -> Script {
 }
 
 #[test]
-fn long_claims_take_turns_and_hold_up_nobody() {
+fn long_claims_take_turns_and_hold_up_no_other_market() {
     for (tif, keys) in [(Ioc, 1), (Ioc, 32), (Fok, 1)] {
         let mut s = deep_book(34, 34_000);
+        s.rest(0, on(1, sell(100, 10)));
         let usual = timed(&mut s, |s| s.place(1, buy(100, 1), Ioc));
         let greedy: Vec<_> = (0..32).map(|n| s.place(2 + n % keys, buy(100, 1_000), tif)).collect();
+        // One trader's foks die at no cost to it, so they hold up nobody even in their own market.
+        let small = on(if tif == Fok { 0 } else { 1 }, buy(100, 1));
+        let behind = s.place(1, buy(100, 1), Ioc);
         for _ in 0..5 {
-            assert_eq!(timed(&mut s, |s| s.place(1, buy(100, 1), Ioc)), usual, "{tif:?} {keys}");
+            assert_eq!(timed(&mut s, |s| s.place(1, small, Ioc)), usual, "{tif:?} {keys}");
         }
+        assert_eq!(s.outcome(behind), Ok(1));
         for order in greedy {
             let outcome = s.outcome(order);
             assert!(outcome == Ok(1_000) || tif == Fok && outcome == Err(Reason::Contended));
@@ -53,14 +58,15 @@ fn long_claims_take_turns_and_hold_up_nobody() {
 }
 
 #[test]
-fn iocs_that_wait_their_turn_take_few_fills_and_end_with_a_cancel_all() {
+fn long_iocs_fill_in_order_in_few_fills_and_end_with_a_cancel_all() {
     let mut s = deep_book(2, 32_000);
-    let iocs: Vec<_> = (0..32).map(|_| s.place(1, buy(100, 1_000), Ioc)).collect();
+    let iocs: Vec<_> = (0..16).map(|_| s.place(1, buy(100, 2_000), Ioc)).collect();
     assert!(matches!(s.answer(iocs[5]), Record::Completed(it) if it.fills.len() == 2));
-    let stop = timed(&mut s, |s| s.act(1, QUOTE, Action::CancelAll { market: None }));
-    assert!(stop.0 < 30 && s.holds(1, QUOTE).1 == 0, "{stop:?}");
-    assert!(s.outcome(iocs[31]).is_ok_and(|filled| filled < 1_000));
+    assert!(iocs[..6].iter().map(|ioc| s.answers[ioc].0).is_sorted());
+    s.act(1, QUOTE, Action::CancelAll { market: None });
+    assert!(s.outcome(iocs[15]).unwrap_or(0) < 2_000);
     s.finish();
+    assert_eq!(s.holds(1, QUOTE).1, 0);
 }
 
 #[test]

@@ -134,7 +134,7 @@ fn no_cancel_waits_out_the_pause_of_a_beaten_sweep() {
 }
 
 #[test]
-fn a_cancel_of_an_ioc_does_not_wait_for_its_traders_earlier_one() {
+fn an_ioc_that_is_cancelled_in_line_takes_on_no_further_fill() {
     let mut s = Script::new(2, 2);
     (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
     s.flood(0, Order::new(sell(100, 1), Gtc), 12_000);
@@ -142,7 +142,7 @@ fn a_cancel_of_an_ioc_does_not_wait_for_its_traders_earlier_one() {
     s.run_for(20);
     let cancel = s.cancel(1, second);
     assert!(matches!(s.answer(cancel), Record::NothingToCancel { .. }));
-    assert!(!s.answers.contains_key(&first), "the cancel waited for another order");
+    assert!(s.outcome(second).unwrap_or(0) <= limits::MAX_TRADES as Lots);
     assert_eq!([first, third].map(|it| s.outcome(it)), [Ok(8_000), Ok(2_000)]);
     s.finish();
 }

@@ -20,6 +20,7 @@ mod members;
 mod odd;
 mod orders;
 mod partner;
+mod priority;
 mod random;
 mod reads;
 mod rights;

@@ -281,8 +281,7 @@ fn no_new_order_passes_resting_ones_that_take_several_matches() {
 }
 
 #[test]
-#[should_panic(expected = "passed the resting bid")]
-fn known_issue_a_new_order_passes_a_cross_that_outlasts_half_the_delay() {
+fn no_new_order_passes_a_cross_that_outlasts_half_the_delay() {
     assert_eq!(behind_a_wide_cross(100, 1_000, buy(100, 1)), 0, "the ioc passed the resting bid");
 }
 
@@ -374,8 +373,7 @@ fn no_new_order_takes_a_bid_whose_claim_a_partition_held_up() {
 }
 
 #[test]
-#[should_panic(expected = "it took the bid")]
-fn known_issue_a_new_order_takes_a_bid_whose_price_was_lost_just_before_a_partition_healed() {
+fn no_new_order_takes_a_bid_whose_price_was_lost_just_before_a_partition_healed() {
     new_order_leaves_a_bid_whose_claim_was_held_up(50, 3_500, Fok);
 }
 
@@ -398,8 +396,7 @@ fn no_order_that_was_sent_during_a_partition_passes_an_offer_whose_claim_ran_out
 }
 
 #[test]
-#[should_panic(expected = "passed the resting bid")]
-fn known_issue_a_new_order_passes_an_offer_that_a_doomed_fill_still_holds() {
+fn no_new_order_passes_an_offer_that_a_doomed_fill_still_holds() {
     for (cut_ms, sent) in [(2_600, 1_600), (2_300, 1_300), (2_100, 1_900)] {
         let mut s = Script::new(3, 3);
         s.rest(1, buy(101, 1));

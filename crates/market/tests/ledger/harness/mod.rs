@@ -246,7 +246,10 @@ impl Net {
             match &record {
                 Record::Sent(envelope) => {
                     self.messages += 1;
-                    self.tops += u64::from(matches!(envelope.message, Message::Top { .. }));
+                    self.tops += u64::from(matches!(
+                        envelope.message,
+                        Message::Top { .. } | Message::Ladder(_)
+                    ));
                     if let Message::Fill(_, Step::Open(open)) = &envelope.message {
                         self.claims += 1;
                         self.matches += u64::from(open.kind == FillKind::Match);

@@ -1,0 +1,71 @@
+//! The other half's offers that its best price leaves out, because a fill held them when it spoke (M6).
+//! All prices here are ranks in that half.
+
+use harbourline_types::{FillId, Height};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+
+/// Stands for offers whose price is not known.
+pub const ANY_PRICE: u64 = 0;
+/// Past this many questions with no answer, the last stands for the later ones too.
+const MAX_QUESTIONS: usize = 64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Unheard {
+    /// The best price that each open fill gives back.
+    held: BTreeSet<(u64, FillId)>,
+    /// Of the fills that have ended in this commit: those after which the other group has spoken,
+    /// those after which it is about to, and the rest.
+    told: Option<u64>,
+    due: Option<u64>,
+    unasked: Option<u64>,
+    /// Of those that ended earlier, by the height at which it was asked.
+    asked: VecDeque<(Height, u64)>,
+}
+
+fn best(one: Option<u64>, other: Option<u64>) -> Option<u64> {
+    one.into_iter().chain(other).min()
+}
+
+impl Unheard {
+    /// The best of the prices from `least` on.
+    pub fn best_from(&self, least: u64) -> Option<u64> {
+        let ended = [self.told, self.due, self.unasked].into_iter().flatten();
+        let held = self.held.range((least, FillId::FIRST)..).next().map(|(rank, _)| *rank);
+        let all = ended.chain(self.asked.iter().map(|(_, rank)| *rank)).chain(held);
+        all.filter(|rank| *rank >= least).min()
+    }
+
+    pub fn hold(&mut self, fill: FillId, rank: u64) {
+        self.held.insert((rank, fill));
+    }
+
+    /// A fill, which was noted at the price `held`, has ended and given back offers at `rank`.
+    pub fn release(&mut self, (fill, held): (FillId, Option<u64>), rank: u64, is_due: bool) {
+        held.into_iter().for_each(|held| _ = self.held.remove(&(held, fill)));
+        let ended = if is_due { &mut self.due } else { &mut self.unasked };
+        *ended = best(*ended, Some(rank));
+    }
+
+    /// The other group has told its best price.
+    pub fn hear(&mut self) {
+        self.told = best(self.told, self.due.take());
+    }
+
+    /// Gives the best price of those that the other group's word now covers, and says whether it must
+    /// be asked about the rest.
+    pub fn close_ends(&mut self, height: Height) -> (Option<u64>, bool) {
+        let rest = best(self.due.take(), self.unasked.take());
+        if let Some(rank) = rest {
+            let last = (self.asked.len() >= MAX_QUESTIONS).then(|| self.asked.pop_back()).flatten();
+            self.asked.push_back((height, last.map_or(rank, |(_, other)| other.min(rank))));
+        }
+        (self.told.take(), rest.is_some())
+    }
+
+    /// Gives the best price of those that the answer for `height` covers.
+    pub fn take_answer(&mut self, height: Height) -> Option<u64> {
+        let count = self.asked.partition_point(|(asked, _)| *asked <= height);
+        self.asked.drain(..count).map(|(_, rank)| rank).min()
+    }
+}

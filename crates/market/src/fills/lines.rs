@@ -1,0 +1,123 @@
+//! Moves each market's line along, and refuses the claims that have waited for too long (C1, C10).
+
+use crate::claims::line::{CutShort, Holder, Turn, Wait};
+use crate::exchange::Exchange;
+use harbourline_types::{Height, MarketId, Millis, Output, Reason, Ticks};
+
+impl Exchange {
+    /// Serves the first in a market's line, and says whether that has left it.
+    pub(crate) fn serve_first(&mut self, market: MarketId, out: &mut Output) -> bool {
+        let Some(turn) = self.claims.lines.take_first(market) else { return false };
+        let waits = match turn.holder {
+            Holder::Claim(fill) => self.try_serve(fill, true, out),
+            Holder::Place(..) => Some((market, Wait::Claim)),
+        };
+        match waits {
+            Some((other, wait)) if other == market || wait == Wait::Room => {
+                self.claims.lines.put_back(market, turn, wait);
+                return false;
+            }
+            // A sweep holds up only the market in which it waits, so lines never wait in a ring.
+            Some((other, wait)) => self.claims.lines.join(other, turn, wait),
+            None => {}
+        }
+        self.claims.lines.go_on(market);
+        true
+    }
+
+    /// Phase 2: serves the claims that the last commit had no room for. Markets take turns to be first.
+    pub(crate) fn serve_deferred(&mut self, out: &mut Output) {
+        let mut markets = self.claims.lines.markets();
+        markets.retain(|market| self.claims.lines.waits_for(*market, Wait::Room));
+        let first = out.height() as usize % markets.len().max(1);
+        markets.rotate_left(first);
+        for market in markets {
+            self.claims.lines.go_on(market);
+            self.follow_through(out);
+        }
+    }
+
+    pub(super) fn take_top(&mut self, market: MarketId, price: Option<Ticks>) {
+        let mut waiting = self.claims.lines.claims(market);
+        let first = waiting.find_map(|fill| self.claims.holds().get(&fill));
+        self.tops.take_top(&self.cx, market, price, first.map(|hold| hold.came.tops));
+        drop(waiting);
+        self.offers.touch(market);
+        self.claims.lines.stir(market);
+    }
+
+    pub(super) fn take_top_answer(&mut self, market: MarketId, height: Height) {
+        self.tops.take_answer(&self.cx, market, height);
+        let is_over = |turn: &Turn| match turn.holder {
+            Holder::Place(_, Some(CutShort::Asked(asked))) => asked <= height,
+            _ => false,
+        };
+        self.claims.lines.retain(market, |turn| !is_over(turn));
+        self.claims.lines.stir(market);
+    }
+
+    /// Each line looks again at what this commit has changed, and is held to its deadlines.
+    pub(crate) fn tend_lines(&mut self, out: &mut Output) {
+        self.ask_after_ends(out);
+        for market in self.claims.lines.markets() {
+            let now = self.cx.now;
+            self.claims.lines.retain(market, |turn| turn.claim().is_some() || now < turn.until);
+            self.claims.lines.stir(market);
+            self.follow_through(out);
+            self.refuse_if_late(market, out);
+        }
+        self.ask_after_ends(out);
+        self.follow_through(out);
+        for market in self.claims.lines.markets() {
+            self.desk().tell_awaited(market, out);
+            let wake_at = self.allow_for_line(market, out);
+            self.claims.lines.get_mut(market).into_iter().for_each(|line| line.wake_at = wake_at);
+        }
+    }
+
+    fn ask_after_ends(&mut self, out: &mut Output) {
+        let touched = self.offers.touched().iter().copied();
+        for market in touched.chain(self.claims.lines.markets()).collect::<Vec<_>>() {
+            self.desk().ask_after_ends(market, out);
+        }
+    }
+
+    /// When one claim has waited for older orders for as long as it may, all in its line are refused.
+    /// Each gtc among them comes to rest across the book, so those behind it would only wait in vain.
+    fn refuse_if_late(&mut self, market: MarketId, out: &mut Output) {
+        let line = self.claims.lines.get(market).filter(|line| line.wait != Wait::Room);
+        let first = line.and_then(|line| line.turns.iter().find(|turn| turn.claim().is_some()));
+        if first.is_none_or(|turn| self.cx.now < turn.until) {
+            return;
+        }
+        let claims: Vec<_> = self.claims.lines.claims(market).collect();
+        self.claims.lines.retain(market, |turn| turn.claim().is_none());
+        for fill in claims {
+            if self.claims.holds().get(&fill).is_some_and(|hold| hold.owes_grant) {
+                self.desk().turn_down(fill, Reason::Contended, out);
+            }
+        }
+        self.follow_through(out);
+    }
+
+    /// Gives more time to the claims that have stood long in a line (C10), and says when it next
+    /// needs a commit.
+    fn allow_for_line(&mut self, market: MarketId, out: &mut Output) -> Millis {
+        let Some(line) = self.claims.lines.get(market) else { return Millis::MAX };
+        let (now, long) = (self.cx.now, self.cx.genesis.timings.claim_wait_ms / 4);
+        let mut wake_at = if line.wait == Wait::Room { now } else { Millis::MAX };
+        let mut stood = Vec::new();
+        for turn in &line.turns {
+            wake_at = wake_at.min(turn.until);
+            let owes = |fill: &_| self.claims.holds().get(fill).is_some_and(|it| it.owes_grant);
+            let fill = turn.claim().filter(owes);
+            match fill.and_then(|fill| Some((fill, self.cx.engine.undecided_since(fill)? + long))) {
+                Some((fill, due)) if due <= now => stood.push(fill),
+                Some((_, due)) => wake_at = wake_at.min(due),
+                None => {}
+            }
+        }
+        stood.into_iter().for_each(|fill| self.desk().allow_for_wait(fill, out));
+        wake_at
+    }
+}

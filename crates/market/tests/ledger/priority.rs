@@ -1,0 +1,177 @@
+//! C11, M6 and M7: no claim passes an older order, on either side.
+
+use crate::script::*;
+use harbourline_types::*;
+
+/// The makers' side and the takers', with prices `away` ticks from 100 to the makers' advantage.
+#[derive(Clone, Copy, Debug)]
+struct Sides(Side);
+
+const BOTH_WAYS: [Sides; 2] = [Sides(Side::Sell), Sides(Side::Buy)];
+
+impl Sides {
+    fn price(self, away: i64) -> Ticks {
+        (if self.0 == Side::Sell { 100 + away } else { 100 - away }) as Ticks
+    }
+
+    fn offer(self, away: i64, lots: Lots) -> Limit {
+        Limit { side: self.0, ..buy(self.price(away), lots) }
+    }
+
+    fn bid(self, away: i64, lots: Lots) -> Limit {
+        Limit { side: self.0.opposite(), ..buy(self.price(away), lots) }
+    }
+}
+
+fn prices_paid(s: &Script, order: ActionId) -> Vec<Ticks> {
+    let trades = s.settled(order.group).into_iter();
+    trades.filter(|trade| trade.claimant.order == order).map(|trade| trade.price).collect()
+}
+
+fn quiet(groups: u16, traders: u32) -> Script {
+    let mut s = Script::new(groups, traders);
+    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
+    s
+}
+
+#[test]
+fn an_offer_that_takes_one_lot_on_arrival_is_not_passed_meanwhile() {
+    for (it, tif) in BOTH_WAYS.into_iter().flat_map(|it| [Ioc, Fok, Gtc].map(|tif| (it, tif))) {
+        for after in 0..12 {
+            let mut s = Script::new(2, 4);
+            s.rest(0, it.offer(50, 10));
+            s.rest(1, it.bid(0, 1));
+            s.place(2, it.offer(0, 1_000), Gtc);
+            s.run_for(after);
+            let taker = s.place(3, it.bid(60, 1), tif);
+            s.finish();
+            assert_eq!(prices_paid(&s, taker), [it.price(0)], "{it:?}, {tif:?}, {after} ms");
+        }
+    }
+}
+
+#[test]
+fn an_offer_that_a_match_holds_for_one_lot_is_not_passed_meanwhile() {
+    for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (0..25).map(move |after| (it, after))) {
+        let mut s = Script::new(2, 4);
+        s.rest(0, it.offer(50, 10));
+        s.place(2, it.offer(0, 1_000), Gtc);
+        s.place(1, it.bid(0, 1), Gtc);
+        s.run_for(after);
+        let taker = s.place(3, it.bid(60, 1), Ioc);
+        s.finish();
+        assert_eq!(prices_paid(&s, taker), [it.price(0)], "{it:?}, {after} ms");
+    }
+}
+
+#[test]
+fn nobody_waits_for_an_arriving_order_that_the_book_will_fill() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        s.rest(0, it.offer(5, 10));
+        s.rest(1, it.bid(0, 100));
+        let [gtc, ioc] = [s.place(2, it.offer(0, 10), Gtc), s.place(3, it.bid(5, 1), Ioc)];
+        assert_eq!([gtc, ioc].map(|order| s.outcome(order)), [Ok(10), Ok(1)]);
+        assert!(s.waits.is_empty(), "{it:?}");
+    }
+}
+
+#[test]
+fn arriving_orders_that_wait_for_each_other_both_go_on() {
+    let mut s = Script::new(2, 6);
+    s.rest(0, sell(102, 1));
+    s.rest(1, buy(98, 1));
+    let began = s.now;
+    let orders = [(buy(103, 1), Ioc), (sell(97, 1), Ioc), (sell(97, 50), Gtc), (buy(103, 50), Gtc)];
+    let orders: Vec<_> = (2..).zip(orders).map(|(by, (it, tif))| s.place(by, it, tif)).collect();
+    assert!(orders.iter().all(|order| s.outcome(*order).is_ok()));
+    assert!(s.now - began < 50, "{} ms", s.now - began);
+    s.finish();
+}
+
+#[test]
+fn the_rest_of_an_arriving_order_gets_a_new_offer_before_a_later_order_does() {
+    for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (0..12).map(move |after| (it, after))) {
+        let mut s = Script::new(2, 4);
+        s.rest(0, it.offer(0, 1));
+        s.place(1, it.bid(2, 2), Gtc);
+        s.run_for(6);
+        s.place(2, it.offer(1, 1), Gtc);
+        s.run_for(after / 2);
+        let late = s.place(3, it.bid(1, 1), [Ioc, Fok][after as usize % 2]);
+        s.finish();
+        assert_eq!((prices_paid(&s, late).len(), s.trades), (0, 2), "{it:?}, {after}");
+    }
+}
+
+#[test]
+fn an_order_keeps_its_place_between_its_fills() {
+    for (it, tif) in BOTH_WAYS.into_iter().flat_map(|it| [(it, Gtc), (it, Ioc)]) {
+        let mut s = quiet(2, 3);
+        s.flood(0, Order::new(it.offer(0, 1), Gtc), 3_000);
+        let large = s.place(1, it.bid(1, 3_000), tif);
+        let mut later = Vec::new();
+        for _ in 0..12 {
+            later.push(s.place(2, it.bid(1, 1), Ioc));
+            s.run_for(3);
+        }
+        assert_eq!(s.outcome(large), Ok(3_000), "{it:?}, {tif:?}");
+        assert!(later.iter().all(|ioc| s.outcome(*ioc) == Ok(0)));
+        s.finish();
+    }
+}
+
+#[test]
+fn the_place_of_an_order_that_does_not_come_back_is_soon_given_up() {
+    let mut s = quiet(2, 3);
+    s.flood(0, Order::new(sell(100, 1), Gtc), 3_000);
+    let large = s.place(1, buy(100, 3_000), Ioc);
+    s.cancel(1, large);
+    let (began, later) = (s.now, s.place(2, buy(100, 1), Ioc));
+    assert_eq!([large, later].map(|order| s.outcome(order)), [Ok(1_024), Ok(1)]);
+    assert!(s.now - began < 50, "{} ms", s.now - began);
+    s.finish();
+}
+
+#[test]
+fn a_claim_that_an_older_order_outlasts_is_refused() {
+    let mut s = quiet(2, 3);
+    s.flood(0, Order::new(sell(100, 1), Gtc), 6_000);
+    s.conditions.delay_ms = (200, 200);
+    let [large, later] = [(1, 6_000), (2, 1)].map(|(by, lots)| s.place(by, buy(100, lots), Ioc));
+    assert_eq!([later, large].map(|order| s.outcome(order)), [Err(Reason::Contended), Ok(6_000)]);
+    s.finish();
+}
+
+#[test]
+fn a_wide_cross_clears_in_a_few_matches_and_no_order_passes_it() {
+    for (it, is_behind_many) in BOTH_WAYS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut s = quiet(2, 3);
+        s.cut.insert(BASE);
+        s.flood(0, Order::new(it.offer(0, 1), Gtc), 3_000);
+        s.rest(1, it.bid(1, 3_000));
+        s.cut.clear();
+        let limit = if is_behind_many { it.offer(0, 1) } else { it.bid(1, 1) };
+        let mut later = Vec::new();
+        for _ in 0..100 {
+            later.push(s.place(2, limit, Ioc));
+            s.run_for(7);
+        }
+        s.finish();
+        assert!(later.iter().all(|ioc| s.outcome(*ioc) == Ok(0)), "{it:?}, {is_behind_many}");
+        assert!(s.trades == 3_000 && s.matches <= 5, "{} matches", s.matches);
+    }
+}
+
+#[test]
+fn a_take_does_not_pass_an_older_order_that_crosses_the_offer() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 3);
+        let offer = s.place(0, it.offer(0, 1), Gtc);
+        s.place(1, it.bid(1, 1), Gtc);
+        let take = s.take(2, it.bid(0, 1), offer);
+        assert!(s.outcome(take).is_err(), "{it:?}");
+        s.finish();
+        assert_eq!(s.trades, 1);
+    }
+}
