@@ -19,11 +19,21 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    /// One that has come as far as [`Inbox::reached`] says.
+    pub fn after(epoch: u32, applied: u64) -> Inbox {
+        Inbox { epoch, applied, ..Inbox::default() }
+    }
+
     /// Whether `epoch` is the latest seen. The source says again, under its new committee, whatever
     /// an earlier one signed and we refuse here.
     pub fn accepts_epoch(&mut self, epoch: u32) -> bool {
         self.epoch = self.epoch.max(epoch);
         self.epoch == epoch
+    }
+
+    /// The latest epoch, and the last message that has been applied.
+    pub fn reached(&self) -> (u32, u64) {
+        (self.epoch, self.applied)
     }
 
     pub fn has_applied(&self, sequence: u64) -> bool {

@@ -4,6 +4,7 @@
 
 mod acceptor;
 mod bundles;
+pub mod carried;
 mod early;
 mod enclosures;
 mod engine;

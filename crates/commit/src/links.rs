@@ -71,6 +71,10 @@ impl Links {
         self.each.entry(group).or_default()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (&GroupId, &Link)> {
+        self.each.iter()
+    }
+
     pub fn reach(&self, to: GroupId, now: Millis) -> bool {
         self.each.get(&to).is_none_or(|link| link.outbox.flows(now))
     }
@@ -121,6 +125,7 @@ pub(crate) struct Live<'a> {
     pub me: GroupId,
     pub verifier: &'a mut Verifier,
     pub pins: &'a Roster,
+    pub is_draining: bool,
     pub links: &'a mut Links,
     pub events: &'a mut VecDeque<Event>,
     pub out: &'a mut Output,
@@ -171,6 +176,10 @@ impl World for Live<'_> {
     fn is_crowded(&self, to: GroupId) -> bool {
         let link = self.links.each.get(&to);
         link.is_some_and(|link| link.outbox.is_crowded())
+    }
+
+    fn is_draining(&self) -> bool {
+        self.is_draining
     }
 
     fn emit(&mut self, event: Event) {

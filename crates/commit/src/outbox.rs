@@ -49,8 +49,17 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    /// One whose messages up to `acked` have been acknowledged.
+    pub fn after(acked: u64) -> Outbox {
+        Outbox { acked, ..Outbox::default() }
+    }
+
     pub fn acked(&self) -> u64 {
         self.acked
+    }
+
+    pub fn unacknowledged(&self) -> impl Iterator<Item = &Message> {
+        self.unacked.iter().map(|unacked| &unacked.message)
     }
 
     /// Keeps `message` until it is acknowledged, and gives its sequence number.

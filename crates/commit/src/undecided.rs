@@ -1,6 +1,6 @@
 //! What the ledger may know of a fill that it has pledged for, and that has yet to end (S1).
 
-use crate::{fill::Fill, pledges::Pledges};
+use crate::{carried::CarriedFill, fill::Fill, pledges::Pledges};
 use harbourline_types::{FillId, Genesis, GroupId, Height, Millis, Trade};
 
 pub struct Undecided<'a> {
@@ -9,8 +9,12 @@ pub struct Undecided<'a> {
     pub pledged_at: Height,
     /// From this time on it is in doubt (P1).
     pub doubt_at: Millis,
+    grants: Grants<'a>,
+}
 
-    pledges: &'a Pledges,
+enum Grants<'a> {
+    Pledged(&'a Pledges),
+    Carried(&'a CarriedFill),
 }
 
 impl<'a> Undecided<'a> {
@@ -21,13 +25,20 @@ impl<'a> Undecided<'a> {
             fill: pledges.fill,
             pledged_at: own.record()?.height,
             doubt_at: fill.opened_at.saturating_add(genesis.timings.appeal_after_ms),
-
-            pledges,
+            grants: Grants::Pledged(pledges),
         })
+    }
+
+    /// A fill from an earlier format is in doubt until it ends (V4).
+    pub(crate) fn carried(fill: &'a CarriedFill) -> Undecided<'a> {
+        Undecided { fill: fill.fill, pledged_at: 0, doubt_at: 0, grants: Grants::Carried(fill) }
     }
 
     /// The trades that `maker` has granted, if this group has heard.
     pub fn granted_by(&self, maker: GroupId) -> Option<&'a [Trade]> {
-        self.pledges.of(maker)?.trades()
+        match self.grants {
+            Grants::Pledged(pledges) => pledges.of(maker)?.trades(),
+            Grants::Carried(fill) => fill.granted_by(maker),
+        }
     }
 }

@@ -23,6 +23,10 @@ pub(crate) trait World {
     fn reaches(&self, to: GroupId) -> bool;
     /// Whether the stream to a group has too many unacknowledged bytes to take on more (F6).
     fn is_crowded(&self, to: GroupId) -> bool;
+    /// Whether this group takes on no more fills, since its format is about to end (V2).
+    fn is_draining(&self) -> bool {
+        false
+    }
     fn emit(&mut self, event: Event);
     /// Checks an extract that came inside a message.
     fn judge(&mut self, witness: &Extract) -> Worth;

@@ -16,6 +16,7 @@ use crate::purges::Purges;
 use crate::salts::Salts;
 use crate::tables::{Expiring, Keyed, Paged};
 use crate::takers::Takers;
+use crate::upgrade::Upgrade;
 use crate::waits::{SavedWaits, Waits};
 use harbourline_commit::{Engine, State};
 use harbourline_seal::Sealing;
@@ -25,7 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// A chunk ends with the first cell that takes it past this size.
-const CHUNK_BYTES: usize = (1 << 20) - (1 << 16);
+pub(crate) const CHUNK_BYTES: usize = (1 << 20) - (1 << 16);
 
 /// Starts a chunk, and says what the rest of it holds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -136,6 +137,7 @@ struct Head {
     feeds: Feeds,
     members: Members,
     sealing: Sealing,
+    upgrade: Upgrade,
 }
 
 pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
@@ -158,6 +160,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         feeds: ledger.feeds.clone(),
         members: ledger.members.clone(),
         sealing: ledger.sealing.clone(),
+        upgrade: ledger.upgrade.clone(),
     };
     Box::new(
         whole(Section::Head, Some(head))
@@ -176,9 +179,9 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
 /// A ledger that has yet to index its offers.
 pub(crate) struct Parts {
     head: Head,
-    accounts: Accounts,
-    actions: Actions,
-    offers: Stored,
+    pub accounts: Accounts,
+    pub actions: Actions,
+    pub offers: Stored,
     salts: Salts,
 }
 
@@ -212,8 +215,12 @@ impl Parts {
         parts.head.engine.restore_waiters(waiters);
         let followers = parts.head.claims.holds().iter().filter(|(_, it)| it.needs_note_heard());
         followers.for_each(|(fill, _)| parts.head.engine.restore_follower(*fill));
-        let is_sound = parts.offers.can_be_indexed(&origin.genesis, &parts.head.offers);
-        is_sound.then_some(parts).ok_or(postcard::Error::DeserializeBadEncoding.into())
+        parts.checked(origin)
+    }
+
+    pub fn checked(self, origin: &Origin) -> Result<Parts, DecodeError> {
+        let is_sound = self.offers.can_be_indexed(&origin.genesis, &self.head.offers);
+        is_sound.then_some(self).ok_or(postcard::Error::DeserializeBadEncoding.into())
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
@@ -240,6 +247,7 @@ impl Parts {
             feeds: head.feeds,
             members: head.members,
             sealing: head.sealing,
+            upgrade: head.upgrade,
             salts,
             exposures: None,
             lacking: None,

@@ -1,5 +1,6 @@
 //! What this group has heard of the other groups' times, which may be minutes from its own (G5).
 
+use crate::rows::Row;
 use harbourline_types::{GroupId, Header, Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -22,6 +23,14 @@ impl Clocks {
     pub fn after(&self, other: GroupId, now: Millis) -> Millis {
         let theirs = self.heard.get(&other).map_or(0, |time| time.saturating_add(1));
         theirs.clamp(now, now.saturating_add(MOST_SKEW_MS))
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        self.heard.iter().map(|(&group, &time)| Row::Clock { group, time })
+    }
+
+    pub fn import(&mut self, group: GroupId, time: Millis) {
+        self.heard.insert(group, time);
     }
 
     pub fn has_reached(&self, other: GroupId, time: Millis) -> bool {

@@ -47,6 +47,10 @@ impl Context {
         self.genesis.market(market).is_some_and(|m| m.base == self.group || m.quote == self.group)
     }
 
+    pub fn markets_served(&self) -> Vec<MarketId> {
+        (0..self.genesis.markets.len() as u16).map(MarketId).filter(|it| self.serves(*it)).collect()
+    }
+
     /// The group that holds the escrow for a limit.
     pub fn payer_of(&self, limit: &Limit) -> GroupId {
         self.market(limit.market).paying_group(limit.side)

@@ -14,6 +14,7 @@ use crate::purges::Purges;
 use crate::salts::Salts;
 use crate::settlement::Settlement;
 use crate::takers::Takers;
+use crate::upgrade::Upgrade;
 use crate::waiting::exposure::Exposures;
 use harbourline_seal::Sealing;
 use harbourline_types::{Account, Atoms, Genesis, GroupId, Opening, Party, PublicKey};
@@ -42,6 +43,7 @@ pub struct Exchange {
     pub(crate) members: Members,
     pub(crate) sealing: Sealing,
     pub(crate) salts: Salts,
+    pub(crate) upgrade: Upgrade,
     /// As of when this commit first wanted them.
     pub(crate) exposures: Option<Exposures>,
     /// What the running action has been found to lack, besides a bond that it has yet to post.

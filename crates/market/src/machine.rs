@@ -6,6 +6,7 @@ use crate::checkpoint::Parts;
 use crate::exchange::{Exchange, Origin};
 use crate::orders::last_look;
 use crate::orders::prefetch::Ahead;
+use crate::rows;
 use crate::waits::{ForClaims, Timer};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
@@ -26,6 +27,7 @@ impl Exchange {
             Input::Stream(extract) => {
                 self.members.follow(&self.cx, &extract.header);
                 self.cx.clocks.hear(&extract.header.header);
+                self.hear_calls(extract);
                 self.cx.engine.receive(extract, out);
             }
             Input::Read(read) => self.hold_read(seat, read, out),
@@ -99,6 +101,7 @@ impl Exchange {
             out.keep_private(self.salts.next(inputs.iter().map(|(_, input)| *input), out.height()));
         }
         self.name_rules(out);
+        self.cx.engine.give_notice(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
         self.claims.begin_commit();
@@ -162,11 +165,16 @@ impl Machine for Exchange {
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {
+        if self.upgrade.has_ended() {
+            return;
+        }
         let inputs: Vec<_> = inputs.collect();
         self.begin(&inputs, out);
+        self.begin_upgrade(&inputs);
         let released = self.release_held(last_look::lagging(&inputs));
         let sequenced = self.sequence(inputs);
         let mut fresh: Vec<_> = sequenced.iter().map(|(seat, input)| (*seat, &**input)).collect();
+        fresh.retain(|(_, input)| self.upgrade.admits(input));
         let due = self.take_turns(&mut fresh);
         let streams = fresh.partition_point(|(_, input)| matches!(input, Input::Stream(_)));
         let mut inputs = fresh;
@@ -186,19 +194,23 @@ impl Machine for Exchange {
             self.follow_through(out);
         }
         self.pass_deadlines(out);
+        self.advance_upgrade(out);
         self.serve_waiters(out);
         self.resume_actions(out);
         self.tend_lines(out);
         self.tend_markets(out);
+        self.end_if_quiet(out);
         self.close_books(out);
         self.resume_reads(out);
         out.name_passing();
         self.members.conclude(out);
+        self.upgrade.forget_retired(out);
         self.actions.end_commit(&self.cx);
     }
 
     fn next_timer(&self) -> Option<Millis> {
         let due = [
+            self.upgrade_timer(),
             self.purges.all().any(|purge| purge.scanning).then_some(self.cx.now),
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),
@@ -207,7 +219,7 @@ impl Machine for Exchange {
             self.accounts.next_timer(),
             self.offers.next_expiry().map(|(time, _)| time),
         ];
-        due.into_iter().flatten().min()
+        due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
     }
 
     fn awaits_commit(&self) -> bool {
@@ -219,6 +231,9 @@ impl Machine for Exchange {
     }
 
     fn restore(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, DecodeError> {
+        if rows::are_rows(chunks) {
+            return rows::import(origin, chunks);
+        }
         Ok(Parts::decode(origin, chunks)?.assemble(origin))
     }
 }

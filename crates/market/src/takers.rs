@@ -113,6 +113,10 @@ impl Takers {
         self.open.iter().map(|(id, taker)| (id, &**taker))
     }
 
+    pub fn effects(&self) -> impl Iterator<Item = (&ActionId, &SideEffects)> {
+        self.effects.iter()
+    }
+
     pub fn of_owner(&self, owner: AccountNo) -> impl Iterator<Item = &Taker> {
         let own = self.by_owner.range((owner, Key::FIRST.id(GroupId(0)))..);
         own.take_while(move |(other, _)| *other == owner).map(|(_, order)| &self[order])
@@ -169,6 +173,10 @@ impl Takers {
         if let Some(effects) = self.effects.get_mut(order) {
             list_own_offers(&mut effects.own_offers, own_offers.into_iter());
         }
+    }
+
+    pub fn set_effects(&mut self, order: ActionId, effects: SideEffects) {
+        self.effects.insert(order, effects);
     }
 
     pub fn drop_effects(&mut self, order: &ActionId) {

@@ -12,8 +12,8 @@ use harbourline_link::roster_file;
 use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
 use harbourline_store::{Background, Store};
-use harbourline_types::NetworkId;
 use harbourline_types::io::{DiskOp, DiskReply, Effect, Event, Job, Lie};
+use harbourline_types::{NetworkId, codec};
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::process::Signal;
 use signal_hook_mio::v1_0::Signals;
@@ -48,6 +48,8 @@ pub struct Driver {
     executor: Sender<Job>,
     syncs: Syncs,
     stopping: bool,
+    /// The group's signed export, once the next program is to take over.
+    export: Option<Vec<u8>>,
 }
 
 impl Driver {
@@ -98,6 +100,7 @@ impl Driver {
             syncs: Syncs::new(config.tuning.disk),
             delayed: DelayLine::default(),
             stopping: false,
+            export: None,
             network_id,
             allow_faults,
             set_lie,
@@ -131,7 +134,12 @@ impl Driver {
         Ok(())
     }
 
-    pub fn run(mut self) -> Result<()> {
+    pub fn do_without_other_clocks(&mut self) {
+        self.peer.do_without_other_clocks();
+    }
+
+    /// Gives the group's signed export, if that is why it has stopped.
+    pub fn run(mut self) -> Result<Option<Vec<u8>>> {
         let served = self.serve();
         drop(self.net);
         self.store.close();
@@ -139,12 +147,14 @@ impl Driver {
         self.inbox.try_iter().try_for_each(|message| match message {
             Message::DiskFailed(error) => Err(error).context("the disk failed"),
             _ => Ok(()),
-        })
+        })?;
+        // The next program is about to take this process's memory, and freeing a ledger takes long.
+        Ok(self.export.filter(|_| !self.stopping).inspect(|_| std::mem::forget(self.peer)))
     }
 
     fn serve(&mut self) -> Result<()> {
         let (mut ready, mut effects) = (Events::with_capacity(1024), Vec::new());
-        while !self.stopping {
+        while !self.stopping && self.export.is_none() {
             let started = Instant::now();
             self.take_input(&ready)?;
             self.peer.poll(self.clock.now(), &mut effects);
@@ -153,6 +163,9 @@ impl Driver {
                 self.net.send(to, &frame);
             }
             self.net.flush();
+            if let Some(signed) = self.peer.signed_export() {
+                self.export = Some(codec::encode(&signed));
+            }
 
             let (counters, took) = (&mut self.net.counters, started.elapsed().as_micros() as u64);
             counters.turns += 1;
@@ -174,7 +187,8 @@ impl Driver {
         let core = self.peer.next_wake().and_then(|reading| self.clock.instant(reading));
         let wakes = core.into_iter().chain(self.delayed.next_wake());
         let deadline = wakes.fold(self.net.next_wake(), Instant::min);
-        let sleep = may_sleep && !self.stopping && self.alarm.set(deadline)?;
+        let sleep =
+            may_sleep && !self.stopping && self.export.is_none() && self.alarm.set(deadline)?;
         match self.poll.poll(ready, (!sleep).then_some(Duration::ZERO)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
             result => result,
@@ -192,6 +206,9 @@ impl Driver {
                 Message::Status(answer) => drop(answer.send(self.status())),
                 Message::Sightings(answer) => drop(answer.send(self.sightings())),
                 Message::Inject(fault, answer) => drop(answer.send(self.inject(fault))),
+                Message::Stage(time) => self.peer.stage_upgrade(time),
+                Message::LeftBehind(_) if self.peer.is_exporting() => {}
+                Message::LeftBehind(export) => self.export = Some(export),
                 Message::Stop => self.stopping = true,
             }
         }

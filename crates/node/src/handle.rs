@@ -18,6 +18,10 @@ pub(crate) enum Message {
     Status(Sender<Status>),
     Sightings(Sender<Vec<Sighting>>),
     Inject(Fault, Sender<Result<()>>),
+    /// The time that is staged for the next format.
+    Stage(Option<harbourline_types::Millis>),
+    /// The group has upgraded, by this export if the mates still have it.
+    LeftBehind(Vec<u8>),
     Stop,
 }
 

@@ -20,6 +20,7 @@ mod seats;
 mod settings;
 mod space;
 mod syncs;
+mod upgrade;
 
 pub use config::{Config, Limits};
 pub use handle::Handle;
@@ -52,6 +53,12 @@ pub struct Args {
     /// Die when the thread that started this process ends
     #[arg(long)]
     pub die_with_parent: bool,
+    /// Upgrade to this program as soon as the group will; a later format's node passes it
+    #[arg(long, value_name = "FILE", hide = true)]
+    pub upgrade_to: Vec<PathBuf>,
+    /// Only find out whether the group has upgraded; the format before runs this
+    #[arg(long, hide = true)]
+    pub ask_mates: bool,
 }
 
 /// Runs a peer until it is signalled to stop, or fails.
@@ -67,7 +74,10 @@ pub fn run_with_liars(args: Args) -> ExitCode {
 
 fn run_with(args: Args, set_lie: SetLie) -> ExitCode {
     abort_on_panic();
-    let failure = Node::start(args, set_lie).and_then(Node::run).err();
+    let failure = match args.ask_mates {
+        true => Config::load(&args.config).and_then(|config| upgrade::ask_mates(&config)).err(),
+        false => Node::start(args, set_lie).and_then(Node::run).err(),
+    };
     logging::say_last(&failure.as_ref().map_or(String::new(), |why| format!("error: {why:#}\n")));
     failure.map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE)
 }
@@ -81,6 +91,7 @@ pub struct Node {
     pub listening: SocketAddr,
     pub handle: Handle,
     driver: Driver,
+    onward: upgrade::Onward,
     api: Option<harbourline_api::Serving>,
 }
 
@@ -96,6 +107,7 @@ impl Node {
         settings::check(&config)
             .with_context(|| format!("config file {}", args.config.display()))?;
         logging::start(&config.log_level)?;
+        let onward = upgrade::Onward::start(&args, &config)?;
         let setup = seats::setup(&config)?;
         let (genesis, id, key) = (setup.genesis.clone(), setup.id, setup.key.public());
         ensure!(
@@ -105,6 +117,10 @@ impl Node {
         );
         let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie)?;
         memory::settle();
+        if onward.is_wanted_at_once() {
+            driver.do_without_other_clocks();
+        }
+        onward.watch(driver.handle())?;
         for fault in args.fault {
             driver.inject(fault).context("--fault")?;
         }
@@ -112,7 +128,7 @@ impl Node {
         admin::serve(&config.data_dir, handle.clone())?;
         let (seat, network) = (seat_name(&genesis, id), genesis.id());
         tracing::info!(seat, %network, %listening, "started");
-        let node = Node { config, genesis, id, listening, handle, driver, api: None };
+        let node = Node { config, genesis, id, listening, handle, driver, onward, api: None };
         Ok(Node { api: http::serve(&node, key)?, ..node })
     }
 
@@ -120,6 +136,10 @@ impl Node {
     pub fn run(self) -> Result<()> {
         let result = self.driver.run();
         self.api.inspect(harbourline_api::Serving::say_goodbye);
+        let result = result.and_then(|export| match export {
+            Some(export) => match self.onward.leave(&export)? {},
+            None => Ok(()),
+        });
         match &result {
             Ok(()) => tracing::info!("stopped"),
             Err(error) => tracing::error!(error = format!("{error:#}"), "stopped by a failure"),

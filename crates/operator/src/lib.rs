@@ -11,6 +11,7 @@ mod network;
 mod remote;
 mod spec;
 mod status;
+mod upgrade;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -41,6 +42,8 @@ pub enum MemberCommand {
     Withdraw(approve::ForSeat),
     /// List the approvals that stand in your group
     Approvals(approve::Own),
+    /// Stage the next format's program, and the time at which your group switches to it
+    Upgrade(upgrade::Args),
 }
 
 /// The subcommands of `harbourline genesis`.
@@ -60,6 +63,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Member(MemberCommand::Approve(args)) => approve::approve(args),
         Command::Member(MemberCommand::Withdraw(args)) => approve::withdraw(args),
         Command::Member(MemberCommand::Approvals(args)) => approve::list(args),
+        Command::Member(MemberCommand::Upgrade(args)) => upgrade::run(args),
         Command::Genesis(GenesisCommand::Assemble(args)) => found::run(args),
         Command::Genesis(GenesisCommand::Check(args)) => check::run(args),
         Command::Status(args) => return status::run(args),

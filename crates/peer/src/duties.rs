@@ -17,7 +17,7 @@ const AGAIN: Micros = 1_000_000;
 pub const OWN_SEARCH: u64 = 1 << 63;
 
 pub struct Duties {
-    key: SecretKey,
+    pub key: SecretKey,
     disclosure: Disclosure,
     /// The ledger's revision and this member's readiness when it last looked, and when that was.
     seen: Option<(u64, bool)>,
@@ -86,6 +86,9 @@ impl Peer {
         let words = words.chain(members.calls_roll().then_some(Membership::Present));
         let own = Some(&self.duties.disclosure).filter(|own| *own != members.disclosures().of(by));
         let words = words.chain(own.cloned().map(Membership::Disclosure));
+        let (upgrade, staged) = (ledger.upgrade(), self.upgrader.staged);
+        let is_news = upgrade.is_trading() && upgrade.staged[by.index()] != staged;
+        let words = words.chain(is_news.then_some(Membership::Upgrade(staged)));
         let approval = members.to_approve(by).map(|replacement| {
             let signature = self.duties.key.sign(&replacement.message(self.cx.genesis.id()));
             Input::Approval(Approval { replacement: replacement.clone(), by, signature })

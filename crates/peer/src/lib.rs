@@ -33,12 +33,14 @@ pub mod sampling;
 mod shared;
 mod status;
 mod tuning;
+mod upgrade;
 pub mod wire;
 
 pub use history::repair::HistoryStatus;
 pub use peer::{NotATestNetwork, OpenError, Peer, Setup};
 pub use status::{Stage, Status, Versions};
 pub use tuning::{BatchTuning, DiskTuning, Limits, LinkTuning, Tuning};
+pub use upgrade::UpgradeStatus;
 
 /// Its order of iteration differs between runs, so none may reach an effect.
 type Map<K, V> = hashbrown::HashMap<K, V, harbourline_types::TableSeed>;

@@ -102,6 +102,8 @@ pub enum PeerMessage {
     Behind {
         token: u64,
     },
+    /// To the sender's own group: its signature on the export of the ledger that has ended (V3).
+    Export(harbourline_types::Signature),
 }
 
 /// A read of accounts, as [`harbourline_types::ClientMessage::ReadAs`] has it.

@@ -112,7 +112,7 @@ impl Opened {
 /// The checkpoints of one data directory.
 pub struct Checkpoints {
     directory: PathBuf,
-    owner: Owner,
+    pub owner: Owner,
     /// Oldest first.
     kept: Vec<Opened>,
     staged: Option<(Table, Draft)>,

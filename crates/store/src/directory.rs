@@ -3,6 +3,7 @@
 use crate::error::{At, Result, StoreError};
 use crate::files;
 use crate::unread::patiently;
+use crate::upgrade::Upgrade;
 use harbourline_types::{Digest, NetworkId, PeerId, codec, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
@@ -79,7 +80,7 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
         }
     }
 
-    let (newest, owner) = (*version::DISK.end(), format!("network {network}, peer {peer}"));
+    let (newest, owner) = (version::DISK, format!("network {network}, peer {peer}"));
     let path = directory.join(IDENTITY);
     let labelled_at = status_time(&path);
     let text =
@@ -97,16 +98,29 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
             return Err(StoreError::Foreign { path, found, expected: owner });
         }
         Some((found, _)) if found == newest => None,
+        Some((found, _)) if !Upgrade::to_this(directory).is_signed() => {
+            return Err(StoreError::Older { path: directory.into(), found });
+        }
         // A damaged label must not keep a peer down: all else here is signed for its network.
         _ => {
             let line = format!("format {newest}, {owner}");
             Some((path, format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))))
         }
     };
+    if format_of(directory).is_some_and(|found| u16::from(found.0) < newest) {
+        Upgrade::to_this(directory).take_over(directory)?;
+    }
     let owner = Digest::of(owner.as_bytes());
     let earlier = fs::read(directory.join(EARLIER)).ok().filter(|_| label.is_none());
     let first_labelled_at = earlier.and_then(|it| codec::decode(&it).ok()).unwrap_or(labelled_at);
     Ok(Claim { lock, owner, labelled_at, first_labelled_at, label })
+}
+
+/// The format that the directory is labelled with. It changes nothing.
+pub fn format_of(directory: &Path) -> Option<harbourline_types::Rules> {
+    let text = fs::read(directory.join(IDENTITY)).ok()?;
+    let (format, _) = version_and_owner(checked_line(&text)?)?;
+    Some(harbourline_types::Rules(format.try_into().unwrap_or(u8::MAX)))
 }
 
 fn version_and_owner(line: &str) -> Option<(u16, &str)> {

@@ -13,11 +13,13 @@ pub enum StoreError {
     #[error("the data directory {path} is for \"{found}\", but this is \"{expected}\"")]
     Foreign { path: PathBuf, found: String, expected: String },
     #[error(
-        "the data directory {path} has disk version {found}, and this program reads up to \
+        "the data directory {path} has disk version {found}, and this program reads only \
          {}; run a newer program",
-        harbourline_types::version::DISK.end()
+        harbourline_types::version::DISK
     )]
     Newer { path: PathBuf, found: u16 },
+    #[error("the data directory {path} has disk version {found}, and its group has yet to upgrade")]
+    Older { path: PathBuf, found: u16 },
     #[error(
         "{} and {} belong to different logs; move away the one that this peer did not write, or both",
         .0[0].display(), .0[1].display()

@@ -10,6 +10,7 @@
 //! | `evidence/` | Proof that members lied. |
 //! | `history/` | Every certified commit, compressed, and a link to the archive. |
 //! | `index/` | Which commits mention each order. It is made again if it is deleted. |
+//! | `upgrade/` | A staged program, and what one format hands to the next. See [`Upgrade`]. |
 //! | `unread-*/` | The log and checkpoints as they were when a start could not read one of their files. |
 //!
 //! [`Store`] carries out [`harbourline_types::io::DiskOp`]s. [`HistoryReader`] reads history
@@ -29,14 +30,17 @@ mod memory;
 mod priority;
 mod store;
 mod unread;
+mod upgrade;
 mod worker;
 
+pub use directory::format_of;
 pub use error::StoreError;
 pub use history::{Archive, History, HistoryReader, IsGenuine, Lookup};
 pub use index::Index;
 pub use memory::MemoryDisk;
 pub use priority::Background;
 pub use store::{Options, Store};
+pub use upgrade::Upgrade;
 
 fn lock<T>(shared: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     shared.lock().expect("the store's threads do not panic")

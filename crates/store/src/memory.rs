@@ -56,6 +56,7 @@ impl MemoryDisk {
                 self.history_synced = self.height();
                 return Some(DiskReply::CheckpointSaved(id));
             }
+            DiskOp::SaveExport(_) => return Some(DiskReply::ExportSaved),
             DiskOp::StageChunk { id, chunk } => {
                 self.staged.retain(|staged| staged.0 == id);
                 self.staged.push((id, chunk));
@@ -158,6 +159,7 @@ impl MemoryDisk {
 
     pub fn recover(&self) -> Recovered {
         Recovered {
+            export: None,
             checkpoint: self.checkpoints.last().cloned(),
             log: self.segments.iter().map(|(number, all)| (*number, all.len() as u32)).collect(),
             damaged: self.damaged,

@@ -7,10 +7,11 @@ use crate::error::Result;
 use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
 use crate::log::{self, Log, Reading, SharedLog};
 use crate::priority::Background;
+use crate::upgrade::Upgrade;
 use crate::worker::{Notify, QUEUE, Worker};
 use crate::{History, Index, StoreError, directory, doubt, evidence, files, lock, unread};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
-use harbourline_types::{Height, NetworkId, PeerId, PublicKey};
+use harbourline_types::{Height, NetworkId, PeerId, PublicKey, Rules};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
@@ -181,7 +182,8 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
     let data = &options.directory;
     let ((checkpoints, checkpoint, is_damaged), log) = unread::read_or_copy(data, || {
         let saved = Checkpoints::open(data, claim.owner)?;
-        let from = saved.1.as_ref().map(|checkpoint| checkpoint.log_from);
+        // The rows of an upgrade, which have no manifest, come before any log.
+        let from = saved.1.as_ref().filter(|it| !it.manifest.is_empty()).map(|it| it.log_from);
         Ok((saved, log::Stored::read(data, claim, from)?))
     })?;
     claim.label()?;
@@ -215,7 +217,8 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
     let (log, segments) = log.open(claim)?;
     claim.settle(data)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
-    let recovered = Recovered { checkpoint, log: segments, damaged, evidence, last_commit: None };
+    let (export, last_commit) = (Upgrade::to_this(data).signed_export()?, None);
+    let recovered = Recovered { checkpoint, log: segments, damaged, evidence, last_commit, export };
     Ok((checkpoints, log, history, recovered))
 }
 
@@ -310,7 +313,7 @@ fn run_history(
                     }
                     index.wake();
                 }
-                DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } => {
+                DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } | DiskOp::SaveExport(_) => {
                     history.sync().map(|()| checkpoints.send(op))?
                 }
                 _ => checkpoints.send(op),
@@ -354,13 +357,19 @@ fn run_checkpoints(
             DiskOp::SaveCheckpoint(checkpoint) => {
                 saved.save(&checkpoint).map(|()| DiskReply::CheckpointSaved(checkpoint.id))?
             }
+            DiskOp::SaveExport(chunks) => {
+                Upgrade::after(data, Rules::NEWEST).save_rows(saved.owner, chunks)?;
+                DiskReply::ExportSaved
+            }
             DiskOp::StageChunk { id, chunk } => {
                 saved.stage(id, &chunk)?;
                 continue;
             }
-            DiskOp::SaveStaged { id, manifest, log_from } => saved
-                .save_staged(id, manifest, log_from)
-                .map(|()| DiskReply::CheckpointSaved(id))?,
+            DiskOp::SaveStaged { id, manifest, log_from } => {
+                saved.save_staged(id, manifest, log_from)?;
+                Upgrade::to_this(data).tidy(id)?;
+                DiskReply::CheckpointSaved(id)
+            }
             DiskOp::ReadChunk { token, checkpoint, index } => {
                 DiskReply::Chunk { token, chunk: saved.chunk(checkpoint, index)? }
             }

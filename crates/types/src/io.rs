@@ -97,6 +97,9 @@ pub enum DiskOp {
     StageChunk { id: u64, chunk: Bytes },
     /// As [`DiskOp::SaveCheckpoint`], with the chunks that were set aside under `id`.
     SaveStaged { id: u64, manifest: Bytes, log_from: u64 },
+    /// Durably saves the rows for the next format, and all history so far; then
+    /// [`DiskReply::ExportSaved`] (V3).
+    SaveExport(Vec<Bytes>),
     /// Then [`DiskReply::Chunk`].
     ReadChunk { token: u64, checkpoint: u64, index: u32 },
     /// Keeps an encoded [`crate::StoredCommit`]. Heights may leave gaps. One that is not above the
@@ -136,6 +139,7 @@ pub enum DiskReply {
     Synced(u64),
     Probed,
     CheckpointSaved(u64),
+    ExportSaved,
     Log {
         token: u64,
         entries: Vec<Bytes>,
@@ -253,6 +257,9 @@ pub struct Recovered {
     pub evidence: Vec<Bytes>,
     /// The highest commit in history, unchecked.
     pub last_commit: Option<Bytes>,
+    /// The encoded [`crate::SignedExport`], unchecked, if the disk comes from an earlier format. It is
+    /// empty if the member never saw it. A checkpoint with no manifest holds its rows (V5).
+    pub export: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -2,21 +2,18 @@
 //! number, and none of them is part of the network's id.
 
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
+
+/// The format that this build runs. The feature makes a stand-in for the next release, to test upgrades.
+const FORMAT: u8 = if cfg!(feature = "next-format") { 6 } else { 5 };
 
 /// The version of the messages, which peers and clients must share.
-pub const WIRE: u16 = 5;
-/// The layouts of a data directory that this build opens. It writes the last.
-pub const DISK: RangeInclusive<u16> = 1..=4;
+pub const WIRE: u16 = FORMAT as u16;
+/// The layout of a data directory. An older one is left to the program of the format before (V5).
+pub const DISK: u16 = FORMAT as u16;
 
-/// This build's release and versions, as `--version` shows them.
+/// This build's release and versions, as `--version` shows them. Earlier programs read the last.
 pub fn summary() -> String {
-    let span = |range: RangeInclusive<u16>| match range.into_inner() {
-        (oldest, newest) if oldest == newest => newest.to_string(),
-        (oldest, newest) => format!("{oldest} to {newest}"),
-    };
-    let release = env!("CARGO_PKG_VERSION");
-    format!("{release} (wire {WIRE}, disk {}, rules {})", span(DISK), Rules::NEWEST)
+    format!("{} (wire {WIRE}, disk {DISK}, rules {})", env!("CARGO_PKG_VERSION"), Rules::NEWEST)
 }
 
 /// The version of the rules by which a group orders its inputs and applies them (V1).
@@ -27,7 +24,7 @@ impl Rules {
     /// Every group starts under these. They are kept only to replay stored logs.
     pub const FIRST: Rules = Rules(1);
     /// The rules that this build states in its blocks.
-    pub const NEWEST: Rules = Rules(5);
+    pub const NEWEST: Rules = Rules(FORMAT);
     /// The last that a group takes up on the word of one block (V1).
     pub const LAST_BY_ONE_BLOCK: Rules = Rules(3);
 

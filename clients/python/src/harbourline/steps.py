@@ -8,6 +8,7 @@ from typing import Annotated
 
 from .postcard import TIMES_ONCE, After, Flag, TimedFlag
 from .wire import (
+    U8,
     U16,
     Digest,
     Extract,
@@ -377,7 +378,26 @@ class Ladder:
     arriving: Id | None
 
 
-Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note | Appeals | GiveWay | Ladder
+@struct
+class Upgraded:
+    rules: U8
+    stances_to_come: tuple[FillId, ...]
+
+
+Message = (
+    Ack
+    | Fill
+    | Top
+    | Pair
+    | Panel
+    | AskTop
+    | FreshTop
+    | Note
+    | Appeals
+    | GiveWay
+    | Ladder
+    | Upgraded
+)
 
 
 class Stage(StrEnum):

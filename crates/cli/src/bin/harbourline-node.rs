@@ -11,6 +11,9 @@ static ALLOCATOR: harbourline_node::Allocator = harbourline_node::Allocator;
 #[derive(Parser)]
 #[command(name = "harbourline-node", version = &*version::summary().leak())]
 struct Cli {
+    /// An earlier program hands over by `node`, whichever of the two programs is staged
+    #[arg(hide = true, value_parser = ["node"])]
+    _node: Option<String>,
     #[command(flatten)]
     args: harbourline_node::Args,
 }

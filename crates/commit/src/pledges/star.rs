@@ -108,3 +108,8 @@ fn trade(
     let (market, side) = (limit.market, limit.side);
     Some(Trade { leg, market, side, price, lots, claimant, offer, offer_is_taker: false, time })
 }
+
+/// A grant that the home has relayed, in full.
+pub(crate) fn trades_of(open: &Open, taken: &[Taken]) -> Option<Arc<[Trade]>> {
+    taken.iter().map(|it| trade(open, it)).collect()
+}

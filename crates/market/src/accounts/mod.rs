@@ -8,6 +8,7 @@ mod keys;
 mod old_stops;
 mod opening;
 pub mod rights;
+mod rows;
 mod saving;
 mod settings;
 pub mod stops;

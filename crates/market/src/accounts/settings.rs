@@ -21,7 +21,7 @@ pub struct Settings {
     /// Keys that may only read (A2). None of them is in `keys`.
     pub viewers: Vec<PublicKey>,
     /// When it will have earned back the grants that it made with no funds.
-    grants_owed_until: Millis,
+    pub grants_owed_until: Millis,
 }
 
 /// The switch's last setting.

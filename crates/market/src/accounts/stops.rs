@@ -20,6 +20,18 @@ pub struct Serial {
     place: u64,
 }
 
+impl From<Serial> for crate::rows::Session {
+    fn from(Serial { session, place }: Serial) -> Self {
+        (session, place)
+    }
+}
+
+impl From<crate::rows::Session> for Serial {
+    fn from((session, place): crate::rows::Session) -> Serial {
+        Serial { session, place }
+    }
+}
+
 impl Serial {
     pub fn of(stamp: Option<Stamp>) -> Serial {
         let of = |it: Stamp| Serial { session: it.session, place: it.sequence.saturating_add(1) };

@@ -11,7 +11,7 @@ const SECOND: Millis = 1_000;
 
 /// When each of the last seconds with commits began.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Horizon(VecDeque<Millis>);
+pub struct Horizon(pub VecDeque<Millis>);
 
 impl Horizon {
     pub fn note_commit(&mut self, now: Millis, retention: Millis) {

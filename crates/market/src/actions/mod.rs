@@ -6,6 +6,7 @@
 
 mod horizon;
 pub mod names;
+mod rows;
 mod tries;
 
 use crate::actions::horizon::Horizon;

@@ -1,5 +1,7 @@
 //! Which action holds each client id (O9).
 
+mod rows;
+
 use crate::actions::Ended;
 use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table, whole};
 use crate::tables::{Expiring, Index, Key, Keyed, Paged};

@@ -39,6 +39,10 @@ pub struct Stored {
 pub struct SavedOffers(Vec<(MarketId, Levels)>, Option<Expiry>);
 
 impl Stored {
+    pub fn push(&mut self, offer: Offer) {
+        self.table.push(Some(offer));
+    }
+
     /// Takes a chunk if it is one of those that [`Offers::save`] gives.
     pub fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
         match section {
@@ -133,6 +137,11 @@ impl Offers {
         let tables = table(Section::Offers, offers.into_cells())
             .chain(table(Section::Vacant, vacant.into_cells()));
         (SavedOffers(published.collect(), self.withdrawn_through), tables)
+    }
+
+    /// The offers as they are now.
+    pub fn frozen(&self) -> impl Iterator<Item = Offer> + use<> {
+        self.stored.table.clone().into_cells().flatten()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &Offer)> {

@@ -34,8 +34,9 @@ use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
 use crate::purges::Purges;
+use crate::tables::Key;
 use crate::takers::Takers;
-use harbourline_types::{FillId, Filled, GroupId, MarketId, Open, Party, limits};
+use harbourline_types::{FillId, Filled, GroupId, MarketId, Note, Open, Party, limits};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -99,6 +100,12 @@ impl Claims {
     fn own_in(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
         let all = self.own.range((market, FillId::FIRST)..);
         all.take_while(move |((it, _), _)| *it == market).map(|((_, fill), own)| (*fill, own))
+    }
+
+    /// Holds a fill from an earlier format, in which this group has pledged all that it owes (V4).
+    pub fn carry(&mut self, fill: FillId, open: Arc<Open>, own: Vec<Key>, noted: Note) {
+        let hold = self.hold(fill, open);
+        (hold.locked, hold.own, hold.noted) = (true, own, noted);
     }
 
     /// Lets go of a fill that is over.

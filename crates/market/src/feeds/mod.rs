@@ -5,6 +5,7 @@ mod depth;
 mod gone;
 pub mod ladder;
 mod leads;
+mod rows;
 pub mod tape;
 pub mod tops;
 pub mod unheard;

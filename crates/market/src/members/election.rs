@@ -3,6 +3,7 @@
 //! Three signatures on a replacement are a handover that anyone can show, so they cannot be taken
 //! back. Operators therefore sign consents, which can, and peers sign only what is chosen here.
 
+use crate::rows::ElectionRow;
 use harbourline_types::{
     Candidate, Candidates, Committee, Consent, Member, Millis, QUORUM, Replacement, SEATS, Seat,
 };
@@ -34,6 +35,13 @@ fn replacement(committee: &Committee, seat: Seat, member: &Member) -> Replacemen
 }
 
 impl Election {
+    /// Nobody has been seen running since the upgrade.
+    pub fn of(ElectionRow { sequences, consents, chosen }: ElectionRow) -> Election {
+        let stands = |(seat, by, candidate)| ((seat, by), Standing { candidate, running_at: None });
+        let standing = consents.into_iter().map(stands).collect();
+        Election { sequences, standing, chosen, ..Election::default() }
+    }
+
     pub fn chosen(&self) -> Option<&Replacement> {
         self.chosen.as_ref()
     }

@@ -3,6 +3,7 @@
 mod disclosure;
 mod election;
 mod inquiries;
+mod rows;
 mod succession;
 mod tidings;
 
@@ -154,6 +155,7 @@ impl Members {
             Membership::Disclosure(word) => {
                 self.revision += u64::from(self.disclosures.set(author, word));
             }
+            Membership::Upgrade(_) => {}
             Membership::Vouch { height, header } => {
                 self.inquiries.vouch(*height, (author, *header), out)
             }

@@ -18,6 +18,10 @@ pub struct Succession {
 }
 
 impl Succession {
+    pub fn after(lineage: Vec<Handover>) -> Succession {
+        Succession { lineage, ..Succession::default() }
+    }
+
     pub fn committee(&mut self, genesis: &Genesis, group: GroupId) -> &Committee {
         self.committee.get_or_insert_with(|| {
             let after = |committee: Committee, next| committee.after(genesis.id(), next);

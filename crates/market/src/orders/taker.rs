@@ -96,6 +96,15 @@ impl Exchange {
         }
     }
 
+    /// Ends every taker that waits for its turn or for another try (V2).
+    pub(crate) fn end_takers_in_no_fill(&mut self, out: &mut Output) {
+        let idle = self.takers.iter().filter(|(_, taker)| taker.fill.is_none());
+        for order in idle.map(|(order, _)| *order).collect::<Vec<_>>() {
+            self.finish(&order, Some(Reason::GroupUnreachable), out);
+        }
+        self.follow_through(out);
+    }
+
     /// Goes on with a taker of this group whose fill has ended.
     pub(crate) fn after_attempt(
         &mut self,

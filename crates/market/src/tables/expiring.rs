@@ -120,6 +120,14 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         self.buckets.values().map(|bucket| u64::from(bucket.entries.len())).sum()
     }
 
+    /// The entries as they are now, each with its bucket's time.
+    pub fn frozen(&self) -> impl Iterator<Item = (Millis, T)> + use<T, SPAN> {
+        let dated = |(time, all): (Millis, Paged<T>)| {
+            std::iter::repeat(time).zip(all.into_cells().flatten())
+        };
+        self.freeze().into_iter().flat_map(dated)
+    }
+
     /// Each bucket's time and entries, which `insert` puts back as they were.
     pub fn freeze(&self) -> Vec<(Millis, Paged<T>)> {
         self.buckets.iter().map(|(time, bucket)| (*time, bucket.entries.clone())).collect()

@@ -3,6 +3,7 @@
 mod findings;
 mod probe;
 mod table;
+mod upgrade;
 
 use crate::remote::Clock;
 use crate::{files, network::Network};
@@ -82,6 +83,8 @@ struct Group {
     /// The least that a member has.
     disk_free_bytes: Option<u64>,
     disk_seconds_left: Option<u64>,
+    /// Who has staged the next format, and what the group is waiting for.
+    upgrade: Option<String>,
     peers: Vec<Row>,
 }
 
@@ -221,6 +224,7 @@ impl Group {
             open_fills: most(|status| status.open_fills),
             in_doubt: most(|status| status.in_doubt),
             liars: reports().flat_map(|status| status.liars.clone()).collect(),
+            upgrade: upgrade::summary(&peers),
             peers,
         }
     }

@@ -87,6 +87,9 @@ pub fn text(groups: &[Group]) -> String {
     };
     let mut lines: Vec<_> = rows.iter().map(line).collect();
     lines.extend(programs(groups));
+    lines.extend(
+        groups.iter().filter_map(|it| Some(format!("{}: {}", it.asset, it.upgrade.as_ref()?))),
+    );
     for Row { seat, member, status, error, findings, .. } in
         groups.iter().flat_map(|group| &group.peers)
     {

@@ -255,7 +255,10 @@ impl Member {
             shared.watch(now, from, &input);
         }
         let is_stream = matches!(*input, Input::Stream(_));
-        if !(self.is_ready(now) || is_stream && self.keeps_streams()) {
+        // Offers may have expired by the true time, so nothing may claim them before the drain (V6).
+        let is_early =
+            self.replica.is_time_held_back() && self.replica.machine().upgrade().is_trading();
+        if is_early || !(self.is_ready(now) || is_stream && self.keeps_streams()) {
             return shared.turn_away(cx, from, &input, Reason::CatchingUp);
         }
         // Its broker has yet to hear of a handover, or this member has.

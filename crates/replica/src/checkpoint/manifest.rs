@@ -24,7 +24,10 @@ impl Manifest {
     }
 
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
-        Domain::Checkpoint.message(network, self)
+        match self.as_export() {
+            Some(export) => export.message(network),
+            None => Domain::Checkpoint.message(network, self),
+        }
     }
 }
 

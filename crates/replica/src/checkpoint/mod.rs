@@ -2,6 +2,7 @@
 
 mod catchup;
 mod encoder;
+mod export;
 mod manifest;
 mod offers;
 mod saved;

@@ -112,7 +112,10 @@ impl Order {
     pub(super) fn is_joining(&self) -> bool {
         // K10: its blocks would order other inputs in place of commits that were certified.
         let lacks_commits = self.is_in_doubt() && self.position.height < self.history_height;
-        lacks_commits || self.signing.is_held(self.position.epoch(), self.epoch.quorum)
+        let lacks_export = self.has_upgraded && self.position.checkpoint == 0;
+        lacks_commits
+            || lacks_export
+            || self.signing.is_held(self.position.epoch(), self.epoch.quorum)
     }
 
     pub fn has_heard_the_group(&self) -> bool {

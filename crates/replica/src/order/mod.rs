@@ -102,6 +102,8 @@ pub struct Order {
     signing: Signing,
     /// The last height that this member's history held at its start.
     history_height: Height,
+    /// Whether its disk comes from an earlier format, so that genesis is no place to go on from (V6).
+    pub has_upgraded: bool,
     /// This member's newest block, until that is on disk (G3).
     unsynced: Option<Block>,
     /// Set until its first block, which brings group time up to date and marks its return, and
@@ -143,7 +145,8 @@ impl EpochState {
     fn at(position: &Position) -> EpochState {
         let frontier = &position.frontier;
         let obsolete = |author| frontier.floor(author).min(frontier.decided.saturating_sub(1));
-        EpochState { trimmed: std::array::from_fn(obsolete), ..EpochState::default() }
+        let quorum = if dag::is_first(frontier.decided + 1) { frontier.decided } else { 0 };
+        EpochState { trimmed: std::array::from_fn(obsolete), quorum, ..EpochState::default() }
     }
 }
 
@@ -164,6 +167,7 @@ impl Order {
             clock: Clock::new(cx.now, jury.filter(|_| !cx.settings.trust_clock)),
             signing: Signing::new(cx.me.index(), position.at(), disk),
             history_height,
+            has_upgraded: false,
             returning: true,
             position,
             committee,
@@ -263,6 +267,14 @@ impl Order {
     /// The time that it tells the other members, once its own clock has been judged.
     pub fn confirmed_time(&self, now: Micros) -> Option<Millis> {
         self.clock.wall.is_judged().then(|| self.clock.wall.smoothed(now))
+    }
+
+    pub fn let_time_be_held_back(&mut self) {
+        self.clock.wall.may_hold_back = true;
+    }
+
+    pub fn is_time_held_back(&self) -> bool {
+        self.clock.wall.is_held_back
     }
 
     pub fn awaits_clocks(&self, now: Micros) -> bool {

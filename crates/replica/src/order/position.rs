@@ -1,9 +1,9 @@
 //! The ordering's own deterministic state, which a checkpoint holds beside the machine's.
 
-use harbourline_types::{Digest, Handover, Height, Millis};
+use harbourline_types::{Digest, Export, Handover, Height, Millis, SEATS};
 use serde::{Deserialize, Serialize};
 
-use super::dag::{BlockRef, Dag, Frontier, GroupTime, Schedule, Seats};
+use super::dag::{BlockRef, Dag, Frontier, GroupTime, ROUNDS_PER_FORMAT, Schedule, Seats};
 use crate::block::{Block, EpochRound};
 
 /// Requests that start a checkpoint: enough that one comes from an honest member.
@@ -46,6 +46,21 @@ impl Position {
             checkpoint_requests: Seats::NONE,
             schedule: Schedule::default(),
             deferred: false,
+        }
+    }
+
+    /// Where a group goes on after an upgrade (V3). Its rounds and checkpoints are above all earlier
+    /// ones, so a member with an empty disk finds itself behind.
+    pub fn after(export: &Export) -> Position {
+        let decided = u64::from(export.rules.0) * ROUNDS_PER_FORMAT;
+        Position {
+            lineage: export.lineage.clone(),
+            frontier: Frontier { decided, ordered: [decided; SEATS] },
+            time: GroupTime::at(export.time),
+            height: export.height,
+            previous: export.previous,
+            checkpoint: Export::checkpoint_for(export.rules),
+            ..Position::genesis()
         }
     }
 

@@ -3,7 +3,7 @@
 use harbourline_types::io::DiskOp;
 use harbourline_types::{Digest, Micros, QUORUM, SEATS};
 
-use super::dag::unresolved_conflict;
+use super::dag::{is_first, unresolved_conflict};
 use super::share::Fared;
 use super::timing::PIPELINE_ROUNDS;
 use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats};
@@ -131,7 +131,7 @@ impl Order {
         let first = self.signing.first_free(self.position.epoch())?;
         let first = first.max(self.last_decided() + 1);
         let buildable =
-            |&round: &Round| round == 1 || self.epoch.dag.authors(round - 1).count() >= QUORUM;
+            |&round: &Round| is_first(round) || self.epoch.dag.authors(round - 1).count() >= QUORUM;
         (first..=self.epoch.quorum + 1).find(buildable)
     }
 
@@ -156,7 +156,7 @@ impl Order {
         let (epoch, parent_round) = (&self.epoch, round - 1);
         let overdue = round.saturating_sub(self.last_decided() + PATIENCE_ROUNDS);
         // Once two others have moved on without a block, it cannot get three votes.
-        if round == 1 || epoch.quorum > parent_round || epoch.dag.authors(round).count() >= 2 {
+        if is_first(round) || epoch.quorum > parent_round || epoch.dag.authors(round).count() >= 2 {
             return (Seats::NONE, 0);
         }
         // A member that was taken for absent may only be far away. One that has lied is faulty.
@@ -203,7 +203,7 @@ impl Order {
         [links].into_iter().chain(copied).find(|links: &Links| {
             let parents = links.iter().flatten().filter(|id| id.round + 1 == round);
             parents.map(|id| dag.vertex(id)).collect::<Option<Vec<_>>>().is_some_and(|parents| {
-                (round == 1 || parents.len() >= QUORUM) && !unresolved_conflict(&parents)
+                (is_first(round) || parents.len() >= QUORUM) && !unresolved_conflict(&parents)
             })
         })
     }

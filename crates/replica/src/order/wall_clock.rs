@@ -61,6 +61,10 @@ pub struct WallClock {
     ask_at: Micros,
     times_asked: usize,
     start: Start,
+    /// Set while the group only finishes an old format, whose other groups may be gone (V6).
+    pub may_hold_back: bool,
+    /// Whether it has gone on from group time, since no clock bore its own out.
+    pub is_held_back: bool,
 }
 
 /// Whether the clock that the member started with has been judged.
@@ -92,6 +96,8 @@ impl WallClock {
             witnesses: BTreeMap::new(),
             ask_at: 0,
             times_asked: 0,
+            may_hold_back: false,
+            is_held_back: false,
             start: if jury.is_some() { Start::Unjudged } else { Start::Judged },
         }
     }
@@ -145,9 +151,16 @@ impl WallClock {
             Some(lead) => {
                 tracing::warn!("this machine's clock is far ahead of other peers', and is ignored");
                 (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
+                self.is_held_back = self.may_hold_back;
                 Start::Judged
             }
             None if group_time == 0 => Start::Judged,
+            None if self.may_hold_back => {
+                let lead = lead(group_time, now.monotonic);
+                (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
+                self.is_held_back = true;
+                Start::Judged
+            }
             None => Start::WaitingUntil(until),
         };
     }

@@ -52,6 +52,15 @@ impl<M: Machine> Replica<M> {
         self.order.wall_time(now)
     }
 
+    /// Lets the member go on from group time if no other group's clock is to be had (V6).
+    pub fn let_time_be_held_back(&mut self) {
+        self.order.let_time_be_held_back();
+    }
+
+    pub fn is_time_held_back(&self) -> bool {
+        self.order.is_time_held_back()
+    }
+
     pub fn backlog(&self) -> Backlog {
         self.order.backlog(&self.cx)
     }

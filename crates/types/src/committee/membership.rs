@@ -21,6 +21,8 @@ pub enum Membership {
     },
     /// To whom this member would show all of the group's accounts. It replaces its last word (A4).
     Disclosure(crate::Disclosure),
+    /// When this member would switch to the next format, if ever. It replaces its last word (V1).
+    Upgrade(Option<crate::Millis>),
 }
 
 /// An operator's word on who should hold a seat. It takes the place of its last on that seat.

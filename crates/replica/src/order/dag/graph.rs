@@ -8,6 +8,14 @@ use serde::{Deserialize, Serialize};
 /// A round of the DAG. The first round of an epoch is 1.
 pub type Round = u64;
 
+/// An upgrade goes on from a multiple of this. It is 40 years of 200 rounds a second.
+pub const ROUNDS_PER_FORMAT: Round = 1 << 38;
+
+/// Whether `round` is the first of an epoch or of a format, and so has no parents.
+pub fn is_first(round: Round) -> bool {
+    round % ROUNDS_PER_FORMAT == 1
+}
+
 /// A set of seats.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Seats(u8);
@@ -86,7 +94,7 @@ impl Vertex {
     pub fn is_well_formed(&self) -> bool {
         let round = self.id.round;
         self.links.iter().flatten().all(|link| (1..round).contains(&link.round))
-            && (round == 1 || self.parents().count() >= QUORUM)
+            && (is_first(round) || self.parents().count() >= QUORUM)
     }
 }
 

@@ -14,6 +14,10 @@ pub struct GroupTime {
 }
 
 impl GroupTime {
+    pub fn at(now: Millis) -> GroupTime {
+        GroupTime { now, readings: [now; SEATS] }
+    }
+
     pub fn now(&self) -> Millis {
         self.now
     }

@@ -9,7 +9,7 @@ mod schedule;
 mod tests;
 
 pub use frontier::{Frontier, ORDER_DEPTH};
-pub use graph::{BlockRef, Dag, Round, Seats, Vertex, second_highest};
+pub use graph::{BlockRef, Dag, ROUNDS_PER_FORMAT, Round, Seats, Vertex, is_first, second_highest};
 pub use group_time::GroupTime;
 pub use rule::{decide_round, unresolved_conflict};
 pub use schedule::Schedule;

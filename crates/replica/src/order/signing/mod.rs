@@ -15,7 +15,7 @@ mod unacknowledged;
 use harbourline_types::{Micros, QUORUM, SEATS};
 
 use self::unacknowledged::Unacknowledged;
-use super::dag::Vertex;
+use super::dag::{ROUNDS_PER_FORMAT, Vertex};
 use super::{BlockRef, Round, Seats};
 use crate::block::EpochRound;
 use crate::message::Standing;
@@ -97,7 +97,7 @@ impl Joining {
     fn wait_for_third(&self, highest: EpochRound) -> Micros {
         if self.present.count() >= QUORUM {
             WARY_WAIT
-        } else if highest <= (0, 1) {
+        } else if highest <= (0, 1) || highest.1 > 1 && highest.1 % ROUNDS_PER_FORMAT <= 1 {
             FOUNDING_WAIT
         } else if self.empty_disk {
             WARY_WAIT

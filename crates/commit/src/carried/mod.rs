@@ -1,0 +1,55 @@
+//! The streams and the undecided fills, as one format hands them to the next (V4).
+//!
+//! Two releases read these types, so their encoding never changes.
+
+mod crossing;
+
+pub(crate) use crossing::Crossing;
+
+use harbourline_types::{Digest, FillId, GroupId, Millis, Open, RecordRef, Trade};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// How far the two streams with one group have come.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamEnds {
+    pub with: GroupId,
+    /// The last message that it has acknowledged, and the last of its own that has been applied.
+    pub acknowledged: u64,
+    pub applied: u64,
+    /// Its latest epoch, and the number of its last fill.
+    pub epoch: u32,
+    pub last_fill: u64,
+}
+
+/// A fill for which the group has locked all that it owes, and whose end it does not know.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CarriedFill {
+    pub fill: FillId,
+    pub open: Arc<Open>,
+    pub opened_at: Millis,
+    /// Those that it knows of, its own included.
+    pub grants: Vec<(GroupId, Arc<[Trade]>)>,
+    /// The one among all participants comes first, unless it has ended.
+    pub agreements: Vec<Agreement>,
+    /// Whether some pair has settled (F7).
+    pub settled: bool,
+}
+
+/// What a group knows of one agreement that has yet to end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Agreement {
+    /// The other group, if it is between two of a wider fill (F7).
+    pub with: Option<GroupId>,
+    /// The last word of each party that has spoken.
+    pub words: Vec<(GroupId, Word)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Word {
+    /// It has refused, given up or aborted.
+    No,
+    Ready(Digest, RecordRef),
+    /// It holds a certificate for these terms, in these records.
+    Committed(Digest, Vec<RecordRef>),
+}

@@ -1,0 +1,57 @@
+//! The accounts' rows in an upgrade (V3).
+
+use crate::accounts::bonds::Bond;
+use crate::accounts::dust::Pool;
+use crate::accounts::settings::Settings;
+use crate::accounts::{AccountNo, Accounts, Saved};
+use crate::rows::{Holder, Row, SettingsRow};
+use harbourline_types::GroupId;
+
+impl Accounts {
+    pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
+        let accounts = (0..).zip(self.freeze().flatten()).flat_map(|(owner, saved)| {
+            let Saved { account, balance, open_orders, settings, tally } = saved;
+            let settings = settings.map(|settings| settings_row(owner, *settings));
+            [Row::Account { account, balance, open_orders, tally }].into_iter().chain(settings)
+        });
+        let bonds = self.bonds.frozen().map(move |(until, Bond { key, owner, amount })| {
+            Row::Bond { action: key.id(group), owner: owner.0, amount, until }
+        });
+        let pools = self.dust.pools.frozen().map(|(_, Pool { payee, day, transfers, amount })| {
+            Row::Pool { payee, day, transfers, amount }
+        });
+        accounts.chain(bonds).chain(pools)
+    }
+
+    /// Gives the row back unless it is one of those that [`Accounts::rows`] gives.
+    pub fn import(&mut self, row: Row) -> Option<Row> {
+        match row {
+            Row::Account { account, balance, open_orders, tally } => {
+                self.push(Saved { account, balance, open_orders, settings: None, tally });
+            }
+            Row::Settings(row) if row.owner < self.len() => self.import_settings(*row),
+            Row::Bond { action, owner, amount, until } if owner < self.len() => {
+                let bond = Bond { key: (&action).into(), owner: AccountNo(owner), amount };
+                self.bonds.put(until, bond);
+            }
+            Row::Pool { payee, day, transfers, amount } => {
+                self.dust.pools.put(day, Pool { payee, day, transfers, amount });
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    fn import_settings(&mut self, row: SettingsRow) {
+        let SettingsRow { owner, keys, viewers, switch, grants_owed_until } = row;
+        self.settings_kept += (keys.len() + viewers.len()) as u32;
+        let settings = self.settings_mut(AccountNo(owner));
+        (settings.keys, settings.viewers) = (keys, viewers);
+        (settings.switch, settings.grants_owed_until) = (switch, grants_owed_until);
+    }
+}
+
+fn settings_row(owner: Holder, settings: Settings) -> Row {
+    let Settings { keys, viewers, switch, grants_owed_until, .. } = settings;
+    Row::Settings(Box::new(SettingsRow { owner, keys, viewers, switch, grants_owed_until }))
+}

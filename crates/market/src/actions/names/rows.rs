@@ -1,0 +1,65 @@
+//! Client ids as the rows of an upgrade (V3).
+
+use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names, Term};
+use crate::rows::{IdTerm, OpenIdRow, Row};
+use harbourline_types::GroupId;
+
+impl Names {
+    pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
+        let open = self.open.clone().into_cells().flatten().map(move |named| {
+            let Named { name, key, action, text, term, bonded_until } = named;
+            let term = match term {
+                Term::Minute => IdTerm::Minute,
+                Term::Day => IdTerm::Day,
+                Term::Ever => IdTerm::Ever,
+            };
+            let (name, action, id) = (name.0, action.0, key.id(group));
+            Row::OpenId(Box::new(OpenIdRow { name, action, term, id, text, bonded_until }))
+        });
+        let ended = move |term| {
+            move |(_, Lapsing { name, action, ended, at })| Row::EndedId {
+                name: name.0,
+                action: action.0,
+                term,
+                answer: ended.row(group),
+                at,
+            }
+        };
+        open.chain(self.lapsing.frozen().map(ended(Some(IdTerm::Minute))))
+            .chain(self.orders.frozen().map(ended(Some(IdTerm::Day))))
+            .chain(self.transfers.frozen().map(ended(Some(IdTerm::Ever))))
+            .chain(self.inherited.frozen().map(ended(None)))
+            .chain([Row::IdLimits { known_from: self.known_from, cut_short_at: self.cut_short_at }])
+    }
+
+    /// Gives the row back unless it is one of those that [`Names::rows`] gives.
+    pub fn import(&mut self, row: Row) -> Option<Row> {
+        match row {
+            Row::OpenId(row) => {
+                let OpenIdRow { name, action, term, id, text, bonded_until } = *row;
+                let term = match term {
+                    IdTerm::Minute => Term::Minute,
+                    IdTerm::Day => Term::Day,
+                    IdTerm::Ever => Term::Ever,
+                };
+                let (name, action, key) = (Name(name), Fingerprint(action), (&id).into());
+                self.insert(Named { name, key, action, text, term, bonded_until });
+            }
+            Row::EndedId { name, action, term, answer, at } => {
+                let (name, action, ended) = (Name(name), Fingerprint(action), answer.into());
+                let over = Lapsing { name, action, ended, at };
+                match term {
+                    Some(IdTerm::Minute) => self.lapsing.put(at, over),
+                    Some(IdTerm::Day) => self.orders.put(at, over),
+                    Some(IdTerm::Ever) => self.transfers.put(at, over),
+                    None => self.inherited.put(at, over),
+                }
+            }
+            Row::IdLimits { known_from, cut_short_at } => {
+                (self.known_from, self.cut_short_at) = (known_from, cut_short_at);
+            }
+            other => return Some(other),
+        }
+        None
+    }
+}

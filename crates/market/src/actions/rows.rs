@@ -1,0 +1,44 @@
+//! What is remembered of actions, as the rows of an upgrade (V3).
+
+use crate::actions::{Actions, Ended};
+use crate::rows::{Answer, Row};
+use harbourline_types::GroupId;
+
+impl Ended {
+    pub(super) fn row(&self, group: GroupId) -> Answer {
+        Answer { id: self.key.id(group), record: self.answer.record(group), filled: self.filled }
+    }
+}
+
+impl From<Answer> for Ended {
+    fn from(Answer { id, record, filled }: Answer) -> Ended {
+        Ended { key: (&id).into(), answer: record.into(), filled }
+    }
+}
+
+impl Actions {
+    pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
+        let prompt = self.prompt.frozen().map(|(_, ended)| (ended, None));
+        let late = self.late.frozen().map(|(at, ended)| (ended, Some(at)));
+        let answer =
+            move |(ended, late): (Ended, _)| Row::Answer { answer: ended.row(group), late };
+        (prompt.chain(late).map(answer))
+            .chain(self.barred.frozen().map(|(until, order)| Row::Barred { order, until }))
+            .chain([Row::Horizon(self.horizon.0.iter().copied().collect())])
+            .chain(self.names.rows(group))
+    }
+
+    /// Gives the row back unless it is one of those that [`Actions::rows`] gives.
+    pub fn import(&mut self, row: Row) -> Option<Row> {
+        match row {
+            Row::Answer { answer, late: None } => {
+                self.prompt.put(answer.id.admit_by, answer.into())
+            }
+            Row::Answer { answer, late: Some(at) } => self.late.put(at, answer.into()),
+            Row::Barred { order, until } => self.bar(until, order),
+            Row::Horizon(seconds) => self.horizon.0 = seconds.into(),
+            other => return self.names.import(other),
+        }
+        None
+    }
+}

@@ -1,0 +1,33 @@
+//! Where the feeds stand, as the rows of an upgrade (V3).
+
+use crate::feeds::Feeds;
+use crate::feeds::depth::Feed;
+use crate::rows::Row;
+use harbourline_types::GroupId;
+
+impl Feeds {
+    /// Every change must have been published.
+    pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> {
+        let feeds = (self.markets.iter()).map(|(&market, feed)| Row::Feed {
+            market,
+            sequence: feed.sequence,
+            last: feed.last,
+        });
+        let named = (self.named.latest.iter())
+            .map(move |(offer, &time)| Row::NamedUntil { offer: Some(offer.id(group)), time });
+        feeds.chain(named).chain([Row::NamedUntil { offer: None, time: self.named.floor }])
+    }
+
+    pub fn import(&mut self, row: Row) {
+        match row {
+            Row::Feed { market, sequence, last } => {
+                self.markets.insert(market, Feed { sequence, last, ..Feed::default() });
+            }
+            Row::NamedUntil { offer: Some(offer), time } => {
+                self.named.latest.insert((&offer).into(), time);
+            }
+            Row::NamedUntil { offer: None, time } => self.named.floor = time,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Builds a ledger from the rows that the format before has exported.
+
+use super::{ActivityRow, EffectsRow, HoldRow, MAGIC, OfferRow, Row, StopRow, TakerRow};
+use crate::accounts::AccountNo;
+use crate::accounts::stops::Signing;
+use crate::actions::Stage;
+use crate::book::offer::{Flags, NEVER, Offer};
+use crate::checkpoint::Parts;
+use crate::exchange::{Exchange, Origin};
+use crate::purges::Purge;
+use crate::tables::Key;
+use crate::takers::{SideEffects, Taker};
+use crate::waits::{ForEnd, Timer};
+use harbourline_types::codec::{DecodeError, Frame};
+use harbourline_types::{ActionId, Bytes, CloseCause, Limit};
+
+/// The error for rows that decode, and make no sense. Three members vouch for all else in them.
+fn senseless() -> DecodeError {
+    postcard::Error::DeserializeBadEncoding.into()
+}
+
+pub(crate) fn are_rows(chunks: &[Bytes]) -> bool {
+    chunks.first().is_some_and(|chunk| chunk.starts_with(MAGIC))
+}
+
+pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, DecodeError> {
+    let bytes = chunks.concat();
+    let mut frame = Frame::new(bytes.strip_prefix(MAGIC).ok_or_else(senseless)?);
+    let (mut parts, mut rest) = (Parts::new(origin), Vec::new());
+    // The large tables are filled before they are indexed.
+    while !frame.is_empty() {
+        match frame.take()? {
+            Row::Offer(row) => parts.offers.push(offer(row)),
+            row => rest.extend(parts.accounts.import(row).and_then(|it| parts.actions.import(it))),
+        }
+    }
+    drop(bytes);
+    let mut ledger = parts.checked(origin)?.assemble(origin);
+    for row in rest {
+        ledger.import(row).ok_or_else(senseless)?;
+    }
+    ledger.finish_import();
+    Ok(ledger)
+}
+
+impl Exchange {
+    /// `None` if the row names something that is not there.
+    fn import(&mut self, row: Row) -> Option<()> {
+        let engine = &mut self.cx.engine;
+        match row {
+            Row::Time(now) => self.cx.now = now,
+            Row::Salt(salt) => self.salts.0 = Some(salt),
+            Row::Clock { group, time } => self.cx.clocks.import(group, time),
+            Row::ClocksSince(_) => {}
+            Row::Feed { .. } | Row::NamedUntil { .. } => self.feeds.import(row),
+            Row::Lineage(_) | Row::Election(_) | Row::Disclosure(..) => {
+                self.members.import(self.cx.group, row)?
+            }
+            Row::LastFill(number) => engine.carry_last_fill(number),
+            Row::Stream(ends) => engine.carry_stream(ends),
+            Row::Unacknowledged(to, message) => engine.carry_message(to, *message, self.cx.now),
+            Row::Fill(fill) => engine.carry_fill(*fill),
+            Row::Taker(row) => self.import_taker(*row),
+            Row::Effects(row) => {
+                let EffectsRow { order, replaced, own_offers, fills, totals } = *row;
+                self.takers.set_effects(order, SideEffects { replaced, own_offers, fills, totals });
+            }
+            Row::Hold(row) => self.import_hold(*row)?,
+            Row::Cancel { order, cancel } => {
+                self.cx.waits.push(ForEnd(order), cancel);
+                self.put_under_way(&cancel.order, Stage::Cancelling(order));
+            }
+            Row::Stop(row) => self.import_stop(*row),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn put_under_way(&mut self, id: &ActionId, stage: Stage) {
+        self.actions.admit(id);
+        self.actions.go_on(id, stage);
+    }
+
+    fn import_taker(&mut self, row: TakerRow) {
+        let taker = Taker {
+            owner: AccountNo(row.owner),
+            open: row.open,
+            staked: row.staked,
+            fee: row.fee,
+            receipt: row.receipt.into(),
+            fill: Some(row.fill),
+            attempts: row.attempts,
+            fills: row.fills,
+            filled: row.filled,
+            answered: row.answered,
+            serial: row.session.into(),
+        };
+        let order = taker.party().order;
+        if order.group == self.cx.group && !taker.answered {
+            self.put_under_way(&order, Stage::Claiming);
+        }
+        self.takers.insert(&self.cx, taker);
+    }
+
+    fn import_hold(&mut self, HoldRow { fill, open, reserved, own, noted }: HoldRow) -> Option<()> {
+        self.claims.carry(fill, open, own.iter().map(Key::from).collect(), noted);
+        for (order, lots) in reserved {
+            let slot = self.offers.slot_of(&order)?;
+            let activity = self.offers[slot].activity();
+            // An offer closes at once unless a fill holds it.
+            if let (Some(CloseCause::Cancel(cancel)), 0) = (activity.closing, activity.reserved) {
+                self.put_under_way(&cancel, Stage::Cancelling(order));
+            }
+            self.desk().reserve(fill, slot, lots);
+        }
+        Some(())
+    }
+
+    fn import_stop(&mut self, row: StopRow) {
+        let keys = |ids: &[ActionId]| ids.iter().map(Key::from).collect();
+        let purge = Purge {
+            id: row.id,
+            market: row.market,
+            began: row.began.into(),
+            cursor: None,
+            scanning: false,
+            closed: row.closed,
+            closing: keys(&row.closing),
+            withdrawing: false,
+            withdrawn_through: None,
+            takers: row.takers,
+            signed: Signing { serial: row.session.into(), seen: row.seen },
+            earlier: keys(&row.earlier),
+            finished: row.finished.iter().map(|it| ((it.fill, it.order), it.lots)).collect(),
+        };
+        row.id.into_iter().for_each(|id| self.put_under_way(&id, Stage::Stopping));
+        self.purges.start(AccountNo(row.owner), purge);
+    }
+
+    /// Leaves the ledger as it is between two commits, with each best price still to be told.
+    fn finish_import(&mut self) {
+        self.cx.engine.begin_crossing();
+        self.takers.take_escrow_change();
+        self.offers.take_touched();
+        for market in self.cx.markets_served() {
+            self.cx.waits.set_timer(self.cx.now, Timer::Market(market));
+        }
+    }
+}
+
+fn offer(row: OfferRow) -> Offer {
+    let Limit { market, side, price, lots } = row.limit;
+    let mut offer = Offer {
+        key: (&row.id).into(),
+        owner: AccountNo(row.owner),
+        market,
+        side,
+        flags: Flags::new(row.post_only),
+        price,
+        lots,
+        receipt: row.receipt.into(),
+        escrowed_at: row.escrowed_at,
+        expires_at: row.expires_at.unwrap_or(NEVER),
+        activity: None,
+        serial: row.session.into(),
+    };
+    if let Some(row) = row.activity {
+        let ActivityRow { fee, bond, filled, released, counted, places, closing, .. } = *row;
+        let it = offer.activity_mut();
+        (it.fee, it.bond, it.filled, it.released) = (fee, bond, filled, released);
+        (it.counted, it.places, it.closing) = (counted, places, closing);
+        (it.last_claim, it.completed) =
+            (row.last_claim.map(Into::into), row.completed.map(Into::into));
+        it.arriving = row.arriving;
+    }
+    offer
+}

@@ -1,0 +1,248 @@
+//! A ledger's state as plain rows, which one format writes and the next reads (V3).
+//!
+//! Two releases read these bytes. So a row never changes, and a new one goes at the end. Rows hold
+//! only numbers and the types that history holds, whose encodings last.
+
+mod export;
+mod import;
+
+pub(crate) use import::{are_rows, import};
+
+use harbourline_commit::carried::{CarriedFill, StreamEnds};
+use harbourline_types::{
+    Account, ActionId, Atoms, Balance, CloseCause, Digest, Disclosure, Fee, FillId, Finished,
+    GroupId, Handover, Height, Limit, Lots, MarketId, Member, Message, Millis, Note, Open, Party,
+    PublicKey, RecordRef, Replaced, Replacement, SEATS, Seat, Totals,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Starts the first chunk of rows, and no chunk of a checkpoint.
+const MAGIC: &[u8] = b"\xff\xffrows";
+
+/// An account's place among the [`Row::Account`] rows, from 0.
+pub type Holder = u32;
+/// The session that signed a request, and one more than its sequence number. Zeros if it had none.
+pub type Session = (u32, u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Row {
+    /// The time of the last commit.
+    Time(Millis),
+    /// An account that has no row has just its opening balance.
+    Account {
+        account: Account,
+        balance: Balance,
+        open_orders: u32,
+        tally: u64,
+    },
+    Settings(Box<SettingsRow>),
+    Bond {
+        action: ActionId,
+        owner: Holder,
+        amount: Atoms,
+        until: Millis,
+    },
+    /// Tiny transfers that the payee's history has yet to show (O15).
+    Pool {
+        payee: Account,
+        day: Millis,
+        transfers: u64,
+        amount: Atoms,
+    },
+    Offer(OfferRow),
+    /// An action that is over. It is `late` if it ended at that time, after its admit-by time.
+    Answer {
+        answer: Answer,
+        late: Option<Millis>,
+    },
+    /// An order that must not be funded, and until when it could arrive.
+    Barred {
+        order: Party,
+        until: Millis,
+    },
+    /// When each of the last seconds with commits began.
+    Horizon(Vec<Millis>),
+    OpenId(Box<OpenIdRow>),
+    /// The client id of an action that ended `at` this time. Only a retry shows the term of one from
+    /// the last minute of format 2.
+    EndedId {
+        name: [u8; 16],
+        action: [u8; 8],
+        term: Option<IdTerm>,
+        answer: Answer,
+        at: Millis,
+    },
+    IdLimits {
+        known_from: Option<Millis>,
+        cut_short_at: Option<Millis>,
+    },
+    Taker(Box<TakerRow>),
+    Effects(Box<EffectsRow>),
+    Hold(Box<HoldRow>),
+    /// A cancel that waits for `order` to end, and will find nothing.
+    Cancel {
+        order: ActionId,
+        cancel: Party,
+    },
+    Stop(Box<StopRow>),
+    /// The last delta of a book (M4).
+    Feed {
+        market: MarketId,
+        sequence: u64,
+        last: Option<RecordRef>,
+    },
+    /// Bounds the admit-by times of the named claims that offers were granted to (M5).
+    NamedUntil {
+        offer: Option<ActionId>,
+        time: Millis,
+    },
+    /// The latest time that was heard from a group.
+    Clock {
+        group: GroupId,
+        time: Millis,
+    },
+    /// The first commit that kept those times.
+    ClocksSince(Height),
+    Salt(Digest),
+    /// This group's handovers, or another's that are pinned.
+    Lineage(Vec<Handover>),
+    Election(Box<ElectionRow>),
+    Disclosure(Seat, Disclosure),
+    Stream(StreamEnds),
+    /// The next message to a group that it has not acknowledged.
+    Unacknowledged(GroupId, Box<Message>),
+    Fill(Box<CarriedFill>),
+    /// The number of the last fill that this group opened.
+    LastFill(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SettingsRow {
+    pub owner: Holder,
+    /// Those that may trade, with the default rights.
+    pub keys: Vec<PublicKey>,
+    pub viewers: Vec<PublicKey>,
+    /// When the dead man's switch fires.
+    pub switch: Option<Millis>,
+    pub grants_owed_until: Millis,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OfferRow {
+    pub id: ActionId,
+    pub owner: Holder,
+    /// As its receipt has it.
+    pub limit: Limit,
+    pub post_only: bool,
+    /// Gives it its place at its price.
+    pub receipt: RecordRef,
+    pub escrowed_at: Millis,
+    pub expires_at: Option<Millis>,
+    pub session: Session,
+    pub activity: Option<Box<ActivityRow>>,
+}
+
+/// What is reserved follows from the holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ActivityRow {
+    pub fee: Option<Fee>,
+    pub bond: Atoms,
+    pub filled: Lots,
+    pub released: Lots,
+    pub counted: Lots,
+    pub places: u32,
+    pub last_claim: Option<RecordRef>,
+    pub arriving: Option<Vec<RecordRef>>,
+    pub completed: Option<RecordRef>,
+    pub closing: Option<CloseCause>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub id: ActionId,
+    pub record: RecordRef,
+    pub filled: Lots,
+}
+
+/// How long a client id outlasts its action (O9).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum IdTerm {
+    Minute,
+    Day,
+    Ever,
+}
+
+/// The client id of an action that is not over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OpenIdRow {
+    /// A hash of the id and of whose it is.
+    pub name: [u8; 16],
+    /// A hash of the action.
+    pub action: [u8; 8],
+    pub term: IdTerm,
+    pub id: ActionId,
+    pub text: Box<str>,
+    pub bonded_until: Option<Millis>,
+}
+
+/// An order that never rests, in a fill that is undecided.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TakerRow {
+    pub owner: Holder,
+    pub open: Arc<Open>,
+    pub staked: Vec<Lots>,
+    pub fee: Option<Fee>,
+    pub receipt: RecordRef,
+    pub fill: FillId,
+    pub attempts: u64,
+    pub fills: Vec<RecordRef>,
+    pub filled: Lots,
+    pub answered: bool,
+    pub session: Session,
+}
+
+/// What an arriving order has done so far to its owner's other orders (O10).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EffectsRow {
+    pub order: ActionId,
+    pub replaced: Option<Replaced>,
+    pub own_offers: Vec<ActionId>,
+    pub fills: u64,
+    pub totals: Option<Totals>,
+}
+
+/// What the group holds for a fill that is undecided.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldRow {
+    pub fill: FillId,
+    pub open: Arc<Open>,
+    pub reserved: Vec<(ActionId, Lots)>,
+    /// The offers that close if it settles (O6).
+    pub own: Vec<ActionId>,
+    pub noted: Note,
+}
+
+/// A cancel-all or a fired switch that waits only for fills.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StopRow {
+    pub owner: Holder,
+    pub id: Option<ActionId>,
+    pub market: Option<MarketId>,
+    pub began: RecordRef,
+    pub closed: u32,
+    pub closing: Vec<ActionId>,
+    pub takers: u32,
+    pub session: Session,
+    pub seen: Height,
+    pub earlier: Vec<ActionId>,
+    pub finished: Vec<Finished>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ElectionRow {
+    pub sequences: [u64; SEATS],
+    /// The seat to be filled, the seat that consents, and the candidate.
+    pub consents: Vec<(Seat, Seat, Member)>,
+    pub chosen: Option<Replacement>,
+}

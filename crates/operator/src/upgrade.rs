@@ -1,0 +1,70 @@
+//! `harbourline member upgrade`: stages the next program, and the time to switch to it (V1).
+
+use anyhow::{Context, Result, ensure};
+use harbourline_node::Config;
+use harbourline_store::{Upgrade, format_of};
+use harbourline_types::{AT_ONCE, Millis, Rules};
+use jiff::Timestamp;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The next format's harbourline or harbourline-node; it is copied into the data directory
+    #[arg(long, value_name = "FILE", required_unless_present = "withdraw")]
+    program: Option<PathBuf>,
+    /// When to switch, such as 2030-01-31T02:00:00Z; three members must name the same time
+    #[arg(long, value_name = "TIME", required_unless_present = "withdraw")]
+    at: Option<Timestamp>,
+    /// Take back what this member has staged
+    #[arg(long, conflicts_with_all = ["program", "at"])]
+    withdraw: bool,
+    /// Your own peer's config file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<String> {
+    let data = Config::load(&args.config)?.data_dir;
+    let found = format_of(&data);
+    let found = found.with_context(|| format!("no peer has run on {}", data.display()))?;
+    let upgrade = Upgrade::after(&data, found);
+    let next = upgrade.format();
+    ensure!(!upgrade.is_signed(), "the group has already upgraded to format {next}");
+    let (Some(program), Some(at)) = (args.program, args.at) else {
+        upgrade.withdraw()?;
+        return Ok("Nothing is staged. That counts only if the group has yet to begin.".into());
+    };
+    let time = Millis::try_from(at.as_millisecond()).ok().filter(|time| *time != AT_ONCE);
+    let time = time.context("the time must be after 1970")?;
+    let owner = |path: &Path| path.metadata().map(|it| it.uid()).ok();
+    ensure!(
+        owner(&data) == owner("/proc/self".as_ref()),
+        "run this as the user who owns {}, or the peer could not read what is staged",
+        data.display()
+    );
+    upgrade.stage((&program, time), |copy| {
+        let its = format_of_program(copy).with_context(|| program.display().to_string())?;
+        ensure!(
+            its == next,
+            "{} is of format {its}, and this peer's format {found} can upgrade only to {next}",
+            program.display()
+        );
+        Ok(())
+    })?;
+    let when = if at <= Timestamp::now() { ", which has passed" } else { "" };
+    Ok(format!(
+        "Staged format {next} for {at}{when}.\nThe group switches once three members have staged \
+         that time. `harbourline status` shows who has."
+    ))
+}
+
+/// Runs it, which also shows that this machine can.
+fn format_of_program(program: &Path) -> Result<Rules> {
+    let output = Command::new(program).arg("--version").output().context("it cannot be run")?;
+    let text = String::from_utf8_lossy(&output.stdout);
+    let rules =
+        text.trim().strip_suffix(')').and_then(|it| it.rsplit_once("rules ")?.1.parse().ok());
+    rules.map(Rules).context("it is not a Harbourline program")
+}

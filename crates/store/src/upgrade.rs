@@ -1,0 +1,140 @@
+//! The files with which a data directory passes to the next format (V5).
+//!
+//! They lie in `upgrade/N/`, where N is that format. Two releases read them, so their names last.
+//!
+//! | Path | Holds |
+//! |---|---|
+//! | `program` | The staged program. |
+//! | `time` | When to switch, in milliseconds since 1970. |
+//! | `checkpoints/` | This member's rows, as a checkpoint with no manifest, until format N takes them. |
+//! | `signed` | The group's signed export. From then on the directory is format N's. |
+//! | `before/` | The last format's log and checkpoints, until format N has a checkpoint of its own. |
+
+use crate::checkpoint::{self, Checkpoints};
+use crate::directory::Owner;
+use crate::error::{At, Result};
+use crate::{files, log};
+use bytes::Bytes;
+use harbourline_types::io::SavedCheckpoint;
+use harbourline_types::{Export, Millis, Rules};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+const PROGRAM: &str = "program";
+const TIME: &str = "time";
+const SIGNED: &str = "signed";
+const BEFORE: &str = "before";
+
+/// The upgrade of one data directory to one format.
+#[derive(Clone)]
+pub struct Upgrade {
+    directory: PathBuf,
+    format: Rules,
+}
+
+impl Upgrade {
+    fn to(data: &Path, format: Rules) -> Upgrade {
+        Upgrade { directory: data.join("upgrade").join(format.to_string()), format }
+    }
+
+    /// The upgrade to the format that follows `format`.
+    pub fn after(data: &Path, format: Rules) -> Upgrade {
+        Upgrade::to(data, Rules(format.0.saturating_add(1)))
+    }
+
+    /// The upgrade to this program's format.
+    pub fn to_this(data: &Path) -> Upgrade {
+        Upgrade::to(data, Rules::NEWEST)
+    }
+
+    pub fn format(&self) -> Rules {
+        self.format
+    }
+
+    pub fn program(&self) -> PathBuf {
+        self.directory.join(PROGRAM)
+    }
+
+    pub fn time(&self) -> Option<Millis> {
+        fs::read_to_string(self.directory.join(TIME)).ok()?.trim().parse().ok()
+    }
+
+    /// Copies `program` here, and keeps the copy only if `check` accepts it.
+    pub fn stage<E: From<crate::StoreError>>(
+        &self,
+        (program, time): (&Path, Millis),
+        check: impl FnOnce(&Path) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        files::make_directory(&self.directory)?;
+        let copy = self.directory.join("unchecked");
+        fs::copy(program, &copy).at(program)?;
+        fs::set_permissions(&copy, Permissions::from_mode(0o700)).at(&copy)?;
+        File::open(&copy).and_then(|file| file.sync_all()).at(&copy)?;
+        check(&copy).inspect_err(|_| drop(fs::remove_file(&copy)))?;
+        files::rename(&copy, &self.program())?;
+        Ok(files::replace(&self.directory.join(TIME), [Ok(format!("{time}\n"))])?)
+    }
+
+    /// The program stays, since the group may have begun without this member's word.
+    pub fn withdraw(&self) -> Result<()> {
+        let path = self.directory.join(TIME);
+        match fs::remove_file(&path) {
+            Ok(()) => files::sync_directory(&self.directory),
+            Err(error) => files::unless_gone(error).at(&path),
+        }
+    }
+
+    pub(crate) fn save_rows(&self, owner: Owner, chunks: Vec<Bytes>) -> Result<()> {
+        let (id, manifest) = (Export::checkpoint_for(self.format), Bytes::new());
+        let (mut saved, ..) = Checkpoints::open(&self.directory, owner)?;
+        saved.save(&SavedCheckpoint { id, manifest, chunks, log_from: 0 })
+    }
+
+    /// Whether the directory belongs to the next program.
+    pub fn is_signed(&self) -> bool {
+        self.directory.join(SIGNED).exists()
+    }
+
+    /// `export` is empty if the member has only its mates' word that they have upgraded.
+    pub fn sign_over(&self, export: &[u8]) -> Result<()> {
+        files::make_directory(&self.directory)?;
+        files::replace(&self.directory.join(SIGNED), [Ok(export)])
+    }
+
+    pub(crate) fn signed_export(&self) -> Result<Option<Bytes>> {
+        let path = self.directory.join(SIGNED);
+        match fs::read(&path) {
+            Ok(bytes) => Ok(Some(bytes.into())),
+            Err(error) => files::unless_gone(error).map(|()| None).at(&path),
+        }
+    }
+
+    /// Sets the last format's log and checkpoints aside, and puts the rows in their place. It comes
+    /// before the directory is labelled anew, and may be cut short at any step and run again.
+    pub(crate) fn take_over(&self, data: &Path) -> Result<()> {
+        let before = self.directory.join(BEFORE);
+        files::make_directory(&before)?;
+        for name in [log::DIRECTORY, checkpoint::DIRECTORY] {
+            if !before.join(name).exists() {
+                files::make_directory(&data.join(name))?;
+                files::rename(&data.join(name), &before.join(name))?;
+            }
+        }
+        files::sync_directory(data)?;
+        let rows = self.directory.join(checkpoint::DIRECTORY);
+        if rows.exists() {
+            files::rename(&rows, &data.join(checkpoint::DIRECTORY))?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the last format's files, if checkpoint `id` is one that this format has made.
+    pub(crate) fn tidy(&self, id: u64) -> Result<()> {
+        let before = self.directory.join(BEFORE);
+        if id > Export::checkpoint_for(self.format) {
+            fs::remove_dir_all(&before).or_else(files::unless_gone).at(&before)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! A data directory passes from one format to the next (V5).
+
+use super::*;
+use harbourline_store::{Upgrade, format_of};
+use harbourline_types::Rules;
+
+const PREVIOUS: Rules = Rules(Rules::NEWEST.0 - 1);
+const NEXT: Rules = Rules(Rules::NEWEST.0 + 1);
+
+fn label(data: &Path, format: Rules) {
+    let line = format!("format {format}, network {}, peer {}", Digest::ZERO, PeerId(0));
+    let text = format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()));
+    fs::write(data.join("identity"), text).unwrap();
+}
+
+/// A directory with a log and a checkpoint, as the format before leaves it once it has its rows.
+fn exported() -> TempDir {
+    let data = tempdir().unwrap();
+    let mut disk = open(&data).0;
+    disk.write(item(1, 100));
+    disk.save(9);
+    disk.store.submit(DiskOp::SaveExport(vec![item(7, 50)]));
+    disk.store.close();
+    shell(data.path(), &format!("mv upgrade/{NEXT} upgrade/{}", Rules::NEWEST));
+    label(data.path(), PREVIOUS);
+    data
+}
+
+#[test]
+fn a_disk_of_another_format_is_refused_untouched() {
+    for (format, words) in [(NEXT, "run a newer program"), (PREVIOUS, "has yet to upgrade")] {
+        let data = exported();
+        label(data.path(), format);
+        let refusal = try_open(data.path(), 0).err().unwrap().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+        assert_eq!(format_of(data.path()), Some(format));
+        assert!(data.path().join("checkpoints").read_dir().unwrap().next().is_some());
+    }
+}
+
+#[test]
+fn taking_a_disk_over_may_be_cut_short_at_any_step() {
+    let steps = [
+        "true",
+        "mkdir $to/before",
+        "mv log $to/before",
+        "mv checkpoints $to/before",
+        "mv $to/checkpoints .",
+    ];
+    for done in 1..=steps.len() {
+        let data = exported();
+        Upgrade::to_this(data.path()).sign_over(b"export").unwrap();
+        shell(data.path(), &format!("to=upgrade/{}; {}", Rules::NEWEST, steps[..done].join("; ")));
+        for _ in 0..2 {
+            let (disk, found) = open(&data);
+            disk.store.close();
+            let rows = found.checkpoint.unwrap();
+            assert_eq!((rows.chunks, rows.manifest.len()), (vec![item(7, 50)], 0), "{done}");
+            assert_eq!((found.export.unwrap(), found.damaged), (Bytes::from("export"), false));
+            assert!(found.log.iter().all(|(_, entries)| *entries == 0));
+        }
+        assert_eq!(format_of(data.path()), Some(Rules::NEWEST));
+        shell(data.path(), "ls upgrade/*/before/log/*.log upgrade/*/before/checkpoints/* >/dev/null");
+    }
+}

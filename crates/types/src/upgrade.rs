@@ -1,0 +1,70 @@
+//! What a group signs as it passes from one format to the next (V).
+//!
+//! Two releases read these bytes, so their encoding never changes.
+
+use crate::{
+    Digest, Domain, FillId, GroupId, Handover, Height, Millis, NetworkId, Rules, Signatures,
+    Verifier, codec,
+};
+use serde::{Deserialize, Serialize};
+
+/// A member that stages this time agrees to any other.
+pub const AT_ONCE: Millis = 0;
+
+/// Names the state in which one format left a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Export {
+    pub group: GroupId,
+    /// The rules that go on from it.
+    pub rules: Rules,
+    pub lineage: Vec<Handover>,
+    /// The height and digest of the last header.
+    pub height: Height,
+    pub previous: Digest,
+    pub time: Millis,
+    /// See [`Export::digest_of`].
+    pub rows: Digest,
+    /// What the ordering keeps besides. Format 4 keeps nothing.
+    pub ordering: Vec<u8>,
+}
+
+impl Export {
+    pub fn message(&self, network: &NetworkId) -> Vec<u8> {
+        Domain::Export.message(network, self)
+    }
+
+    /// Names the rows by the digests of their chunks.
+    pub fn digest_of(chunks: &[Digest]) -> Digest {
+        Digest::of(&codec::encode(chunks))
+    }
+
+    /// The number of the checkpoint that `rules` start from. It is above all that earlier rules reach.
+    pub fn checkpoint_for(rules: Rules) -> u64 {
+        u64::from(rules.0) << 32
+    }
+}
+
+/// An export that three members have signed. Each honest one had its rows on disk by then.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedExport {
+    pub export: Export,
+    pub signatures: Signatures,
+}
+
+impl SignedExport {
+    pub fn is_valid(&self, verifier: &mut Verifier) -> bool {
+        let message = self.export.message(verifier.genesis().id());
+        let committee = verifier.committee(self.export.group, &self.export.lineage);
+        let signers = committee.and_then(|committee| committee.signers(&self.signatures));
+        signers
+            .is_some_and(|all| all.iter().all(|(key, signature)| key.verify(&message, signature)))
+    }
+}
+
+/// A group's first word to another under a new format.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Upgraded {
+    pub rules: Rules,
+    /// The undecided fills in which it has yet to take its stance toward the receiver.
+    pub stances_to_come: Vec<FillId>,
+}
