@@ -29,13 +29,6 @@ struct Table {
 }
 
 impl Table {
-    /// The tables of disk version 1 end before `log_from`, and those of version 2 before `owner`.
-    fn decode(bytes: &[u8]) -> Option<Table> {
-        let ends =
-            [Vec::new(), codec::encode(&None::<Owner>), codec::encode(&(0u64, None::<Owner>))];
-        ends.iter().find_map(|end| codec::decode(&[bytes, end].concat()).ok())
-    }
-
     /// Lists a chunk that follows the last.
     fn push(&mut self, chunk: &[u8]) {
         let offset = self.chunks.last().map_or(0, |last| last.offset + last.length as u64);
@@ -91,7 +84,7 @@ impl Opened {
         let (checksum, length) = (bytes::Buf::get_u32(&mut head), bytes::Buf::get_u32(&mut head));
         let table = files::read_surely_at(&file, HEAD as u64, length as usize)?
             .filter(|table| crc32fast::hash(table) == checksum)
-            .and_then(|table| Table::decode(&table))
+            .and_then(|table| codec::decode::<Table>(&table).ok())
             .filter(|table| table.id == id);
         Ok(table.map(|table| Opened { file, table, start: HEAD as u64 + u64::from(length) }))
     }

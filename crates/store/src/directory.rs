@@ -27,7 +27,7 @@ pub type Owner = Digest;
 pub struct Claim {
     lock: File,
     pub owner: Owner,
-    /// The status time of `identity`, and what that was before an upgrade that is not yet done.
+    /// The status time of `identity`, and what that was before a labelling that is not yet done.
     pub labelled_at: (i64, i64),
     pub first_labelled_at: (i64, i64),
     /// The path and the text of `identity`, if that has yet to be written.

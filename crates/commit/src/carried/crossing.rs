@@ -219,8 +219,7 @@ impl CarriedFill {
             let mut legs = shape::ends(world.genesis(), &self.open);
             let is_near = legs.any(|leg| leg.touch(world.me()) && leg.touch(relayed.group));
             drop(legs);
-            let taken = relayed.granted.as_ref().filter(|_| !is_near);
-            if let Some(trades) = taken.and_then(|(_, taken)| trades_of(&self.open, taken)) {
+            if let Some(trades) = trades_of(&self.open, relayed).filter(|_| !is_near) {
                 self.note_grant(world, relayed.group, trades);
             }
         }

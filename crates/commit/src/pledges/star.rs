@@ -110,6 +110,6 @@ fn trade(
 }
 
 /// A grant that the home has relayed, in full.
-pub(crate) fn trades_of(open: &Open, taken: &[Taken]) -> Option<Arc<[Trade]>> {
-    taken.iter().map(|it| trade(open, it)).collect()
+pub(crate) fn trades_of(open: &Open, relayed: &Relayed) -> Option<Arc<[Trade]>> {
+    relayed.granted.as_ref()?.1.iter().map(|it| trade(open, it, relayed.time)).collect()
 }

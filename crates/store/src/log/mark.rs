@@ -45,21 +45,10 @@ impl Label {
         Label { owner, log: 0, inherited, accepted: 0, earlier }
     }
 
-    /// The labels of disk version 3 end before `earlier`.
-    fn decode(bytes: &[u8]) -> Option<Label> {
-        let ends = [Vec::new(), codec::encode(&BTreeMap::<u64, u64>::new())];
-        ends.iter().find_map(|end| codec::decode(&[bytes, end].concat()).ok())
-    }
-
-    /// Whether this log took over all that `other`'s had. Under disk version 3 only the files that it
-    /// inherited show that.
-    pub fn goes_on_from(&self, other: &Mark, files: &[FileName]) -> bool {
-        let is_taken_over = |file: &FileName| {
-            file.name.1 == Some(other.label.log) && self.inherited.contains(&file.name.0)
-        };
-        let parted_at = (self.earlier.get(&other.label.log).copied())
-            .or_else(|| files.iter().any(is_taken_over).then_some(self.accepted));
-        self.log == other.label.log || parted_at.is_some_and(|batches| other.name.0 <= batches)
+    /// Whether this log took over all that `other`'s had.
+    pub fn goes_on_from(&self, other: &Mark) -> bool {
+        let parted_at = self.earlier.get(&other.label.log);
+        self.log == other.label.log || parted_at.is_some_and(|batches| other.name.0 <= *batches)
     }
 
     pub fn covers(&self, file: FileName) -> bool {
@@ -72,8 +61,6 @@ pub struct Mark {
     /// The number of batches that had been synced, and the file's fingerprint.
     pub name: Name,
     pub is_copy: bool,
-    /// Whether the fingerprint holds without the directory's birth, as disk version 3 made it.
-    pub omits_home: bool,
 }
 
 impl Mark {
@@ -84,15 +71,11 @@ impl Mark {
             let path = name.path(directory, EXTENSION);
             let bytes = fs::read(&path).at(&path)?;
             let whole = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum);
-            if let Some(label) = whole.and_then(|(_, body)| Label::decode(body)) {
-                // An upgrade that was cut short may have made it, under the new `identity`.
-                let holds = |home| -> Result<bool> {
-                    let made = |at| own_fingerprint(&path, home, at).map(Some);
-                    Ok([made(claim.first_labelled_at)?, made(claim.labelled_at)?].contains(&name.1))
-                };
-                let omits_home = holds(None)?;
-                let is_copy = !omits_home && !holds(birth(directory)?)?;
-                marks.push(Mark { label, name, is_copy, omits_home });
+            if let Some(label) = whole.and_then(|(_, body)| codec::decode(body).ok()) {
+                // A start that was cut short may have made it, under a new `identity`.
+                let made = |at| own_fingerprint(&path, birth(directory)?, at).map(Some);
+                let own = [made(claim.first_labelled_at)?, made(claim.labelled_at)?];
+                marks.push(Mark { label, name, is_copy: !own.contains(&name.1) });
             }
         }
         Ok(marks)
@@ -130,30 +113,13 @@ fn own_fingerprint(path: &Path, home: Option<Duration>, labelled_at: (i64, i64))
     fingerprint(path, if has_birth { home } else { labelled_at })
 }
 
-/// Whether `files` came to `directory` from elsewhere and have not been written since, by their times
-/// alone: each is older than the directory, as links are, or one was born after the last write to any, as a
-/// copy is. A clock that was set back can give the same, so this is only for logs with nothing better.
-pub fn were_brought(directory: &Path, files: &[FileName]) -> Result<bool> {
-    let home = fs::metadata(directory).at(directory)?.created().ok();
-    let (mut last_born, mut last_written) = (None, None);
-    for file in files {
-        let path = file.path(directory);
-        let found = fs::metadata(&path).at(&path)?;
-        let (Ok(born), Ok(written)) = (found.created(), found.modified()) else { return Ok(false) };
-        (last_born, last_written) = (last_born.max(Some(born)), last_written.max(Some(written)));
-    }
-    // Later disk versions tell a copy by its fingerprint, so their times may be changed.
-    let has_copy = files.iter().all(|file| file.name.1.is_none()) && last_written < last_born;
-    Ok(has_copy || last_born.is_some() && last_born < home)
-}
-
 fn birth(path: &Path) -> Result<Option<Duration>> {
     let born = fs::metadata(path).at(path)?.created().ok();
     Ok(born.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok()))
 }
 
 /// A hash of what no copying tool can carry over, and of a time. Renaming keeps it.
-pub fn fingerprint(path: &Path, (seconds, nanos): (i64, i64)) -> Result<u64> {
+fn fingerprint(path: &Path, (seconds, nanos): (i64, i64)) -> Result<u64> {
     let (file, born) = (fs::metadata(path).at(path)?, birth(path)?);
     let digest = Digest::of(&codec::encode(&(file.ino(), born, seconds, nanos)));
     Ok(u64::from_be_bytes(*digest.0.first_chunk().expect("a hash has 8 bytes")))

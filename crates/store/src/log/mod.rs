@@ -66,18 +66,10 @@ impl Stored {
     pub fn read(data: &Path, claim: &Claim, from: Option<u64>) -> Result<Stored> {
         let directory = data.join(DIRECTORY);
         files::make_directory(&directory)?;
-        let (mut origin, mut strays) = Origin::of(&directory, claim, from.unwrap_or(0))?;
-        let mut survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
+        let (origin, strays) = Origin::of(&directory, claim)?;
+        let survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
         let next = survey.next();
         unmarked::check_none_goes_on(&directory, &strays.unclaimed, &next, from.unwrap_or(0))?;
-        let back =
-            unmarked::take_back(&directory, &strays.unclaimed, survey.floor(), &survey.gaps())?;
-        if !back.is_empty() {
-            strays.unclaimed.retain(|file| !back.contains(file));
-            origin.files.extend(back);
-            origin.is_restored = true;
-            survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
-        }
         strays.set_aside(&directory)?;
         // A checkpoint never comes without a log.
         let reached = origin.mark.map_or(from.is_some().into(), |name| name.0);
@@ -102,7 +94,7 @@ impl Stored {
         }
         let mark = match origin.mark {
             Some(name) if !is_in_doubt && claim.labelled_at == claim.first_labelled_at => name,
-            // Its fingerprint may rest on the `identity` that an upgrade has just replaced.
+            // Its fingerprint may rest on the `identity` that has just been replaced.
             Some(name) if !is_in_doubt => Mark::replace(&directory, claim, &origin.label, name.0)?,
             _ => origin.mark_anew(&directory, claim, next.sequence)?,
         };

@@ -26,17 +26,14 @@ pub struct Strays {
 }
 
 impl Origin {
-    /// It changes nothing. The checkpoint needs the segments `from` this one.
-    pub fn of(directory: &Path, claim: &Claim, from: u64) -> Result<(Origin, Strays)> {
+    /// It changes nothing.
+    pub fn of(directory: &Path, claim: &Claim) -> Result<(Origin, Strays)> {
         let (mut own, foreign): (Vec<_>, Vec<_>) =
             Mark::all(directory, claim)?.into_iter().partition(|m| m.label.owner == claim.owner);
         let all = FileName::all(directory)?;
         let is_covered = |marks: &[Mark], file| marks.iter().any(|mark| mark.label.covers(file));
         let was_cut_short = drop_unused_successor(&mut own, &all);
-        let newest = take_newest(directory, &mut own, &all)?;
-        // Disk version 1 had no fingerprint, and that of version 3 lasts in a link.
-        let has_only_times = (newest.as_ref())
-            .map_or_else(|| all.iter().all(|file| file.name.1.is_none()), |mark| mark.omits_home);
+        let newest = take_newest(directory, &mut own)?;
         let mut origin = match newest {
             Some(mark) => Origin {
                 files: all.iter().copied().filter(|file| mark.label.covers(*file)).collect(),
@@ -46,11 +43,10 @@ impl Origin {
             },
             None => {
                 let free = all.iter().copied().filter(|file| !is_covered(&foreign, *file));
-                unmarked::adopt(directory, claim, free.collect(), from)?
+                unmarked::adopt(directory, claim, free.collect())?
             }
         };
         origin.is_restored |= was_cut_short || origin.mark.is_none() && !foreign.is_empty();
-        origin.is_restored |= has_only_times && mark::were_brought(directory, &origin.files)?;
         let (claimed, unclaimed): (Vec<_>, Vec<_>) = (all.into_iter())
             .filter(|file| !origin.files.contains(file))
             .partition(|file| is_covered(&foreign, *file) || is_covered(&own, *file));
@@ -65,8 +61,7 @@ impl Origin {
         let before = std::mem::replace(&mut self.label.log, rand::random());
         self.label.earlier.extend(self.mark.map(|_| (before, reached)));
         self.label.inherited = self.files.iter().map(|file| file.name.0).collect();
-        let name = Mark::replace(directory, claim, &self.label, reached)?;
-        unmarked::tidy(directory).map(|()| name)
+        Mark::replace(directory, claim, &self.label, reached)
     }
 }
 
@@ -93,10 +88,10 @@ fn drop_unused_successor(own: &mut Vec<Mark>, all: &[FileName]) -> bool {
 
 /// Of a peer's own marks, takes the one whose log holds all that the others' did. Which of them is
 /// a copy says nothing, since the newer directory may have been copied over the older.
-fn take_newest(directory: &Path, own: &mut Vec<Mark>, all: &[FileName]) -> Result<Option<Mark>> {
+fn take_newest(directory: &Path, own: &mut Vec<Mark>) -> Result<Option<Mark>> {
     own.sort_by_key(|mark| (mark.name.0, mark.label.earlier.len(), mark.label.accepted));
     let Some(newest) = own.pop() else { return Ok(None) };
-    match own.iter().find(|other| !newest.label.goes_on_from(other, all)) {
+    match own.iter().find(|other| !newest.label.goes_on_from(other)) {
         None => Ok(Some(newest)),
         Some(other) => Err(StoreError::TwoMarks(
             [other, &newest].map(|mark| mark.name.path(directory, mark::EXTENSION)),

@@ -38,18 +38,9 @@ pub struct FileName {
 
 impl FileName {
     pub fn all(directory: &Path) -> Result<Vec<FileName>> {
-        FileName::ending(directory, str::to_owned)
-    }
-
-    /// The names that files had before [`files::set_aside`].
-    pub fn all_set_aside(directory: &Path) -> Result<Vec<FileName>> {
-        FileName::ending(directory, |extension| format!("{extension}.{}", files::ASIDE))
-    }
-
-    fn ending(directory: &Path, ending: fn(&str) -> String) -> Result<Vec<FileName>> {
         let mut all = Vec::new();
         for kind in [Kind::Log, Kind::Tail] {
-            let names = files::names(directory, &ending(kind.extension()))?;
+            let names = files::names(directory, kind.extension())?;
             all.extend(names.into_iter().map(|name| FileName { name, kind }));
         }
         Ok(all)

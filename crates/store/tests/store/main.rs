@@ -4,6 +4,7 @@ mod history;
 mod packing;
 mod strays;
 mod unread;
+mod upgrades;
 
 use bytes::Bytes;
 use harbourline_store::{HistoryReader, Options, Store, StoreError};
@@ -307,23 +308,6 @@ fn a_directory_that_is_restored_from_a_copy_is_in_doubt_and_a_renamed_one_is_not
         assert_eq!(run(None), in_doubt, "{restore}");
         assert!(!run(Some(3)) && !run(None), "the doubt is not cast again: {restore}");
     }
-}
-
-#[test]
-fn an_older_disk_is_relabelled_and_a_newer_one_is_refused_untouched() {
-    let directory = tempdir().unwrap();
-    let path = directory.path().join("identity");
-    let label = |version: u16| {
-        let line = format!("format {version}, network {}, peer {}", Digest::ZERO, PeerId(0));
-        format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))
-    };
-    fs::write(&path, label(5)).unwrap();
-    let refusal = try_open(directory.path(), 0).err().unwrap().to_string();
-    assert!(refusal.contains("has disk version 5, and this program reads up to 4"), "{refusal}");
-    assert_eq!(fs::read_to_string(&path).unwrap(), label(5));
-    fs::write(&path, label(1)).unwrap();
-    assert!(!open(&directory).1.damaged);
-    assert_eq!(fs::read_to_string(&path).unwrap(), label(4));
 }
 
 #[test]

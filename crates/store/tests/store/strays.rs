@@ -1,9 +1,6 @@
 //! Files of other peers, and of this peer's earlier lives, in a data directory.
 
 use crate::*;
-use harbourline_types::codec;
-use std::os::unix::fs::MetadataExt;
-use std::time::UNIX_EPOCH;
 
 /// Writes `count` segments of one entry each, prunes all but the last two, and saves a checkpoint.
 fn fill(directory: &Path, peer: u16, first: u64, count: u64) {
@@ -92,53 +89,6 @@ fn a_copy_over_the_files_of_a_run_that_was_then_killed_casts_doubt() {
     assert!(try_open(&root.path().join("data"), 0).unwrap().1.damaged);
 }
 
-/// Lays a directory out as disk version 2 did.
-fn make_version_2(data: &Path, peer: u16) {
-    let line = format!("format 2, network {}, peer {}", Digest::ZERO, PeerId(peer));
-    let label = format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()));
-    fs::write(data.join("identity"), label).unwrap();
-    let log = data.join("log");
-    with_extension(&log, "mark").iter().for_each(|mark| fs::remove_file(mark).unwrap());
-    fingerprint_as_version_2(data, with_extension(&log, "log"));
-}
-
-fn fingerprint_as_version_2(data: &Path, paths: Vec<PathBuf>) {
-    let (log, label) = (data.join("log"), fs::metadata(data.join("identity")).unwrap());
-    for path in paths {
-        let file = fs::metadata(&path).unwrap();
-        let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let facts = codec::encode(&(file.ino(), born, label.ctime(), label.ctime_nsec()));
-        let fingerprint = u64::from_be_bytes(*Digest::of(&facts).0.first_chunk().unwrap());
-        let tag = &path.file_name().unwrap().to_str().unwrap()[..20];
-        fs::rename(&path, log.join(format!("{tag}-{fingerprint:020}.log"))).unwrap();
-    }
-}
-
-#[test]
-fn an_upgrade_casts_no_doubt_unless_the_old_log_is_a_copy_or_has_a_stray() {
-    for (change, in_doubt) in [
-        ("true", false),
-        ("cp -a own copy; rm -r own; mv copy own", true),
-        ("cp other/log/*.log own/log", true),
-    ] {
-        let (root, own) = (tempdir().unwrap(), |root: &TempDir| root.path().join("own"));
-        for (name, peer, count) in [("own", 0, 3), ("other", 4, 30)] {
-            fill(&root.path().join(name), peer, 0, count);
-            make_version_2(&root.path().join(name), peer);
-        }
-        shell(root.path(), change);
-        for _ in 0..2 {
-            let (disk, recovered) = try_open(&own(&root), 0).unwrap();
-            disk.store.close();
-            assert_eq!(
-                (recovered.log, recovered.damaged),
-                (vec![(2, 1), (3, 1)], in_doubt),
-                "{change}"
-            );
-        }
-    }
-}
-
 /// Runs a peer on `data`, and writes the entries with these names. Returns whether it was in doubt.
 fn run(data: &Path, names: std::ops::Range<u64>) -> bool {
     let (mut disk, recovered) = try_open(data, 0).unwrap();
@@ -158,50 +108,6 @@ fn file_with(data: &Path, name: u64) -> PathBuf {
     let holds =
         |path: &PathBuf| fs::read(path).unwrap().windows(100).any(|it| it == item(name, 100));
     with_extension(&data.join("log"), "log").into_iter().find(holds).unwrap()
-}
-
-#[test]
-fn an_upgrade_keeps_the_files_from_before_a_backup_or_chmod() {
-    for change in ["cp -al data backup", "chmod -R g+r data"] {
-        let root = tempdir().unwrap();
-        let data = root.path().join("data");
-        [0..3, 3..5].into_iter().for_each(|names| _ = run(&data, names));
-        make_version_2(&data, 0);
-        // File times move in steps of a few milliseconds.
-        std::thread::sleep(Duration::from_millis(20));
-        shell(root.path(), change);
-        fingerprint_as_version_2(&data, vec![file_with(&data, 4)]);
-        assert!(!run(&data, 5..6), "{change}");
-        assert_eq!(entries(&data), 6, "{change}");
-    }
-}
-
-#[test]
-fn files_that_the_last_release_set_aside_come_back_if_they_close_the_logs_gap() {
-    for (is_renamed_back, is_own) in [(false, true), (true, true), (false, false)] {
-        let root = tempdir().unwrap();
-        let (data, other) = (root.path().join("data"), root.path().join("other"));
-        [0..3, 3..5, 5..6].into_iter().for_each(|names| _ = run(&data, names));
-        run(&other, 100..104);
-        make_version_2(&data, 0);
-        let early = [0, 3].map(|name| file_with(&data, name));
-        let held = |path: &PathBuf| root.path().join(path.file_name().unwrap());
-        early.iter().for_each(|path| fs::rename(path, held(path)).unwrap());
-        assert!(run(&data, 6..7));
-        if is_own {
-            for path in &early {
-                let aside = path.with_added_extension("foreign");
-                fs::rename(held(path), if is_renamed_back { path } else { &aside }).unwrap();
-            }
-        } else {
-            shell(
-                root.path(),
-                "for f in other/log/*.log; do cp $f data/log/${f##*/}.foreign; done",
-            );
-        }
-        let expected = if is_own { 7 } else { 2 };
-        assert_eq!([entries(&data), entries(&data)], [expected; 2]);
-    }
 }
 
 #[test]
@@ -262,70 +168,6 @@ fn another_peers_file_that_happens_to_start_where_the_log_ends_is_set_aside() {
     });
     shell(root.path(), "cp other/log/*.log own/log");
     assert_eq!(entries(&own), 3);
-}
-
-#[test]
-fn an_upgrade_is_refused_each_time_if_the_checkpoint_may_need_files_beyond_a_gap() {
-    let root = tempdir().unwrap();
-    let data = root.path().join("data");
-    fill(&data, 0, 0, 3);
-    fill(&root.path().join("standby"), 0, 0, 30);
-    let mut standby = try_open(&root.path().join("standby"), 0).unwrap().0;
-    let (manifest, chunks) = (item(31, 9), Vec::new());
-    standby.ask(DiskOp::SaveCheckpoint(SavedCheckpoint { id: 31, manifest, chunks, log_from: 30 }));
-    standby.store.close();
-    make_version_2(&data, 0);
-    let later = file_with(&root.path().join("standby"), 30);
-    let name = later.file_name().unwrap();
-    fs::copy(&later, data.join("log").join(name)).unwrap();
-    shell(root.path(), "cp standby/checkpoints/* data/checkpoints");
-    for _ in 0..2 {
-        assert!(try_open(&data, 0).err().unwrap().to_string().contains(name.to_str().unwrap()));
-    }
-}
-
-#[test]
-fn an_upgrade_that_is_cut_short_casts_no_doubt() {
-    let root = tempdir().unwrap();
-    let data = root.path().join("data");
-    run(&data, 0..3);
-    make_version_2(&data, 0);
-    std::thread::sleep(Duration::from_millis(20));
-    // The start fails where it would write the log's mark.
-    fs::create_dir(data.join("log/draft-mark")).unwrap();
-    assert!(try_open(&data, 0).is_err());
-    fs::remove_dir(data.join("log/draft-mark")).unwrap();
-    assert!(!run(&data, 3..4));
-}
-
-/// Copies the log's mark under the name that disk version 3 gave it. Returns the original.
-fn add_mark_of_version_3(data: &Path) -> PathBuf {
-    let (old, new) = (with_extension(&data.join("log"), "mark").remove(0), data.join("log/new"));
-    fs::copy(&old, &new).unwrap();
-    let changed =
-        fs::metadata(data.join("identity")).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
-    let file = fs::metadata(&new).unwrap();
-    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let facts = codec::encode(&(file.ino(), born, born.map_or(changed, |_| (0, 0))));
-    let fingerprint = u64::from_be_bytes(*Digest::of(&facts).0.first_chunk().unwrap());
-    let reached = &old.file_name().unwrap().to_str().unwrap()[..20];
-    fs::rename(new, data.join(format!("log/{reached}-{fingerprint:020}.mark"))).unwrap();
-    old
-}
-
-fn make_version_3(data: &Path) {
-    fs::remove_file(add_mark_of_version_3(data)).unwrap();
-}
-
-#[test]
-fn an_upgrade_that_is_cut_short_between_its_two_marks_casts_no_doubt() {
-    let root = tempdir().unwrap();
-    let data = root.path().join("data");
-    run(&data, 0..3);
-    add_mark_of_version_3(&data);
-    fs::write(data.join("earlier-identity"), codec::encode(&(1i64, 1i64))).unwrap();
-    assert!(!run(&data, 3..4) && !run(&data, 4..5));
-    assert_eq!(entries(&data), 5);
 }
 
 #[test]
@@ -400,68 +242,4 @@ fn a_backup_of_hard_links_casts_doubt_only_once_it_is_restored() {
     assert!(is_doubted());
     fs::remove_file(data.join("doubt")).unwrap();
     assert!(!is_doubted(), "the copy is now its own");
-}
-
-/// Lays a directory out as disk version 1 did.
-fn make_version_1(data: &Path) {
-    make_version_2(data, 0);
-    for path in with_extension(&data.join("log"), "log") {
-        let tag = path.file_name().unwrap().to_str().unwrap().split('-').next().unwrap();
-        fs::rename(&path, path.with_file_name(format!("{tag}.log"))).unwrap();
-    }
-    with_extension(&data.join("log"), "tail").iter().for_each(|it| fs::remove_file(it).unwrap());
-}
-
-/// Whether a directory that `age` has laid out is doubted after `commands`.
-fn is_doubted_after(age: fn(&Path), commands: &str) -> bool {
-    let root = tempdir().unwrap();
-    let data = root.path().join("data");
-    fill(&data, 0, 0, 3);
-    age(&data);
-    // Birth times are as coarse as the kernel's tick.
-    std::thread::sleep(Duration::from_millis(20));
-    shell(root.path(), commands);
-    let found = try_open(&data, 0).unwrap().1;
-    assert_eq!(found.log, [(2, 1), (3, 1)]);
-    found.damaged
-}
-
-const KEPT: &str = "cp -a data copy; cp -al data links; chmod -R go= data; mv data x; mv x data";
-
-#[test]
-fn a_restored_backup_of_disk_version_1_casts_doubt() {
-    assert!(!is_doubted_after(make_version_1, KEPT));
-    for restore in
-        ["cp -a backup data", "cp -al backup data", "mkdir data; tar cC backup . | tar xC data"]
-    {
-        assert!(
-            is_doubted_after(make_version_1, &format!("mv data backup; {restore}")),
-            "{restore}"
-        );
-    }
-}
-
-/// As `rsync` does, which leaves alone the files that have not changed.
-#[test]
-fn a_backup_of_disk_version_1_that_replaces_only_some_files_casts_doubt() {
-    let with_spare_file = |data: &Path| {
-        make_version_1(data);
-        fs::write(data.join(format!("log/{}.log", u64::MAX)), [0; 4096]).unwrap();
-    };
-    assert!(!is_doubted_after(with_spare_file, KEPT));
-    let restore = r#"set -- data/log/*.log; cp -a "$1" part; mv part "$1""#;
-    assert!(is_doubted_after(with_spare_file, restore));
-}
-
-#[test]
-fn a_restored_backup_of_disk_version_3_that_is_made_of_hard_links_casts_doubt() {
-    assert!(!is_doubted_after(make_version_3, &format!("{KEPT}; touch -d 2001-01-01 data/log/*")));
-    assert!(is_doubted_after(make_version_3, "mv data backup; cp -al backup data"));
-}
-
-#[test]
-#[should_panic(expected = "the copy is not doubted")]
-fn a_backup_of_disk_version_1_that_is_restored_without_its_times_casts_doubt() {
-    let is_doubted = is_doubted_after(make_version_1, "mv data backup; cp -r backup data");
-    assert!(is_doubted, "the copy is not doubted");
 }

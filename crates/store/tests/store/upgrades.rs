@@ -60,6 +60,9 @@ fn taking_a_disk_over_may_be_cut_short_at_any_step() {
             assert!(found.log.iter().all(|(_, entries)| *entries == 0));
         }
         assert_eq!(format_of(data.path()), Some(Rules::NEWEST));
-        shell(data.path(), "ls upgrade/*/before/log/*.log upgrade/*/before/checkpoints/* >/dev/null");
+        shell(
+            data.path(),
+            "ls upgrade/*/before/log/*.log upgrade/*/before/checkpoints/* >/dev/null",
+        );
     }
 }
