@@ -3,6 +3,7 @@
 
 use crate::*;
 use std::net::UdpSocket;
+use std::path::Path;
 
 /// A stored network, running.
 struct Stored {
@@ -13,8 +14,20 @@ struct Stored {
     _turn: UdpSocket,
 }
 
+/// Puts `harbourline-format-4` beside the programs under test. Only the first call takes long.
+pub fn build_previous() -> PathBuf {
+    let (out, root) = (Path::new(BINARY).parent().unwrap(), env!("CARGO_MANIFEST_DIR"));
+    let profile = out.file_name().unwrap().to_str().unwrap().replace("debug", "dev");
+    let mut script = Command::new(format!("{root}/../../scripts/build-previous"));
+    script.env("PROFILE", profile).env("CARGO_TARGET_DIR", out.parent().unwrap());
+    let output = script.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
 impl Stored {
     fn start(commit: &str, port: u16) -> Stored {
+        build_previous();
         let turn = eventually("another run to end", || UdpSocket::bind(("127.0.0.1", port)).ok());
         let root = tempfile::tempdir().unwrap();
         let archive = format!("{}/tests/released/{commit}.tar.xz", env!("CARGO_MANIFEST_DIR"));

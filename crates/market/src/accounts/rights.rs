@@ -17,7 +17,7 @@ pub struct TradingKey {
     /// Who signed its last grant, and where that ran. Other rights must be signed later (O5).
     granted: (Serial, Height),
     /// The number of a day, and how much of its limit it used then.
-    transferred: (u64, Atoms),
+    pub transferred: (u64, Atoms),
 }
 
 impl TradingKey {

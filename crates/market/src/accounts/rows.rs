@@ -2,6 +2,7 @@
 
 use crate::accounts::bonds::Bond;
 use crate::accounts::dust::Pool;
+use crate::accounts::rights::TradingKey;
 use crate::accounts::settings::Settings;
 use crate::accounts::{AccountNo, Accounts, Saved};
 use crate::rows::{Holder, Row, SettingsRow};
@@ -11,7 +12,7 @@ impl Accounts {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
         let accounts = (0..).zip(self.freeze().flatten()).flat_map(|(owner, saved)| {
             let Saved { account, balance, open_orders, settings, tally } = saved;
-            let settings = settings.map(|settings| settings_row(owner, *settings));
+            let settings = settings.map_or(Vec::new(), |settings| settings_rows(owner, *settings));
             [Row::Account { account, balance, open_orders, tally }].into_iter().chain(settings)
         });
         let bonds = self.bonds.frozen().map(move |(until, Bond { key, owner, amount })| {
@@ -30,6 +31,12 @@ impl Accounts {
                 self.push(Saved { account, balance, open_orders, settings: None, tally });
             }
             Row::Settings(row) if row.owner < self.len() => self.import_settings(*row),
+            Row::Rights { owner, key, rights, transferred } if owner < self.len() => {
+                let held =
+                    self.settings_mut(AccountNo(owner)).keys.iter_mut().find(|it| it.key == key);
+                held.into_iter()
+                    .for_each(|it| (it.rights, it.transferred) = (*rights, transferred));
+            }
             Row::Bond { action, owner, amount, until } if owner < self.len() => {
                 let bond = Bond { key: (&action).into(), owner: AccountNo(owner), amount };
                 self.bonds.put(until, bond);
@@ -46,12 +53,18 @@ impl Accounts {
         let SettingsRow { owner, keys, viewers, switch, grants_owed_until } = row;
         self.settings_kept += (keys.len() + viewers.len()) as u32;
         let settings = self.settings_mut(AccountNo(owner));
-        (settings.keys, settings.viewers) = (keys, viewers);
+        (settings.keys, settings.viewers) =
+            (keys.into_iter().map(TradingKey::new).collect(), viewers);
         (settings.switch, settings.grants_owed_until) = (switch, grants_owed_until);
     }
 }
 
-fn settings_row(owner: Holder, settings: Settings) -> Row {
-    let Settings { keys, viewers, switch, grants_owed_until, .. } = settings;
-    Row::Settings(Box::new(SettingsRow { owner, keys, viewers, switch, grants_owed_until }))
+fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
+    let Settings { keys: trading, viewers, switch, grants_owed_until, .. } = settings;
+    let keys = trading.iter().map(|it| it.key).collect();
+    let row = SettingsRow { owner, keys, viewers, switch, grants_owed_until };
+    let rights = trading.into_iter().map(|TradingKey { key, rights, transferred, .. }| {
+        Row::Rights { owner, key, rights: rights.into(), transferred }
+    });
+    [Row::Settings(row.into())].into_iter().chain(rights).collect()
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 /// For each market, and each lead rounded up to all ones in binary, the latest time of such a trade.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Leads(BTreeMap<(MarketId, Millis), Millis>);
+pub struct Leads(pub BTreeMap<(MarketId, Millis), Millis>);
 
 impl Leads {
     /// Notes a trade that is dated `time`, and settles `now`.

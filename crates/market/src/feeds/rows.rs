@@ -15,7 +15,12 @@ impl Feeds {
         });
         let named = (self.named.latest.iter())
             .map(move |(offer, &time)| Row::NamedUntil { offer: Some(offer.id(group)), time });
-        feeds.chain(named).chain([Row::NamedUntil { offer: None, time: self.named.floor }])
+        let leads =
+            self.leads.0.iter().map(|(&(market, ms), &latest)| Row::Lead { market, ms, latest });
+        feeds
+            .chain(leads)
+            .chain(named)
+            .chain([Row::NamedUntil { offer: None, time: self.named.floor }])
     }
 
     pub fn import(&mut self, row: Row) {
@@ -27,6 +32,7 @@ impl Feeds {
                 self.named.latest.insert((&offer).into(), time);
             }
             Row::NamedUntil { offer: None, time } => self.named.floor = time,
+            Row::Lead { market, ms, latest } => _ = self.leads.0.insert((market, ms), latest),
             _ => {}
         }
     }

@@ -128,7 +128,8 @@ fn effects_row(order: ActionId, effects: &SideEffects) -> Row {
 fn stop_row(group: GroupId, owner: AccountNo, purge: &Purge) -> Row {
     let ids = |keys: &[Key]| keys.iter().map(|key| key.id(group)).collect();
     let finished = |(&(fill, order), &lots)| Finished { fill, order, lots };
-    Row::Stop(Box::new(StopRow {
+    let row = if purge.has_listed { Row::ListedStop } else { Row::Stop };
+    row(Box::new(StopRow {
         owner: owner.0,
         id: purge.id,
         market: purge.market,

@@ -52,7 +52,7 @@ impl Exchange {
             Row::Salt(salt) => self.salts.0 = Some(salt),
             Row::Clock { group, time } => self.cx.clocks.import(group, time),
             Row::ClocksSince(_) => {}
-            Row::Feed { .. } | Row::NamedUntil { .. } => self.feeds.import(row),
+            Row::Feed { .. } | Row::Lead { .. } | Row::NamedUntil { .. } => self.feeds.import(row),
             Row::Lineage(_) | Row::Election(_) | Row::Disclosure(..) => {
                 self.members.import(self.cx.group, row)?
             }
@@ -70,7 +70,8 @@ impl Exchange {
                 self.cx.waits.push(ForEnd(order), cancel);
                 self.put_under_way(&cancel.order, Stage::Cancelling(order));
             }
-            Row::Stop(row) => self.import_stop(*row),
+            Row::Stop(row) => self.import_stop(*row, false),
+            Row::ListedStop(row) => self.import_stop(*row, true),
             _ => return None,
         }
         Some(())
@@ -116,7 +117,7 @@ impl Exchange {
         Some(())
     }
 
-    fn import_stop(&mut self, row: StopRow) {
+    fn import_stop(&mut self, row: StopRow, has_listed: bool) {
         let keys = |ids: &[ActionId]| ids.iter().map(Key::from).collect();
         let purge = Purge {
             id: row.id,
@@ -129,6 +130,7 @@ impl Exchange {
             withdrawing: false,
             withdrawn_through: None,
             takers: row.takers,
+            has_listed,
             signed: Signing { serial: row.session.into(), seen: row.seen },
             earlier: keys(&row.earlier),
             finished: row.finished.iter().map(|it| ((it.fill, it.order), it.lots)).collect(),

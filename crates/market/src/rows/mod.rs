@@ -12,7 +12,7 @@ use harbourline_commit::carried::{CarriedFill, StreamEnds};
 use harbourline_types::{
     Account, ActionId, Atoms, Balance, CloseCause, Digest, Disclosure, Fee, FillId, Finished,
     GroupId, Handover, Height, Limit, Lots, MarketId, Member, Message, Millis, Note, Open, Party,
-    PublicKey, RecordRef, Replaced, Replacement, SEATS, Seat, Totals,
+    PublicKey, RecordRef, Replaced, Replacement, Rights, SEATS, Seat, Totals,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -115,6 +115,21 @@ pub enum Row {
     Fill(Box<CarriedFill>),
     /// The number of the last fill that this group opened.
     LastFill(u64),
+    /// The rights of a key in the [`Row::Settings`] before, and what it has transferred on which day.
+    Rights {
+        owner: Holder,
+        key: PublicKey,
+        rights: Box<Rights>,
+        transferred: (u64, Atoms),
+    },
+    /// The latest time of a trade that was dated up to `ms` ahead of the commit that settled it (S5).
+    Lead {
+        market: MarketId,
+        ms: Millis,
+        latest: Millis,
+    },
+    /// As [`Row::Stop`], if its record has listed the fills that were under way.
+    ListedStop(Box<StopRow>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

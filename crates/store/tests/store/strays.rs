@@ -104,12 +104,6 @@ fn entries(data: &Path) -> u32 {
     recovered.log.iter().map(|(_, entries)| entries).sum()
 }
 
-fn file_with(data: &Path, name: u64) -> PathBuf {
-    let holds =
-        |path: &PathBuf| fs::read(path).unwrap().windows(100).any(|it| it == item(name, 100));
-    with_extension(&data.join("log"), "log").into_iter().find(holds).unwrap()
-}
-
 #[test]
 fn a_directory_that_ran_as_a_copy_and_is_copied_back_keeps_all_that_it_wrote() {
     for (moves, copy_back) in [

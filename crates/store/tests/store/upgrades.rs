@@ -52,7 +52,7 @@ fn taking_a_disk_over_may_be_cut_short_at_any_step() {
         Upgrade::to_this(data.path()).sign_over(b"export").unwrap();
         shell(data.path(), &format!("to=upgrade/{}; {}", Rules::NEWEST, steps[..done].join("; ")));
         for _ in 0..2 {
-            let (disk, found) = open(&data);
+            let (disk, found) = try_open(data.path(), 0).unwrap();
             disk.store.close();
             let rows = found.checkpoint.unwrap();
             assert_eq!((rows.chunks, rows.manifest.len()), (vec![item(7, 50)], 0), "{done}");
