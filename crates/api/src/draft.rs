@@ -273,11 +273,9 @@ impl Draft {
                 client_id: *client_id,
                 first_tried: *first_tried,
                 full_size: draft.is_full_size()?,
-                admit_by: self.admit_by,
                 ..Options::default()
             };
-            let options = options.completed(&action, time);
-            request.push(options.number.unwrap_or_else(rand::random), action, options.extras());
+            request.push(rand::random(), action, options.extras());
         }
         let fits = request.within_limits();
         fits.then_some(request).ok_or_else(|| malformed("a sweep must be a request's only action"))
@@ -308,38 +306,11 @@ mod tests {
     }
 
     #[test]
-    fn two_transfers_under_one_client_id_never_share_an_action_id() {
-        let to = fixture::trader_key(1).public();
-        let transfer =
-            json!([{ "type": "transfer", "to": to, "amount": "1", "client_id": "wire" }]);
-        let symbol = fixture::small_network(3, 1, 0).0.assets[0].symbol.clone();
-        let [first, second] = [(); 2].map(|()| build(Some(&symbol), transfer.clone()).unwrap());
-        assert_ne!(first.actions[0].0, second.actions[0].0);
-    }
-
-    #[test]
-    fn under_a_fixed_time_and_client_id_only_the_same_action_has_the_same_id() {
-        let [first, again, other] =
-            ["cancel_all_after", "cancel_all_after", "cancel_all"].map(|it| {
-                let actions = json!([{ "type": it, "client_id": "stop" }]);
-                let draft = json!({ "asset": "A0", "admit_by": 9000, "actions": actions });
-                build_at(1000, draft).unwrap().actions[0].0
-            });
-        assert_eq!(first, again);
-        assert_ne!(first, other);
-    }
-
-    #[test]
-    fn a_named_transfer_is_dated_a_week_back_unless_it_has_a_date() {
-        const DAY: Millis = 86_400_000;
-        let to = fixture::trader_key(1).public();
-        for (given, signed) in [(None, 3 * DAY), (Some(5), 5)] {
-            let pay = json!({
-                "type": "transfer", "to": to, "amount": "1", "client_id": "wire", "first_tried": given,
-            });
-            let request = build_at(10 * DAY, json!({ "asset": "A0", "actions": [pay] })).unwrap();
-            assert_eq!(request.extras_of(0).first_tried(), Some(signed));
-        }
+    fn an_id_cannot_be_guessed_from_its_draft() {
+        let actions = json!([place(json!({ "client_id": "1" }))]);
+        let draft = json!({ "admit_by": 9000, "actions": actions });
+        let [first, again] = [(); 2].map(|()| build_at(1000, draft.clone()).unwrap().id_at(0));
+        assert_ne!(first, again);
     }
 
     #[test]

@@ -1,16 +1,17 @@
-//! A request, in any of its three forms.
+//! A request, in any of its forms that need no seal.
 
 use crate::wire::{Action, Bytes, Key};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
 
-/// The fields of the third form, with its mark.
+/// The fields of the fifth form, with its mark.
 const MOST_FIELDS: usize = 9;
 
-/// One with no stamp has the first form, and one that cites no height has the second.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
+    /// Whether its form is older than the fifth: the first if it has no stamp, the second if it cites no height.
+    pub is_old: bool,
     pub owner: Key,
     pub signer: Option<Key>,
     pub group: u16,
@@ -59,6 +60,9 @@ impl Serialize for Request {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let common = (self.owner, self.signer, self.group, self.admit_by, &self.actions);
         match self.stamp {
+            Some(stamp) if !self.is_old => {
+                ([1u8, 5], common, stamp, &self.extras, &self.seen).serialize(to)
+            }
             Some(stamp) if self.seen.is_empty() => (0u8, common, stamp, &self.extras).serialize(to),
             Some(stamp) => ([1u8, 3], common, stamp, &self.extras, &self.seen).serialize(to),
             None => common.serialize(to),
@@ -88,8 +92,9 @@ impl<'de> Visitor<'de> for AnyForm {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Request, A::Error> {
         // A mark reads as an owner that is too short.
         let first: Vec<u8> = field(&mut fields)?;
-        let stamped = first.is_empty() || first == [3];
-        let cites = first == [3];
+        let is_old = first != [5];
+        let cites = first == [3] || !is_old;
+        let stamped = first.is_empty() || cites;
         let owner = match stamped {
             true => field(&mut fields)?,
             false => Bytes(first.try_into().map_err(|_| A::Error::custom("wrong length"))?),
@@ -100,6 +105,6 @@ impl<'de> Visitor<'de> for AnyForm {
             false => (None, Vec::new()),
         };
         let seen = if cites { field(&mut fields)? } else { Vec::new() };
-        Ok(Request { owner, signer, group, admit_by, actions, stamp, extras, seen })
+        Ok(Request { is_old, owner, signer, group, admit_by, actions, stamp, extras, seen })
     }
 }

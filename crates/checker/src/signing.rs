@@ -35,8 +35,16 @@ pub fn message(domain: Domain, network: Digest, value: &impl Serialize) -> Vec<u
 pub fn action_id(request: &Request) -> Id {
     let name =
         request.signer.map_or(request.owner, |signer| hash(&[request.owner.0, signer.0].concat()));
-    let input = [name.0.as_slice(), &request.actions[0].0.to_le_bytes()].concat();
-    let digest = blake3::keyed_hash(b"harbourline/1 action id.........", &input);
+    let (number, action) = &request.actions[0];
+    let digest = if request.is_old {
+        let input = [name.0.as_slice(), &number.to_le_bytes()].concat();
+        blake3::keyed_hash(b"harbourline/1 action id.........", &input)
+    } else {
+        let mut input = [&name.0[..16], &number.to_le_bytes(), &encode(action)].concat();
+        let extras = request.extras.iter().filter(|(position, _)| *position == 0);
+        input.extend(extras.flat_map(|(_, extra)| encode(extra)));
+        blake3::keyed_hash(b"harbourline/5 action id.........", &input)
+    };
     let tag = Bytes(std::array::from_fn(|i| digest.as_bytes()[i]));
     Id { admit_by: request.admit_by, group: request.group, tag }
 }

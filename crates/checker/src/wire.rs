@@ -188,7 +188,7 @@ formats! {
         SelfTrade, Superseded, TooManyOffers, InDoubt,
         Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
         Private, BadPass, KeyMayTrade,
-        OffersNotGranted, FeeNotGranted, OverDailyLimit, TooSmall,
+        OffersNotGranted, FeeNotGranted, OverDailyLimit, TooSmall, StaleCitation, RefusedMeanwhile,
     }
 
     #[derive(Copy)] pub enum Flag { No, Yes, NoAt(u64), YesAt(u64) }

@@ -3,16 +3,13 @@
 use crate::{Answer, Fill, GoneProof, Proven, Reply};
 use bytes::Bytes;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Digest, Extra, GroupId, Member, Millis, PeerId, PublicKey,
-    Reason, SecretKey, Tag, Topic, codec,
+    Account, ActionId, ClientId, Extra, GroupId, Member, Millis, PeerId, PublicKey, Reason,
+    SecretKey, Tag, Topic,
 };
 use std::sync::Arc;
 
 /// The default of [`Config::valid_for_ms`].
 pub const VALID_FOR_MS: Millis = 15_000;
-
-/// How far back the clients of format 2 searched for a transfer's client id.
-pub(crate) const SEARCHED_MS: Millis = 7 * 86_400_000;
 
 /// A client's settings.
 #[derive(Clone, Debug)]
@@ -91,11 +88,11 @@ pub struct Options {
     pub first_tried: Option<Millis>,
     /// Gives a replacement all of its size, whatever the old order has filled.
     pub full_size: bool,
-    /// With `admit_by`, fixes the action's id. If unset it follows from the action and its
-    /// `client_id` when `admit_by` is set too, and is otherwise random. Never give two different
-    /// actions one id: the second does not run, and may be given the first one's answer.
+    /// With `admit_by`, gives the same action the same id each time. Random if unset. Seals and the
+    /// tape show ids, so a number that can be guessed lets anyone confirm a guess at the action.
     pub number: Option<u64>,
     /// From [`crate::Core::sequence`], for an action that was called for before it is submitted.
+    /// The caller has then read its groups meanwhile, so it is signed with no wait for a height.
     pub sequence: Option<u64>,
     /// In the group's time. [`Config::valid_for_ms`] from now if unset.
     pub admit_by: Option<Millis>,
@@ -113,22 +110,6 @@ pub struct Options {
 }
 
 impl Options {
-    /// These choices, with what follows from them for `action` if it is signed at the group time `now`.
-    ///
-    /// A ledger skips a used action id without comparing the actions, so different actions under one
-    /// client id get different numbers. A named transfer with no date is dated seven days back. A
-    /// ledger refuses that only if it was of format 2 since, and so may have lost the id (O9).
-    pub fn completed(self, action: &Action, now: Millis) -> Options {
-        let Some(name) = self.client_id else { return self };
-        let number = self.number.or(self.admit_by.map(|_| {
-            let hash = Digest::of(&codec::encode(&(name, action, self.first_tried))).0;
-            u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a number"))
-        }));
-        let date =
-            matches!(action, Action::Transfer { .. }).then(|| now.saturating_sub(SEARCHED_MS));
-        Options { number, first_tried: self.first_tried.or(date), ..self }
-    }
-
     /// What the request must say of these choices.
     pub fn extras(&self) -> impl Iterator<Item = Extra> + use<> {
         self.client_id
@@ -152,7 +133,7 @@ pub enum SubmitError {
     #[error("it names no asset of this network")]
     UnknownGroup,
     #[error(
-        "the request is empty, is past a size limit, has one number twice, or pays an account that nobody can sign for"
+        "the request is empty, is past a size limit, has one action twice, or pays an account that nobody can sign for"
     )]
     Malformed,
     #[error("the signature does not verify")]
@@ -220,8 +201,7 @@ pub enum Outcome {
     /// So it placed, filled and moved nothing. A cancel-all, a switch or a change of keys leaves no
     /// answer there, and is safe to send again.
     Forgotten,
-    /// The certified answer does not fit what was signed. The id was used for another action, or
-    /// the group has more than one faulty member.
+    /// The certified answer does not fit what was signed, so the group has more than one faulty member.
     Conflict,
     /// It names offers that are gone, and their group certifies that it had none of them (M5). So
     /// it has filled nothing and never will. Its own group may never hear of it.

@@ -99,7 +99,7 @@ async fn an_old_reading_does_not_end_a_proof() {
     let (owner, now) = (trader().account(), client.time(PAYER).await.unwrap());
     let mut request = Request::new(owner, PAYER, now + 9000, Vec::new());
     request.push(1, order(PostOnly), [Extra::ClientId(7.into())]);
-    let id = request.action_id(1);
+    let id = request.id_at(0);
     {
         let ledger = &mut served.brokers().ledger;
         let answer = ledger.submit(&request)[0];
@@ -164,7 +164,7 @@ fn searches_through_more_members_than_are_kept_dial_each_once() {
 #[tokio::test]
 async fn an_offers_last_claim_is_found_with_no_other_record_of_it() {
     let served = Served::start(Manner::Honest).await;
-    let offer = Request::new(trader().account(), PAYER, START, Vec::new()).action_id(1);
+    let offer = ActionId::new(PAYER, START, &trader().account(), 1);
     let (fill, result) = (FillId { home: GroupId(0), sequence: 1 }, ClaimResult::Queued);
     let [first, second] = [1, 2].map(|place| {
         let ledger = &mut served.brokers().ledger;
@@ -185,12 +185,12 @@ async fn one_broker_cannot_make_an_order_pass_for_anothers() {
     let (owner, now) = (trader().account(), served.client.time(PAYER).await.unwrap());
     let mut request = Request::new(owner, PAYER, now + 9000, Vec::new());
     request.push(1, order(PostOnly), [Extra::ClientId(7.into())]);
-    let order = request.action_id(1);
+    let order = request.id_at(0);
     {
         let ledger = &mut served.brokers().ledger;
         ledger.submit(&request);
         ledger.commit();
-        let cause = CloseCause::Cancel(request.action_id(2));
+        let cause = CloseCause::Cancel(request.id_for(2, &Action::Cancel { order }, []));
         ledger.say(PAYER, Record::Closed(Closed { order, owner, cause, filled: 0, released: 4 }));
         ledger.commit();
     }

@@ -216,8 +216,7 @@ fn a_certified_fill_past_the_limit_is_not_believed() {
 #[test]
 fn a_fixed_id_gets_the_first_answer_again_but_not_for_another_action() {
     let mut world = World::new(&[0], 10 * MS);
-    let options =
-        Options { client_id: Some(5.into()), admit_by: Some(START + 9000), ..Options::default() };
+    let options = Options { number: Some(5), admit_by: Some(START + 9000), ..Options::default() };
     let trader = world.trader.clone();
     let id = world.send(&trader, order(Gtc), options);
     assert_eq!(
@@ -230,14 +229,54 @@ fn a_fixed_id_gets_the_first_answer_again_but_not_for_another_action() {
     world.run(50);
     assert_eq!(answer(&world, id).at, first);
     let other = Action::Place(Order::new(Limit { lots: 5, ..LIMIT }, Gtc));
-    assert_ne!(world.send(&trader, other.clone(), options), id);
+    let second = world.send(&trader, other, options);
+    world.run(50);
+    assert!(second != id && answer(&world, second).at != first);
+}
 
-    let options = Options { number: Some(5), ..options };
-    let id = world.send(&trader, order(Gtc), options);
-    world.run(50);
-    world.send(&trader, other, options);
-    world.run(50);
-    assert!(matches!(world.outcomes[&id], Outcome::Conflict));
+/// The height that a new order cites, and how long it takes to be answered.
+fn cited_and_wait(world: &mut World) -> (Height, Micros) {
+    let (began, id) = (world.clock, world.place(PostOnly));
+    while !world.outcomes.contains_key(&id) {
+        world.run(1);
+    }
+    (world.brokers.ledger.requests.last().unwrap().seen.of(id.group), world.clock - began)
+}
+
+#[test]
+fn an_order_waits_for_a_height_only_if_its_group_has_not_been_heard_lately() {
+    let mut world = World::cold(&[0], 10 * MS);
+    let [cold, warm] = [(); 2].map(|()| cited_and_wait(&mut world));
+    assert!(cold.0 > 0 && warm.0 > cold.0 && warm.1 < cold.1, "{cold:?} {warm:?}");
+    world.run(130_000);
+    let idle = cited_and_wait(&mut world);
+    assert!(idle.0 > warm.0 + 1 && idle.1 > warm.1, "{idle:?}");
+    world.run(130_000);
+    world.core.refresh_heights(world.now());
+    world.is_stirred = true;
+    world.run(100);
+    assert_eq!(cited_and_wait(&mut world).1, warm.1);
+}
+
+#[test]
+fn an_order_for_which_no_height_comes_still_has_an_outcome() {
+    let mut world = World::cold(&[0], 10 * MS);
+    world.brokers.outage = true;
+    let order = world.place(PostOnly);
+    world.run(20_000);
+    world.brokers.outage = false;
+    world.run(10_000);
+    assert!(matches!(world.outcomes[&order], Outcome::NeverRan { .. }));
+}
+
+#[test]
+fn a_cancel_waits_for_no_height() {
+    let mut world = World::cold(&[0], 10 * MS);
+    let (trader, order) =
+        (world.trader.clone(), ActionId::new(GroupId(1), START, &rival().owner, 1));
+    world.send(&trader, Action::Cancel { order }, Options::default());
+    world.run(8);
+    assert_eq!(world.brokers.ledger.requests.len(), 1);
 }
 
 #[test]

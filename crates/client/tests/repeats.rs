@@ -70,7 +70,8 @@ fn a_late_repeat_of_a_cancel_is_found_past_the_first_page_of_its_orders_records(
         let claimed = Claimed { offer, place, previous: None, fill, result };
         world.brokers.ledger.say(offer.group, Record::Claimed(claimed));
     }
-    let id = ActionId::new(offer.group, START + 9000, &owner, 1);
+    let request = Request::new(owner, offer.group, START + 9000, Vec::new());
+    let id = request.id_for(1, &Action::Cancel { order: offer }, []);
     let closed =
         Closed { order: offer, owner, cause: CloseCause::Cancel(id), filled: 0, released: 4 };
     let at = world.brokers.ledger.say(offer.group, Record::Closed(closed));
@@ -166,8 +167,15 @@ async fn a_transfer_from_before_an_upgrade_is_not_paid_again_even_if_history_is_
         |options| client.act(&trader, Action::Transfer { to: rival().owner, amount: 5 }, options);
     let named = |id: u64| Options { client_id: Some(id.into()), ..Options::in_group(GroupId(0)) };
     // As format 2 left it: numbered by its client id, which the ledger does not hold.
-    let first = pay(Options { number: Some(77), ..Options::in_group(GroupId(0)) }).await.unwrap();
-    served.brokers().ledger.knows_ids_from = START - 60_000;
+    let transfer = vec![(77, Action::Transfer { to: rival().owner, amount: 5 })];
+    let old = Request::new(trader.account(), GroupId(0), START + 9000, transfer);
+    let old =
+        Request { form: Form::Older, ..old }.sign(client.genesis().id(), &fixture::trader_key(0));
+    let first = client.send_signed(old.into()).await.unwrap().remove(0).answer().await.unwrap();
+    // The retry comes a month later.
+    served.brokers().ledger.knows_ids_from = START + 60_000;
+    served.brokers().ledger.time += 30 * 86_400_000;
+    client.balance(GroupId(0), trader.account()).await.unwrap();
 
     let again = pay(named(77)).await.unwrap();
     assert_eq!((again.id, again.is_repeat), (first.id, true));
@@ -178,7 +186,7 @@ async fn a_transfer_from_before_an_upgrade_is_not_paid_again_even_if_history_is_
         matches!(unknown, Err(Error::Refused { reason: Reason::RetryTooOld, .. })),
         "{unknown:?}"
     );
-    pay(Options { first_tried: Some(START), ..named(79) }).await.unwrap();
+    pay(Options { first_tried: Some(START + 60_000), ..named(79) }).await.unwrap();
 }
 
 /// The outcome of a retry that is refused while the first try is held up, and that try's id.
@@ -199,10 +207,10 @@ async fn refused_retry(first_arrives: bool) -> (Result<Answer, Error>, ActionId)
     tokio::time::sleep(Duration::from_secs(1)).await;
     {
         let mut brokers = served.brokers();
-        (brokers.outage, brokers.ledger.refuses_next) = (false, true);
+        (brokers.outage, brokers.ledger.refuses_next) = (false, Some(Reason::WouldTake));
     }
     let release = async {
-        while served.brokers().ledger.refuses_next {
+        while served.brokers().ledger.refuses_next.is_some() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         tokio::time::sleep(Duration::from_millis(300)).await;
@@ -214,7 +222,7 @@ async fn refused_retry(first_arrives: bool) -> (Result<Answer, Error>, ActionId)
             ledger.time = admit_by + 1;
         }
     };
-    (tokio::join!(client.act(&trader, order(PostOnly), named), release).0, first.action_id(1))
+    (tokio::join!(client.act(&trader, order(PostOnly), named), release).0, first.id_at(0))
 }
 
 #[tokio::test]
@@ -246,11 +254,30 @@ fn a_large_repeat_needs_few_fetches() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "may still run")]
-async fn known_issue_a_retry_whose_first_try_is_forgotten_is_told_that_it_may_still_run() {
+async fn a_retry_whose_first_try_is_forgotten_gets_its_answer_from_history() {
     let served = Served::start(Manner::Honest).await;
     let trader = Trader::new(fixture::trader_key(0));
     let first = served.client.place(&trader, Order::new(LIMIT, PostOnly)).await.unwrap().id;
     let told = served.client.first_answer(first, Fate::Forgotten).await;
-    assert!(!matches!(told, Err(Error::Unresolved(_))), "it may still run");
+    assert_eq!(told.map(|answer| (answer.id, answer.is_repeat)).ok(), Some((first, true)));
+}
+
+#[tokio::test]
+async fn an_action_is_signed_again_only_if_it_lacked_nothing_but_a_citation() {
+    let served = Served::start(Manner::Honest).await;
+    let trader = Trader::new(fixture::trader_key(0));
+    let [arm, disarm] = [Some(9000), None].map(|after_ms| Action::CancelAllAfter { after_ms });
+    for (action, reason, runs) in [
+        (order(PostOnly), Reason::StaleCitation, true),
+        (order(PostOnly), Reason::RefusedMeanwhile, false),
+        (order(PostOnly), Reason::Stopped, false),
+        (arm, Reason::Superseded, true),
+        (disarm, Reason::Superseded, false),
+    ] {
+        served.brokers().ledger.refuses_next = Some(reason);
+        let result = served.client.act(&trader, action, Options::in_group(GroupId(1))).await;
+        let is_signed_again =
+            !matches!(result, Err(Error::Refused { reason: it, .. }) if it == reason);
+        assert_eq!(is_signed_again, runs, "{reason:?}: {result:?}");
+    }
 }

@@ -129,11 +129,12 @@ fn requests(genesis: &Genesis) -> Value {
     let place = vec![Action::Place(Order::new(LIMIT, TimeInForce::Ioc))];
     let sweep =
         vec![Action::Sweep { legs: vec![SweepLeg { limit: LIMIT, offers: vec![order] }], fee }];
-    let vector = |(trader, actions, stamp, extras, seen): (u64, Vec<Action>, _, _, Seen)| {
+    let vector = |form, (trader, actions, stamp, extras, seen): (u64, Vec<Action>, _, _, Seen)| {
         let (key, owner) = (fixture::trader_key(trader), party(0, 1).owner);
         let (signer, actions) =
             (Some(key.public()).filter(|key| *key != owner), (1..).zip(actions).collect());
         let signed = Request {
+            form,
             signer,
             stamp,
             seen,
@@ -162,7 +163,8 @@ fn requests(genesis: &Genesis) -> Value {
     ];
     let plain = [(0, place.clone()), (2, place), (0, batch), (0, sweep)]
         .map(|(trader, actions)| (trader, actions, None, Vec::new(), Seen::default()));
-    plain.into_iter().chain(stamped).map(vector).collect()
+    let older = plain.into_iter().chain(stamped.clone()).map(|it| vector(Form::Older, it));
+    older.chain(stamped.map(|it| vector(Form::Fifth, it))).collect()
 }
 
 fn records() -> Vec<Record> {

@@ -40,7 +40,7 @@ pub fn sweep(genesis: &Genesis, legs: &[(u16, u16)], lots: u64) -> Open {
         0,
         vec![(1, Action::Sweep { legs: wanted, fee: None })],
     );
-    let claimant = Party { order: request.action_id(1), owner: request.owner };
+    let claimant = Party { order: request.id_at(0), owner: request.owner };
     let kind = FillKind::Star(Arc::new(request.sign(genesis.id(), &key)));
     Open::new(kind, limits().map(|limit| leg(claimant, limit)).collect())
 }

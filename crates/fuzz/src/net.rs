@@ -79,6 +79,9 @@ impl Net {
         disclosures: BTreeMap<PeerId, Disclosure>,
     ) -> Net {
         let config = Config { brokers: brokers.to_vec(), ..Config::default() };
+        let mut client = Core::new(genesis.clone(), config, [7; 32]);
+        // It is as old as the network, which has made no commit.
+        genesis.groups().for_each(|group| client.assume_height(Now::default(), group, 0));
         let mut net = Net {
             peers: Vec::new(),
             disks: genesis.peers().map(|_| MemoryDisk::default()).collect(),
@@ -86,7 +89,7 @@ impl Net {
             stuck_disks: BTreeSet::new(),
             absent_archives: BTreeSet::new(),
             halts: Vec::new(),
-            client: Core::new(genesis.clone(), config, [7; 32]),
+            client,
             events: Vec::new(),
             heard: BTreeMap::new(),
             tap: Box::new(|_, frame| vec![frame]),

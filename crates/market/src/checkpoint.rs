@@ -5,6 +5,7 @@ use crate::accounts::directory::Directory;
 use crate::actions::{Actions, SavedActions};
 use crate::book::offers::{Offers, SavedOffers, Stored};
 use crate::bounds::Room;
+use crate::citations::Citations;
 use crate::claims::Claims;
 use crate::clocks::Clocks;
 use crate::context::Context;
@@ -54,7 +55,6 @@ pub enum Section {
     Waiters,
     Salts,
     Tries(Millis),
-    OldStops(Millis),
 }
 
 /// The chunks of a section that holds one value.
@@ -124,6 +124,7 @@ pub(crate) fn read_bucket<T: Keyed + DeserializeOwned, const SPAN: Millis>(
 struct Head {
     now: Millis,
     rules: Option<Rules>,
+    citations: Citations,
     clocks: Clocks,
     engine: State,
     waits: SavedWaits,
@@ -147,6 +148,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
     let head = Head {
         now: ledger.cx.now,
         rules: ledger.cx.rules,
+        citations: ledger.cx.citations.clone(),
         clocks: ledger.cx.clocks.clone(),
         engine: ledger.cx.engine.state().clone(),
         waits: ledger.cx.waits.save(),
@@ -232,6 +234,7 @@ impl Parts {
             room: Room::of(genesis),
             now: head.now,
             rules: head.rules,
+            citations: head.citations,
             clocks: head.clocks,
             engine: Engine::restore(genesis.clone(), *group, head.engine),
             waits: Waits::restore(head.waits),

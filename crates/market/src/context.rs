@@ -4,13 +4,14 @@
 use crate::accounts::stops::Signing;
 use crate::actions::Verdict;
 use crate::bounds::Room;
+use crate::citations::Citations;
 use crate::clocks::Clocks;
 use crate::money;
 use crate::waits::Waits;
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Action, ActionId, Atoms, Fee, Genesis, GroupId, Input, Leg, Limit, Lots, Market, MarketId,
-    Millis, Open, Output, Party, Reason, Request, Rules, Side, participants,
+    Action, ActionId, Atoms, Fee, Form, Genesis, GroupId, Input, Leg, Limit, Lots, Market,
+    MarketId, Millis, Open, Output, Party, Reason, Request, Rules, Side, limits, participants,
 };
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ pub struct Context {
     pub now: Millis,
     /// The rules that history last named. A new or imported ledger has yet to name these (V1).
     pub rules: Option<Rules>,
+    pub citations: Citations,
     pub clocks: Clocks,
     pub engine: Engine,
     pub waits: Waits,
@@ -99,9 +101,9 @@ impl Context {
         Leg { claimant, limit, offers, escrowed_at: self.now, post_only: false }
     }
 
-    /// How long after it was signed a request may still be admitted.
-    pub fn longest_validity(&self) -> Millis {
-        self.genesis.timings.admit_window_ms.saturating_mul(2)
+    /// For how much of the group's uptime a citation is recent (O8).
+    pub fn citation_life(&self) -> Millis {
+        self.genesis.timings.admit_window_ms.saturating_mul(2).max(limits::CITATION_MS)
     }
 
     pub fn is_in_window(&self, admit_by: u64) -> bool {
@@ -109,13 +111,21 @@ impl Context {
         ahead.is_some_and(|ahead| ahead <= self.genesis.timings.admit_window_ms)
     }
 
-    /// What `request` shows of when it was signed. One that could outlast the memory of a stop is refused.
-    pub fn signing(&self, request: &Request, out: &Output) -> Result<Signing, Reason> {
-        let stamp = request.stamp.ok_or(Reason::Unstamped)?;
-        if request.admit_by.saturating_sub(stamp.time) > self.longest_validity() {
-            return Err(Reason::Malformed);
+    /// What `request` shows of when it was signed. If the action at `position` must cite a commit, that
+    /// has to be one which this group has made.
+    pub fn signing(
+        &self,
+        (request, position): (&Request, usize),
+        out: &Output,
+    ) -> Result<Signing, Reason> {
+        let cites = request.seen.get(self.group).is_some_and(|seen| seen < out.height());
+        if request.form != Form::Fifth {
+            Err(Reason::Unstamped)
+        } else if !cites && request.must_cite(position) {
+            Err(Reason::StaleCitation)
+        } else {
+            Ok(Signing::of(request, self.group, out.height()))
         }
-        Ok(Signing::of(request, self.group, out.height()))
     }
 
     /// The last time at which this group funds an attempt at another group's sweep, unless that

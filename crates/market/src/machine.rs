@@ -95,6 +95,7 @@ impl Exchange {
     /// Phase 1.
     fn begin(&mut self, inputs: &[(Seat, &Input)], out: &mut Output) {
         self.cx.now = out.time();
+        self.cx.citations.begin_commit((out.time(), out.height()), self.cx.citation_life());
         let is_private =
             self.cx.genesis.guards_accounts() && !self.members.disclosures().is_public();
         if is_private {

@@ -276,7 +276,7 @@ fn j1_another_key_can_neither_draw_out_a_seals_parts_nor_speak_for_its_trader() 
 fn j4_the_largest_requests_keep_their_places_if_their_seals_took_the_slots() {
     let mut group = Group::honest();
     let limit = Limit { market: MarketId(0), side: Side::Buy, price: 1, lots: 1 };
-    let leg = SweepLeg { limit, offers: vec![group.stamped(0).action_id(0); 4] };
+    let leg = SweepLeg { limit, offers: vec![group.stamped(0).id_at(0); 4] };
     let sweep = vec![(1, Action::Sweep { legs: vec![leg; limits::MAX_LEGS], fee: None })];
     let order = Action::Place(Order::new(limit, TimeInForce::Ioc));
     let orders = (0..).zip(vec![order; limits::MAX_ACTIONS]).collect();

@@ -19,7 +19,7 @@ fn request(owner: Account, offer: u64) -> Request {
 
 fn records(owner: Account, offer: u64) -> [Record; 4] {
     let old = offer.saturating_sub(LIFETIME * OFFERS_PER_COMMIT);
-    let [id, order] = [offer, old].map(|offer| request(owner, offer).action_id(offer));
+    let [id, order] = [offer, old].map(|offer| request(owner, offer).id_at(0));
     let signed = SignedRequest { request: request(owner, offer), signature: Signature([0; 64]) };
     let (cause, named_until) = (CloseCause::CancelAll, 0);
     [
@@ -52,7 +52,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let offers = commits.saturating_sub(LIFETIME) * OFFERS_PER_COMMIT;
     let search = |hundredth: u64| {
         let (offer, started) = (1 + offers * hundredth / 100, Instant::now());
-        let mention = Mention::Order(request(owner, offer).action_id(offer));
+        let mention = Mention::Order(request(owner, offer).id_at(0));
         assert!(
             index.read(mention, 1, u32::MAX).is_some_and(|found| found.len() >= 2),
             "its receipt and its close"

@@ -33,6 +33,10 @@ impl Extra {
 pub struct Extras<'a>(pub(crate) &'a [(u8, Extra)]);
 
 impl<'a> Extras<'a> {
+    pub fn iter(self) -> impl Iterator<Item = &'a Extra> {
+        self.0.iter().map(|(_, extra)| extra)
+    }
+
     pub fn client_id(self) -> Option<&'a ClientId> {
         self.0.iter().find_map(|(_, extra)| match extra {
             Extra::ClientId(id) => Some(id),

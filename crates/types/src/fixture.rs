@@ -76,11 +76,13 @@ pub fn small_network(groups: u16, traders: u32, amount: u64) -> (Arc<Genesis>, A
     (Arc::new(genesis.expect("the supply fits")), Arc::new(opening))
 }
 
-/// `request` as a session would stamp it that numbers its actions in order, and has read nothing.
+/// `request` as a session would stamp it that numbers its actions in order. It cites the time
+/// before its group's first commit, which is recent for four minutes.
 pub fn stamped(request: crate::Request) -> crate::Request {
     let sequence = request.actions.first().map_or(0, |(number, _)| *number);
     let stamp = crate::Stamp { time: request.admit_by, session: 0, sequence };
-    crate::Request { stamp: Some(stamp), ..request }
+    let seen = [(request.group, 0)].into_iter().collect();
+    crate::Request { stamp: Some(stamp), seen, ..request }
 }
 
 /// Signs `records` as the first three members of a test network's group.

@@ -1,6 +1,6 @@
 //! Names and units.
 
-use crate::{PublicKey, codec::byte_string, crypto::keyed_hashes};
+use crate::{PublicKey, codec::byte_string};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -90,7 +90,7 @@ impl PeerId {
 }
 
 byte_string!(
-    /// The part of an [`ActionId`] that follows from the owner and its client id.
+    /// The part of an [`ActionId`] that follows from the action, its number and its owner.
     Tag,
     16
 );
@@ -107,33 +107,25 @@ pub struct ActionId {
 }
 
 impl ActionId {
-    /// The id of `owner`'s action with this client id.
-    pub fn new(group: GroupId, admit_by: Millis, owner: &Account, client_id: u64) -> ActionId {
-        let hash = blake3::keyed_hash(TAG_KEY, &name(owner, client_id));
+    /// The id of `owner`'s action with this number, in a request of an [older form](crate::Form).
+    pub fn new(group: GroupId, admit_by: Millis, owner: &Account, number: u64) -> ActionId {
+        let hash = blake3::keyed_hash(TAG_KEY, &name(owner, number));
         ActionId { admit_by, group, tag: Tag::of(hash.as_bytes()) }
     }
 }
 
 const TAG_KEY: &[u8; 32] = b"harbourline/1 action id.........";
 
-fn name(owner: &Account, client_id: u64) -> [u8; 40] {
+fn name(owner: &Account, number: u64) -> [u8; 40] {
     let mut name = [0; 40];
     name[..32].copy_from_slice(&owner.0);
-    name[32..].copy_from_slice(&client_id.to_le_bytes());
+    name[32..].copy_from_slice(&number.to_le_bytes());
     name
 }
 
 impl Tag {
-    fn of(hash: &[u8; 32]) -> Tag {
+    pub(crate) fn of(hash: &[u8; 32]) -> Tag {
         Tag(*hash.first_chunk().expect("a hash is longer than a tag"))
-    }
-
-    /// The tags for these owners' client ids, several times quicker than one by one.
-    pub(crate) fn all(named: impl Iterator<Item = (Account, u64)>) -> impl Iterator<Item = Tag> {
-        let names: Vec<_> = named.map(|(owner, client_id)| name(&owner, client_id)).collect();
-        let mut hashes = Vec::new();
-        keyed_hashes(TAG_KEY, names.iter().map(|name| &name[..]), &mut hashes);
-        hashes.into_iter().map(|hash| Tag::of(&hash.0))
     }
 }
 

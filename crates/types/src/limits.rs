@@ -63,3 +63,6 @@ pub const MAX_SEALED_BYTES: usize = 128 << 10;
 
 /// Fills that a cancel-all's answer lists.
 pub const MAX_FINISHED: usize = 4_096;
+
+/// A citation is recent for at least this long after the commit that follows it (O8).
+pub const CITATION_MS: crate::Millis = 240_000;

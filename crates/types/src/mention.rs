@@ -1,6 +1,6 @@
 //! What history can be searched for (K8).
 
-use crate::{Action, ActionId, FillId, GroupId, Party, Record, Step, Trade};
+use crate::{ActionId, FillId, GroupId, Party, Record, Step, Trade};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,9 +48,9 @@ impl Record {
         };
         match self {
             Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } => {
-                for (number, action) in &signed.request.actions {
-                    if let Action::Place(_) | Action::Take { .. } | Action::Sweep { .. } = action {
-                        order(signed.request.action_id(*number));
+                for (position, (_, action)) in signed.request.actions.iter().enumerate() {
+                    if action.is_order() {
+                        order(signed.request.id_at(position));
                     }
                 }
             }

@@ -68,7 +68,9 @@ pub enum Reason {
     CatchingUp,
     #[error("the order would have traded with its owner's own")]
     SelfTrade,
-    #[error("a later request has already changed this setting, or been tried under this client id")]
+    #[error(
+        "this setting was changed by a later request, or by one that the signer had not heard of"
+    )]
     Superseded,
     #[error("filling all of it would take more offers than one fill may")]
     TooManyOffers,
@@ -87,12 +89,12 @@ pub enum Reason {
     DiskFull,
     #[error("the group's free room is used up, and the free balance does not cover the bond")]
     BondNeeded,
-    #[error("the request has no stamp: upgrade the program that signed it")]
+    #[error("the request has an old form: upgrade the program that signed it")]
     Unstamped,
     #[error("the named offer is on the same side, or in another market")]
     WrongOffer,
     #[error(
-        "the first try is too old, or dated too far ahead, for the ledger to know whether it ran; see the account's history"
+        "the first try is too old, has no date or is dated too far ahead, so the ledger cannot know whether it ran; see the account's history"
     )]
     RetryTooOld,
     /// Only peers say this and the next.
@@ -112,4 +114,12 @@ pub enum Reason {
         "the issuer has had too many withdrawals as small as this today: withdraw more, or try tomorrow"
     )]
     TooSmall,
+    #[error(
+        "the request cites no height of its group, or one that is too old: read the group, and sign again with that height"
+    )]
+    StaleCitation,
+    #[error(
+        "another try under this client id was refused, and the signer had not heard of that; none has run, so sign it again if it is still wanted"
+    )]
+    RefusedMeanwhile,
 }

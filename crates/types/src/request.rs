@@ -1,8 +1,8 @@
 //! What a trader signs (O1).
 
 use crate::{
-    Account, ActionId, Atoms, Cover, Digest, Domain, Extra, Extras, Genesis, GroupId, Lots,
-    MarketId, Millis, NetworkId, PublicKey, SecretKey, Seen, Signature, Stamp, Tag, Ticks, limits,
+    Account, ActionId, Atoms, Cover, Domain, Extra, Extras, Genesis, GroupId, Lots, MarketId,
+    Millis, NetworkId, PublicKey, SecretKey, Seen, Signature, Stamp, Ticks, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -170,6 +170,11 @@ impl Action {
         matches!(self, Cancel { .. } | CancelAll { .. } | CancelAllAfter { .. } | RevokeKey { .. })
     }
 
+    /// Whether it is an order, a take or a sweep.
+    pub fn is_order(&self) -> bool {
+        matches!(self, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. })
+    }
+
     /// Whether it can only take, and never rests. A broker seals such an action.
     pub fn only_takes(&self) -> bool {
         match self {
@@ -189,18 +194,29 @@ impl Action {
     }
 }
 
+/// Which of the encodings a request has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Form {
+    /// The only one that is admitted. It has a stamp.
+    Fifth,
+    /// One of the four that history holds. An id follows from its action's number alone.
+    Older,
+}
+
 /// One or more actions for one group, under one signature. Each is admitted at most once, in
 /// order, and succeeds or fails by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
+    pub form: Form,
     pub owner: Account,
     /// A trading key that signs in the owner's place.
     pub signer: Option<PublicKey>,
     pub group: GroupId,
     pub admit_by: Millis,
-    /// Each with the number that its id is made from.
+    /// Each with a number that sets it apart from the same action signed again. Seals and the tape
+    /// show ids, so one that can be guessed lets anyone confirm a guess at the action and its owner.
     pub actions: Vec<(u64, Action)>,
-    /// A request with none is refused. History from format 1 has them.
+    /// Only history from format 1 has requests with none.
     pub stamp: Option<Stamp>,
     /// It needs a stamp.
     pub seen: Seen,
@@ -211,15 +227,16 @@ pub struct Request {
 }
 
 impl Request {
-    /// A request for its owner to sign, with no stamp so far.
+    /// A request for its owner to sign. So far it has a blank stamp, and cites nothing.
     pub fn new(
         owner: Account,
         group: GroupId,
         admit_by: Millis,
         actions: Vec<(u64, Action)>,
     ) -> Request {
-        let (signer, stamp, seen, extras, cover) = Default::default();
-        Request { owner, signer, group, admit_by, actions, stamp, seen, extras, cover }
+        let (form, stamp) = (Form::Fifth, Some(Stamp::default()));
+        let (signer, seen, extras, cover) = Default::default();
+        Request { form, owner, signer, group, admit_by, actions, stamp, seen, extras, cover }
     }
 
     /// The groups whose stops can end it, and whose heights it should cite: its own, and those that
@@ -233,6 +250,19 @@ impl Request {
     pub fn extras_of(&self, position: usize) -> Extras<'_> {
         let before = |position| self.extras.partition_point(|(at, _)| usize::from(*at) < position);
         Extras(self.extras.get(before(position)..before(position + 1)).unwrap_or_default())
+    }
+
+    /// Whether the action at `position` must cite a recent commit: an order, so that it cannot outlast
+    /// the memory of a stop, or a try under a client id, that of a refusal (O8, O9).
+    pub fn must_be_fresh(&self, position: usize) -> bool {
+        let action = &self.actions[position].1;
+        action.is_order()
+            || self.extras_of(position).client_id().is_some() && !action.is_protective()
+    }
+
+    /// Whether the action at `position` is refused if the request cites nothing of its group.
+    pub fn must_cite(&self, position: usize) -> bool {
+        self.must_be_fresh(position) || self.actions[position].1.reverses()
     }
 
     /// Adds an action with its extras. The request must have room.
@@ -256,37 +286,6 @@ impl Request {
         self.signer.unwrap_or(self.owner)
     }
 
-    /// The id of this request's action with `number`. A trading key has ids of its own, so a
-    /// stranger who signs in the owner's name cannot use up one of the owner's.
-    pub fn action_id(&self, number: u64) -> ActionId {
-        ActionId::new(self.group, self.admit_by, &self.namer(), number)
-    }
-
-    /// Whose ids and client ids the actions have.
-    pub fn namer(&self) -> Account {
-        Request::namer_of(&self.owner, self.signer.as_ref())
-    }
-
-    pub fn namer_of(owner: &Account, signer: Option<&PublicKey>) -> Account {
-        signer.map_or(*owner, |signer| PublicKey(Digest::of([owner.0, signer.0].as_flattened()).0))
-    }
-
-    /// The ids of all these requests' actions, in order. Many are hashed at once.
-    pub fn ids<'a>(requests: impl Iterator<Item = &'a Request> + Clone) -> Vec<ActionId> {
-        let tags = Tag::all(requests.clone().flat_map(|request| {
-            let namer = request.namer();
-            request.actions.iter().map(move |(number, _)| (namer, *number))
-        }));
-        let each = requests.flat_map(|request| std::iter::repeat_n(request, request.actions.len()));
-        let id = |(tag, r): (Tag, &Request)| ActionId { admit_by: r.admit_by, group: r.group, tag };
-        tags.zip(each).map(id).collect()
-    }
-
-    /// The actions with their ids.
-    pub fn identified(&self) -> impl Iterator<Item = (ActionId, &Action)> {
-        self.actions.iter().map(|(number, action)| (self.action_id(*number), action))
-    }
-
     /// Whether all its actions [are protective](Action::is_protective).
     pub fn is_protective(&self) -> bool {
         self.actions.iter().all(|(_, action)| action.is_protective())
@@ -307,7 +306,11 @@ impl Request {
             && self.actions.iter().all(fits)
             && self.extras_fit()
             && self.seen.within_limits()
-            && (self.stamp.is_some() || (self.seen.is_empty() && self.cover.is_none()))
+            && (self.stamp.is_some() || self.fits_first_form())
+    }
+
+    fn fits_first_form(&self) -> bool {
+        self.form == Form::Older && self.seen.is_empty() && self.cover.is_none()
     }
 
     fn extras_fit(&self) -> bool {

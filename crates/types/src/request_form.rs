@@ -1,26 +1,41 @@
-//! The four encodings of a [`Request`]. The first starts with the owner's key, and so with its
+//! The encodings of a [`Request`]. The first starts with the owner's key, and so with its
 //! length. The others have a mark there, which is a shorter string of bytes.
 
-use crate::{PublicKey, Request};
+use crate::{Form, PublicKey, Request};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::{SerializeStruct, Serializer};
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The fields of the fourth form, with its mark.
+/// The fields of a covered request, with its mark.
 const MOST_FIELDS: usize = 10;
 /// The marks of the form that adds the stamp and extras, of the one that also cites heights, and of
 /// the one that was signed together with its seal.
 const STAMPED: &[u8] = &[];
 const CITING: &[u8] = &[3];
 const COVERED: &[u8] = &[4];
+/// The marks of the fifth form, by itself and signed with its seal. It has the fields of the third.
+const FIFTH: &[u8] = &[5];
+const FIFTH_COVERED: &[u8] = &[6];
+
+impl Request {
+    /// `None` for the first form.
+    fn mark(&self) -> Option<&'static [u8]> {
+        self.stamp.map(|_| match (self.form, self.cover) {
+            (Form::Fifth, None) => FIFTH,
+            (Form::Fifth, Some(_)) => FIFTH_COVERED,
+            (Form::Older, Some(_)) => COVERED,
+            (Form::Older, None) if self.seen.is_empty() => STAMPED,
+            (Form::Older, None) => CITING,
+        })
+    }
+}
 
 impl Serialize for Request {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let is_marked = self.stamp.is_some() && !to.is_human_readable();
+        let mark = self.mark().filter(|_| !to.is_human_readable());
         let mut fields = to.serialize_struct("Request", MOST_FIELDS)?;
-        if is_marked {
-            let uncovered = if self.seen.is_empty() { STAMPED } else { CITING };
-            fields.serialize_field("mark", self.cover.map_or(uncovered, |_| COVERED))?;
+        if let Some(mark) = mark {
+            fields.serialize_field("mark", mark)?;
         }
         fields.serialize_field("owner", &self.owner)?;
         fields.serialize_field("signer", &self.signer)?;
@@ -30,7 +45,7 @@ impl Serialize for Request {
         if let Some(stamp) = &self.stamp {
             fields.serialize_field("stamp", stamp)?;
             fields.serialize_field("extras", &self.extras)?;
-            if !self.seen.is_empty() || self.cover.is_some() {
+            if self.mark() != Some(STAMPED) {
                 fields.serialize_field("seen", &self.seen)?;
             }
             if let Some(cover) = &self.cover {
@@ -64,24 +79,27 @@ impl<'de> Visitor<'de> for AnyForm {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Request, A::Error> {
         let first: &[u8] = next(&mut fields)?;
-        let owner = match first {
-            STAMPED | CITING | COVERED => next(&mut fields)?,
-            key => PublicKey(key.try_into().map_err(A::Error::custom)?),
+        let is_marked = matches!(first, STAMPED | CITING | COVERED | FIFTH | FIFTH_COVERED);
+        let owner = match is_marked {
+            true => next(&mut fields)?,
+            false => PublicKey(first.try_into().map_err(A::Error::custom)?),
         };
+        let form = if matches!(first, FIFTH | FIFTH_COVERED) { Form::Fifth } else { Form::Older };
         let (signer, group, admit_by, actions) = next(&mut fields)?;
-        let mut request = Request { signer, ..Request::new(owner, group, admit_by, actions) };
-        if matches!(first, STAMPED | CITING | COVERED) {
+        let mut request =
+            Request { form, signer, stamp: None, ..Request::new(owner, group, admit_by, actions) };
+        if is_marked {
             (request.stamp, request.extras) = (Some(next(&mut fields)?), next(&mut fields)?);
         }
-        if first == CITING {
+        if is_marked && first != STAMPED {
             request.seen = next(&mut fields)?;
-            // A request has one encoding, since its signature is checked against that.
-            if request.seen.is_empty() {
-                return Err(A::Error::custom("a request of the third form cites no height"));
-            }
         }
-        if first == COVERED {
-            (request.seen, request.cover) = (next(&mut fields)?, Some(next(&mut fields)?));
+        // A request has one encoding, since its signature is checked against that.
+        if first == CITING && request.seen.is_empty() {
+            return Err(A::Error::custom("a request of the third form cites no height"));
+        }
+        if matches!(first, COVERED | FIFTH_COVERED) {
+            request.cover = Some(next(&mut fields)?);
         }
         Ok(request)
     }
@@ -93,7 +111,8 @@ mod tests {
 
     fn plain() -> Request {
         let actions = vec![(7, Action::CancelAll { market: None }); 2];
-        Request::new(PublicKey([9; 32]), GroupId(1), 5, actions)
+        let request = Request::new(PublicKey([9; 32]), GroupId(1), 5, actions);
+        Request { form: Form::Older, stamp: None, ..request }
     }
 
     fn stamped(extras: Vec<(u8, Extra)>) -> Request {
@@ -109,7 +128,16 @@ mod tests {
         let third = |seen: &[u8]| [&[1, 3], &new[1..], seen].concat();
         assert!(codec::decode::<Request>(&third(&[0])).is_err());
         assert!(!codec::decode::<Request>(&third(&[2, 1, 9, 1, 8])).unwrap().within_limits());
-        for (request, bytes) in [(citing, third(&[1, 1, 9])), (plain(), old), (named, new)] {
+        let fifth = Request { form: Form::Fifth, ..named.clone() };
+        let cover = Some(Cover { envelope: Tag([1; 16]), salt: Tag([2; 16]) });
+        let covered = [&[1, 6], &new[1..], &[0, 16], &[1; 16], &[16], &[2; 16]].concat();
+        for (request, bytes) in [
+            (Request { cover, ..fifth.clone() }, covered),
+            (fifth, [&[1, 5], &new[1..], &[0]].concat()),
+            (citing, third(&[1, 1, 9])),
+            (plain(), old),
+            (named, new),
+        ] {
             assert_eq!(codec::encode(&request), bytes);
             assert_eq!(codec::decode::<Request>(&bytes).unwrap(), request);
             assert!(codec::decode::<Request>(&bytes[..bytes.len() - 1]).is_err());

@@ -6,34 +6,15 @@ use smallvec::SmallVec;
 
 /// The moment of signing. One session's requests are ordered by `sequence`. A request of another
 /// session is known to follow something only if it has [`Seen`] that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
-    /// The group's time, as far as the signer knows it to have come.
+    /// The group's time, as far as the signer knows it to have come. It has no say in whether an
+    /// action runs.
     pub time: Millis,
     /// Drawn at random by each client when it starts.
     pub session: u32,
     /// Never falls in a session, and rises with each of its cancel-alls and settings.
     pub sequence: u64,
-}
-
-/// How far a commit's time, which is that of its blocks, may trail a true stamp.
-const TRAILS_BY_MS: Millis = 1_000;
-
-impl Stamp {
-    /// The time that a commit at `now` takes it to have. A signer whose clock is far ahead must not
-    /// shut out those who sign after it.
-    pub fn time_seen_at(&self, now: Millis) -> Millis {
-        if self.time.saturating_sub(now) <= TRAILS_BY_MS { self.time } else { now }
-    }
-
-    /// Whether this was signed before `other`.
-    pub fn precedes(&self, other: &Stamp) -> bool {
-        if self.session == other.session {
-            self.sequence < other.sequence
-        } else {
-            self.time < other.time
-        }
-    }
 }
 
 /// The height of the newest certified header that a signer has seen of each group that pays. What
@@ -44,7 +25,11 @@ pub struct Seen(SmallVec<[(GroupId, Height); 1]>);
 impl Seen {
     /// Zero if it cites nothing of `group`.
     pub fn of(&self, group: GroupId) -> Height {
-        self.0.iter().find(|(cited, _)| *cited == group).map_or(0, |(_, height)| *height)
+        self.get(group).unwrap_or(0)
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<Height> {
+        self.0.iter().find(|(cited, _)| *cited == group).map(|(_, height)| *height)
     }
 
     pub fn is_empty(&self) -> bool {

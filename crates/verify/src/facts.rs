@@ -48,9 +48,9 @@ pub struct Signed {
 impl Signed {
     /// The action at `position`, which `request` must have.
     pub fn at(request: &Request, position: usize) -> Signed {
-        let ((number, action), extras) = (&request.actions[position], request.extras_of(position));
+        let ((_, action), extras) = (&request.actions[position], request.extras_of(position));
         Signed {
-            id: request.action_id(*number),
+            id: request.id_at(position),
             owner: request.owner,
             key: request.signing_key(),
             action: action.clone(),

@@ -11,33 +11,50 @@ from .evidence import Evidence
 from .facts import Answer as Answer
 from .facts import Verdict, legs_of, misfits
 from .fills import certify
+from .postcard import encode
 from .steps import Stage
 from .wire import COUNTERSIGNED, Action, Id, Ref, Request, SignedRequest
 
-_ID_KEY = b"harbourline/1 action id........."
+_ID_KEY = b"harbourline/5 action id........."
+_OLDER_ID_KEY = b"harbourline/1 action id........."
 _MOST_FILLS_CARRIED = 8
 
 Outcome = Answer | errors.HarbourlineError
 
 
-def action_id(request: Request, number: int) -> Id:
-    """An id is known before its request is sent (O1)."""
+def numbered_tag(name: bytes, number: int) -> bytes:
+    """The tag of an action's id in a request of an older form."""
+    return blake3(name + number.to_bytes(8, "little"), key=_OLDER_ID_KEY).digest(16)
+
+
+def action_ids(request: Request) -> list[Id]:
+    """An id covers its action, and is known before its request is sent (O1)."""
     name = blake3(request.owner + request.signer).digest() if request.signer else request.owner
-    tag = blake3(name + number.to_bytes(8, "little"), key=_ID_KEY).digest(16)
-    return Id(request.admit_by, request.group, tag)
+    if request.older or request.stamp is None:
+        tags = [numbered_tag(name, number) for number, _ in request.actions]
+    else:
+        said = {
+            position: name[:16] + number.to_bytes(8, "little") + encode(action, Action)
+            for position, (number, action) in enumerate(request.actions)
+        }
+        for position, extra in request.extras:
+            if position in said:
+                said[position] += encode(extra, wire.Extra)
+        tags = [blake3(each, key=_ID_KEY).digest(16) for each in said.values()]
+    return [Id(request.admit_by, request.group, tag) for tag in tags]
 
 
 def actions_by_id(request: Request) -> dict[Id, Action]:
-    return {action_id(request, number): action for number, action in request.actions}
+    return dict(zip(action_ids(request), (action for _, action in request.actions), strict=True))
 
 
 def admitted_actions(admitted: r.PartlyAdmitted) -> Iterator[tuple[Id, tuple[Action, str | None]]]:
     """Each action that ran, with its client id."""
     request = admitted.request.request
     names = {at: extra.text for at, extra in request.extras if isinstance(extra, wire.ClientId)}
-    for position, (number, action) in enumerate(request.actions):
+    for position, id in enumerate(action_ids(request)):
         if position not in admitted.skipped:
-            yield action_id(request, number), (action, names.get(position))
+            yield id, (request.actions[position][1], names.get(position))
 
 
 def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:

@@ -27,7 +27,7 @@ from .errors import (
 from .grants import granting
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
-from .old_transfers import SEARCHED_MS, old_transfer
+from .old_transfers import old_transfer
 from .orders import read_orders
 from .reader import Reader
 from .results import (
@@ -350,8 +350,7 @@ class Client(Reader):
                 raise
             # The ledger may have lost the id in an upgrade, so only history can tell.
             now = await self._sender.group_time(held.group)
-            dated = now - SEARCHED_MS - self.network.genesis.timings.admit_window_ms
-            since = dated if first_tried is None else first_tried
+            since = first_tried if first_tried is not None and first_tried <= now else 0
             between = self._owner, transfer.to
             try:
                 paid = await old_transfer(self._brokers, held, between, client_id, since)

@@ -32,6 +32,8 @@ class _Offset(NamedTuple):
     least: int
     most: int
     asked: Instant
+    # The least by that question alone.
+    last: int
 
 
 class GroupClocks:
@@ -47,12 +49,18 @@ class GroupClocks:
             return None
         return known.least + Instant.now().monotonic
 
+    def time_at(self, group: int, moment: Instant) -> int | None:
+        """What the group's last answer shows of its time at an earlier `moment`."""
+        known = self._known(group)
+        return None if known is None else known.last + moment.monotonic
+
     def answered(self, group: int, said: int, asked: Instant) -> None:
         """The group's time was `said` at some moment between `asked` and now."""
-        least, most = said - Instant.now().monotonic, said - asked.monotonic
+        least = last = said - Instant.now().monotonic
+        most = said - asked.monotonic
         if known := self._known(group):
             least = min(max(known.least, least), most)
-        self._offsets[group] = _Offset(least, most, asked)
+        self._offsets[group] = _Offset(least, most, asked, last)
 
     def reached(self, group: int, said: int) -> None:
         """Any header raises the estimate, unless it dates from before the clocks went back."""

@@ -9,7 +9,7 @@ Each value has one encoding, and no other decodes.
 import dataclasses
 import enum
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, partial
 from types import NoneType, UnionType
 from typing import Annotated, Any, TypeVar, Union, get_args, get_origin
 
@@ -241,17 +241,27 @@ def _struct(kind: Any, fields: Sequence[dataclasses.Field[Any]]) -> Codec:
 
 
 def _forms(kind: Any, fields: Sequence[dataclasses.Field[Any]]) -> Codec:
-    """A struct that has grown. A value takes the first form that holds all its set fields."""
-    since = {field.name: field.metadata.get("form", 1) for field in fields}
-    marks = {4: b"\x01\x04", 3: b"\x01\x03", 2: b"\x00", 1: b""}
-    codecs = {n: _struct(kind, [it for it in fields if since[it.name] <= n]) for n in marks}
+    """A request, which has grown. An older one takes the first form that holds all its set fields.
+
+    The fifth form has the fields of the third, or with a cover those of the fourth.
+    """
+    since = {it.name: form for it in fields if (form := it.metadata.get("form", 1))}
+    marks = {(3, False): b"\x01\x05", (4, False): b"\x01\x06", (4, True): b"\x01\x04"}
+    marks |= {(3, True): b"\x01\x03", (2, True): b"\x00", (1, True): b""}
+    codecs = {
+        (n, older): _struct(
+            partial(kind, older=older), [it for it in fields if since.get(it.name, n + 1) <= n]
+        )
+        for n, older in marks
+    }
 
     def read(data: bytes, at: int) -> tuple[Any, int]:
         form = next(n for n, mark in marks.items() if data[at : at + len(mark)] == mark)
         return codecs[form][0](data, at + len(marks[form]))
 
     def write(out: bytearray, value: Any) -> None:
-        form = max((n for name, n in since.items() if getattr(value, name)), default=1)
+        least = max((n for name, n in since.items() if getattr(value, name)), default=1)
+        form = (least, True) if value.older or least == 1 else (max(least, 3), False)
         out += marks[form]
         codecs[form][1](out, value)
 

@@ -18,7 +18,6 @@ from .clock import Instant
 from .errors import BadRequest, CutOff, Forgotten, HarbourlineError, NeverRan, Refused, Unavailable
 from .keys import Key, is_usable
 from .network import Asset, Domain
-from .old_transfers import dated
 from .postcard import encode
 from .sealing import Sealers
 from .submitting import Submission
@@ -31,6 +30,11 @@ _OTHER_PAYERS_WITHIN = 2.0
 _EARLIER_PARTS_WITHIN = 2.0
 _LONGEST_CANCEL_DELAY_MS = 1000
 _MOST_ACTIONS = 256
+_MOST_TRIES = 3
+# By how much an answer's way back may be slower than those from which the time was learnt.
+_JITTER_MS = 250
+# Half of the time for which a group remembers a stop (O8).
+_REMEMBERED_MS = 120_000
 _REQUESTS_AT_ONCE = 4
 # A group, an action for it, and that action's options.
 Item = tuple[int, Action, *tuple[Extra, ...]]
@@ -172,7 +176,7 @@ class Sender:
             _check(item)
         return await self._sign(items, next(self._sequences))
 
-    async def _run(self, items: Sequence[Item], sequence: int, retry: bool = True) -> list[Outcome]:
+    async def _run(self, items: Sequence[Item], sequence: int, tries: int = 1) -> list[Outcome]:
         try:
             signed = await self._sign(items, sequence)
             # From here on, no error may say that nothing was sent.
@@ -182,8 +186,9 @@ class Sender:
             return [unsent] * len(items)
         signed_at = Instant.now()
         outcomes = await self.submit(signed, signed_at)
-        if any(isinstance(it, Refused) and it.reason == "stopped" for it in outcomes):
-            # The refusal shows the home's height, but the stop may be in another payer.
+        reasons = {it.reason for it in outcomes if isinstance(it, Refused)}
+        if reasons & {wire.Reason.STOPPED, wire.Reason.STALE_CITATION}:
+            # The refusal shows the home's height, but what it missed may be in another payer.
             for payer in self._other_payers(signed.request.group, items[0][1]):
                 self._brokers.clocks.forget(payer)
         for (_, action, *_), it in zip(items, outcomes, strict=True):
@@ -195,9 +200,30 @@ class Sender:
                 self.sealers.gone.append(action.offer)
         # So soon, this can only mean that our idea of the group's time was out of date.
         never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
-        if retry and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
-            return await self._run(items, sequence, retry=False)
+        if tries == 1 and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
+            return await self._run(items, sequence, tries + 1)
+        # A request's actions keep their order, so a part of one is not signed again.
+        if tries < _MOST_TRIES and all(
+            self._lacked_only_a_citation(signed, *each, signed_at) for each in enumerate(outcomes)
+        ):
+            return await self._run(items, sequence, tries + 1)
         return outcomes
+
+    def _lacked_only_a_citation(
+        self, signed: SignedRequest, position: int, outcome: Outcome, signed_at: Instant
+    ) -> bool:
+        """Whether an action may be signed again, now that it can cite its refusal."""
+        request, action = signed.request, signed.request.actions[position][1]
+        reason = outcome.reason if isinstance(outcome, Refused) else None
+        if reason is wire.Reason.SUPERSEDED:
+            # Another program has set the switch. It keeps its place among this client's calls (O5).
+            return isinstance(action, wire.CancelAllAfter) and action.after_ms is not None
+        if reason is not wire.Reason.STALE_CITATION or not signed_at.is_within(_REMEMBERED_MS):
+            return False
+        # What it missed is older than its stamp. If that was ahead of the group's time, it may be
+        # the refusal of a later try, whose signer has been told that none will run (O9).
+        then = self._brokers.clocks.time_at(request.group, signed_at)
+        return bool(request.stamp and then is not None and request.stamp.time <= then + _JITTER_MS)
 
     async def _sign(self, items: Sequence[Item], sequence: int) -> SignedRequest:
         actions, network = [item[1] for item in items], self._brokers.network
@@ -213,7 +239,6 @@ class Sender:
             reads.append(self._learn_locks(group))
         await asyncio.gather(*reads)
         now = await self.group_time(group)
-        items = [(group, it[1], *dated(it[1], it[2:], now)) for it in items]
         request = wire.Request(
             self._owner,
             self.signer,

@@ -1,7 +1,7 @@
 """Keeps a retry from being called failed while an earlier try under its client id may run.
 
-A refusal bars only the tries with an earlier stamp (O9), and only if it is the ledger's. A
-retry that is never admitted learns nothing of the first.
+A refusal bars the earlier tries only if it is the ledger's (O9). A retry that is never admitted
+learns nothing of the first.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from . import wire
-from .answers import Answer, Outcome, action_id
+from .answers import Answer, Outcome, action_ids
 from .errors import (
     AlreadyRan,
     CutOff,
@@ -51,8 +51,7 @@ class _Try:
 
     @property
     def id(self) -> wire.Id:
-        request = self.signed.request
-        return action_id(request, request.actions[self.position][0])
+        return action_ids(self.signed.request)[self.position]
 
     @property
     def action(self) -> wire.Action:

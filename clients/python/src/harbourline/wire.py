@@ -88,6 +88,8 @@ class Reason(StrEnum):
     FEE_NOT_GRANTED = auto()
     OVER_DAILY_LIMIT = auto()
     TOO_SMALL = auto()
+    STALE_CITATION = auto()
+    REFUSED_MEANWHILE = auto()
 
 
 @struct
@@ -329,7 +331,10 @@ class Cover:
 
 @struct
 class Request:
-    """One with no stamp is refused. `seen` has the newest height known of each group that pays."""
+    """`seen` has the newest height known of each group that pays.
+
+    One with no stamp has the first form. That and the others that are `older` are refused.
+    """
 
     owner: PublicKey
     signer: PublicKey | None
@@ -340,6 +345,7 @@ class Request:
     extras: Extras = field(default=(), metadata={"form": 2})
     seen: tuple[tuple[U16, int], ...] = field(default=(), metadata={"form": 3})
     cover: Cover | None = field(default=None, metadata={"form": 4, "type": Cover})
+    older: bool = field(default=False, metadata={"form": None})
 
 
 @struct

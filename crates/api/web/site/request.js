@@ -5,11 +5,11 @@
 import { fromHex, fromLittleEndian, hex, join, littleEndian, random, sized, utf8, varint } from "./bytes.js";
 import { blake3 } from "./ciphers.js";
 
-const MARK = [1, 3];
+const MARK = [1, 5];
 const [NONE, PLACE] = [0, 0];
 const SIDES = ["buy", "sell"];
 const TIMES_IN_FORCE = ["gtc", "ioc", "fok"];
-const ID_KEY = utf8("harbourline/1 action id.........");
+const ID_KEY = utf8("harbourline/5 action id.........");
 
 /**
  * Reads `12.5` or `25/2` as a numerator and a denominator.
@@ -58,6 +58,6 @@ export function request(account, action, { group, height, time, admitBy }) {
   const [stamp, extras] = [join(varint(time), varint(session), varint(0)), varint(0)];
   const seen = join(varint(1), varint(group), varint(height));
   const encoded = join(MARK, sized(owner), [NONE], varint(group), varint(admitBy), actions, stamp, extras, seen);
-  const tag = blake3(join(owner, littleEndian(number, 8)), ID_KEY).subarray(0, 16);
+  const tag = blake3(join(owner.subarray(0, 16), littleEndian(number, 8), action), ID_KEY).subarray(0, 16);
   return { encoded, id: { group, admitBy, tag: hex(tag) } };
 }

@@ -125,7 +125,7 @@ fn a_trading_key_that_is_not_granted_or_that_transfers() {
     let story = Story::trade();
     let by_key = |action| {
         let request = Request { signer: Some(trader(9)), ..story.request(0, 0, 6, action).request };
-        let id = request.action_id(6);
+        let id = request.id_at(0);
         (id, Record::Admitted(Arc::new(request.sign(story.network.genesis.id(), &trader_key(9)))))
     };
     let acknowledged = |id| Record::Acknowledged { id, owner: trader(0), closed: 0 };

@@ -201,7 +201,11 @@ impl Story {
 
     pub fn request(&self, group: u16, owner: u64, client_id: u64, action: Action) -> SignedRequest {
         let (group, actions) = (GroupId(group), vec![(client_id, action)]);
-        let request = Request::new(trader(owner), group, TIME, actions);
+        let request = Request {
+            form: Form::Older,
+            stamp: None,
+            ..Request::new(trader(owner), group, TIME, actions)
+        };
         request.sign(self.network.genesis.id(), &trader_key(owner))
     }
 

@@ -32,7 +32,7 @@ pub fn stop_means_stop(view: &View, tally: &mut Tally) {
     let switches = by_account(view, |action| matches!(action, Action::CancelAllAfter { .. }));
     let first_heard = first_heard(view);
     for (id, act) in &view.acts {
-        if act.request.stamp.is_none() {
+        if act.request.is_old {
             let is_refusal = |record: &Record| {
                 matches!(record, Record::Refused { reason: Reason::Unstamped, .. })
             };
@@ -40,7 +40,7 @@ pub fn stop_means_stop(view: &View, tally: &mut Tally) {
             require!(
                 tally,
                 refused && act.receipt().is_none(),
-                "{id:?} has no stamp, and was taken"
+                "{id:?} has an old form, and was taken"
             );
             continue;
         }

@@ -156,7 +156,7 @@ impl<'a> Brokers<'a> {
 
     /// Signs an action of `owner`, with its own key or a trading key.
     pub fn sign(&self, owner: Key, signer: &Signer, group: u16, action: Action) -> Signed {
-        self.sign_as(owner, signer, group, action, Form::any())
+        self.sign_as(owner, signer, group, action, Form::fresh())
     }
 
     pub fn sign_as(
@@ -167,18 +167,18 @@ impl<'a> Brokers<'a> {
         action: Action,
         form: Form,
     ) -> Signed {
-        let has_stopped = self.pen.has_stopped(owner, &action);
-        let (session, extras, cites) = match form {
-            Form::Unstamped => (None, Vec::new(), false),
-            Form::Older => (Some(rand::random()), Vec::new(), has_stopped),
-            Form::Stamped { session, extras } => (Some(session), extras, true),
+        let (session, extras, is_old) = match form {
+            Form::Unstamped => (None, Vec::new(), true),
+            Form::Older => (Some(rand::random()), Vec::new(), true),
+            Form::Stamped { session, extras } => (Some(session), extras, false),
         };
         let legs = if let Action::Sweep { legs, .. } = &action { &legs[..] } else { &[] };
         let payers = legs.iter().map(|(limit, _)| self.genesis().payer(limit.market, limit.side));
-        let seen = self.pen.seen(payers.chain([group]).filter(|_| cites).collect());
+        let seen = self.pen.seen(payers.chain([group]).filter(|_| session.is_some()).collect());
         let stamp = session.map(|session| self.pen.stamp(group, session));
         let takes_back = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
         let request = Request {
+            is_old,
             owner,
             signer: (signer.key != owner).then_some(signer.key),
             group,

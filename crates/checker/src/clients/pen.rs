@@ -3,8 +3,7 @@
 use crate::evidence::Certified;
 use crate::log::now_ms;
 use crate::request::{Extra, Stamp};
-use crate::wire::{Action, Key};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub enum Form {
     /// As under format 1. It must be refused.
     Unstamped,
-    /// As under format 2, unless its owner has ever been stopped. It cites no height.
+    /// As under formats 3 and 4. It must be refused too.
     Older,
     Stamped {
         session: u32,
@@ -34,11 +33,6 @@ impl Form {
     pub fn with(extra: Extra) -> Self {
         Self::Stamped { session: rand::random(), extras: vec![extra] }
     }
-
-    /// Mostly the newest.
-    pub fn any() -> Self {
-        if rand::random_bool(0.25) { Self::Older } else { Self::fresh() }
-    }
 }
 
 /// Makes stamps, by each group's time as its certified headers show it.
@@ -47,8 +41,6 @@ pub struct Pen {
     /// Each group's latest time, and when that arrived.
     times: Mutex<HashMap<u16, (u64, u64)>>,
     heights: Mutex<HashMap<u16, u64>>,
-    /// The accounts for which a stop has been signed.
-    stopped: Mutex<HashSet<Key>>,
     sequence: AtomicU64,
 }
 
@@ -64,15 +56,6 @@ impl Pen {
                 *known = (found.time, now);
             }
         }
-    }
-
-    /// Whether `owner` has signed a stop, this action included.
-    pub fn has_stopped(&self, owner: Key, action: &Action) -> bool {
-        let mut stopped = self.stopped.lock().unwrap();
-        if matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. }) {
-            stopped.insert(owner);
-        }
-        stopped.contains(&owner)
     }
 
     pub fn seen(&self, groups: BTreeSet<u16>) -> Vec<(u16, u64)> {

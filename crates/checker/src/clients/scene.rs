@@ -76,7 +76,7 @@ impl<'a> Scene<'a> {
 
     /// Signs an action that implies its group.
     pub fn sign(&self, trader: &Signer, action: Action) -> Signed {
-        self.sign_as(trader, action, Form::any())
+        self.sign_as(trader, action, Form::fresh())
     }
 
     pub fn sign_as(&self, trader: &Signer, action: Action, form: Form) -> Signed {

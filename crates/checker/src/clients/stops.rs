@@ -34,7 +34,9 @@ impl Scene<'_> {
             orders.iter().map(|action| scene.sign_as(bot, action.clone(), form())).collect()
         };
         let (mut racing, held) = (sign_all(self), sign_all(self));
-        racing.push(self.sign_as(bot, orders[0].clone(), Form::Unstamped));
+        racing.extend(
+            [Form::Unstamped, Form::Older].map(|it| self.sign_as(bot, orders[0].clone(), it)),
+        );
         racing.push(self.sign(maker, rested.take(1)));
         sleep(if self.rng.random_bool(0.3) { LONG_BEFORE } else { APART });
         let stop = Action::CancelAll { market: None };

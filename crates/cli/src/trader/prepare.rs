@@ -1,10 +1,10 @@
 //! Builds the bytes to sign for the HTTP API, so that no broker has to be trusted with that.
 
 use super::{options::Online, report::Report};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbourline_api::Draft;
-use harbourline_types::{Height, Millis, Request};
+use harbourline_types::{Genesis, Height, Millis, Request};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -14,7 +14,7 @@ pub struct Prepare {
     /// The time of signing, in milliseconds since 1970; no peer is then asked [default: the group's certified time]
     #[arg(long, value_name = "MS")]
     time: Option<Millis>,
-    /// With --time: a certified height of an asset that pays, read since its last cancel-all or revocation
+    /// With --time: a certified height of each asset that pays, under four minutes old and read since its last cancel-all. A grant's may be older
     #[arg(long, value_name = "ASSET=HEIGHT", requires = "time", value_parser = asset_and_height)]
     seen: Vec<(String, Height)>,
     #[command(flatten)]
@@ -24,6 +24,20 @@ pub struct Prepare {
 fn asset_and_height(text: &str) -> Result<(String, Height)> {
     let (asset, height) = text.split_once('=').context("expected ASSET=HEIGHT")?;
     Ok((asset.to_owned(), height.parse()?))
+}
+
+/// Fails now if the ledger would refuse `request` for citing nothing (O8).
+fn check_citations(genesis: &Genesis, request: &Request) -> Result<()> {
+    let must_cite = (0..request.actions.len()).any(|position| request.must_cite(position));
+    let uncited = request.payers(genesis).find(|payer| request.seen.get(*payer).is_none());
+    if let Some(group) = uncited.filter(|_| must_cite) {
+        let asset = &genesis.assets[group.index()].symbol;
+        bail!(
+            "these actions must cite a recent commit of {asset}: add --seen {asset}=HEIGHT, with the \
+             middle number of the `at` in any read of that asset, such as /v1/balances"
+        );
+    }
+    Ok(())
 }
 
 impl Prepare {
@@ -39,7 +53,9 @@ impl Prepare {
                 let cite =
                     |(asset, height): &(String, _)| Ok((genesis.find_asset(asset)?.0, *height));
                 let seen = self.seen.iter().map(cite).collect::<Result<_>>()?;
-                Request { seen, ..draft.build(&genesis, time)? }
+                let request = Request { seen, ..draft.build(&genesis, time)? };
+                check_citations(&genesis, &request)?;
+                request
             }
             None => {
                 let client = self.online.connect()?.0;

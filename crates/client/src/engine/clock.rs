@@ -25,6 +25,8 @@ pub struct GroupClock {
     latest: (Millis, Micros),
     /// The greatest height of those headers.
     pub height: Height,
+    /// When that height was last known to be the newest.
+    pub cited_since: Option<Micros>,
     /// When the question that it last answered was put.
     pub asked: Micros,
 }
@@ -39,6 +41,10 @@ impl GroupClock {
         self.offset = self.offset.max(Some(offset(time, now)));
         if time > self.latest.0 {
             self.latest = (time, now);
+            // An old commit, such as one that was fetched, is no sign of the present height.
+            let age = self.offset.map_or(0, |known| known - offset(time, now)) * 1000;
+            let made = (i128::from(now) - age).try_into().ok().filter(|_| self.synced.is_some());
+            self.cited_since = self.cited_since.max(made);
         }
     }
 
@@ -51,6 +57,7 @@ impl GroupClock {
     pub fn answered(&mut self, time: Millis, asked: Micros, now: Now) {
         self.offset = self.offset.min(Some(offset(time, asked)));
         (self.synced, self.asked) = (Some(now), self.asked.max(asked));
+        self.cited_since = self.cited_since.max(Some(asked));
     }
 
     pub fn is_fresh(&self, now: Now) -> bool {

@@ -3,6 +3,7 @@
 
 mod access;
 mod broker;
+mod citing;
 mod clock;
 mod delay;
 mod feeds;
@@ -28,6 +29,7 @@ mod survey;
 mod vouching;
 
 pub use access::{Access, Reader};
+pub(crate) use citing::HEIGHTS_WITHIN;
 pub(crate) use delay::OUT_OF_REACH;
 pub use sealing::may_take;
 pub use submit::admitting_group;
@@ -261,7 +263,7 @@ impl Core {
         if self.vouching.has_news {
             self.read_inbox();
         }
-        self.sign();
+        self.sign(now.monotonic);
         self.pool.tick(now.monotonic, self.jobs.patience.of(Effort::Plain), out);
         self.retry();
         if self.pool.has_undialled {
@@ -277,6 +279,7 @@ impl Core {
     /// The monotonic time at which to poll, if nothing else happens first.
     pub fn next_wake(&self) -> Option<Micros> {
         let pool = self.pool.next_wake(self.now.monotonic, self.jobs.patience.of(Effort::Plain));
-        pool.into_iter().chain(self.jobs.next_wake()).chain(self.survey.next_wake()).min()
+        let others = [self.jobs.next_wake(), self.survey.next_wake(), self.unsigned.next_wake()];
+        others.into_iter().flatten().chain(pool).min()
     }
 }

@@ -4,8 +4,8 @@ use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use crate::{Event, Proven, Reply, Ticket, Unserved, reply_to};
 use harbourline_types::{
-    ActionId, BrokerMessage, Extract, Fate, GroupId, PeerId, Query, Reading, Reason, Record,
-    RecordRef, Warrant, codec, io::Now,
+    ActionId, BrokerMessage, Extract, GroupId, PeerId, Query, Reading, Reason, Record, RecordRef,
+    Warrant, codec, io::Now,
 };
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -127,14 +127,6 @@ impl Core {
                 .reached(signed.header.time, self.now.monotonic);
             self.note_seen(proven);
             self.gone.learn(self.now.monotonic, proven);
-            // The answer that one points to may be read before it.
-            for (at, record) in proven.records() {
-                if let Record::Skipped { id, fate: Fate::Answered { .. } } = record
-                    && id.group == at.group
-                {
-                    self.note_used(*id);
-                }
-            }
             at_hand.0.extend(proven.records().iter().map(|(at, _)| (*at, proven.clone())));
         }
         let first_new = self.jobs.next_number();

@@ -53,14 +53,13 @@ impl Core {
     /// already stay with their own job.
     fn become_request(&mut self, number: u64, signed: &Arc<SignedRequest>) {
         self.jobs.unlist_seal(number);
-        let seen = self.height(signed.request.group);
         let Some(job) = self.jobs.table.get_mut(&number) else { return };
         let Some((_, tag)) = job.work.relayed() else { return };
         let reader = job.access.take().and_then(|access| access.reader);
         let mut open = Vec::new();
         for (position, (id, _)) in signed.request.identified().enumerate() {
             let options = Options { tag, ..Options::default() };
-            if let Ok(pending) = self.actions.try_insert(id, Pending::new(options, false, seen)) {
+            if let Ok(pending) = self.actions.try_insert(id, Pending::new(options, false)) {
                 pending.sent_in(number, signed.clone(), position);
                 open.push(id);
             }

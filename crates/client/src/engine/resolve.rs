@@ -5,25 +5,20 @@ use super::receive::AtHand;
 use super::{Access, Core, Reader};
 use crate::{Answer, Event, Evidence, Options, Outcome, Proven, Signed, fetches};
 use harbourline_types::{
-    ActionId, Fate, Fetch, Height, PeerId, Reason, Record, RecordRef, Select, SignedRequest,
-    countersigned_fill,
+    ActionId, Fate, Micros, PeerId, Reason, Record, RecordRef, SignedRequest, countersigned_fill,
 };
 use std::sync::Arc;
-
-/// How many records before an action's first are searched for its request.
-const LOOK_BACK: u32 = 256;
 
 /// A record whose references are being fetched.
 pub struct Gathering {
     pub root: RecordRef,
     pub evidence: Evidence,
     pub fetching: usize,
-    has_sought_admission: bool,
 }
 
 impl Gathering {
     pub fn new(root: RecordRef) -> Gathering {
-        Gathering { root, evidence: Evidence::default(), fetching: 0, has_sought_admission: false }
+        Gathering { root, evidence: Evidence::default(), fetching: 0 }
     }
 
     /// Takes the result of one of its fetches.
@@ -52,10 +47,6 @@ pub struct Pending {
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
-    /// Its id had run before this copy came, perhaps as another action (O1).
-    was_used: bool,
-    /// Its group's height, as known when it was submitted. An answer up to there is an earlier copy's.
-    seen_height: Height,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
     stage: Stage,
@@ -64,13 +55,11 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn new(options: Options, is_new: bool, seen_height: Height) -> Pending {
+    pub fn new(options: Options, is_new: bool) -> Pending {
         Pending {
             tag: options.tag,
             is_new,
             is_in_doubt: false,
-            was_used: false,
-            seen_height,
             request: None,
             reader: None,
             stage: Stage::Unsigned,
@@ -105,7 +94,9 @@ impl Core {
 
     /// Gives up on an action. No event follows, though it may still run.
     pub fn abandon(&mut self, id: ActionId) {
-        self.sign();
+        let is_unsigned =
+            self.actions.get(&id).is_some_and(|it| matches!(it.stage, Stage::Unsigned));
+        self.sign(if is_unsigned { Micros::MAX } else { self.now.monotonic });
         let Some(pending) = self.actions.remove(&id) else { return };
         match pending.stage {
             Stage::Asking(number) if self.close_in_job(number, id, false) => {
@@ -159,10 +150,7 @@ impl Core {
         let Some(number) = pending.job() else { return };
         let owner = pending.request.as_ref().map(|(signed, _)| signed.request.owner);
         match fate {
-            Fate::Answered { answer, .. } => {
-                self.note_used(id);
-                self.learn_answer(peer, id, *answer, at_hand)
-            }
+            Fate::Answered { answer, .. } => self.learn_answer(peer, id, *answer, at_hand),
             Fate::Never => {
                 let hint = self.jobs.table.get(&number).and_then(|job| {
                     let said = job.attempts.iter().rev().find_map(|it| it.excuse?.reason());
@@ -285,38 +273,6 @@ impl Core {
         }
     }
 
-    /// Takes its group's word that `id` has its answer already. After a resend that is to be expected,
-    /// and a fetch for each would slow every failover.
-    pub(super) fn note_used(&mut self, id: ActionId) {
-        let Some(pending) = self.actions.get_mut(&id) else { return };
-        let job = pending.job().and_then(|number| self.jobs.table.get(&number));
-        pending.was_used |= !pending.is_new && job.is_some_and(|job| job.sends <= 1);
-    }
-
-    /// Fetches the request that ran under a used id, and says whether it does. An acknowledgement fits
-    /// any setting, and a fill any order that allows it, so only that request shows whose they are.
-    /// Most actions leave their first record just after it.
-    fn seek_admission(&mut self, id: ActionId, gathering: &mut Gathering) -> bool {
-        let was_used = self
-            .actions
-            .get(&id)
-            .is_some_and(|it| it.was_used || !it.is_new && gathering.root.height <= it.seen_height);
-        if !was_used || std::mem::replace(&mut gathering.has_sought_admission, true) {
-            return false;
-        }
-        let first = match gathering.evidence.get(gathering.root) {
-            Some(Record::Acknowledged { .. }) => gathering.root,
-            Some(Record::Completed(completed)) if completed.filled > 0 => completed.receipt,
-            _ => return false,
-        };
-        let select = Select::Among((first.index.saturating_sub(LOOK_BACK)..=first.index).collect());
-        let fetch = Fetch { group: first.group, height: first.height, select };
-        let ticket = self.jobs.add(first.group, Work::Fetch(fetch, Purpose::Answer(id)), None);
-        self.show(ticket, &self.access_for(Purpose::Answer(id)));
-        gathering.fetching += 1;
-        true
-    }
-
     fn gather_answer(
         &mut self,
         peer: PeerId,
@@ -324,8 +280,7 @@ impl Core {
         mut gathering: Gathering,
         at_hand: &AtHand,
     ) {
-        let is_complete = self.gather(&mut gathering, (peer, Purpose::Answer(id)), at_hand)
-            && !self.seek_admission(id, &mut gathering);
+        let is_complete = self.gather(&mut gathering, (peer, Purpose::Answer(id)), at_hand);
         let Some(pending) = self.actions.get_mut(&id) else { return };
         if !is_complete {
             pending.stage = Stage::Gathering(Box::new(gathering));
@@ -334,13 +289,7 @@ impl Core {
         let (tag, early_fills) = (pending.tag, std::mem::take(&mut pending.early_fills));
         let request = pending.request.take();
         let sent = (id, request.as_ref().map(|(signed, at)| Signed::at(&signed.request, *at)));
-        let Gathering { root, evidence, has_sought_admission, .. } = gathering;
-        let answer =
-            Answer::assemble(&self.genesis, sent, root, evidence).and_then(|mut answer| {
-                let pages = has_sought_admission.then(|| answer.evidence.extracts().to_vec());
-                pages.iter().flatten().try_for_each(|page| answer.admit(&self.genesis, page))?;
-                Ok(answer)
-            });
+        let answer = Answer::assemble(&self.genesis, sent, gathering.root, gathering.evidence);
         let Ok(answer) = answer else { return self.finish(id, Outcome::Conflict) };
         if let Some((signed, position)) = &request {
             let (owner, action) = (&signed.request.owner, &signed.request.actions[*position].1);

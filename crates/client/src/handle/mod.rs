@@ -10,6 +10,7 @@ mod past;
 mod prove;
 mod reads;
 mod repair;
+mod resigning;
 mod sealed;
 mod shares;
 mod signers;

@@ -1,10 +1,10 @@
-//! Ledgers of format 2 forgot a transfer's client id after a minute, and clients searched seven days
-//! of history for it. So for seven days after an upgrade, a retry still needs that search (O9).
+//! Ledgers of format 2 forgot a transfer's client id after a minute. So a group that was upgraded from
+//! it cannot judge a try that has no date, or an earlier one, and history has to (O9).
 
 use super::{Client, Error};
-use crate::{AccountCommit, Answer, Effect, Options, SEARCHED_MS, Trader, Unserved};
+use crate::{AccountCommit, Answer, Effect, Options, Trader, Unserved};
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, GroupId, Millis, Reason, Record, RecordRef, Request,
+    Account, Action, ActionId, ClientId, GroupId, Millis, Reason, Record, RecordRef,
 };
 
 /// What history says of a transfer.
@@ -33,8 +33,7 @@ impl Client {
         let Err(Error::Refused { reason: Reason::RetryTooOld, answer: refusal }) = &result else {
             return result;
         };
-        let dated = SEARCHED_MS + self.genesis.timings.admit_window_ms;
-        let since = options.first_tried.unwrap_or(refusal.time.saturating_sub(dated));
+        let since = options.first_tried.filter(|time| *time <= refusal.time).unwrap_or(0);
         let own = self.reading_as(trader);
         let (first, at) = match own.old_transfer((asset, trader.account(), to), name, since).await?
         {
@@ -60,7 +59,7 @@ impl Client {
         name: ClientId,
         since: Millis,
     ) -> Result<Past, Error> {
-        let tag = Request::new(from, asset, 0, Vec::new()).action_id(name.number()).tag;
+        let tag = ActionId::new(asset, 0, &from, name.number()).tag;
         let mut found = None;
         let search = |commit: AccountCommit| {
             found = commit.records().find_map(|(at, record)| match record {

@@ -154,6 +154,31 @@ impl Client {
         self.check_none_is_away(order.group).await.map(|()| Vec::new())
     }
 
+    /// Where the answer to `id` is, which its group has forgotten. Each member is asked in turn.
+    pub(super) async fn find_answer(
+        &self,
+        id: ActionId,
+        action: Option<&Action>,
+    ) -> Result<Option<RecordRef>, Error> {
+        // A cancel's answer is filed under its order.
+        let filed = if let Some(Action::Cancel { order }) = action { *order } else { id };
+        let is_it = |record: &Record| record.is_answer() && record.subject() == Some(id);
+        for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
+            let mut next = Some(1);
+            while let Some(height) = next {
+                let select = Select::Mentions { mention: Mention::Order(filed), seat };
+                let page = self.fetch_from(Fetch { group: id.group, height, select }, seat).await;
+                let Some(Reply::Commits(page)) = unless_pruned(page)? else { break };
+                let mut records = page.iter().flat_map(|proven| proven.records());
+                if let Some((at, _)) = records.find(|(_, record)| is_it(record)) {
+                    return Ok(Some(*at));
+                }
+                next = page.last().and_then(|last| last.header().height.checked_add(1));
+            }
+        }
+        Ok(None)
+    }
+
     /// Fails if older history of `group` is away. A search says so only when it finds nothing, so this
     /// one is for an action that no group can have admitted.
     pub(super) async fn check_none_is_away(&self, group: GroupId) -> Result<(), Error> {

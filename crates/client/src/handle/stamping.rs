@@ -2,15 +2,12 @@
 //! groups that pay for it (O8).
 
 use super::{Client, Error};
+use crate::engine::HEIGHTS_WITHIN;
 use crate::{Options, admitting_group};
 use harbourline_types::{Action, GroupId, Millis, Request, Seen, Stamp};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::task::JoinSet;
-
-/// How long a request waits for a height that it can do without. If that group is out of reach,
-/// the request's own group will say so.
-const HEIGHTS_WITHIN: Duration = Duration::from_secs(2);
 
 impl Client {
     /// A group's time, from its certified headers. Use it for an order's `expires_at`.
@@ -34,15 +31,13 @@ impl Client {
         .await
     }
 
-    /// The heights that `request` should cite. Its groups are read first, so it follows every stop
-    /// and setting that has been answered, whichever program made it.
+    /// The heights that `request` should cite. Its groups are read first, so it follows every stop,
+    /// setting and refusal that has been answered, whichever program made it.
     pub async fn seen(&self, request: &Request) -> Result<Seen, Error> {
-        let is_ordered = |action: &Action| {
-            matches!(action, Action::CancelAllAfter { .. })
-                || action.reverses()
-                || action.limits().next().is_some()
+        let is_ordered = |at: usize| {
+            request.must_cite(at) || matches!(request.actions[at].1, Action::CancelAllAfter { .. })
         };
-        if request.actions.iter().any(|(_, action)| is_ordered(action)) {
+        if (0..request.actions.len()).any(is_ordered) {
             self.try_to_read(request.payers(&self.genesis).collect()).await;
         }
         self.seen_so_far(request.clone()).await
@@ -72,7 +67,7 @@ impl Client {
     }
 
     async fn try_to_read(&self, groups: BTreeSet<GroupId>) {
-        _ = self.with_timeout(HEIGHTS_WITHIN).read_each(groups).await;
+        _ = self.with_timeout(Duration::from_micros(HEIGHTS_WITHIN)).read_each(groups).await;
     }
 
     /// Fixes each action's place among this client's calls, and then learns what its stamp needs. So

@@ -23,6 +23,8 @@ pub struct Sent {
     pub(super) outcome: oneshot::Receiver<Result<Outcome, Error>>,
     pub(super) explain_at: tokio::time::Instant,
     pub(super) earlier: Option<Box<Earlier>>,
+    /// What its group's time was taken to be when it was signed here.
+    pub(super) signed_at: Millis,
     /// Keeps the connection open.
     pub(super) client: Client,
 }
@@ -137,7 +139,15 @@ impl Client {
             tokio::time::sleep(POLL_GAP).await;
             fate = self.fate_alone(first).await.map_err(unresolved)?.value;
         }
-        let Fate::Answered { answer: at, .. } = fate else { return Err(Error::Unresolved(first)) };
+        let at = match fate {
+            Fate::Answered { answer, .. } => answer,
+            Fate::Forgotten => {
+                let action = signed.as_ref().map(|signed| &signed.action);
+                let found = self.find_answer(first, action).await.map_err(unresolved)?;
+                found.ok_or(Unserved::NoSuchHistory)?
+            }
+            _ => return Err(Error::Unresolved(first)),
+        };
         let found = loop {
             match self.answer_as((first, signed.clone()), at).await {
                 Err(Error::Unserved(Unserved::Rejected(Reason::Overloaded) | Unserved::Away))
@@ -187,7 +197,7 @@ impl Client {
         self.dispatch(trader, self.line_up(actions).await?).await
     }
 
-    async fn dispatch(
+    pub(super) async fn dispatch(
         &self,
         trader: &Trader,
         actions: Vec<(Action, Options)>,
@@ -201,7 +211,7 @@ impl Client {
                 let earlier = named.and_then(|it| hub.tries.enter(&trader, id, it)).map(Box::new);
                 client.observer.iter().for_each(|observe| observe(id));
                 let sent = hub.await_action(id, None, client.action_timeout, client.clone());
-                Ok(Sent { earlier, ..sent })
+                Ok(Sent { earlier, signed_at: hub.driver.core().group_time(now, id.group), ..sent })
             };
             actions.into_iter().map(submit).collect()
         })
@@ -253,29 +263,6 @@ impl Client {
         options: Options,
     ) -> Result<Answer, Error> {
         self.unless_paid_before(trader, action, options).await
-    }
-
-    pub(super) async fn act_in_time(
-        &self,
-        trader: &Trader,
-        action: Action,
-        options: Options,
-    ) -> Result<Answer, Error> {
-        let actions = self.line_up(vec![(action, options)]).await?;
-        let once = async || {
-            let sent = self.dispatch(trader, actions.clone()).await?.pop();
-            sent.ok_or(Error::Closed)??.answer().await
-        };
-        let started = tokio::time::Instant::now();
-        match once().await {
-            // Too late at once: a clock has jumped. The refusal has told us the time.
-            Err(Error::NeverRan { .. } | Error::Forgotten(_))
-                if options.admit_by.is_none() && started.elapsed() < self.valid_for / 2 =>
-            {
-                once().await
-            }
-            result => result,
-        }
     }
 
     /// Places a limit order. The answer is its receipt, or its fills.

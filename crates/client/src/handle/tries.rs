@@ -1,7 +1,7 @@
 //! Keeps a retry from being called failed while an earlier try under its client id may run.
 //!
-//! A refusal bars only the tries with an earlier stamp (O9), and only if it is the ledger's. A
-//! retry that is never admitted learns nothing of the first.
+//! A refusal bars the earlier tries only if it is the ledger's (O9). A retry
+//! that is never admitted learns nothing of the first.
 
 use super::{Client, Error};
 use crate::{Answer, Trader};

@@ -18,7 +18,7 @@ pub struct Ledger {
     open: Vec<Vec<Record>>,
     pub answers: HashMap<ActionId, RecordRef>,
     pub late_fills: bool,
-    pub refuses_next: bool,
+    pub refuses_next: Option<Reason>,
     /// It was upgraded then, and refuses a transfer that is dated earlier.
     pub knows_ids_from: Millis,
     /// An earlier release made its index, which finds no settlement by its fill.
@@ -50,7 +50,7 @@ impl Ledger {
             open: vec![Vec::new(); groups],
             answers: HashMap::new(),
             late_fills: false,
-            refuses_next: false,
+            refuses_next: None,
             knows_ids_from: 0,
             has_old_index: false,
             in_doubt: Vec::new(),
@@ -141,7 +141,10 @@ impl Ledger {
         let (owner, mut said) = (request.owner, Vec::new());
         self.requests.push(request.clone());
         for (position, (id, action)) in request.identified().enumerate() {
-            let first_tried = request.extras_of(position).first_tried();
+            let extras = request.extras_of(position);
+            let is_named_transfer =
+                extras.client_id().is_some() && matches!(action, Action::Transfer { .. });
+            let first_tried = extras.first_tried().or(is_named_transfer.then_some(0));
             let fate = self.fate(id);
             if fate != Fate::NotYet
                 || id.admit_by > self.time + self.genesis.timings.admit_window_ms
@@ -157,8 +160,8 @@ impl Ledger {
                 _ if first_tried.is_some_and(|time| time < self.knows_ids_from) => {
                     Record::Refused { id, owner, reason: Reason::RetryTooOld }
                 }
-                Action::Place(_) if std::mem::take(&mut self.refuses_next) => {
-                    Record::Refused { id, owner, reason: Reason::WouldTake }
+                _ if let Some(reason) = self.refuses_next.take() => {
+                    Record::Refused { id, owner, reason }
                 }
                 Action::Place(order) if order.tif == TimeInForce::Ioc => {
                     let fill = self.fill(Party { order: id, owner }, order.limit);

@@ -30,8 +30,15 @@ pub struct World {
 }
 
 impl World {
-    /// Four groups, and a client that is connected to `brokers`.
+    /// Four groups, and a client that is connected to `brokers`. It knows that none has made a commit.
     pub fn new(brokers: &[u16], latency: Micros) -> World {
+        let mut world = World::cold(brokers, latency);
+        (0..4).for_each(|group| world.core.assume_height(world.now(), GroupId(group), 0));
+        world
+    }
+
+    /// The same with a client that knows nothing of the groups.
+    pub fn cold(brokers: &[u16], latency: Micros) -> World {
         let genesis = fixture::small_network(4, 2, 1).0;
         let config =
             Config { brokers: brokers.iter().copied().map(PeerId).collect(), ..Config::default() };

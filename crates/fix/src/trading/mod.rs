@@ -301,15 +301,15 @@ impl Trading {
         let (mut request, mut steps) =
             (Request { signer, stamp: Some(stamp), seen, ..plain }, Vec::new());
         for step in ready.unwrap_or_default() {
-            let number = u64::from(stamp.session) << 32 ^ step;
-            let id = request.action_id(number);
+            let number = rand::random();
             let cost = turns::cost(&self.genesis, &wire.state, &wire.state.steps[&step]);
-            let Some(action) = action_for(wire, step, id) else {
+            let identify = |action: &Action| request.id_for(number, action, []);
+            let Some(action) = action_for(wire, step, identify) else {
                 wire.change(Change::Step(step, None));
                 continue;
             };
             if let Action::Place(_) = &action {
-                self.funds.promised.insert(id, cost);
+                self.funds.promised.insert(identify(&action), cost);
                 self.signed_at.insert(group, now);
             }
             request.actions.push((number, action));
@@ -391,7 +391,11 @@ fn note_admitted(wire: &mut Wire, action: ActionId) {
 }
 
 /// The action for a step, which is to have the id `id`. `None` if its order has ended meanwhile.
-fn action_for(wire: &mut Wire, step: u64, id: ActionId) -> Option<Action> {
+fn action_for(
+    wire: &mut Wire,
+    step: u64,
+    identify: impl Fn(&Action) -> ActionId,
+) -> Option<Action> {
     let (number, replaces) = match wire.state.steps.get(&step)?.task {
         Task::CancelAll { market, .. } => return Some(Action::CancelAll { market }),
         Task::Cancel { order } => {
@@ -403,20 +407,21 @@ fn action_for(wire: &mut Wire, step: u64, id: ActionId) -> Option<Action> {
         Task::Place { order, replaces, .. } => (order, replaces),
     };
     let mut order = wire.state.open_order(number)?.clone();
-    let (terms, replaces) = if replaces {
-        let replacement = order.replacement.as_mut()?;
-        replacement.id = Some(id);
-        (&replacement.terms, Some(order.parts.last()?.0))
-    } else {
-        (order.id, order.parts) = (Some(id), vec![(id, order.terms.limit.lots)]);
-        (&order.terms, None)
+    let (terms, replaces) = match replaces {
+        true => (&order.replacement.as_ref()?.terms, Some(order.parts.last()?.0)),
+        false => (&order.terms, None),
     };
     let limit = Limit { lots: terms.limit.lots.saturating_add(order.aborted), ..terms.limit };
-    let placed = types::Order {
+    let placed = Action::Place(types::Order {
         expires_at: terms.expires_at,
         replaces,
         ..types::Order::new(limit, terms.tif)
-    };
+    });
+    let id = identify(&placed);
+    match order.replacement.as_mut().filter(|_| replaces.is_some()) {
+        Some(replacement) => replacement.id = Some(id),
+        None => (order.id, order.parts) = (Some(id), vec![(id, order.terms.limit.lots)]),
+    }
     wire.change(Change::Order(order.into()));
-    Some(Action::Place(placed))
+    Some(placed)
 }

@@ -105,8 +105,8 @@ impl Accounts {
             let Some(bond) = self.bonds.pop_before(cx.now) else { break };
             self.return_bond(cx, bond, out);
         }
-        let (now, validity, accounts) = (cx.now, cx.longest_validity(), self.len());
-        self.stops.0.forget_before(now.saturating_sub(validity));
+        let (now, validity, accounts) = (cx.now, cx.citation_life(), self.len());
+        self.stops.0.forget_before(cx.citations.covers_before());
         for _ in 0..TIDIED_PER_COMMIT.min(accounts) {
             self.tidied = (self.tidied + 1) % accounts;
             let account = AccountNo(self.tidied);

@@ -2,14 +2,13 @@
 
 use crate::accounts::rights::TradingKey;
 use crate::accounts::settings::{Change, Settings, SwitchSet};
-use crate::accounts::stops::{KEYS, Serial, Signing};
+use crate::accounts::stops::Signing;
 use crate::accounts::{AccountNo, Accounts};
 use crate::actions::Verdict;
 use crate::bounds::MAX_KEYS;
 use crate::context::Context;
 use harbourline_types::{
-    Account, Action, Height, MarketId, Millis, Output, Party, PublicKey, Reason, Record, Request,
-    Rights,
+    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights,
 };
 
 impl Accounts {
@@ -53,16 +52,12 @@ impl Accounts {
         if is_new && may_trade && held.is_some_and(|it| !it.was_granted_before(signed)) {
             return Err(Reason::Superseded);
         }
-        let is_remembered = !known.has_stale_changes(cx.now, cx.longest_validity());
         if trades && !may_trade {
             return Err(Reason::KeyMayTrade);
-        } else if is_new
-            && (is_remembered && known.bars_grant(key, signed)
-                || self.stops.bars_grant(owner, signed)
-                || self.old_stops.bars(cx, owner, signed, |it| it == Some(KEYS)))
-        {
-            return Err(Reason::Superseded);
-        } else if is_new && !trades && of_its_kind >= MAX_KEYS {
+        } else if is_new {
+            self.order_grant(cx, owner, key, signed)?;
+        }
+        if is_new && !trades && of_its_kind >= MAX_KEYS {
             return Err(Reason::TooManyOpen);
         } else if is_new && !known.has_free_grant(cx.now) && !self.has_funds(owner) {
             return Err(Reason::BondNeeded);
@@ -123,7 +118,6 @@ impl Accounts {
             account,
             Change { key: *key, by: signed.serial, revoked_at: out.height() },
         );
-        self.keep_height(cx, out.height(), *self.key(account), Some(KEYS));
         Ok(was_granted)
     }
 
@@ -137,11 +131,9 @@ impl Accounts {
         out: &Output,
     ) -> Verdict {
         let signed = Signing::of(request, cx.group, out.height());
-        let time = request.stamp.map_or(0, |stamp| stamp.time_seen_at(out.time()));
-        // A disarming's stamp may trail, and an arming from before it must not seem later.
-        let time = if due.is_none() { time.max(out.time()) } else { time };
-        let new = SwitchSet { by: signed.serial, height: out.height(), time };
-        if !self.settings_mut(account).order_switch(due.is_some(), signed, new) {
+        let after_ms = due.map(|due| due - out.time());
+        let new = SwitchSet { by: signed.serial, height: out.height(), after_ms };
+        if !self.settings_mut(account).order_switch(signed.seen, new) {
             return Err(Reason::Superseded);
         }
         self.disarm_switch(account);
@@ -180,38 +172,6 @@ impl Accounts {
         if let Some(due) = self.settings_mut(account).switch.take() {
             self.switches.remove(&(due, account));
         }
-    }
-
-    pub fn note_stop(
-        &mut self,
-        cx: &Context,
-        height: Height,
-        owner: Account,
-        market: Option<MarketId>,
-        by: Serial,
-    ) {
-        self.stops.add((cx.now, height), owner, market, by);
-        self.keep_height(cx, height, owner, market);
-    }
-
-    fn keep_height(&mut self, cx: &Context, height: Height, owner: Account, of: Option<MarketId>) {
-        if self.has_funds(&owner) {
-            self.old_stops.add(cx, height, owner, of);
-        }
-    }
-
-    /// Refuses an order that may have been signed before a stop.
-    pub fn check_stops(
-        &self,
-        cx: &Context,
-        owner: &Account,
-        order: &Action,
-        signed: Signing,
-    ) -> Verdict {
-        let is_in = |market| order.limits().any(|limit| limit.market == market);
-        let is_barred = self.stops.bars(owner, signed, is_in)
-            || self.old_stops.bars(cx, owner, signed, |market| market.is_none_or(is_in));
-        if is_barred { Err(Reason::Stopped) } else { Ok(()) }
     }
 
     /// Puts an action that moved nothing in the history of its owner, if that has an account here.

@@ -5,7 +5,6 @@ mod conservation;
 pub mod directory;
 pub mod dust;
 mod keys;
-mod old_stops;
 mod opening;
 pub mod rights;
 mod rows;
@@ -18,7 +17,6 @@ use crate::accounts::bonds::Bond;
 use crate::accounts::conservation::Changed;
 use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::dust::Dust;
-use crate::accounts::old_stops::OldStops;
 use crate::accounts::settings::Settings;
 use crate::accounts::stops::Stops;
 use crate::accounts::usable::UsableKeys;
@@ -64,7 +62,6 @@ pub struct Accounts {
     /// The last account whose settings were cleared of stale changes.
     tidied: u32,
     stops: Stops,
-    old_stops: OldStops,
     /// Filed by when they come back.
     bonds: Expiring<Bond, 65_536>,
     dust: Dust,
@@ -96,7 +93,6 @@ impl Accounts {
             switches,
             tidied: 0,
             stops,
-            old_stops: OldStops::default(),
             bonds,
             dust,
             usable,

@@ -11,8 +11,7 @@ impl Accounts {
             .chain(buckets(Section::Stops, self.stops.0.freeze()))
             .chain(buckets(Section::Bonds, self.bonds.freeze()))
             .chain(buckets(Section::Listed, self.dust.listed.freeze()))
-            .chain(buckets(Section::Pools, self.dust.pools.freeze()))
-            .chain(buckets(Section::OldStops, self.old_stops.0.freeze()));
+            .chain(buckets(Section::Pools, self.dust.pools.freeze()));
         (self.tidied, tables)
     }
 
@@ -24,7 +23,6 @@ impl Accounts {
             Section::Bonds(at) => read_bucket(bytes, at, &mut self.bonds),
             Section::Listed(at) => read_bucket(bytes, at, &mut self.dust.listed),
             Section::Pools(at) => read_bucket(bytes, at, &mut self.dust.pools),
-            Section::OldStops(at) => read_bucket(bytes, at, &mut self.old_stops.0),
             _ => Ok(()),
         }
     }

@@ -14,7 +14,7 @@ pub struct Settings {
     /// Each session's latest change of each key, in the order in which they ran. One session's are
     /// ordered exactly, so another's must not stand in for them.
     changes: Vec<Change>,
-    /// A grant must cite this height. It stands for the changes that were dropped.
+    /// A grant must cite this height, however long ago it was. It stands for the changes that were dropped.
     dropped_through: Height,
     /// When the last change ran.
     changed_at: Millis,
@@ -29,8 +29,7 @@ pub struct Settings {
 pub struct SwitchSet {
     pub by: Serial,
     pub height: Height,
-    /// Its stamp's time, or its commit's if the stamp is far ahead or a disarming's trails.
-    pub time: Millis,
+    pub after_ms: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -82,13 +81,12 @@ impl Settings {
         self.switch_set.by != Serial::default()
     }
 
-    /// Notes a setting of the switch, unless it may have been signed before the last. Disarming is
-    /// not safe, so it must be later for certain. Anything else need only seem so by its time.
-    pub fn order_switch(&mut self, arms: bool, signed: Signing, new: SwitchSet) -> bool {
+    /// Notes a setting of the switch, unless it may have been signed before the last. Two sessions'
+    /// armings for the same time need no order, so each may renew the other's.
+    pub fn order_switch(&mut self, seen: Height, new: SwitchSet) -> bool {
         let last = self.switch_set;
-        let is_safe = arms || self.switch.is_none();
-        let seems_later = signed.serial.follows(last.by).unwrap_or(new.time >= last.time);
-        let holds = signed.follows(last.by, last.height) || is_safe && seems_later;
+        let renews = self.switch.is_some() && new.after_ms == last.after_ms;
+        let holds = new.by.follows(last.by).unwrap_or(seen >= last.height || renews);
         if holds {
             self.switch_set = new;
         }
@@ -123,12 +121,13 @@ impl Settings {
         }
     }
 
-    /// Whether it remembers changes of keys, and no request from before any of them can still run.
+    /// Whether it remembers changes of keys one by one, though all are older than `validity`.
     pub fn has_stale_changes(&self, now: Millis, validity: Millis) -> bool {
         !self.changes.is_empty() && self.changed_at.saturating_add(validity) < now
     }
 
     pub fn forget_changes(&mut self) {
-        (self.changes, self.dropped_through) = Default::default();
+        let revoked = std::mem::take(&mut self.changes).into_iter().map(|it| it.revoked_at);
+        self.dropped_through = revoked.fold(self.dropped_through, Height::max);
     }
 }

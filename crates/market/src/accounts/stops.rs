@@ -1,15 +1,20 @@
 //! Orders requests against the stops and revocations that they may have been signed before, with no
-//! clock. Remembers each stop for as long as such an order could still arrive (O8).
+//! clock. Remembers each stop for as long as an order could cite less (O8).
 
+use crate::accounts::Accounts;
+use crate::actions::Verdict;
+use crate::context::Context;
 use crate::tables::{Expiring, Keyed};
-use harbourline_types::{Account, GroupId, Height, MarketId, Millis, Request, Stamp};
+use harbourline_types::{
+    Account, Action, GroupId, Height, MarketId, Millis, PublicKey, Reason, Request, Stamp,
+};
 use serde::{Deserialize, Serialize};
 
 /// The sessions whose stops of one market are kept. An older one's height is below all of theirs.
 const SESSIONS: usize = 4;
 
 /// No network has this market. Its stops stand for revocations by owners that have no settings.
-pub const KEYS: MarketId = MarketId(u16::MAX);
+const KEYS: MarketId = MarketId(u16::MAX);
 
 /// A request's place among its session's. Every offer has one, so it is packed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +82,15 @@ struct Stop {
     market: Option<MarketId>,
     by: Serial,
     height: Height,
+    time: Millis,
+}
+
+impl Stop {
+    /// A session that numbers its requests from the start again is barred only for a time.
+    fn precedes(&self, cx: &Context, signed: Signing) -> bool {
+        signed.follows(self.by, self.height)
+            || signed.seen >= self.height && self.time.saturating_add(cx.citation_life()) <= cx.now
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,14 +108,15 @@ impl Keyed for Stopped {
     }
 }
 
-/// Filed by the time of the account's latest stop. An order's lookup tries each of the few buckets.
+/// Filed by the group's uptime at the account's latest stop. An order's lookup tries each of the few buckets.
 #[derive(Debug, Default)]
 pub struct Stops(pub Expiring<Stopped, 65_536>);
 
 impl Stops {
-    pub fn add(
+    fn add(
         &mut self,
-        (now, height): (Millis, Height),
+        cx: &Context,
+        height: Height,
         owner: Account,
         market: Option<MarketId>,
         by: Serial,
@@ -112,19 +127,75 @@ impl Stops {
         let is_full = stops.iter().filter(|old| is_alike(old)).count() >= SESSIONS;
         let oldest = stops.iter().position(is_alike).filter(|_| is_full);
         let replaced = stops.iter().position(is_own).or(oldest).map(|at| stops.remove(at).by);
-        stops.push(Stop { market, by: by.or_later(replaced.unwrap_or(by)), height });
-        self.0.put(now, Stopped { owner, stops });
+        stops.push(Stop { market, by: by.or_later(replaced.unwrap_or(by)), height, time: cx.now });
+        self.0.put(cx.citations.uptime(), Stopped { owner, stops });
     }
 
     /// Whether a grant may have been signed before a revocation that is remembered here.
-    pub fn bars_grant(&self, owner: &Account, grant: Signing) -> bool {
+    fn bars_grant(&self, cx: &Context, owner: &Account, grant: Signing) -> bool {
         let mut stops = self.0.search(owner).into_iter().flat_map(|known| &known.stops);
-        stops.any(|stop| stop.market == Some(KEYS) && !grant.follows(stop.by, stop.height))
+        stops.any(|stop| stop.market == Some(KEYS) && !stop.precedes(cx, grant))
     }
 
     /// Whether an order in the markets that `is_in` picks may have been signed before a stop.
-    pub fn bars(&self, owner: &Account, order: Signing, is_in: impl Fn(MarketId) -> bool) -> bool {
+    fn bars(
+        &self,
+        cx: &Context,
+        owner: &Account,
+        order: Signing,
+        is_in: impl Fn(MarketId) -> bool,
+    ) -> bool {
         let mut stops = self.0.search(owner).into_iter().flat_map(|known| &known.stops);
-        stops.any(|stop| stop.market.is_none_or(&is_in) && !order.follows(stop.by, stop.height))
+        stops.any(|stop| stop.market.is_none_or(&is_in) && !stop.precedes(cx, order))
+    }
+}
+
+impl Accounts {
+    pub fn note_stop(
+        &mut self,
+        cx: &Context,
+        height: Height,
+        owner: Account,
+        market: Option<MarketId>,
+        by: Serial,
+    ) {
+        self.stops.add(cx, height, owner, market, by);
+    }
+
+    /// Notes a revocation by an owner that has no settings to keep it in.
+    pub fn note_revocation(
+        &mut self,
+        cx: &mut Context,
+        height: Height,
+        owner: Account,
+        by: Serial,
+    ) {
+        self.note_stop(cx, height, owner, Some(KEYS), by);
+        cx.citations.note_unkept_revocation(height);
+    }
+
+    /// Refuses an order that may have been signed before a stop which is remembered.
+    pub fn check_stops(
+        &self,
+        cx: &Context,
+        owner: &Account,
+        order: &Action,
+        signed: Signing,
+    ) -> Verdict {
+        let is_in = |market| order.limits().any(|limit| limit.market == market);
+        if self.stops.bars(cx, owner, signed, is_in) { Err(Reason::Stopped) } else { Ok(()) }
+    }
+
+    /// Refuses a grant of `key` that may have been signed before its revocation.
+    pub fn order_grant(
+        &self,
+        cx: &Context,
+        owner: &Account,
+        key: &PublicKey,
+        signed: Signing,
+    ) -> Verdict {
+        let is_barred = self.settings_of(owner).is_some_and(|it| it.bars_grant(key, signed))
+            || self.stops.bars_grant(cx, owner, signed);
+        if is_barred { Err(Reason::Superseded) } else { cx.citations.check_grant(signed.seen) }
     }
 }

@@ -4,7 +4,7 @@
 //! show that it was signed after that was set (O5).
 
 use crate::accounts::AccountNo;
-use crate::accounts::stops::{KEYS, Signing};
+use crate::accounts::stops::Signing;
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::{
@@ -68,7 +68,7 @@ impl Exchange {
         let lacks_room = !self.has_room_for_setting(&party.owner, false);
         let was_granted = if lacks_room {
             // With no settings it has no key, so only a grant that is on its way must be barred.
-            self.accounts.note_stop(&self.cx, out.height(), party.owner, Some(KEYS), signed.serial);
+            self.accounts.note_revocation(&mut self.cx, out.height(), party.owner, signed.serial);
             false
         } else {
             let account = self.enter_for_setting(party, false, out)?;

@@ -92,13 +92,18 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         let (request, action) = (&signed.request, &signed.request.actions[position].1);
-        let signing = self.cx.signing(request, out)?;
+        let signing = self.cx.signing((request, position), out)?;
         self.accounts.authorise(&self.cx, request, action)?;
-        if matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. }) {
+        if action.is_order() {
             if self.actions.is_barred(request.admit_by, &party) {
                 return Err(Reason::CancelledFirst);
             }
             self.check_stops(&party.owner, action, signing)?;
+        }
+        // These come last, since a library signs again by itself after a stale citation.
+        if request.must_be_fresh(position) {
+            self.check_try(party, request)?;
+            self.cx.citations.check_recent(signing.seen)?;
         }
         if !request.extras.is_empty() {
             self.post_owed_bond(party, out)?;
@@ -135,7 +140,9 @@ impl Exchange {
         let Party { order: id, owner } = party;
         let named = self.actions.names.remove(&(&id).into());
         self.actions.answer(&id, Record::Refused { id, owner, reason }, 0, out);
-        if let Some(until) = named.and_then(|named| named.bonded_until) {
+        let Some(named) = named else { return };
+        self.actions.tries.note_refusal(&self.cx, named.name, out.height());
+        if let Some(until) = named.bonded_until {
             self.accounts.return_bond_early(&self.cx, &id, until, out);
         }
     }

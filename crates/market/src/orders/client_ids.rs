@@ -1,7 +1,7 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
 
 use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named, Term};
-use crate::actions::{Ended, Verdict};
+use crate::actions::{Actions, Ended, Verdict};
 use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
@@ -12,8 +12,6 @@ use std::sync::Arc;
 
 /// How far ahead of the group's time a signer's clock is taken to be, unless a date shows more.
 const DATED_AHEAD_MS: Millis = 15_000;
-/// How long ago a transfer with no useful date may have been tried: as long as format 2 held its id.
-const UNDATED_TRANSFER_MS: Millis = 7 * ORDER_ID_MS;
 /// A date that is further ahead than this could outlast an id that is held for a day.
 const MOST_AHEAD_MS: Millis = 3_600_000;
 
@@ -26,30 +24,22 @@ impl Exchange {
         (signed, position): (&Arc<SignedRequest>, usize),
         out: &mut Output,
     ) {
-        let (request, action) = (&signed.request, &signed.request.actions[position].1);
-        let name = Name::new(&request.namer(), text);
-        if self.take_client_id(party, (name, text), (request, position), out) {
+        let name = Name::new(&signed.request.namer(), text);
+        if self.take_client_id(party, (name, text), (&signed.request, position), out) {
             self.run_or_wait(party, (signed, position), out);
         }
-        if self.is_try(action) && !self.is_held_for_its_term(&name, action) {
-            self.actions.tries.note(name, request, (self.cx.now, out.height()));
-        }
     }
 
-    /// Whether `action` supersedes older tries, and is superseded by newer ones. No safeguard is
-    /// refused for that. An order that has expired is how a client asks who holds an id.
-    fn is_try(&self, action: &Action) -> bool {
-        let has_expired = matches!(action, Action::Place(order) if order.expires_at.is_some_and(|time| time <= self.cx.now));
-        !action.is_protective() && !has_expired
+    /// Refuses an action that does not cite the last refusal under its client id, if it has one.
+    pub(super) fn check_try(&self, party: Party, request: &Request) -> Verdict {
+        let (Actions { names, tries, .. }, key) = (&self.actions, (&party.order).into());
+        let named = (!request.extras.is_empty()).then(|| names.of(&key)).flatten();
+        named.map_or(Ok(()), |named| tries.check(&named.name, request))
     }
 
-    /// Whether an action holds `name` that can no longer be refused.
-    fn is_held_for_its_term(&self, name: &Name, action: &Action) -> bool {
-        let (names, now) = (&self.actions.names, self.cx.now);
-        match names.open(name) {
-            Some(open) => self.actions.stage(&open.key).is_none(),
-            None => names.lapsing(name, (Fingerprint::of(action), Term::of(action)), now).is_some(),
-        }
+    /// An order that has expired is how a client asks who holds an id, so it is no try.
+    fn only_asks(&self, action: &Action) -> bool {
+        matches!(action, Action::Place(it) if it.expires_at.is_some_and(|time| time <= self.cx.now))
     }
 
     /// Gives the action at `position` its client id. If another action holds that, or it cannot be
@@ -71,10 +61,8 @@ impl Exchange {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
             (key.id(self.cx.group), over.action == action, fate)
-        } else if self.is_try(&request.actions[position].1)
-            && self.actions.tries.supersede(&name, request, out.height())
-        {
-            self.refuse(party, Reason::Superseded, out);
+        } else if self.only_asks(&request.actions[position].1) {
+            self.refuse(party, Reason::Expired, out);
             return false;
         } else {
             let (key, text) = ((&id).into(), text.as_str().into());
@@ -90,7 +78,10 @@ impl Exchange {
                     });
                     return true;
                 }
-                Err(reason) => self.refuse(party, reason, out),
+                Err(reason) => {
+                    self.actions.tries.note_refusal(&self.cx, name, out.height());
+                    self.refuse(party, reason, out);
+                }
             }
             return false;
         };
@@ -111,7 +102,7 @@ impl Exchange {
     ) -> Result<(Term, Option<Millis>), Reason> {
         let (action, now) = (&request.actions[position].1, self.cx.now);
         let (term, first_tried) = (Term::of(action), request.extras_of(position).first_tried());
-        if first_tried.is_some_and(|time| self.may_have_forgotten(term, time)) {
+        if self.may_have_forgotten(term, first_tried) {
             return Err(Reason::RetryTooOld);
         }
         // Every retry is taken for a recent one until that date, so a minute would not do.
@@ -156,12 +147,14 @@ impl Exchange {
         time.saturating_sub(by) > self.cx.now
     }
 
-    /// Whether an action that was first tried at `time` could have run, and lost its id since.
-    fn may_have_forgotten(&self, term: Term, time: Millis) -> bool {
+    /// Whether an action that was first tried at `time` could have run, and lost its id since. A
+    /// transfer's id holds for good, so one with no date may be a retry of any age.
+    fn may_have_forgotten(&self, term: Term, time: Option<Millis>) -> bool {
+        let Some(time) = time.or((term == Term::Ever).then_some(0)) else { return false };
         let earliest = time.saturating_sub(DATED_AHEAD_MS);
         // A clock that is further ahead says nothing of when the try was made.
         let known_since = match self.is_ahead(time, DATED_AHEAD_MS) {
-            true if term == Term::Ever => self.cx.now.saturating_sub(UNDATED_TRANSFER_MS),
+            true if term == Term::Ever => 0,
             true => self.cx.now.saturating_sub(MOST_AHEAD_MS),
             false => earliest,
         };

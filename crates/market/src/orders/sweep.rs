@@ -76,6 +76,7 @@ impl Exchange {
             return Err(Reason::Contended);
         }
         self.check_stops(&party.owner, action, signing)?;
+        self.cx.citations.check_recent(signing.seen)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);

@@ -66,17 +66,32 @@ fn a_refusal_is_final() {
 }
 
 #[test]
-fn another_action_under_a_used_id_never_runs() {
+fn another_action_under_a_used_number_has_its_own_id_and_answer() {
     let mut s = Script::new(2, 2);
     let [first, other] = [1, 2].map(|price| s.rest(1, buy(price, 1)));
     let take = |offer| Action::Take { limit: sell(1, 1), offer, fee: None };
     let mut request = s.request(0, BASE, vec![take(first)]);
     let id = s.submit(0, &request);
     assert_eq!(s.outcome(id), Ok(1));
-    request.actions[0].1 = take(other);
     assert!(matches!(resend(&mut s, 0, &request), Fate::Answered { filled: 1, .. }));
+    request.actions[0].1 = take(other);
+    let second = s.submit(0, &request);
+    assert_eq!((second == id, s.outcome(second)), (false, Ok(1)));
     s.finish();
-    assert_eq!(s.holds(0, QUOTE), (1, 0));
+    assert_eq!(s.holds(0, QUOTE), (3, 0));
+}
+
+#[test]
+fn a_request_of_an_older_form_is_refused() {
+    let mut s = Script::new(2, 2);
+    for action in
+        [Action::Transfer { to: account(1), amount: 1 }, Action::CancelAll { market: None }]
+    {
+        let old = Request { form: Form::Older, ..s.request(0, BASE, vec![action]) };
+        let id = s.submit(0, &old);
+        assert_eq!(s.outcome(id), Err(Reason::Unstamped));
+    }
+    s.finish();
 }
 
 /// Lets time pass, with a commit twice a second.
@@ -142,7 +157,7 @@ fn a_request_from_too_far_ahead_is_not_refused_for_good() {
 fn a_stranger_cannot_spoil_an_owners_order() {
     let mut s = Script::new(2, 2);
     let request = s.request(0, BASE, vec![Action::Place(Order::new(sell(9, 1), Gtc))]);
-    let id = request.action_id(request.actions[0].0);
+    let id = request.id_at(0);
     let forged = s.submit(1, &Request { signer: Some(account(1)), ..request.clone() });
     assert_eq!(s.outcome(forged), Err(Reason::NotAuthorised));
     let early = s.cancel(1, id);

@@ -113,7 +113,7 @@ fn a_block_of_requests_runs_in_order_over_several_commits_and_delays_no_other_se
     s.order_block(BASE, LIAR, requests.iter().map(input).collect());
     assert_eq!(timed(&mut s, |s| s.place(1, sell(100, 1), Gtc)), usual);
     s.finish();
-    let first = |signed: &Arc<SignedRequest>| signed.request.action_id(signed.request.actions[0].0);
+    let first = |signed: &Arc<SignedRequest>| signed.request.id_at(0);
     assert!(requests[..kept].iter().map(|signed| s.answers[&first(signed)].0).is_sorted());
     assert!(!s.answers.contains_key(&first(&requests[kept])), "it is as if never ordered");
     assert!(largest_commit(&s) < 1 << 20, "{}", largest_commit(&s));

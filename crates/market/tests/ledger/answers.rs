@@ -34,7 +34,7 @@ fn a_refused_replacement_leaves_the_old_order_alone() {
     assert_eq!((s.outcome(fok), s.closed(bid)), (Err(Reason::Malformed), None));
 
     let held = s.request(0, BASE, vec![Action::Place(Order::new(sell(200, 1), Gtc))]);
-    let early = s.order(0, replacing(held.action_id(held.actions[0].0), sell(201, 1), Gtc));
+    let early = s.order(0, replacing(held.id_at(0), sell(201, 1), Gtc));
     assert_eq!(s.outcome(early), Err(Reason::NothingToReplace));
     let held = s.submit(0, &held);
     assert_eq!(s.outcome(held), Ok(0));

@@ -69,7 +69,7 @@ fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused() {
         let late = outcome_of(&mut s, &held);
         s.finish();
         let outcome = late;
-        assert_eq!(outcome, Err(Reason::Superseded));
+        assert_eq!(outcome, Err(Reason::RefusedMeanwhile));
     }
 }
 
@@ -86,7 +86,7 @@ fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_told_anothers_ref
         assert!(matches!(duplicate(&mut s, last).unwrap().fate, Fate::Pending { .. }));
         assert_eq!(s.outcome(first), Err(Reason::NotEnoughOffered));
         s.rest(1, buy(9, 1));
-        assert_eq!(outcome_of(&mut s, &tries[held]), Err(Reason::Superseded));
+        assert_eq!(outcome_of(&mut s, &tries[held]), Err(Reason::RefusedMeanwhile));
         s.finish();
     }
 }
@@ -98,7 +98,7 @@ fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused_by_anothe
         [(); 2].map(|()| new_try(&mut s, Action::Place(Order::new(sell(9, 1), Fok))));
     assert_eq!(outcome_of(&mut s, &retry), Err(Reason::NotEnoughOffered));
     s.rest(1, buy(9, 1));
-    assert_eq!(outcome_of(&mut s, &held), Err(Reason::Superseded));
+    assert_eq!(outcome_of(&mut s, &held), Err(Reason::RefusedMeanwhile));
 }
 
 /// The same request from a signer whose clock is a minute fast.
@@ -116,21 +116,21 @@ fn a_refusal_bars_no_try_that_is_signed_after_it() {
         let refused = if is_fast { from_a_fast_clock(refused) } else { refused };
         assert_eq!(outcome_of(&mut s, &refused), Err(Reason::InsufficientFunds));
         let anew = new_try(&mut s, quote(9));
-        let seen = if is_fast { anew.seen.clone() } else { Seen::default() };
-        assert_eq!(outcome_of(&mut s, &Request { seen, ..anew }), Ok(0));
+        let stamp = anew.stamp.map(|it| Stamp { time: it.time - 5_000, ..it });
+        assert_eq!(outcome_of(&mut s, &Request { stamp, ..anew }), Ok(0));
         assert_eq!(s.holds(0, BASE).1, 10);
     }
 }
 
 #[test]
-fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_superseded() {
+fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused_for_its_citation() {
     let mut s = Script::new(2, 2);
     let refused = from_a_fast_clock(new_try(&mut s, unfunded()));
     assert_eq!(outcome_of(&mut s, &refused), Err(Reason::InsufficientFunds));
     let held = new_try(&mut s, quote(9));
-    let retry = Request { seen: Seen::default(), ..new_try(&mut s, quote(9)) };
-    assert_eq!(outcome_of(&mut s, &retry), Err(Reason::Superseded));
-    assert_eq!(outcome_of(&mut s, &held), Err(Reason::Superseded));
+    let retry = Request { seen: refused.seen, ..new_try(&mut s, quote(9)) };
+    assert_eq!(outcome_of(&mut s, &retry), Err(Reason::StaleCitation));
+    assert_eq!(outcome_of(&mut s, &held), Err(Reason::RefusedMeanwhile));
     let anew = new_try(&mut s, quote(9));
     assert_eq!(outcome_of(&mut s, &anew), Ok(0));
     assert_eq!(s.holds(0, BASE).1, 10);
@@ -149,13 +149,19 @@ fn an_expired_order_bars_no_try_and_no_try_bars_a_safeguard() {
 }
 
 #[test]
-#[should_panic(expected = "ran after its retry was refused")]
-fn known_issue_a_try_from_a_fast_clock_runs_after_another_signers_retry_was_refused() {
-    let mut s = Script::new(2, 2);
-    let held = from_a_fast_clock(new_try(&mut s, quote(9)));
-    let retry = new_try(&mut s, unfunded());
-    assert_eq!(outcome_of(&mut s, &retry), Err(Reason::InsufficientFunds));
-    assert_ne!(outcome_of(&mut s, &held), Ok(0), "it ran after its retry was refused");
+fn a_try_from_a_fast_clock_does_not_run_after_another_signers_retry_was_refused() {
+    for is_forgotten in [false, true] {
+        let mut s = Script::new(2, 2);
+        let mut held = from_a_fast_clock(new_try(&mut s, quote(9)));
+        let retry = new_try(&mut s, unfunded());
+        assert_eq!(outcome_of(&mut s, &retry), Err(Reason::InsufficientFunds));
+        if is_forgotten {
+            crate::clocks::outlast_memory(&mut s, BASE);
+            held.admit_by = s.now + 10_000;
+        }
+        assert_eq!(outcome_of(&mut s, &held), Err(Reason::StaleCitation));
+        s.finish();
+    }
 }
 
 #[test]
@@ -226,7 +232,7 @@ fn an_id_used_again_beside_a_fresh_action_is_not_admitted_again() {
     let id = s.submit(0, &first);
     s.answer(id);
     let used = first.actions[0].0;
-    let actions = vec![(77, quote(10)), (used, quote(66)), (77, quote(67)), (78, quote(11))];
+    let actions = vec![(77, quote(10)), (used, quote(9)), (77, quote(10)), (78, quote(11))];
     let fresh = s.submit(0, &Request { actions, ..first });
     s.answer(fresh);
     s.finish();

@@ -14,10 +14,28 @@ fn ahead(s: &mut Script, action: Action) -> Request {
     Request { admit_by: request.admit_by + FAST_MS, stamp, ..request }
 }
 
-/// Waits until such a request can be admitted, with commits enough to forget all that has lapsed.
-fn catch_up(s: &mut Script) {
-    wait(s, FAST_MS);
+/// Has `group` commit until it has forgotten every stop and refusal so far.
+pub fn outlast_memory(s: &mut Script, group: GroupId) {
+    for _ in 0..330 {
+        s.read(group, Query::Health);
+        s.now += 1_000;
+    }
+}
+
+/// Waits until such a request can be admitted, in a group that is busy or quiet meanwhile.
+fn catch_up(s: &mut Script, is_busy: bool) {
+    let due = s.now + FAST_MS;
+    s.run_for(500);
+    if is_busy {
+        outlast_memory(s, BASE);
+    }
+    wait(s, due - s.now);
     (0..5).for_each(|_| _ = s.read(BASE, Query::Health));
+}
+
+fn outcome_of(s: &mut Script, trader: u64, request: &Request) -> Result<Lots, Reason> {
+    let id = s.submit(trader, request);
+    s.outcome(id)
 }
 
 fn quote() -> Action {
@@ -34,12 +52,12 @@ fn a_request_from_a_fast_clock_that_cites_a_height_outlives_no_stop_or_revocatio
         (Action::GrantKey { key }, Action::RevokeKey { key }, Reason::Superseded),
     ];
     for (action, safeguard, reason) in cases {
-        for is_followed in [false, true] {
+        for (is_followed, is_busy) in [(false, false), (true, false), (false, true), (true, true)] {
             let mut s = Script::new(3, 3);
             let held = ahead(&mut s, action.clone());
             s.session = Some(2);
             s.act(0, BASE, safeguard.clone());
-            catch_up(&mut s);
+            catch_up(&mut s, is_busy);
             if is_followed {
                 s.act(0, BASE, Action::RevokeKey { key: account(2) });
                 s.act(0, BASE, stop(Some(MarketId(1))));
@@ -48,6 +66,7 @@ fn a_request_from_a_fast_clock_that_cites_a_height_outlives_no_stop_or_revocatio
             let (late, anew) = (s.submit(0, &held), s.act(0, BASE, action.clone()));
             s.finish();
             let outcome = [late, anew].map(|id| s.outcome(id));
+            let reason = if is_busy && action.is_order() { Reason::StaleCitation } else { reason };
             assert_eq!(outcome, [Err(reason), Ok(0)], "{safeguard:?}");
         }
     }
@@ -59,7 +78,7 @@ fn an_old_stop_bars_no_order_in_another_market_and_a_new_revocation_no_grant_of_
     let held = ahead(&mut s, quote());
     s.act(0, BASE, Action::CancelAll { market: Some(MarketId(1)) });
     s.act(0, BASE, Action::RevokeKey { key: account(1) });
-    catch_up(&mut s);
+    catch_up(&mut s, false);
     let grant = s.request(0, BASE, vec![Action::GrantKey { key: account(1) }]);
     s.act(0, BASE, Action::RevokeKey { key: account(2) });
     s.run_for(20);
@@ -69,45 +88,98 @@ fn an_old_stop_bars_no_order_in_another_market_and_a_new_revocation_no_grant_of_
 }
 
 #[test]
-#[should_panic(expected = "outlived the stop")]
-fn known_issue_an_order_from_a_fast_clock_outlives_a_stop() {
-    let mut s = Script::new(2, 1);
-    let held = Request {
-        seen: Seen::default(),
-        ..ahead(&mut s, Action::Place(Order::new(sell(9, 1), Gtc)))
-    };
-    s.act(0, BASE, Action::CancelAll { market: None });
-    catch_up(&mut s);
-    let order = s.submit(0, &held);
-    assert_ne!(s.outcome(order), Ok(0), "the order outlived the stop");
-}
-
-#[test]
-#[should_panic(expected = "outlived the revocation")]
-fn known_issue_a_grant_from_a_fast_clock_outlives_a_revocation() {
-    let mut s = Script::new(2, 2);
-    let held =
-        Request { seen: Seen::default(), ..ahead(&mut s, Action::GrantKey { key: account(1) }) };
-    s.act(0, BASE, Action::RevokeKey { key: account(1) });
-    catch_up(&mut s);
-    let grant = s.submit(0, &held);
-    assert_ne!(s.outcome(grant), Ok(0), "the grant outlived the revocation");
-}
-
-#[test]
-fn an_old_stop_or_revocation_bars_no_signer_that_cites_nothing() {
-    let mut s = Script::new(2, 2);
-    s.session = Some(1);
-    s.act(0, BASE, Action::CancelAll { market: None });
-    s.act(0, BASE, Action::RevokeKey { key: account(1) });
-    catch_up(&mut s);
-    s.session = Some(2);
-    for action in [Action::Place(Order::new(sell(9, 1), Gtc)), Action::GrantKey { key: account(1) }]
-    {
-        let offline = Request { seen: Seen::default(), ..s.request(0, BASE, vec![action]) };
-        let id = s.submit(0, &offline);
-        assert_eq!(s.outcome(id), Ok(0));
+fn an_account_with_no_funds_is_guarded_as_well() {
+    let (key, poor) = (account(1), 9);
+    for (action, safeguard) in [
+        (quote(), Action::CancelAll { market: None }),
+        (Action::GrantKey { key }, Action::RevokeKey { key }),
+    ] {
+        let mut s = Script::new(2, 2);
+        let held = Request { owner: account(poor), ..ahead(&mut s, action) };
+        s.session = Some(2);
+        let safeguard = s.act(poor, BASE, safeguard);
+        assert_eq!(s.outcome(safeguard), Ok(0));
+        s.act(0, BASE, Action::Transfer { to: account(poor), amount: 1_000 });
+        catch_up(&mut s, true);
+        let late = outcome_of(&mut s, poor, &held);
+        assert!(matches!(late, Err(Reason::StaleCitation | Reason::Superseded)), "{late:?}");
+        s.finish();
     }
+}
+
+#[test]
+fn what_could_undo_a_safeguard_must_cite_a_commit_from_the_first_day() {
+    let (mut s, key) = (Script::new(2, 2), account(1));
+    let pay = Action::Transfer { to: key, amount: 1 };
+    let cases = [
+        (quote(), None),
+        (Action::GrantKey { key }, None),
+        (Action::CancelAllAfter { after_ms: None }, None),
+        (pay, Some(Extra::ClientId(7.into()))),
+    ];
+    for (action, name) in cases {
+        for seen in [Seen::default(), Seen::from_iter([(BASE, 1 << 40)])] {
+            let mut request = Request { seen, ..s.request(0, BASE, vec![action.clone()]) };
+            request.extras.extend(name.clone().map(|name| (0, name)));
+            assert_eq!(outcome_of(&mut s, 0, &request), Err(Reason::StaleCitation), "{action:?}");
+        }
+    }
+}
+
+#[test]
+fn no_cancel_stop_or_revocation_is_refused_for_its_citation() {
+    let (mut s, key) = (Script::new(2, 2), account(1));
+    outlast_memory(&mut s, BASE);
+    let cited = [vec![], vec![(BASE, 0)], vec![(BASE, u64::MAX)]].map(Seen::from_iter);
+    for (seen, session) in cited.into_iter().zip(2..) {
+        s.session = Some(1);
+        s.act(0, BASE, Action::GrantKey { key });
+        let [order, _] = [(); 2].map(|()| s.rest(0, sell(9, 1)));
+        s.session = Some(session);
+        let actions = [
+            Action::Cancel { order },
+            Action::CancelAll { market: None },
+            Action::RevokeKey { key },
+        ];
+        for (action, name) in actions.into_iter().zip(10 * u64::from(session)..) {
+            let mut request = Request { seen: seen.clone(), ..s.request(0, BASE, vec![action]) };
+            request.extras.push((0, Extra::ClientId(name.into())));
+            assert_eq!(outcome_of(&mut s, 0, &request), Ok(0));
+        }
+        assert_eq!(
+            (s.holds(0, BASE), s.read(BASE, Query::Keys(account(0)))),
+            ((0, 0), Reading::Keys(vec![]))
+        );
+    }
+    s.finish();
+}
+
+#[test]
+fn a_cold_key_has_time_to_sign_a_grant_and_a_quiet_groups_citation_lasts() {
+    for (action, is_busy) in [(Action::GrantKey { key: account(1) }, true), (quote(), false)] {
+        let mut s = Script::new(2, 2);
+        let revocation = s.act(0, BASE, Action::RevokeKey { key: account(1) });
+        s.answer(revocation);
+        s.session = Some(2);
+        let slow = ahead(&mut s, action);
+        catch_up(&mut s, is_busy);
+        assert_eq!(outcome_of(&mut s, 0, &slow), Ok(0));
+    }
+}
+
+#[test]
+fn a_sweep_must_cite_a_recent_commit_of_each_group_that_pays() {
+    let mut s = Script::new(3, 2);
+    s.rest(0, sell(100, 1));
+    s.rest(0, on(1, buy(100, 1)));
+    let legs = [buy(100, 1), on(1, sell(100, 1))].map(|limit| SweepLeg { limit, offers: vec![] });
+    let held = s.request(1, QUOTE, vec![Action::Sweep { legs: legs.into(), fee: None }]);
+    s.session = Some(2);
+    s.act(1, BASE, Action::CancelAll { market: None });
+    outlast_memory(&mut s, BASE);
+    let held = Request { admit_by: s.now + 10_000, ..held };
+    assert_eq!(outcome_of(&mut s, 1, &held), Err(Reason::StaleCitation));
+    s.finish();
 }
 
 #[test]

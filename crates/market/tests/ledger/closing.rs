@@ -54,7 +54,7 @@ fn a_cancel_of_an_order_that_is_still_taking_waits_for_it() {
 fn a_cancel_that_overtakes_its_order_leaves_no_live_offer() {
     let mut s = Script::new(2, 1);
     let request = s.request(0, BASE, vec![Action::Place(Order::new(sell(9, 1), Gtc))]);
-    let cancel = s.cancel(0, request.action_id(request.actions[0].0));
+    let cancel = s.cancel(0, request.id_at(0));
     assert!(matches!(s.answer(cancel), Record::NothingToCancel { fate: Fate::NotYet, .. }));
     s.run_until(request.admit_by - 5);
     let order = s.submit(0, &request);
@@ -66,20 +66,10 @@ fn a_cancel_that_overtakes_its_order_leaves_no_live_offer() {
 fn a_cancel_bars_nothing_but_an_order() {
     let mut s = Script::new(2, 2);
     let request = s.request(0, BASE, vec![Action::Transfer { to: account(1), amount: 5 }]);
-    let cancel = s.cancel(0, request.action_id(request.actions[0].0));
+    let cancel = s.cancel(0, request.id_at(0));
     assert!(matches!(s.answer(cancel), Record::NothingToCancel { fate: Fate::NotYet, .. }));
     let transfer = s.submit(0, &request);
     assert!(matches!(s.answer(transfer), Record::Transferred { .. }));
-    s.finish();
-}
-
-#[test]
-fn a_cancel_that_names_itself_finds_nothing() {
-    let mut s = Script::new(2, 1);
-    let mut request = s.request(0, BASE, Vec::new());
-    request.actions.push((7, Action::Cancel { order: request.action_id(7) }));
-    let cancel = s.submit(0, &request);
-    assert!(matches!(s.answer(cancel), Record::NothingToCancel { .. }));
     s.finish();
 }
 

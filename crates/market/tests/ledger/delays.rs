@@ -110,7 +110,7 @@ fn an_order_that_waits_past_its_admit_by_time_is_still_barred_by_its_cancel() {
     let requote = vec![Action::Cancel { order: old }, Action::Place(Order::new(sell(99, 1), Gtc))];
     let admit_by = (s.now + 2_000).next_multiple_of(1_024) - 1;
     let held = Request { admit_by, ..s.request(0, BASE, requote) };
-    let new = held.action_id(held.actions[1].0);
+    let new = held.id_at(1);
     let cancel = s.cancel(0, new);
     assert!(matches!(s.answer(cancel), Record::NothingToCancel { fate: Fate::NotYet, .. }));
     s.run_until(admit_by - 20);
@@ -413,7 +413,7 @@ fn post_behind(s: &mut Script, first: Vec<Action>, is_one_request: bool) -> Acti
     }
     let request = s.request(0, QUOTE, actions);
     s.submit(0, &request);
-    request.action_id(request.actions.last().unwrap().0)
+    request.id_at(request.actions.len() - 1)
 }
 
 #[test]

@@ -177,6 +177,8 @@ fn revocations_are_forgotten_once_no_grant_can_overtake_them() {
         s.groups[1].exchange.snapshot().map(|chunk| chunk.len()).sum::<usize>()
     };
     run(&mut s, 1, Action::RevokeKey { key: account(99) }).unwrap();
+    // The commits that can be cited take room too, until the oldest begin to lapse.
+    (0..10).for_each(|_| _ = size(&mut s));
     let before = size(&mut s);
     (100..164).for_each(|key| _ = run(&mut s, 1, Action::RevokeKey { key: account(key) }));
     assert!(size(&mut s) < before + 32);
@@ -397,6 +399,25 @@ fn a_fok_that_ends_as_its_client_ids_bond_falls_due_audits() {
 }
 
 #[test]
+fn a_revocation_that_no_account_keeps_is_outlived_by_no_grant() {
+    let mut s = Script::new(2, 2);
+    s.set_room(ROOM);
+    let grant = Action::GrantKey { key: account(1) };
+    (20..22).for_each(|stranger| assert_eq!(run(&mut s, stranger, grant.clone()), Ok(0)));
+    let held = s.request(STRANGER, QUOTE, vec![grant]);
+    s.session = Some(2);
+    assert_eq!(run(&mut s, STRANGER, Action::RevokeKey { key: account(1) }), Ok(0));
+    assert_eq!(
+        run(&mut s, 0, Action::Transfer { to: account(STRANGER), amount: 10 * BOND }),
+        Ok(0)
+    );
+    crate::clocks::outlast_memory(&mut s, QUOTE);
+    let held = Request { admit_by: s.now + 10_000, ..held };
+    let held = s.submit(STRANGER, &held);
+    assert_eq!(s.outcome(held), Err(Reason::StaleCitation));
+}
+
+#[test]
 fn a_revocation_bars_a_held_up_grant_though_its_owner_cannot_pay_for_room() {
     for is_same_session in [true, false] {
         let mut s = Script::new(2, 2);
@@ -415,7 +436,7 @@ fn a_revocation_bars_a_held_up_grant_though_its_owner_cannot_pay_for_room() {
         let held = s.outcome(held);
         // It bars no order, and no grant that was signed after it.
         let order = Request {
-            seen: Seen::default(),
+            seen: Seen::from_iter([(QUOTE, 0)]),
             ..s.request(STRANGER, QUOTE, vec![Action::Place(Order::new(buy(1, 1), Gtc))])
         };
         let order = s.submit(STRANGER, &order);

@@ -94,7 +94,8 @@ impl Script {
         let cites = stamp.is_some();
         let seen = self.groups.iter().filter(|_| cites).map(|it| (it.origin.group, it.height));
         let plain = Request::new(account(trader), group, time + 10_000, actions);
-        Request { stamp, seen: seen.collect(), ..plain }
+        let form = if cites { Form::Fifth } else { Form::Older };
+        Request { form, stamp, seen: seen.collect(), ..plain }
     }
 
     /// Signs with the key of `signer`, sends, and returns the first action's id.
@@ -102,7 +103,7 @@ impl Script {
         let signed = request.clone().sign(self.genesis.id(), &fixture::trader_key(signer));
         let broker = PeerId(signer as u16 % 8);
         self.send(request.group, Input::Request { request: Arc::new(signed), broker });
-        request.action_id(request.actions[0].0)
+        request.id_at(0)
     }
 
     pub fn act(&mut self, trader: u64, group: GroupId, action: Action) -> ActionId {

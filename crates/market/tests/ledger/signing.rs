@@ -104,7 +104,7 @@ fn another_programs_stop_is_ordered_by_heights_and_by_no_clock() {
         assert_eq!(act(&mut s, 2, stop), Ok(0));
         let after = sign(&mut s, (1, -20_000), vec![quote(101)]);
         let outcomes = [held, boastful, after].map(|request| run(&mut s, &request));
-        assert_eq!(outcomes, [Err(Reason::Stopped), Err(Reason::Stopped), Ok(0)]);
+        assert_eq!(outcomes, [Err(Reason::Stopped), Err(Reason::StaleCitation), Ok(0)]);
         s.finish();
     }
 }

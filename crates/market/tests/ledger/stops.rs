@@ -150,7 +150,7 @@ fn a_stop_in_one_market_spares_the_others_and_lasts_as_long_as_any_request() {
         s.run_for(1_000);
     }
     let outcomes = requests.map(|request| s.submit(0, &request)).map(|id| s.outcome(id));
-    assert_eq!(outcomes, [Err(Reason::Stopped), Ok(0), Err(Reason::Malformed)]);
+    assert_eq!(outcomes, [Err(Reason::Stopped), Ok(0), Err(Reason::Stopped)]);
     s.finish();
 }
 
@@ -293,6 +293,21 @@ fn two_programs_may_keep_one_switch_armed_at_once() {
 }
 
 #[test]
+fn no_clock_lets_a_held_arming_undo_another_programs_setting() {
+    let disarm = Action::CancelAllAfter { after_ms: None };
+    for later in [switch(20_000), switch(90_000), disarm] {
+        let mut s = Script::new(2, 1);
+        let mut held = s.request(0, BASE, vec![switch(60_000)]);
+        held.stamp.iter_mut().for_each(|stamp| stamp.time += 900);
+        s.session = Some(2);
+        let later = s.act(0, BASE, later);
+        assert_eq!(s.outcome(later), Ok(0));
+        let held = s.submit(0, &held);
+        assert_eq!(s.outcome(held), Err(Reason::Superseded));
+    }
+}
+
+#[test]
 fn a_setting_from_a_clock_that_is_ahead_shuts_out_nobody() {
     let mut s = Script::new(2, 1);
     let mut early = s.request(0, BASE, vec![switch(60_000)]);
@@ -343,7 +358,7 @@ fn dead_offers_are_in_no_book_price_or_trade_long_before_they_are_closed() {
 }
 
 #[test]
-fn a_commit_whose_time_trails_still_orders_two_clients_by_their_stamps() {
+fn a_commit_whose_time_trails_still_bars_what_another_client_signed_before() {
     let mut s = Script::new(2, 1);
     let ahead = |s: &mut Script, session, action, lead| {
         s.session = Some(session);

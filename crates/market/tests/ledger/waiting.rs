@@ -342,7 +342,7 @@ fn history_keeps_the_request_of_an_order_that_waits_for_its_owners_first_funds()
     s.submit(BUYER, &again);
     assert_eq!(s.outcome(first), Err(Reason::Stopped));
     s.cut.clear();
-    assert_eq!(s.outcome(again.action_id(again.actions[1].0)), Ok(0));
+    assert_eq!(s.outcome(again.id_at(1)), Ok(0));
     for commit in &mut s.groups[0].history {
         let thinned = Thinned::new(codec::encode(commit).into(), Millis::MAX);
         *commit = codec::decode(&thinned.commit).unwrap();

@@ -333,7 +333,7 @@ mod tests {
         let key = fixture::trader_key(0);
         let request =
             Request::new(key.public(), FAR, 1, vec![(1, Action::CancelAll { market: None })]);
-        let (id, request) = (request.action_id(1), request.sign(&Digest::ZERO, &key).into());
+        let (id, request) = (request.id_at(0), request.sign(&Digest::ZERO, &key).into());
         let cancel = (Input::Request { request, broker: PeerId(0) }, false);
         bench.requests.sent(100_000, &bench.routing.table, id, cancel.clone(), Seat(1));
         let mut copies = bench.requests.overdue(100_000 + LEAST, &mut bench.routing);
@@ -383,7 +383,7 @@ mod tests {
             let (key, sweep) =
                 (fixture::trader_key(0), Action::Sweep { legs: Vec::new(), fee: None });
             let request = Request::new(key.public(), FAR, now, vec![(1, sweep)]);
-            let (id, request) = (request.action_id(1), request.sign(&Digest::ZERO, &key).into());
+            let (id, request) = (request.id_at(0), request.sign(&Digest::ZERO, &key).into());
             let input = Input::Request { request, broker: PeerId(0) };
             bench.requests.sent(now, &bench.routing.table, id, (input, true), by);
             let due = bench.routing.table.deadline(FAR, by, now);

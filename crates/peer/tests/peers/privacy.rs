@@ -310,9 +310,12 @@ fn a_signed_request_alone_gets_its_first_answer_again() {
     let mut net = guarded();
     rest(&mut net, 0, Side::Sell, 10, 9);
     let buy = vec![(7, order(limit(0, Side::Buy, 10, 2), TimeInForce::Ioc))];
-    let stamp = Some(Stamp { time: net.now().wall, session: 1, sequence: 1 });
-    let request =
-        Request { stamp, ..Request::new(account(1), GroupId(1), net.now().wall + 9_000, buy) };
+    let request = harbourline_types::fixture::stamped(Request::new(
+        account(1),
+        GroupId(1),
+        net.now().wall + 9_000,
+        buy,
+    ));
     let signed = Arc::new(request.sign(net.genesis.id(), &trader_key(1)));
     // The second try finds its answer in memory, the third on disk, and the fourth is too late.
     for pause in [0, 10, 4_000, 6_000] {

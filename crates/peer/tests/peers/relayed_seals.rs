@@ -4,7 +4,7 @@ use crate::*;
 use harbourline_client::{Event, Sealer, Ticket};
 use harbourline_types::fixture::trader_key;
 use harbourline_types::{
-    ClientMessage, Request, SecretKey, SignedRequest, SignedSeal, Stamp, codec,
+    ClientMessage, Request, SecretKey, SignedRequest, SignedSeal, codec, fixture,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +20,7 @@ fn scene() -> (Net, Sealer, Arc<SignedRequest>) {
     let sealer = Sealer::new(*net.genesis.id(), *locks, &[7; 32]).unwrap();
     let (key, time) = (trader_key(1), net.now().wall);
     let buy = vec![(7, order(limit(0, Side::Buy, 10, 2), TimeInForce::Ioc))];
-    let stamp = Some(Stamp { time, session: 1, sequence: 1 });
-    let request = Request { stamp, ..Request::new(key.public(), QUOTE, time + 9_000, buy) };
+    let request = fixture::stamped(Request::new(key.public(), QUOTE, time + 9_000, buy));
     let signed = request.sign(net.genesis.id(), &key).into();
     (net, sealer, signed)
 }
@@ -38,7 +37,7 @@ fn relay(net: &mut Net, seal: &Arc<SignedSeal>) -> Ticket {
 }
 
 fn expect_fill(net: &mut Net, signed: &SignedRequest) {
-    let ended = net.outcome(signed.request.action_id(7));
+    let ended = net.outcome(signed.request.id_at(0));
     assert!(matches!(&ended, Some((_, Outcome::Answered(it))) if it.fills.len() == 1), "{ended:?}");
 }
 

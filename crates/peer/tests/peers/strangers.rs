@@ -177,7 +177,7 @@ fn a_read_that_no_ledger_answers_does_not_move_the_route() {
 fn strangers_who_ask_under_an_orders_id_do_not_take_its_answer_away() {
     let mut net = network();
     let (owner, request) = (net.connect(BROKER), signed(&net, 0, 1));
-    let id = request.request.action_id(1);
+    let id = request.request.id_at(0);
     net.say(BROKER, owner, &[ClientMessage::Submit(request)]);
     for _ in 0..30 {
         let stranger = net.connect(BROKER);

@@ -240,7 +240,10 @@ impl<M: Machine> Inside<'_, M> {
     /// A read starts a wave at once, which a cancel would not.
     fn cancel_all(&self, insider: &mut Insider, group: GroupId) -> [Input; 2] {
         let cancel = self.sign(insider, group, vec![Action::CancelAll { market: None }]);
-        let read = Read { id: cancel.request.action_id(u64::MAX), query: Query::Health };
+        let read = Read {
+            id: ActionId::new(group, cancel.request.admit_by, &cancel.request.owner, u64::MAX),
+            query: Query::Health,
+        };
         [self.plain(cancel), Input::Read(read)]
     }
 
@@ -250,9 +253,10 @@ impl<M: Machine> Inside<'_, M> {
         let actions = (first..).zip(actions).collect();
         let time = self.cx.now.wall;
         let stamp = Some(Stamp { time, session: SESSION, sequence: insider.signed });
+        let seen = [(group, self.order.position().height)].into_iter().collect();
         let request =
-            Request { stamp, ..Request::new(key.public(), group, time + 10_000, actions) };
-        insider.is_new(request.action_id(first));
+            Request { stamp, seen, ..Request::new(key.public(), group, time + 10_000, actions) };
+        insider.is_new(request.id_at(0));
         request.sign(&self.cx.network, &key)
     }
 

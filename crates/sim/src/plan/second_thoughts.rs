@@ -45,6 +45,7 @@ impl Trader<'_> {
         act.broker = PeerId(self.rng.random_range(0..self.plan.groups() * SEATS as u16));
         act.client = self.rng.random_range(0..CLIENTS);
         change(&mut act);
+        let act = act.identified(self.plan);
         let id = act.id;
         self.plan.calls.push((self.now, Call::Act(act)));
         id

@@ -2,10 +2,10 @@
 
 use super::{CLIENTS, EPOCH, Fault, Plan, TRADERS, pick, some_of};
 use crate::{MILLISECOND, Rng, SECOND};
-use harbourline_client::admitting_group;
+use harbourline_client::{Options, admitting_group};
 use harbourline_types::{
     Action, ActionId, ClientId, Fee, GroupId, Limit, MarketId, Micros, Order, PeerId, Request,
-    SEATS, Side, SignedRequest, SweepLeg, TimeInForce, fixture::trader_key,
+    SEATS, Side, SignedRequest, SweepLeg, Tag, TimeInForce, fixture::trader_key,
 };
 use rand::{Rng as _, seq::IndexedRandom, seq::SliceRandom};
 use std::{ops::Range, sync::Arc};
@@ -438,17 +438,9 @@ impl Act {
         asset: GroupId,
     ) -> Act {
         let group = admitting_group(&plan.network.genesis, &action, Some(asset)).unwrap_or(asset);
-        let request = Request {
-            signer: signer.map(|key| trader_key(key).public()),
-            ..Request::new(
-                trader_key(owner).public(),
-                group,
-                EPOCH + (at / SECOND + 15) * 1_000,
-                Vec::new(),
-            )
-        };
         let number = at * 1_000 + plan.calls.len() as u64;
-        let (id, broker) = (request.action_id(number), PeerId(0));
+        let admit_by = EPOCH + (at / SECOND + 15) * 1_000;
+        let (id, broker) = (ActionId { admit_by, group, tag: Tag([0; 16]) }, PeerId(0));
         Act {
             id,
             client: 0,
@@ -461,6 +453,37 @@ impl Act {
             own_clock: false,
             action,
         }
+        .identified(plan)
+    }
+
+    /// The same, with the id that follows from all that it now says.
+    pub fn identified(self, plan: &Plan) -> Act {
+        Act { id: self.request(plan).id_at(0), ..self }
+    }
+
+    /// What its client is told besides the action.
+    pub fn options(&self, plan: &Plan) -> Options {
+        let replaces = matches!(&self.action, Action::Place(order) if order.replaces.is_some());
+        Options {
+            broker: Some(self.broker),
+            number: Some(self.number),
+            client_id: self.client_id,
+            seal: plan.options.seals(self.number),
+            always_order: plan.options.always_order,
+            full_size: plan.options.full_size && replaces,
+            admit_by: (!self.own_clock).then_some(self.id.admit_by),
+            ..Options::in_group(self.id.group)
+        }
+    }
+
+    /// Its request, which has yet to be stamped.
+    pub fn request(&self, plan: &Plan) -> Request {
+        let ActionId { group, admit_by, .. } = self.id;
+        let mut request =
+            Request::new(trader_key(self.owner).public(), group, admit_by, Vec::new());
+        request.signer = self.signer.map(|key| trader_key(key).public());
+        request.push(self.number, self.action.clone(), self.options(plan).extras());
+        request
     }
 }
 

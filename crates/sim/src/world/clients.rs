@@ -49,7 +49,9 @@ impl Client {
 
     pub(super) fn with(genesis: &Arc<Genesis>, config: Config, rng: &mut Rng) -> Client {
         let mut core = Core::new(genesis.clone(), config, rng.random());
-        let session = core.stamp(Now { monotonic: 0, wall: 0 }, GroupId(0)).session;
+        let session = core.stamp(Now::default(), GroupId(0)).session;
+        // It is as old as the network, which has made no commit.
+        genesis.groups().for_each(|group| core.assume_height(Now::default(), group, 0));
         let (readings, proofs, barred) = Default::default();
         Client { core, session, poll_at: 0, readings, proofs, barred }
     }
@@ -139,18 +141,8 @@ impl World<'_> {
             Some(key) => Trader::delegated(trader_key(key), trader_key(act.owner).public()),
             None => Trader::new(trader_key(act.owner)),
         };
-        let replaces = matches!(&act.action, Action::Place(order) if order.replaces.is_some());
-        let options = Options {
-            broker: Some(act.broker),
-            tag: (self.forgotten + self.sent.len()) as u64,
-            number: Some(act.number),
-            client_id: act.client_id,
-            seal: self.plan.options.seals(act.number),
-            always_order: self.plan.options.always_order,
-            full_size: self.plan.options.full_size && replaces,
-            admit_by: (!act.own_clock).then_some(act.id.admit_by),
-            ..Options::in_group(act.id.group)
-        };
+        let tag = (self.forgotten + self.sent.len()) as u64;
+        let options = Options { tag, ..act.options(self.plan) };
         let (core, now) = self.client(act.client);
         let submitted = match signed {
             Some(signed) => core.submit_signed(now, signed, options).map(|ids| ids[0]),
@@ -172,12 +164,10 @@ impl World<'_> {
     /// Signs an action now, and sends it later.
     fn hold_up(&mut self, act: Act) {
         let (key, called) = (trader_key(act.owner), (self.now, self.counter));
+        let request = act.request(self.plan);
         let (core, now) = self.client(act.client);
         let stamp = Some(core.stamp(now, act.id.group));
-        let actions = vec![(act.number, act.action.clone())];
-        let request =
-            Request { stamp, ..Request::new(key.public(), act.id.group, act.id.admit_by, actions) };
-        let request = Request { seen: core.seen(&request), ..request };
+        let request = Request { stamp, seen: core.seen(&request), ..request };
         let signed = Arc::new(request.sign(self.plan.network.genesis.id(), &key));
         self.call_at(self.now + act.held_for, Call::Held { act, called, signed });
     }

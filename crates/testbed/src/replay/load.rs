@@ -24,6 +24,8 @@ const ACTIONS_PER_TURN: usize = 4096;
 const LINGER_US: Micros = 500_000;
 /// A machine gets one sending thread for this many cores.
 const CORES_PER_SENDER: usize = 8;
+/// How often the heights that orders cite are looked over.
+const REFRESH_EVERY: Duration = Duration::from_secs(30);
 
 /// What the sending threads share.
 #[derive(Clone, Copy)]
@@ -129,7 +131,13 @@ struct Sender<'a> {
 impl Sender<'_> {
     async fn run(mut self) -> Results {
         let mut events = Vec::new();
+        let mut refresh_at = Instant::now();
         loop {
+            if Instant::now() >= refresh_at {
+                let now = self.driver.now();
+                self.driver.core().refresh_heights(now);
+                refresh_at = Instant::now() + REFRESH_EVERY;
+            }
             let sent = self.send_due();
             self.driver.step(&mut events);
             let now_us = self.now_us();
@@ -143,7 +151,7 @@ impl Sender<'_> {
                 None if now_us >= self.end_us() => break,
                 None => self.end_us(),
             };
-            let wake = self.load.start + Duration::from_micros(wake_us);
+            let wake = refresh_at.min(self.load.start + Duration::from_micros(wake_us));
             let _ = tokio::time::timeout_at(wake.into(), self.driver.wait()).await;
         }
         self.results.tally = Tally::of(&self.actions, &self.outcomes, self.now_us());

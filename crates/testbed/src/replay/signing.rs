@@ -4,8 +4,8 @@ use foldhash::HashMap;
 use harbourline_client::{Options, Trader, VALID_FOR_MS};
 use harbourline_trace::{self as trace, Offer, Op, Tif, Timed};
 use harbourline_types::{
-    Action, ActionId, Genesis, GroupId, Limit, MarketId, Millis, Opening, Order, PeerId, Side,
-    SweepLeg, TimeInForce, fixture,
+    Action, ActionId, Genesis, GroupId, Limit, MarketId, Millis, Opening, Order, PeerId, Request,
+    Side, SweepLeg, TimeInForce, fixture,
 };
 
 use super::plan::{NamedOffer, Plan};
@@ -65,12 +65,9 @@ impl Translator<'_> {
     fn id_of(&self, id: u64) -> ActionId {
         let NamedOffer { at_us, offer } = self.plan.offer(id);
         let group = self.genesis.markets[offer.market as usize].paying_group(side(offer.side));
-        ActionId::new(
-            group,
-            self.admit_by(at_us),
-            &self.opening.accounts[offer.trader as usize],
-            id,
-        )
+        let owner = self.opening.accounts[offer.trader as usize];
+        let request = Request::new(owner, group, self.admit_by(at_us), Vec::new());
+        request.id_for(id, &Action::Place(self.order(&offer, at_us)), [])
     }
 
     fn order(&self, offer: &Offer, at_us: u64) -> Order {

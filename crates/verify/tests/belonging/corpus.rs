@@ -168,7 +168,13 @@ impl Case {
         let position = self.request.identified().position(|(id, _)| id == self.answer.id).unwrap();
         let first = self.request.actions[position].0;
         let actions = (0..).map(|n| first ^ n).zip(actions.iter().cloned()).collect();
-        let request = Request { actions, stamp: None, extras: Vec::new(), ..self.request.clone() };
+        let request = Request {
+            form: Form::Older,
+            actions,
+            stamp: None,
+            extras: Vec::new(),
+            ..self.request.clone()
+        };
         Record::Admitted(request.sign(CORPUS.genesis.id(), &trader_key(self.trader)).into())
     }
 }

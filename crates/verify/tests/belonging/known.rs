@@ -3,7 +3,7 @@
 use crate::corpus::CORPUS;
 use harbourline_types::*;
 use harbourline_verify::proof::{Detail, Finding, Kind, Question};
-use harbourline_verify::{AccountCommit, Answer, Evidence, Signed};
+use harbourline_verify::{AccountCommit, Evidence};
 
 fn history() -> Evidence {
     let mut history = Evidence::default();
@@ -38,17 +38,6 @@ fn a_trade_has_one_time_for_both_parties() {
         settled.find(|it| it.trade.id.fill == answer.fills[0].terms.fill).unwrap().time
     });
     assert!(taker == maker, "one trade has two times");
-}
-
-#[test]
-#[should_panic(expected = "a revocation passes as answered by a grant's acknowledgement")]
-fn an_action_under_the_number_of_another_is_not_given_that_ones_answer() {
-    let grant = CORPUS.case("grant");
-    let key = grant.signed().action.changed_key().copied().unwrap();
-    let revocation = Signed { action: Action::RevokeKey { key }, ..grant.signed() };
-    let Answer { id, at, evidence, .. } = grant.answer.clone();
-    let answer = Answer::assemble(&CORPUS.genesis, (id, Some(revocation)), at, evidence);
-    assert!(answer.is_err(), "a revocation passes as answered by a grant's acknowledgement");
 }
 
 #[test]

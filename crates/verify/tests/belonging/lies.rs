@@ -27,6 +27,7 @@ struct Asked {
     admit_by: Millis,
     actions: Vec<(u64, Action)>,
     skipped: Vec<u8>,
+    is_older: bool,
     is_stamped: bool,
     is_full_size: bool,
     is_signed: bool,
@@ -45,6 +46,7 @@ impl Asked {
         let owner = self.account.unwrap_or(key);
         let mut request = Request::new(owner, self.group, self.admit_by, Vec::new());
         request.signer = Some(key).filter(|key| *key != owner);
+        request.form = if self.is_stamped && !self.is_older { Form::Fifth } else { Form::Older };
         request.stamp = self.is_stamped.then_some(Stamp { time: 1, session: 2, sequence: 3 });
         for (number, action) in &self.actions {
             let extra = (self.is_stamped && self.is_full_size).then_some(Extra::FullSize);
@@ -83,6 +85,18 @@ fn is_within(limit: &Limit, price: u128, bound: u128) -> bool {
 }
 
 impl Tale {
+    /// As history from before the fifth form has it, where another action could have had its id.
+    fn older(mut self) -> Tale {
+        let asked = self.request.as_mut().unwrap();
+        let new = asked.request();
+        asked.is_older = true;
+        let (old, mut text) = (asked.request(), serde_json::to_string(&self).unwrap());
+        let id = self.answer.subject().unwrap();
+        let position = new.identified().position(|(its, _)| its == id).unwrap();
+        text = text.replace(&id.tag.to_string(), &old.id_at(position).tag.to_string());
+        serde_json::from_str(&text).unwrap()
+    }
+
     fn of(case: &Case) -> Tale {
         let (answer, Request { group, admit_by, actions, .. }) = (&case.answer, &case.request);
         let request = Asked {
@@ -93,6 +107,7 @@ impl Tale {
             admit_by: *admit_by,
             actions: actions.clone(),
             skipped: Vec::new(),
+            is_older: false,
             is_stamped: true,
             is_full_size: false,
             is_signed: true,
@@ -215,7 +230,7 @@ impl Tale {
         };
         promise!(asked.is_stamped || asked.actions.len() == 1 || is_before_receipt, "it ran");
         let ran = (0..).zip(&asked.actions).filter(|(at, _)| !asked.skipped.contains(at));
-        let mut named = ran.filter(|(_, (number, _))| request.action_id(*number) == party.order);
+        let mut named = ran.filter(|(at, _)| request.id_at(usize::from(*at)) == party.order);
         named.next().map(|(_, (_, action))| action).ok_or("the request ran this action")
     }
 
@@ -295,7 +310,8 @@ fn may_rest(action: &Action) -> bool {
 fn random_lies_are_rejected_or_keep_every_promise() {
     let mut tales: Vec<_> = CORPUS.cases.iter().map(Tale::of).collect();
     tales.extend(["ioc", "part of an ioc"].map(|name| Tale::of(CORPUS.case(name)).with_totals()));
-    tales.extend(["ioc", "offer"].map(|name| Tale::of(CORPUS.case(name)).unstamped()));
+    tales.extend(["ioc", "offer"].map(|name| Tale::of(CORPUS.case(name)).older().unstamped()));
+    tales.extend(CORPUS.cases.iter().map(|case| Tale::of(case).older()));
     let (mut mutator, mut random, mut verdicts) = (Mutator::default(), seeded(), [0; 2]);
     for tale in &tales {
         CORPUS.verify(&tale.sign().unwrap()).unwrap();

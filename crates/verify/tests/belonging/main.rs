@@ -143,6 +143,21 @@ fn an_answer_fits_no_action_that_forbids_it() {
 }
 
 #[test]
+fn an_action_under_the_number_of_another_is_not_given_that_ones_answer() {
+    let grant = CORPUS.case("grant");
+    let mut request = grant.request.clone();
+    let key = request.actions[0].1.changed_key().copied().unwrap();
+    let assemble = |request: &Request| {
+        let Answer { at, evidence, .. } = grant.answer.clone();
+        let signed = (request.id_at(0), Some(Signed::at(request, 0)));
+        Answer::assemble(&CORPUS.genesis, signed, at, evidence).is_ok()
+    };
+    assert!(assemble(&request));
+    request.actions[0].1 = Action::RevokeKey { key };
+    assert!(!assemble(&request), "a revocation passes as answered by a grant's acknowledgement");
+}
+
+#[test]
 fn a_second_request_under_a_used_id_does_not_pass_for_the_first() {
     let case = CORPUS.case("ioc");
     let looser = Action::Place(Order::new(harbourline_fuzz::limit(0, Buy, 900, 2), Ioc));

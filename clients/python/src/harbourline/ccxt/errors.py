@@ -27,6 +27,8 @@ _REASONS = {
     Reason.CATCHING_UP: ccxt.ExchangeNotAvailable,
     Reason.RATE_LIMITED: ccxt.RateLimitExceeded,
     Reason.SUPERSEDED: ccxt.OperationRejected,
+    Reason.STALE_CITATION: ccxt.OperationRejected,
+    Reason.REFUSED_MEANWHILE: ccxt.OperationRejected,
     Reason.UNUSABLE_ACCOUNT: ccxt.InvalidAddress,
 }
 # A CCXT program takes `RequestTimeout` to mean that an order may have been placed.

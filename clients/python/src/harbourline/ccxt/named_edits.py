@@ -69,8 +69,8 @@ class NamedEdits:
             try:
                 return await edit()
             except Refused as refusal:
-                # A later edit came first, and was refused. The next try cites that refusal (O9).
-                if refusal.reason is Reason.SUPERSEDED:
+                # Another edit came first, and was refused. The next try cites that refusal (O9).
+                if refusal.reason is Reason.REFUSED_MEANWHILE:
                     continue
                 raise
             except DuplicateId as used:

@@ -66,7 +66,10 @@ impl Player {
             self.net.now + VALID_FOR_MS,
             vec![(self.sent, action)],
         ));
-        let id = request.action_id(self.sent);
+        let payers = request.payers(&self.net.genesis);
+        let seen = payers.map(|it| (it, self.net.groups[it.index()].height)).collect();
+        let request = Request { seen, ..request };
+        let id = request.id_at(0);
         if let (Op::Offer(offer), Action::Place(order)) = (&line.op, &request.actions[0].1) {
             self.offers.insert(offer.id, (id, trader, order.limit));
         }

@@ -1,0 +1,49 @@
+//! Keeps an action from being signed with a citation that its group would refuse as stale (O8).
+//!
+//! Any header gives a height, so a group that is in use costs nothing. One that has not been heard
+//! from lately is read first.
+
+use super::Core;
+use super::pace::SECOND;
+use harbourline_types::{GroupId, Height, Micros, Request, io::Now, limits::CITATION_MS};
+
+/// How long a height is cited. That leaves a request half of a citation's life to arrive in.
+const CITED_FOR: Micros = CITATION_MS * 1_000 / 2;
+/// How long signing waits for a height. If that group is out of reach, the outcome will say so.
+pub const HEIGHTS_WITHIN: Micros = 2 * SECOND;
+
+impl Core {
+    /// Takes the caller's word that `height` is the newest of `group`, which spares a read. A height
+    /// that the group has yet to reach would let orders outlive a stop.
+    pub fn assume_height(&mut self, now: Now, group: GroupId, height: Height) {
+        if let Some(clock) = self.clocks.get_mut(group.index()) {
+            clock.height = clock.height.max(height);
+            clock.cited_since = Some(now.monotonic);
+        }
+    }
+
+    /// Reads each group whose height will soon be too old to cite. Call it at the start and then twice
+    /// a minute, and no order waits for one.
+    pub fn refresh_heights(&mut self, now: Now) {
+        self.now = now;
+        for group in self.genesis.groups() {
+            if !self.has_height_within(group, CITED_FOR / 2) {
+                self.sync_clock(group);
+            }
+        }
+    }
+
+    fn has_height_within(&self, group: GroupId, age: Micros) -> bool {
+        let since = self.clocks.get(group.index()).and_then(|clock| clock.cited_since);
+        since.is_some_and(|since| self.now.monotonic.saturating_sub(since) <= age)
+    }
+
+    /// Asks for the heights that `request` lacks, and says whether it lacks any.
+    pub(super) fn seek_heights(&mut self, request: &Request) -> bool {
+        let is_stale = |payer: &GroupId| !self.has_height_within(*payer, CITED_FOR);
+        let stale: Vec<_> = request.payers(&self.genesis).filter(is_stale).collect();
+        let lacks = !stale.is_empty() && (0..request.actions.len()).any(|at| request.must_cite(at));
+        stale.into_iter().filter(|_| lacks).for_each(|group| self.sync_clock(group));
+        lacks
+    }
+}

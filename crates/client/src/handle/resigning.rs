@@ -1,0 +1,66 @@
+//! Signs an action again if it failed only for what this client had yet to hear of its group.
+
+use super::{Client, Error};
+use crate::{Answer, Options, Trader};
+use harbourline_types::{Action, Millis, Reason, limits::CITATION_MS};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Each failure tells the client what it lacked, so only a rival that keeps acting uses these up.
+const MOST_TRIES: usize = 3;
+/// By how much an answer's way back may be slower than those from which the time was learnt.
+const JITTER_MS: Millis = 250;
+
+impl Client {
+    pub(super) async fn act_in_time(
+        &self,
+        trader: &Trader,
+        action: Action,
+        options: Options,
+    ) -> Result<Answer, Error> {
+        let actions = self.line_up(vec![(action, options)]).await?;
+        let (started, mut tries) = (Instant::now(), 0);
+        loop {
+            let sent =
+                self.dispatch(trader, actions.clone()).await?.pop().ok_or(Error::Closed)??;
+            let (signed_at, sent_at) = (sent.signed_at, Instant::now());
+            let result = sent.answer().await;
+            tries += 1;
+            let is_mended = match &result {
+                // Too late at once: a clock has jumped. The refusal has told us the time.
+                Err(Error::NeverRan { .. } | Error::Forgotten(_)) => {
+                    tries == 1
+                        && options.admit_by.is_none()
+                        && started.elapsed() < self.valid_for / 2
+                }
+                Err(Error::Refused { answer, .. }) => {
+                    lacked_only_a_citation(&actions[0].0, answer, (signed_at, sent_at.elapsed()))
+                }
+                _ => false,
+            };
+            if !is_mended || tries == MOST_TRIES {
+                return result;
+            }
+        }
+    }
+}
+
+/// Whether `action` may be signed again, now that it can cite its `refusal`.
+fn lacked_only_a_citation(
+    action: &Action,
+    refusal: &Answer,
+    (signed_at, waited): (Millis, Duration),
+) -> bool {
+    match refusal.refusal().filter(|_| !refusal.is_repeat) {
+        // What it missed is older than its stamp. If that was ahead of the group's time, it may be the
+        // refusal of a later try, whose signer has been told that none will run (O9). After a long
+        // wait it may also be a stop that the group has forgotten.
+        Some(Reason::StaleCitation) => {
+            let waited = waited.as_millis() as Millis;
+            waited < CITATION_MS / 2 && signed_at.saturating_add(waited) <= refusal.time + JITTER_MS
+        }
+        // Another program has set the switch. It keeps its place among this client's own calls (O5).
+        Some(Reason::Superseded) => matches!(action, Action::CancelAllAfter { after_ms: Some(_) }),
+        _ => false,
+    }
+}

@@ -1,0 +1,111 @@
+//! Which of this group's commits a request may cite (O8).
+//!
+//! A citation shows what its signer had heard of, and a recent one that it was signed lately, whatever
+//! the signer's clock says. So stops and refusals need be remembered only as far back as one can reach.
+//!
+//! A citation ages only while the group commits. So one of a quiet group lasts, and no outage or leap
+//! of the group's time spoils those that are on their way.
+
+use crate::actions::Verdict;
+use harbourline_types::{Height, Millis, Reason};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+const SECOND: Millis = 1_000;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Commit {
+    uptime: Millis,
+    height: Height,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Citations {
+    /// The last commit's time.
+    time: Millis,
+    /// The oldest commit that may be cited.
+    floor: Commit,
+    /// The last commit of each later second.
+    recent: VecDeque<Commit>,
+    /// The last revocation whose height no account keeps.
+    unkept_revocation: Height,
+}
+
+impl Default for Citations {
+    fn default() -> Citations {
+        Citations::starting_at(0)
+    }
+}
+
+impl Citations {
+    /// For a ledger that remembers no stop, refusal or revocation up to `height`.
+    pub fn starting_at(height: Height) -> Citations {
+        let floor = Commit { uptime: 0, height };
+        Citations { time: 0, floor, recent: VecDeque::new(), unkept_revocation: height }
+    }
+
+    pub fn begin_commit(&mut self, (time, height): (Millis, Height), life: Millis) {
+        let gap = time.saturating_sub(std::mem::replace(&mut self.time, time));
+        let uptime = self.uptime() + gap.min(SECOND);
+        while let Some(old) = self.recent.pop_front_if(|it| uptime - it.uptime > life) {
+            self.floor = old;
+        }
+        self.recent.pop_back_if(|last| last.uptime / SECOND == uptime / SECOND);
+        self.recent.push_back(Commit { uptime, height });
+    }
+
+    /// For how long the group has committed. No gap between two commits counts for over a second.
+    pub fn uptime(&self) -> Millis {
+        self.recent.back().map_or(0, |last| last.uptime)
+    }
+
+    /// Every recent citation covers what happened before this uptime.
+    pub fn covers_before(&self) -> Millis {
+        self.floor.uptime
+    }
+
+    pub fn check_recent(&self, seen: Height) -> Verdict {
+        if seen >= self.floor.height { Ok(()) } else { Err(Reason::StaleCitation) }
+    }
+
+    /// A revocation at `height` will be remembered only as a stop is.
+    pub fn note_unkept_revocation(&mut self, height: Height) {
+        self.unkept_revocation = height;
+    }
+
+    /// A grant's citation may be old, so that a cold key has time, unless it could hide such a revocation.
+    pub fn check_grant(&self, seen: Height) -> Verdict {
+        if seen >= self.unkept_revocation { Ok(()) } else { self.check_recent(seen) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIFE: Millis = 240_000;
+
+    #[test]
+    fn a_citation_ages_only_while_the_group_commits() {
+        for gap in [SECOND, 86_400_000] {
+            let mut citations = Citations::default();
+            (1..=300).for_each(|height| citations.begin_commit((height * gap, height), LIFE));
+            assert_eq!((0..).find(|height| citations.check_recent(*height).is_ok()), Some(59));
+        }
+    }
+
+    #[test]
+    fn a_busy_group_keeps_one_commit_for_each_second() {
+        let mut citations = Citations::default();
+        (1..100_000).for_each(|height| citations.begin_commit((height * 10, height), LIFE));
+        assert!(citations.recent.len() <= 242, "{}", citations.recent.len());
+    }
+
+    #[test]
+    fn nothing_from_before_an_import_can_be_cited() {
+        let citations = Citations::starting_at(70);
+        for check in [Citations::check_recent, Citations::check_grant] {
+            assert_eq!([69, 70].map(|it| check(&citations, it).is_ok()), [false, true]);
+        }
+    }
+}
