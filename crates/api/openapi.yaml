@@ -1214,6 +1214,7 @@ components:
         | duplicate | id, owner, first, same, fate (of the first) | The action did not run, since `first` has its client id. |
         | effects | id, owner, replaced, own_offers, totals (or null) | What an order did to its owner's other orders, and the sums of its trades if it had 8 fills or more. It is the last of a `completed` record's `fills`. |
         | stopped | owner, market (or null), by (a cancel-all, or null for the switch), under_way | None of the owner's earlier orders takes on another fill. The fills `under_way` follow their course. |
+        | restated | as `admitted` | A request that waited while its owner had no account in this asset. |
         | switch_done | owner, stopped, closed, finished | The fills that a fired switch listed have all ended. `finished` has what they traded. |
         | rules | version | The ledger's rules from this commit on. |
         | noted | id, owner, action | Puts a grant, a revocation or a cancel that found nothing in the owner's history. |

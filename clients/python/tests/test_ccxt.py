@@ -132,6 +132,7 @@ async def test_watches_miss_nothing_between_calls(exchange: Any, liar: Liar) -> 
     maker, taker = await exchange(brokers=[liar.url]), await exchange()
     old = await maker.create_order(MARKET, "limit", "sell", 0.3, 1000)
     await taker.create_market_buy_order(MARKET, 0.1)
+    assert (await maker.fetch_balance())["BTC"]["used"] == 0.2
     watches = (maker.watch_orders, maker.watch_my_trades, maker.watch_trades)
     waiting = [asyncio.ensure_future(watch(MARKET)) for watch in watches]
     while sum(seen.get("type") == "resumed" for seen in liar.seen) < 4:  # noqa: ASYNC110

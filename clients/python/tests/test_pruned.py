@@ -22,7 +22,6 @@ from harbourline.clock import Instant
 from harbourline.paging import Cursor
 from harbourline.submitting import Submission
 from harbourline.times import Tape
-from harbourline.views import public_trades
 
 MARKET = "BTC/EUR"
 
@@ -217,16 +216,19 @@ async def test_a_public_trade_whose_time_is_away_is_not_skipped(
     async def away(_: web.Request) -> web.Response:
         return web.json_response({"error": {"code": "history_away"}})
 
+    def as_before_format_5(tape: Tape, link: Any) -> list[hl.PublicTrade]:
+        """With no time, and published by a later commit than its own."""
+        undated = tuple(replace(it, time=None) for it in link.value.trades)
+        return listed(tape, replace(link, height=0, value=replace(link.value, trades=undated)))
+
+    listed = Tape.of
     maker, taker, reader = await trader(), await trader(), await trader([liar.url], timeout=600)
     since = (await maker.create_order(MARKET, "limit", "sell", 1, 1000)).timestamp
     await taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
     (trade,) = await reader.fetch_trades(MARKET, since)
-    # As when the trade is published by a later commit than its own, which depends on timing.
-    monkeypatch.setattr(
-        Tape, "of", lambda tape, link: public_trades(tape._market, link.value, link.timestamp)
-    )
+    monkeypatch.setattr(Tape, "of", as_before_format_5)
     liar.instead["/times"] = away
-    before = Cursor.parse(trade.cursor).sequence - 1
+    before = Cursor.parse(trade.cursor).whole
     for call in (
         lambda: reader.fetch_trades(MARKET, after=before),
         lambda: reader.fetch_trades(MARKET, since),

@@ -113,7 +113,7 @@ formats! {
     pub enum Record {
         Admitted,
         Escrowed { id: Id, owner: Key, amount: u64, offer: Option<Limit>, claiming: bool },
-        Completed { id: Id, owner: Key, receipt: Ref, fills: Vec<Ref>, filled: u64, resting: u64, reason: Option<Reason> },
+        Completed { id: Id, owner: Key, receipt: Ref, fills: Vec<Ref>, filled: u64, resting: u64, reason: Option<Option<Reason>> },
         Refused { id: Id, owner: Key, reason: Reason },
         Closed { order: Id, owner: Key, cause: Cause, filled: u64, released: u64 },
         NothingToCancel { id: Id, owner: Key, order: Id, fate: Fate },
@@ -150,10 +150,12 @@ formats! {
         SharedStep { whole: u32, owner: Key },
         Salt,
         SwitchDone { owner: Key, stopped: Ref, closed: u32, finished: Vec<(FillId, Id, u64)> },
+        Restated,
     }
     #[derive(Copy)] pub struct TapeEntry {
-        pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub trade: Option<TapeTrade>,
+        pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub tail: TapeTail,
     }
+    #[derive(Copy)] pub enum TapeTail { End, Trade(TapeTrade), Last(Option<TapeTrade>, u32) }
     #[derive(Copy)] pub struct TapeTrade { pub fill: FillId, pub price: u64, pub lots: u64, pub is_claimant: bool }
     #[derive(Copy)] pub struct Replaced { pub order: Id, pub filled: u64, pub reserved: u64, pub counted: u64 }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }

@@ -354,7 +354,14 @@ async fn an_order_that_began_in_history_which_is_away_is_not_said_to_lack_a_requ
     let order = client.place(&trader(), Order::new(LIMIT, Gtc)).await.unwrap().id;
     let end = {
         let (ledger, owner) = (&mut served.brokers().ledger, trader().account());
-        let closed = Closed { order, owner, cause: CloseCause::Expired, filled: 0, released: 1 };
+        let closed = Closed {
+            order,
+            owner,
+            cause: CloseCause::Expired,
+            filled: 0,
+            released: 1,
+            claims: None,
+        };
         let at = ledger.say(order.group, Record::Closed(closed));
         ledger.commit();
         at.height

@@ -80,7 +80,7 @@ async fn a_request_that_a_broker_leaves_out_is_had_from_the_members() {
     served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
     assert!(client.order_as_signed(id).await.unwrap().is_some());
     let statement = client.statement(trader().account(), &[PAYER], 0).await.unwrap();
-    assert_eq!(statement.assets[0].commits[0].unsigned(), 0);
+    assert_eq!(statement.assets[0].unsigned(), 0);
 }
 
 #[tokio::test]
@@ -89,7 +89,7 @@ async fn also_from_members_that_the_client_has_yet_to_dial() {
     place_named(&served.client).await;
     served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
     let statement = served.client.statement(trader().account(), &[PAYER], 0).await.unwrap();
-    assert_eq!(statement.assets[0].commits[0].unsigned(), 0);
+    assert_eq!(statement.assets[0].unsigned(), 0);
 }
 
 #[tokio::test]
@@ -109,7 +109,14 @@ async fn an_old_reading_does_not_end_a_proof() {
         let read = ActionId { tag: Tag([9; 16]), ..id };
         ledger.say(PAYER, Record::Reading { id: read, query: Query::Fate(id).into(), reading });
         ledger.commit();
-        let closed = Closed { order: id, owner, cause: CloseCause::Expired, filled, released: 4 };
+        let closed = Closed {
+            order: id,
+            owner,
+            cause: CloseCause::Expired,
+            filled,
+            released: 4,
+            claims: None,
+        };
         ledger.say(PAYER, Record::Closed(closed));
         ledger.commit();
     }
@@ -132,7 +139,14 @@ async fn a_last_claim_that_one_broker_leaves_out_is_in_the_proof() {
         let cause = CloseCause::Expired;
         ledger.say(
             PAYER,
-            Record::Closed(Closed { order: offer, owner, cause, filled: 0, released: 4 }),
+            Record::Closed(Closed {
+                order: offer,
+                owner,
+                cause,
+                filled: 0,
+                released: 4,
+                claims: None,
+            }),
         );
         ledger.commit();
     }
@@ -191,7 +205,10 @@ async fn one_broker_cannot_make_an_order_pass_for_anothers() {
         ledger.submit(&request);
         ledger.commit();
         let cause = CloseCause::Cancel(request.id_for(2, &Action::Cancel { order }, []));
-        ledger.say(PAYER, Record::Closed(Closed { order, owner, cause, filled: 0, released: 4 }));
+        ledger.say(
+            PAYER,
+            Record::Closed(Closed { order, owner, cause, filled: 0, released: 4, claims: None }),
+        );
         ledger.commit();
     }
     served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Anonymous)));

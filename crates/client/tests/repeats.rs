@@ -72,8 +72,14 @@ fn a_late_repeat_of_a_cancel_is_found_past_the_first_page_of_its_orders_records(
     }
     let request = Request::new(owner, offer.group, START + 9000, Vec::new());
     let id = request.id_for(1, &Action::Cancel { order: offer }, []);
-    let closed =
-        Closed { order: offer, owner, cause: CloseCause::Cancel(id), filled: 0, released: 4 };
+    let closed = Closed {
+        order: offer,
+        owner,
+        cause: CloseCause::Cancel(id),
+        filled: 0,
+        released: 4,
+        claims: None,
+    };
     let at = world.brokers.ledger.say(offer.group, Record::Closed(closed));
     world.run(200_000);
     world.brokers.bars = |select| matches!(select, Select::Account { .. });

@@ -73,6 +73,7 @@ fn later_records() -> Vec<Record> {
         Record::Filled(Filled::new(dated_terms(), vec![at], FillStage::Settled, 40)),
         Record::Depth(Depth { market, sequence: 9, previous: None, levels, trades }),
         Record::Tape(vec![TapeEntry {
+            claims: None,
             order: id,
             limit: LIMIT,
             rests: true,
@@ -89,6 +90,32 @@ fn later_records() -> Vec<Record> {
             filled: 0,
             resting: 0,
             reason: Some(Reason::FillAborted),
+        }),
+        Record::Closed(Closed {
+            order: id,
+            owner,
+            cause: CloseCause::Expired,
+            filled: 0,
+            released: 4,
+            claims: Some(0),
+        }),
+        Record::Tape(vec![TapeEntry {
+            order: id,
+            limit: LIMIT,
+            rests: true,
+            filled: 2,
+            trade: None,
+            time,
+            claims: Some(3),
+        }]),
+        Record::Account(AccountChange {
+            account: owner,
+            sequence: 3,
+            previous: 299,
+            records: 0,
+            free: 5,
+            escrowed: 4,
+            requests: vec![1, 200],
         }),
         Record::Stopped { owner, market: None, by: None, under_way: vec![fill] },
         Record::SwitchDone {
@@ -224,6 +251,7 @@ fn records() -> Vec<Record> {
             cause: CloseCause::Cancel(id),
             filled: 1,
             released: 3,
+            claims: None,
         }),
         Record::NothingToCancel { id, owner, order: id, fate: Fate::Pending { in_doubt: true } },
         Record::Transferred { id, from: owner, to: party(1, 0).owner, amount: 128 },
@@ -251,6 +279,7 @@ fn records() -> Vec<Record> {
             records: 2,
             free: 500,
             escrowed: 40,
+            requests: Vec::new(),
         }),
         Record::Depth(Depth {
             market,
@@ -338,6 +367,7 @@ fn records() -> Vec<Record> {
         Record::Tape(Vec::from(
             [Some(TapeTrade { fill, price: 6000, lots: 1, is_claimant: true }), None].map(
                 |trade| TapeEntry {
+                    claims: None,
                     order: id,
                     limit: LIMIT,
                     rests: true,

@@ -2,6 +2,7 @@
 
 use crate::accounts::Accounts;
 use crate::accounts::directory::Directory;
+use crate::accounts::requests::Unlisted;
 use crate::actions::{Actions, SavedActions};
 use crate::book::offers::{Offers, SavedOffers, Stored};
 use crate::bounds::Room;
@@ -133,6 +134,7 @@ struct Head {
     offers: SavedOffers,
     takers: Takers,
     purges: Purges,
+    unlisted: Unlisted,
     claims: Claims,
     tops: Tops,
     feeds: Feeds,
@@ -157,6 +159,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         offers,
         takers: ledger.takers.clone(),
         purges: ledger.purges.clone(),
+        unlisted: ledger.unlisted.clone(),
         claims: ledger.claims.clone(),
         tops: ledger.tops.clone(),
         feeds: ledger.feeds.clone(),
@@ -245,6 +248,7 @@ impl Parts {
             offers: Offers::new(&cx, offers, head.offers),
             takers: head.takers.restored(),
             purges: head.purges,
+            unlisted: head.unlisted,
             claims: head.claims,
             tops: head.tops,
             feeds: head.feeds,

@@ -1,6 +1,7 @@
 //! The ledger's parts.
 
 use crate::accounts::Accounts;
+use crate::accounts::requests::Unlisted;
 use crate::actions::Actions;
 use crate::book::offer::{Offer, Slot};
 use crate::book::offers::Offers;
@@ -44,6 +45,7 @@ pub struct Exchange {
     pub(crate) sealing: Sealing,
     pub(crate) salts: Salts,
     pub(crate) upgrade: Upgrade,
+    pub(crate) unlisted: Unlisted,
     /// As of when this commit first wanted them.
     pub(crate) exposures: Option<Exposures>,
     /// What the running action has been found to lack, besides a bond that it has yet to post.

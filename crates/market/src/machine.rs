@@ -137,7 +137,7 @@ impl Exchange {
     fn close_books(&mut self, out: &mut Output) {
         self.cx.engine.end_commit(out);
         self.accounts.show_pools(&self.cx, out);
-        self.accounts.chain(out);
+        self.accounts.chain((&self.actions, &mut self.unlisted), out);
         self.assert_conserved();
     }
 

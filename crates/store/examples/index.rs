@@ -25,7 +25,7 @@ fn records(owner: Account, offer: u64) -> [Record; 4] {
     [
         Record::Admitted(signed.into()),
         Record::Escrowed(Escrowed { id, owner, amount: 50, offer: None, claiming: false }),
-        Record::Closed(Closed { order, owner, cause, filled: 0, released: 5 }),
+        Record::Closed(Closed { order, owner, cause, filled: 0, released: 5, claims: None }),
         Record::Gone(vec![GoneOffer { offer: order, named_until }]),
     ]
 }

@@ -119,6 +119,11 @@ impl Output {
         self.passing.until = self.passing.until.max(until);
     }
 
+    /// Whether history may drop the record at this `index`.
+    pub fn is_passing(&self, index: u32) -> bool {
+        self.passing.contains(index)
+    }
+
     /// Adds the record that names the passing ones, if there are any. It comes once in a commit.
     pub fn name_passing(&mut self) {
         if !self.passing.is_empty() {

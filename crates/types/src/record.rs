@@ -184,6 +184,8 @@ pub enum Record {
         /// As in [`Record::StopDone`].
         finished: Vec<Finished>,
     },
+    /// A request of an earlier commit, in which its owner had no account whose change could name it.
+    Restated(Arc<SignedRequest>),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).
@@ -228,7 +230,8 @@ impl Completed {
     pub fn explain(reason: Reason) -> String {
         match reason {
             Reason::Stopped => "a cancel-all or a dead man's switch ended it".to_owned(),
-            Reason::CancelledFirst => "a cancel ended it".to_owned(),
+            Reason::CancelledFirst => "a cancel or a replacement ended it".to_owned(),
+            Reason::Expired => "it expired".to_owned(),
             other => other.to_string(),
         }
     }
@@ -243,6 +246,9 @@ pub struct Closed {
     pub filled: Lots,
     /// All the size that did not fill, with what [`Record::Closing`] has already given back.
     pub released: Lots,
+    /// How many claims have had a place on it (C1). Records from before format 5 do not say.
+    #[serde(with = "crate::later::trailing")]
+    pub claims: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,6 +261,19 @@ pub enum CloseCause {
     Expired,
     SelfTrade,
     WouldTake,
+}
+
+impl CloseCause {
+    /// As the [`Completed::reason`] of an order that is closed while it still takes on arrival.
+    pub fn reason(self) -> Reason {
+        match self {
+            CloseCause::Cancel(_) | CloseCause::Replaced => Reason::CancelledFirst,
+            CloseCause::CancelAll | CloseCause::DeadMansSwitch => Reason::Stopped,
+            CloseCause::Expired => Reason::Expired,
+            CloseCause::SelfTrade => Reason::SelfTrade,
+            CloseCause::WouldTake => Reason::WouldTake,
+        }
+    }
 }
 
 impl std::fmt::Display for CloseCause {
@@ -341,6 +360,9 @@ pub struct AccountChange {
     pub records: u32,
     pub free: Atoms,
     pub escrowed: Atoms,
+    /// The indices of the account's signed requests in this commit. Changes from before format 5 name none.
+    #[serde(with = "crate::later::trailing")]
+    pub requests: Vec<u32>,
 }
 
 /// The changes to one half of a market since its last delta (M4).
@@ -400,6 +422,16 @@ impl Record {
         match self {
             Record::StopDone { finished, .. } | Record::SwitchDone { finished, .. } => finished,
             _ => &[],
+        }
+    }
+
+    /// The signed request that it holds.
+    pub fn request(&self) -> Option<&Arc<SignedRequest>> {
+        match self {
+            Record::Admitted(request)
+            | Record::PartlyAdmitted { request, .. }
+            | Record::Restated(request) => Some(request),
+            _ => None,
         }
     }
 

@@ -71,9 +71,9 @@ impl Record {
     /// Visits each account that has it in its history, or that asked for what it tells of.
     pub fn for_each_owner(&self, mut visit: impl FnMut(&Account)) {
         match self {
-            Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } => {
-                visit(&signed.request.owner)
-            }
+            Record::Admitted(signed)
+            | Record::PartlyAdmitted { request: signed, .. }
+            | Record::Restated(signed) => visit(&signed.request.owner),
             Record::Refused { owner, .. }
             | Record::NothingToCancel { owner, .. }
             | Record::Acknowledged { owner, .. }

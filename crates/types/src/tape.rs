@@ -24,6 +24,8 @@ pub struct TapeEntry {
     pub trade: Option<TapeTrade>,
     /// The trade's time, or that of the order's end. Entries from before format 5 have none.
     pub time: Option<Millis>,
+    /// In an offer's last entry, how many claims have had a place on it (C1).
+    pub claims: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,17 +40,32 @@ pub struct TapeTrade {
 encoded_as!(TapeEntry, Encoded);
 
 #[derive(Serialize, Deserialize)]
-struct Encoded(ActionId, Limit, TimedFlag, Lots, Option<TapeTrade>);
+struct Encoded(ActionId, Limit, TimedFlag, Lots, Tail);
+
+#[derive(Serialize, Deserialize)]
+enum Tail {
+    End,
+    Trade(TapeTrade),
+    Last(Option<TapeTrade>, u32),
+}
 
 impl From<&TapeEntry> for Encoded {
-    fn from(&TapeEntry { order, limit, rests, filled, trade, time }: &TapeEntry) -> Encoded {
-        Encoded(order, limit, TimedFlag::new(rests, time), filled, trade)
+    fn from(
+        &TapeEntry { order, limit, rests, filled, trade, time, claims }: &TapeEntry,
+    ) -> Encoded {
+        let tail = claims.map_or(trade.map_or(Tail::End, Tail::Trade), |it| Tail::Last(trade, it));
+        Encoded(order, limit, TimedFlag::new(rests, time), filled, tail)
     }
 }
 
 impl From<Encoded> for TapeEntry {
-    fn from(Encoded(order, limit, flag, filled, trade): Encoded) -> TapeEntry {
+    fn from(Encoded(order, limit, flag, filled, tail): Encoded) -> TapeEntry {
         let (rests, time) = flag.parts();
-        TapeEntry { order, limit, rests, filled, trade, time }
+        let (trade, claims) = match tail {
+            Tail::End => (None, None),
+            Tail::Trade(trade) => (Some(trade), None),
+            Tail::Last(trade, claims) => (trade, Some(claims)),
+        };
+        TapeEntry { order, limit, rests, filled, trade, time, claims }
     }
 }

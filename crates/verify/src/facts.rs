@@ -272,10 +272,7 @@ impl Facts {
 
 /// The request that `record` admits, whole or in part.
 pub fn request_in(record: &Record) -> Option<&SignedRequest> {
-    match record {
-        Record::Admitted(request) | Record::PartlyAdmitted { request, .. } => Some(request),
-        _ => None,
-    }
+    record.request().map(|signed| &**signed)
 }
 
 pub(crate) fn fee_of(action: &Action) -> Option<Fee> {

@@ -2,8 +2,10 @@
 
 use crate::{Proven, Signed, chain::Delta};
 use harbourline_types::{
-    Account, AccountChange, CloseCause, Closed, Fetch, Reading, Record, RecordRef, Select, limits,
+    Account, AccountChange, ActionId, CloseCause, Closed, Fetch, Reading, Record, RecordRef,
+    Select, limits,
 };
+use std::collections::HashSet;
 use std::sync::Arc;
 
 /// The most of an account's commits to ask for at once. A member reads each from disk, and must
@@ -44,12 +46,31 @@ impl AccountCommit {
         (commit.records().count() == commit.change.records as usize).then_some(commit)
     }
 
-    /// How many of the account's own actions here are without their signed requests. That of one which
-    /// had to wait is in an earlier commit. Any other has been left out.
-    pub fn unsigned(&self) -> usize {
+    /// The requests that its change names; `None` for one that is left out.
+    fn named_requests(&self) -> impl Iterator<Item = Option<&Record>> {
+        let (group, height) = (self.proven.header().group, self.proven.header().height);
+        self.change
+            .requests
+            .iter()
+            .map(move |&index| self.proven.get(RecordRef { group, height, index }))
+    }
+
+    /// Whether it has each request that its change names. An update of a stream need not.
+    pub fn has_requests(&self) -> bool {
+        self.named_requests().all(|record| record.is_some())
+    }
+
+    /// The actions of those requests. Some may have their records only in later commits.
+    pub fn named_actions(&self) -> impl Iterator<Item = Signed> {
+        self.named_requests().flatten().flat_map(Signed::all_in)
+    }
+
+    /// How many of the account's own actions here are without their signed requests, and not among
+    /// `named`. Each was admitted before the commits at hand, or before format 5.
+    pub fn unsigned(&self, named: &HashSet<ActionId>) -> usize {
         let (account, records) = (self.change.account, self.proven.records().iter());
         let signed = records.flat_map(|(_, record)| Signed::all_in(record));
-        let signed: hashbrown::HashSet<_> = signed.map(|signed| signed.id).collect();
+        let signed: HashSet<_> = signed.map(|signed| signed.id).collect();
         let own_action = |(_, record): &(RecordRef, Record)| match *record {
             Record::Escrowed(ref receipt) => Some(receipt.id),
             Record::Transferred { id, from, .. } | Record::Trickled { id, from, .. } => {
@@ -59,7 +80,10 @@ impl AccountCommit {
             | Record::Closed(Closed { cause: CloseCause::Cancel(id), .. }) => Some(id),
             _ => None,
         };
-        self.records().filter_map(own_action).filter(|id| !signed.contains(id)).count()
+        self.records()
+            .filter_map(own_action)
+            .filter(|id| !signed.contains(id) && !named.contains(id))
+            .count()
     }
 
     /// The account's records other than its change, in order.
@@ -69,6 +93,11 @@ impl AccountCommit {
                 && self.proven.concerns(*at, record, &self.change.account)
         })
     }
+}
+
+/// The ids of all the actions whose requests `commits` name.
+pub fn named_in(commits: &[AccountCommit]) -> HashSet<ActionId> {
+    commits.iter().flat_map(AccountCommit::named_actions).map(|signed| signed.id).collect()
 }
 
 /// The part of `extracts` that answers `fetch`, if any does.
@@ -97,7 +126,9 @@ pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
             at(fetch.height).filter(|it| is_part(it, *first)).map(Reply::Records)
         }
         Select::Account { account, commits } => {
-            let commit = |height| AccountCommit::new(at(height)?, account);
+            let commit = |height| {
+                AccountCommit::new(at(height)?, account).filter(AccountCommit::has_requests)
+            };
             let before = |later: &AccountCommit| {
                 commit(Some(later.change.previous).filter(|h| *h < later.proven.header().height)?)
             };

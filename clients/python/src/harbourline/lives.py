@@ -1,5 +1,7 @@
 """An order's life, from the records of its own group, with none of its fills or claims left out."""
 
+from collections.abc import Sequence
+
 from . import records as r
 from . import steps
 from .answers import admitted_actions
@@ -60,6 +62,32 @@ class Course:
         if before != [claim.previous for claim in claims.values()] or not is_current:
             raise Forged("the records leave out a claim")
         return claims
+
+    def check_last(self, claims: Sequence[r.Claimed]) -> None:
+        """Raises `Forged` if it had later claims, unless it ended before format 5."""
+        counts, is_owed = list[int | None](), False
+        for record in self.records.values():
+            match record:
+                case r.Closed(order=id) if id == self.order:
+                    counts.append(record.claims)
+                case r.Completed(id=id) if id == self.order:
+                    is_owed |= record.reason is not None
+                case r.Tape(entries):
+                    counts += (it.claims for it in entries if it.order == self.order)
+                    is_owed |= any(it.time for it in entries if it.order == self.order)
+                case r.Filled(terms):
+                    own = (
+                        it
+                        for it in terms.trades
+                        if self.order in (it.claimant.order, it.offer.order)
+                    )
+                    is_owed |= any(it.time for it in own)
+        count = next((it for it in counts if it is not None), None)
+        if self.still_open or (count is None and not is_owed):
+            return
+        last = {claim.place: claim.result for claim in claims}
+        if count is None or len(last) < count or r.Queued() in last.values():
+            raise Forged("the records leave out a claim")
 
     def _open_in(self, record: object) -> r.OpenOrder | None:
         if isinstance(record, r.Reading | r.Provisional) and record.query == r.FateQuery(

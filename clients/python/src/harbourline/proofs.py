@@ -122,7 +122,7 @@ def examine(
     life, rate = Life(evidence, order), None
     if kind == "claims" and not life.offer:
         raise Forged("the order never rested in the book, so nothing could claim it")
-    claims = () if kind == "limit" else tuple(life.claims().values())
+    claims = _claims(life, kind)
     if kind == "limit":
         action = life.signed()
         fee = action.fee if isinstance(action, Place | Take | Sweep) else None
@@ -142,7 +142,7 @@ def _examine_public(
     life = PublicLife(evidence, order)
     if kind == "cancel" or (kind == "claims" and not life.offer):
         raise Forged("public records prove only a limit, or the claims on an offer")
-    claims = () if kind == "limit" else tuple(life.claims().values())
+    claims = _claims(life, kind)
     if kind == "claims":
         life.check_grants()
     holds = life.kept_limit() if kind == "limit" else _are_in_turn(claims)
@@ -151,6 +151,16 @@ def _examine_public(
     return Proof(
         kind, str(order), holds, (), claims, attempts, open_at, file, True, life.tape, life.in_doubt
     )
+
+
+def _claims(life: Course, kind: ProofKind) -> tuple[r.Claimed, ...]:
+    if kind == "limit":
+        return ()
+    claims = tuple(life.claims().values())
+    # No later claim can undo a jump.
+    if kind == "claims" and _are_in_turn(claims):
+        life.check_last(claims)
+    return claims
 
 
 def _trades(evidence: Evidence, life: Life, rate: int | None) -> tuple[Trade, ...]:

@@ -423,6 +423,7 @@ class Closed:
     cause: Cause
     filled: int
     released: int
+    claims: Annotated[U32 | None, After(b"\x01\x01")] = None
 
 
 @struct
@@ -509,6 +510,7 @@ class Account:
     records: U32
     free: int
     escrowed: int
+    requests: Annotated[tuple[U32, ...], After(b"\x01", ())] = ()
 
 
 @struct
@@ -700,6 +702,13 @@ class SwitchDone:
     finished: tuple[Finished, ...]
 
 
+@struct
+class Restated:
+    """A request of an earlier commit, in which its owner had no account that could name it."""
+
+    request: SignedRequest
+
+
 # The first index of some records, and their number.
 Span = tuple[U32, U32]
 
@@ -733,29 +742,46 @@ class TapeTrade:
     is_claimant: bool
 
 
-_Entry = tuple[Id, Limit, TimedFlag, int, TapeTrade | None]
+@struct
+class _End:
+    pass
+
+
+@struct
+class _Last:
+    trade: TapeTrade | None
+    claims: U32
+
+
+_Entry = tuple[Id, Limit, TimedFlag, int, _End | TapeTrade | _Last]
 
 
 @struct
 class TapeEntry:
+    """An offer's last entry says how many `claims` it has had."""
+
     order: Id
     limit: Limit
     rests: bool
     filled: int
     trade: TapeTrade | None
     time: int | None = None
+    claims: int | None = None
 
     @staticmethod
     def encoded_as() -> tuple[object, Callable[[_Entry], object], Callable[["TapeEntry"], _Entry]]:
         def read(encoded: _Entry) -> TapeEntry:
-            order, limit, (rests, time), filled, trade = encoded
+            order, limit, (rests, time), filled, tail = encoded
+            if isinstance(tail, _Last):
+                return TapeEntry(order, limit, rests, filled, tail.trade, time, tail.claims)
+            trade = tail if isinstance(tail, TapeTrade) else None
             return TapeEntry(order, limit, rests, filled, trade, time)
 
-        return (
-            _Entry,
-            read,
-            lambda it: (it.order, it.limit, (it.rests, it.time), it.filled, it.trade),
-        )
+        def write(it: TapeEntry) -> _Entry:
+            tail = (it.trade or _End()) if it.claims is None else _Last(it.trade, it.claims)
+            return it.order, it.limit, (it.rests, it.time), it.filled, tail
+
+        return _Entry, read, write
 
 
 @struct
@@ -803,11 +829,14 @@ Record = (
     | SharedStep
     | Salt
     | SwitchDone
+    | Restated
 )
 
 
 def admission(record: object) -> PartlyAdmitted | None:
-    """Either record of an admitted request, in the more general form."""
+    """Any record of an admitted request, in the most general form."""
+    if isinstance(record, Restated):
+        record = record.request
     if isinstance(record, SignedRequest):
         return PartlyAdmitted(record, ())
     return record if isinstance(record, PartlyAdmitted) else None

@@ -185,9 +185,7 @@ async fn page(
 
 fn add_requests(commit: &AccountCommit, bundle: &mut Bundle) {
     for (at, record) in commit.proven.records() {
-        if let Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } = record
-            && signed.request.owner == commit.change.account
-        {
+        if record.request().is_some_and(|it| it.request.owner == commit.change.account) {
             bundle.add(*at, &commit.proven);
         }
     }

@@ -5,8 +5,11 @@ use crate::{
     summary::Jump,
     violation::{Check, require},
 };
-use harbourline_types::{ClaimResult, Claimed, FillId, RecordRef};
+use harbourline_types::{ClaimResult, Claimed, FillId, RecordRef, Rules};
 use std::collections::BTreeMap;
+
+/// The first rules under which an offer's end counts its claims.
+const COUNTED_SINCE: Rules = Rules(5);
 
 /// The claims so far on one offer.
 #[derive(Default)]
@@ -17,6 +20,11 @@ pub(super) struct Claims {
 }
 
 impl Claims {
+    /// Whether an offer's end may state this count. No claim may then wait.
+    pub fn end_with(&self, count: u32) -> bool {
+        count == self.places && self.queue.is_empty()
+    }
+
     pub fn has_queue(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -48,10 +56,12 @@ impl Replay {
     pub(super) fn claimed(&mut self, claim: &Claimed) -> Check {
         let Claimed { offer, fill, result, .. } = *claim;
         if !self.orders.get(&offer).is_some_and(|order| order.rests()) {
-            // An offer that is gone keeps no sequence.
             let serves = matches!(result, ClaimResult::Reserved(_));
             require!(!serves, CancelIsFinal, "{offer} is reserved, but is not in the book");
-            return Ok(());
+            // An offer that is gone keeps no sequence, but its end counts the refusals of its last commit.
+            if self.rules < COUNTED_SINCE || self.orders.get(&offer).is_none() {
+                return Ok(());
+            }
         }
         let at = self.at;
         let waited = self.change(offer, |order| order.claims.push(claim, at))?;

@@ -10,6 +10,7 @@ mod fills;
 mod keys;
 mod orders;
 mod replacing;
+mod requests;
 mod settling;
 mod shares;
 mod stops;
@@ -97,6 +98,10 @@ impl Replay {
         let shares = Shares::among(&records);
         for index in 0..records.len() {
             shares::check(&records, index).map_err(|fault| fault.at(place(&header, index)))?;
+        }
+        if self.rules >= requests::SINCE {
+            requests::check(&records)
+                .map_err(|fault| fault.in_commit(header.group, header.height))?;
         }
         for (index, record) in records.into_iter().enumerate() {
             self.at = place(&header, index);
@@ -186,7 +191,10 @@ impl Replay {
                 Ok(())
             }
             Record::Noted { id, owner, action } => self.noted(id, owner, &action),
-            Record::Round(_) | Record::SharedStep(_) | Record::Salt { .. } => Ok(()),
+            Record::Restated(_)
+            | Record::Round(_)
+            | Record::SharedStep(_)
+            | Record::Salt { .. } => Ok(()),
             Record::Passing(_) => {
                 self.switches.firings += 1;
                 Ok(())

@@ -138,7 +138,7 @@ impl Order {
         let lots = self.parts.iter().map(|part| part.limit.lots).fold(0, u64::saturating_add);
         let (limit, filled) = (Limit { lots, ..self.parts.get(leg)?.limit }, self.filled() as u64);
         let (order, rests) = (self.origin.id, self.arrival.is_some());
-        Some(TapeEntry { order, limit, rests, filled, trade: None, time: None })
+        Some(TapeEntry { order, limit, rests, filled, trade: None, time: None, claims: None })
     }
 
     fn is_reserved(&self) -> bool {
@@ -379,7 +379,7 @@ impl Replay {
     }
 
     pub(super) fn closed(&mut self, closed: &Closed) -> Check {
-        let Closed { order: id, owner, cause, filled, released } = *closed;
+        let Closed { order: id, owner, cause, filled, released, claims } = *closed;
         self.closing(id, &owner, cause)?;
         if let CloseCause::Cancel(cancel) = cause {
             let as_signed =
@@ -392,6 +392,8 @@ impl Replay {
             let ours = (part.filled, part.unreserved());
             let true_count = ours == (filled, released);
             require!(true_count, TrueRecords, "{id} filled {} and releases {}", ours.0, ours.1);
+            let is_counted = claims.is_none_or(|count| order.claims.end_with(count));
+            require!(is_counted, ClaimOrder, "{id} ends with a wrong count of its claims");
             order.closing = false;
             Ok(())
         })

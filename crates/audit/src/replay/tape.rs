@@ -58,7 +58,15 @@ impl Replay {
             None => self.orders.get(&id).filter(|it| it.is_over()).and_then(|it| it.on_tape(0)),
         };
         let now = entry.time.map(|_| self.time);
-        let due = due.map(|due| TapeEntry { time: due.time.or(now), ..due });
+        let due = due.map(|due| TapeEntry { time: due.time.or(now), claims: entry.claims, ..due });
+        let ends_with = |count| {
+            self.orders.get(&id).is_some_and(|it| it.is_over() && it.claims.end_with(count))
+        };
+        require!(
+            entry.claims.is_none_or(ends_with),
+            ClaimOrder,
+            "the tape miscounts the claims on {id}"
+        );
         let is_true = due.as_ref() == Some(entry);
         require!(is_true, TrueRecords, "the tape has a trade, limit or total that {id} had not");
         Ok(())

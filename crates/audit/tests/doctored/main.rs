@@ -85,6 +85,7 @@ fn a_tape_that_flatters_a_limit_or_leaves_a_trade_out() {
         let mut story = Story::trade();
         story.groups[1][0].push(Record::Rules(Rules::NEWEST));
         story.groups[1][1].push(Record::Tape(vec![TapeEntry {
+            claims: None,
             time: None,
             order,
             limit,
@@ -228,7 +229,7 @@ fn a_stale_read() {
 fn an_offer_closed_without_cause() {
     let Party { order, owner } = party(0, 0, 2);
     for cause in [CloseCause::Expired, CloseCause::CancelAll, CloseCause::DeadMansSwitch] {
-        let closed = Closed { order, owner, cause, filled: 0, released: 5 };
+        let closed = Closed { order, owner, cause, filled: 0, released: 5, claims: None };
         rejects_addition(vec![Record::Closed(closed)], StaysFillable);
     }
 }
@@ -243,7 +244,7 @@ fn a_switch_that_was_set_again_closes_a_later_offer() {
     };
     let closed = |client_id| {
         let (Party { order, owner }, cause) = (party(0, 0, client_id), CloseCause::DeadMansSwitch);
-        vec![Record::Closed(Closed { order, owner, cause, filled: 0, released: 5 })]
+        vec![Record::Closed(Closed { order, owner, cause, filled: 0, released: 5, claims: None })]
     };
     let later = story.offer(party(0, 0, 7), 7, limit(0, Side::Sell, 9, 5));
     let records = [set(5, Some(0)), set(6, None), later, closed(2), closed(7)];

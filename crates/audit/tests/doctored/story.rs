@@ -42,7 +42,15 @@ pub fn party(group: u16, owner: u64, client_id: u64) -> Party {
 /// A statement whose links [`Story::sign`] fills in.
 pub fn statement(owner: u64, free: Atoms, escrowed: Atoms) -> Record {
     let account = trader(owner);
-    Record::Account(AccountChange { account, sequence: 0, previous: 0, records: 0, free, escrowed })
+    Record::Account(AccountChange {
+        account,
+        sequence: 0,
+        previous: 0,
+        records: 0,
+        free,
+        escrowed,
+        requests: Vec::new(),
+    })
 }
 
 pub fn sent(to: u16, sequence: u64, fill: FillId, step: Step) -> Record {
@@ -123,7 +131,14 @@ impl Story {
             vec![settled.clone(), statement(0, 900, 60), statement(1, 1_040, 0)],
             vec![
                 story.admitted(0, 0, 3, Action::Cancel { order: cheap.order }),
-                Record::Closed(Closed { order: cheap.order, owner, cause, filled: 4, released: 1 }),
+                Record::Closed(Closed {
+                    order: cheap.order,
+                    owner,
+                    cause,
+                    filled: 4,
+                    released: 1,
+                    claims: None,
+                }),
                 story.admitted(0, 0, 4, Action::Transfer { to: trader(2), amount: 5 }),
                 Record::Transferred {
                     id: party(0, 0, 4).order,

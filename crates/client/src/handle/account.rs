@@ -127,7 +127,7 @@ impl Client {
         Ok(self.cut_after(group, Some((height, Unserved::Away)), time).await?.is_none())
     }
 
-    /// Nothing signed counts an account's requests, so a broker can leave them out. Asks two of the
+    /// Changes from before format 5 name no requests, so a broker can leave those out. Asks two of the
     /// asset's members, one of which is honest, for each of `commits` that may lack some. These are
     /// newest first.
     async fn restore_requests(
@@ -135,19 +135,20 @@ impl Client {
         (group, account): (GroupId, Account),
         commits: &mut [AccountCommit],
     ) -> Result<(), Error> {
+        let named = crate::named_in(commits);
+        let unsigned = |commit: &AccountCommit| commit.unsigned(&named);
         for seat in &Seat::ALL[..2] {
             let mut rest = &mut *commits;
-            while let Some(first) = rest.iter().position(|commit| commit.unsigned() > 0) {
+            while let Some(first) = rest.iter().position(|commit| unsigned(commit) > 0) {
                 rest = &mut rest[first..];
-                let span =
-                    rest.iter().take(ACCOUNT_PAGE as usize).rposition(|it| it.unsigned() > 0);
+                let span = rest.iter().take(ACCOUNT_PAGE as usize).rposition(|it| unsigned(it) > 0);
                 let select = Select::Account { account, commits: 1 + span.unwrap_or(0) as u32 };
                 let fetch = Fetch { group, height: rest[0].proven.header().height, select };
                 let page = if_served(self.fetch_from(fetch, Some(*seat)).await)?;
                 let Some(Reply::Account(page)) = page else { break };
                 let (served, older) = rest.split_at_mut(page.len().min(rest.len()));
                 for (held, other) in served.iter_mut().zip(page) {
-                    if other.unsigned() < held.unsigned() {
+                    if unsigned(&other) < unsigned(held) {
                         *held = other;
                     }
                 }

@@ -68,7 +68,7 @@ impl Inquiry<'_> {
         Ok(Some(next))
     }
 
-    /// Nothing signed names an ended offer's last claim, so every member is asked for any later one.
+    /// Nothing counts the claims on an offer that ended before format 5, so every member is asked for more.
     /// The finding says that such claims are not shown, so a member that does not answer is left out.
     async fn add_last_claims(&mut self, finding: &Finding) {
         for seat in Seat::ALL {

@@ -84,8 +84,15 @@ impl Ledger {
                 let previous = std::mem::replace(&mut balance.height, height);
                 (balance.sequence, balance.free) = (balance.sequence + 1, 24_000);
                 let Balance { sequence, free, escrowed, .. } = *balance;
-                let change =
-                    AccountChange { account, sequence, previous, records: count, free, escrowed };
+                let change = AccountChange {
+                    account,
+                    sequence,
+                    previous,
+                    records: count,
+                    free,
+                    escrowed,
+                    requests: Vec::new(),
+                };
                 records.push(Record::Account(change));
             }
             if !records.is_empty() {

@@ -145,7 +145,14 @@ impl Rig {
         for _ in 0..count {
             let order = ActionId::new(BASE, 1, &owner, self.history.len() as u64);
             let cause = CloseCause::CancelAll;
-            self.record(Record::Closed(Closed { order, owner, cause, filled: 0, released: 0 }));
+            self.record(Record::Closed(Closed {
+                order,
+                owner,
+                cause,
+                filled: 0,
+                released: 0,
+                claims: None,
+            }));
         }
         if is_answered {
             self.record(Record::Acknowledged { id, owner, closed: count });
@@ -162,7 +169,14 @@ impl Rig {
 
     fn close(&mut self, sent: &Sent, cause: CloseCause) -> &mut Rig {
         let owner = self.wire.state.account;
-        self.record(Record::Closed(Closed { order: sent.1, owner, cause, filled: 0, released: 0 }))
+        self.record(Record::Closed(Closed {
+            order: sent.1,
+            owner,
+            cause,
+            filled: 0,
+            released: 0,
+            claims: None,
+        }))
     }
 
     fn fill(&mut self, sent: &Sent, lots: Lots, price: Ticks) -> &mut Rig {

@@ -6,6 +6,7 @@ pub mod directory;
 pub mod dust;
 mod keys;
 mod opening;
+pub mod requests;
 pub mod rights;
 mod rows;
 mod saving;
@@ -17,9 +18,11 @@ use crate::accounts::bonds::Bond;
 use crate::accounts::conservation::Changed;
 use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::dust::Dust;
+use crate::accounts::requests::{REQUEST, Unlisted};
 use crate::accounts::settings::Settings;
 use crate::accounts::stops::Stops;
 use crate::accounts::usable::UsableKeys;
+use crate::actions::Actions;
 use crate::tables::{Expiring, Paged};
 use harbourline_types::{
     Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record, Shares,
@@ -215,6 +218,14 @@ impl Accounts {
         number
     }
 
+    /// As [`Accounts::find`], for such an account.
+    fn find_recent(&self, account: &Account) -> Option<AccountNo> {
+        let guess = AccountNo(self.recent[recent(account)]);
+        (guess.0 < self.len() && self.key(guess) == account)
+            .then_some(guess)
+            .or_else(|| self.find(account))
+    }
+
     /// The number of an account that has at least `amount` free. A refusal leaves no state.
     pub fn funded(&mut self, account: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
         let number = match self.find(account) {
@@ -265,7 +276,7 @@ impl Accounts {
     }
 
     /// Ends a commit with one link in the chain of each account that its records concern.
-    pub fn chain(&mut self, out: &mut Output) {
+    pub fn chain(&mut self, waiting: (&Actions, &mut Unlisted), out: &mut Output) {
         // Each is an account's number above a record's index, which sorts faster than a pair.
         let mut mentions = Vec::with_capacity(out.records().len());
         let shares = Shares::among(out.records());
@@ -277,18 +288,27 @@ impl Accounts {
         }
         mentions.sort_unstable();
         mentions.dedup();
+        let has_records =
+            |it: AccountNo| mentions.binary_search_by_key(&it.0, |it| (it >> 32) as u32).is_ok();
+        let requests = self.requests_to_list(has_records, waiting, out).into_iter();
+        mentions
+            .extend(requests.map(|(it, index)| u64::from(it.0) << 32 | u64::from(index | REQUEST)));
+        mentions.sort();
         for run in mentions.chunk_by(|a, b| a >> 32 == b >> 32) {
             let number = AccountNo((run[0] >> 32) as u32);
             let account = *self.key(number);
+            let (records, requests) =
+                run.split_at(run.partition_point(|it| (*it as u32) < REQUEST));
             let balance = &mut self.get_mut(number).balance;
             balance.sequence += 1;
             out.push(Record::Account(AccountChange {
                 account,
                 sequence: balance.sequence,
                 previous: std::mem::replace(&mut balance.height, out.height()),
-                records: run.len() as u32,
+                records: records.len() as u32,
                 free: balance.free,
                 escrowed: balance.escrowed,
+                requests: requests.iter().map(|it| *it as u32 & !REQUEST).collect(),
             }));
         }
     }

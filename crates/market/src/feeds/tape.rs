@@ -7,10 +7,15 @@ use harbourline_types::{
     ActionId, FillId, Limit, Lots, MAX_TAPE, Millis, Output, Record, TapeEntry, TapeTrade, Terms,
     Trade,
 };
+use std::collections::BTreeMap;
 
 /// The entries of the commit under way.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Tape(Vec<TapeEntry>);
+pub(crate) struct Tape {
+    entries: Vec<TapeEntry>,
+    /// The ends of the offers that are used up. Each is told by its last trade's entry, if that is here.
+    used_up: BTreeMap<ActionId, TapeEntry>,
+}
 
 fn of_offer(
     order: ActionId,
@@ -19,7 +24,7 @@ fn of_offer(
     time: Option<Millis>,
 ) -> TapeEntry {
     let (limit, filled) = (offer.limit(offer.lots), offer.activity().filled);
-    TapeEntry { order, limit, rests: true, filled, trade, time }
+    TapeEntry { order, limit, rests: true, filled, trade, time, claims: None }
 }
 
 fn traded(
@@ -34,13 +39,16 @@ impl Tape {
     /// Notes a trade that `offer` does not count yet.
     pub fn offer_traded(&mut self, order: ActionId, offer: &Offer, fill: FillId, trade: &Trade) {
         let listed = traded(fill, trade, trade.claimant.order == order);
-        self.0.push(of_offer(order, offer, listed, trade.time));
+        self.entries.push(of_offer(order, offer, listed, trade.time));
     }
 
     pub fn offer_ended(&mut self, order: ActionId, offer: &Offer) {
         let (places, filled) = (offer.activity().places, offer.activity().filled);
-        if (places > 0 || filled > 0) && filled < offer.lots {
-            self.0.push(of_offer(order, offer, None, None));
+        let end = || TapeEntry { claims: Some(places), ..of_offer(order, offer, None, None) };
+        if filled == offer.lots {
+            self.used_up.insert(order, end());
+        } else if places > 0 || filled > 0 {
+            self.entries.push(end());
         }
     }
 
@@ -51,7 +59,15 @@ impl Tape {
         for trade in &terms.trades {
             let limit = Limit { lots, ..legs[usize::from(trade.leg)].limit };
             let (trade, time) = (traded(terms.fill, trade, true), trade.time);
-            self.0.push(TapeEntry { order, limit, rests: false, filled, trade, time });
+            self.entries.push(TapeEntry {
+                order,
+                limit,
+                rests: false,
+                filled,
+                trade,
+                time,
+                claims: None,
+            });
             filled = filled.saturating_add(trade.map_or(0, |it| it.lots));
         }
     }
@@ -64,22 +80,28 @@ impl Tape {
             return;
         };
         let limit = Limit { lots: filled + left, ..leg.limit };
-        self.0.push(TapeEntry {
+        self.entries.push(TapeEntry {
             order: leg.claimant.order,
             limit,
             rests: false,
             filled,
             trade: None,
             time: None,
+            claims: None,
         });
     }
 
     /// The end of an order has the commit's time, and so has a trade that was granted before format 5.
     pub fn publish(&mut self, out: &mut Output) {
-        self.0.iter_mut().for_each(|entry| _ = entry.time.get_or_insert(out.time()));
-        for entries in self.0.chunks(MAX_TAPE) {
+        for entry in self.entries.iter_mut().rev() {
+            entry.claims =
+                entry.claims.or(self.used_up.remove(&entry.order).and_then(|it| it.claims));
+        }
+        self.entries.extend(std::mem::take(&mut self.used_up).into_values());
+        self.entries.iter_mut().for_each(|entry| _ = entry.time.get_or_insert(out.time()));
+        for entries in self.entries.chunks(MAX_TAPE) {
             out.push(Record::Tape(entries.to_vec()));
         }
-        self.0.clear();
+        self.entries.clear();
     }
 }

@@ -110,8 +110,9 @@ impl Exchange {
             });
         }
         let (filled, released) = (activity.filled, offer.lots - activity.filled);
-        self.end_arrival(slot, out);
-        let closed = Record::Closed(Closed { order, owner, cause, filled, released });
+        let claims = Some(activity.places);
+        self.end_arrival(slot, Some(cause.reason()).filter(|_| released > 0), out);
+        let closed = Record::Closed(Closed { order, owner, cause, filled, released, claims });
         if let CloseCause::Cancel(id) = cause {
             self.actions.answer(&id, closed, 0, out);
         } else {
@@ -137,7 +138,7 @@ impl Exchange {
         if let Some(cause) = offer.activity().closing {
             self.wind_down(slot, cause, out);
         } else if offer.remaining() == 0 {
-            self.end_arrival(slot, out);
+            self.end_arrival(slot, None, out);
             self.desk().dismiss_queue(slot, out);
             self.retire(slot, out);
         } else {

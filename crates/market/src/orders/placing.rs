@@ -198,19 +198,25 @@ impl Exchange {
         }
         let wants = more && offer.unreserved() > 0;
         if !(wants && self.desk().claim_for(FillKind::Partial, &[slot], out).is_ok()) {
-            self.complete_arrival(slot, self.offers[slot].remaining(), out);
+            self.complete_arrival(slot, self.offers[slot].remaining(), None, out);
             self.offers.stir(slot);
         }
     }
 
     /// Answers an offer that ends before it has come to rest.
-    pub(super) fn end_arrival(&mut self, slot: Slot, out: &mut Output) {
+    pub(super) fn end_arrival(&mut self, slot: Slot, reason: Option<Reason>, out: &mut Output) {
         if self.offers[slot].activity().arriving.is_some() {
-            self.complete_arrival(slot, 0, out);
+            self.complete_arrival(slot, 0, reason, out);
         }
     }
 
-    fn complete_arrival(&mut self, slot: Slot, resting: Lots, out: &mut Output) {
+    fn complete_arrival(
+        &mut self,
+        slot: Slot,
+        resting: Lots,
+        reason: Option<Reason>,
+        out: &mut Output,
+    ) {
         let (group, Party { order: id, owner }) = (self.cx.group, self.party(slot));
         let effects = self.takers.tell_effects(Party { order: id, owner }, out);
         self.offers.update(slot, |offer| {
@@ -219,7 +225,7 @@ impl Exchange {
             let (mut fills, filled) =
                 (activity.arriving.take().unwrap_or_default(), activity.filled);
             fills.extend(effects);
-            let completed = Completed { id, owner, receipt, fills, filled, resting, reason: None };
+            let completed = Completed { id, owner, receipt, fills, filled, resting, reason };
             activity.completed = Some(Mark::from(out.push(Record::Completed(completed))));
         });
     }

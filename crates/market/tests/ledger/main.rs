@@ -23,6 +23,7 @@ mod partner;
 mod priority;
 mod random;
 mod reads;
+mod requests;
 mod rights;
 mod room;
 mod script;

@@ -387,9 +387,7 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
     for (index, bytes) in (0..).zip(&commit.records).filter(|(_, bytes)| key.find(bytes).is_some())
     {
         let record: Record = codec::decode(bytes).ok()?;
-        let is_own_request = matches!(&record,
-            Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. }
-                if signed.request.owner == *account);
+        let is_own_request = record.request().is_some_and(|it| it.request.owner == *account);
         if is_own_request || record.concerns(account) {
             // A share comes after the whole that it stands for, with none of the account's between.
             indices.pop_if(|last| record.share().is_some_and(|share| share.whole == *last));

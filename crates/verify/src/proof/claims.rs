@@ -72,6 +72,13 @@ pub(super) fn of(
         claims.push(record.with(claim));
     }
     let holds = is_in_turn(&claims);
+    if let Some(count) = life.claim_count()? {
+        // No later claim can undo a jump.
+        (!holds || are_all(&claims, count.value))
+            .then_some(())
+            .ok_or(ProofError::Incomplete("a claim"))?;
+        places.push(count.at);
+    }
     if let Some(claimant) = question.claimant {
         let offer = (question.order, limit);
         let attempts = attempts_in(of_claimant, claimant, offer);
@@ -92,6 +99,13 @@ pub(super) fn of(
     }
     places.extend(claims.iter().map(|claim| claim.at));
     Ok((Detail::Claims(claims), holds))
+}
+
+/// Whether a chain of results, from the first on, is that of all `count` claims on an offer that has
+/// ended. No claim is then still queued.
+fn are_all(claims: &[Dated<Claim>], count: u32) -> bool {
+    let last: BTreeMap<_, _> = claims.iter().map(|it| (it.value.place, it.value.result)).collect();
+    (1..=count).all(|place| last.get(&Some(place)).is_some_and(|it| *it != Served::Queued))
 }
 
 /// Marks the claims of the fills in which the tape has `claimant` claiming with a limit that reaches

@@ -142,6 +142,31 @@ impl<'a> Life<'a> {
         (is_chain && is_current).then_some(claims).ok_or(Incomplete("a claim"))
     }
 
+    /// How many claims the offer had in all, and where its end says so. `None` if it is still open, or
+    /// may have ended before format 5.
+    pub fn claim_count(&self) -> Result<Option<Dated<u32>>, ProofError> {
+        let stated = self.records.iter().find_map(|record| {
+            let count = match record.value {
+                Record::Closed(closed) if closed.order == self.order => closed.claims,
+                Record::Tape(tape) => tape.iter().rfind(|it| it.order == self.order)?.claims,
+                _ => None,
+            };
+            Some(record.with(count?))
+        });
+        let is_of_format_5 = |record: &Dated<&Record>| match record.value {
+            Record::Completed(done) => done.id == self.order && done.reason.is_some(),
+            Record::Tape(tape) => tape.iter().any(|it| it.order == self.order && it.time.is_some()),
+            _ => false,
+        };
+        let is_owed = self.trades.iter().any(|it| it.value.time.is_some())
+            || self.records.iter().any(is_of_format_5);
+        match (stated, &self.end.value) {
+            (_, End::Open(_)) => Ok(None),
+            (None, _) if is_owed => Err(Incomplete("the number of the offer's claims")),
+            (stated, _) => Ok(stated),
+        }
+    }
+
     /// Whether `grant` is the order's own claim, from later than the opening of the fill at `filled`.
     pub fn is_said_again(&self, grant: &Dated<()>, filled: RecordRef) -> bool {
         let record = |at| self.records.iter().find(|record| record.at == at);

@@ -89,6 +89,8 @@ pub struct Finding {
     pub names_claimant: bool,
     /// Undecided fills that an open order may also have had (S2).
     pub in_doubt: Vec<FillId>,
+    /// Whether the order's end says how many claims it had.
+    is_counted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,8 +98,7 @@ pub enum Detail {
     Limit(Box<Signed>),
     /// The limit is on the word of the order's group, since a signature would name the account.
     PublicLimit,
-    /// In the group's order. Claims that were refused after the last of them may be left out,
-    /// unless the offer is still open.
+    /// In the group's order. See [`Finding::may_lack_claims`].
     Claims(Vec<Dated<Claim>>),
     Cancel {
         /// When the order left the book, and why; or when a cancel found it gone.
@@ -137,9 +138,12 @@ impl Finding {
         Finding::from_tape(question, evidence, &of_claimant)
     }
 
-    /// Whether claims that came after the last one listed may be left out. None of them traded.
+    /// Whether claims that came after the last one listed may be left out, as they may if the offer
+    /// ended before format 5. None of them traded.
     pub fn may_lack_claims(&self) -> bool {
-        matches!(self.detail, Detail::Claims(_)) && !matches!(self.end.value, End::Open(_))
+        matches!(self.detail, Detail::Claims(_))
+            && !matches!(self.end.value, End::Open(_))
+            && !self.is_counted
     }
 
     fn from_tape(
@@ -171,6 +175,7 @@ impl Finding {
         let names_claimant = of_claimant.iter().any(|it| is_opening(it) && places.contains(&it.at));
         let end_read = life.records.iter().find(|it| it.at == life.end.at);
         let in_doubt = end_read.and_then(|it| it.value.reading()).map(|it| it.in_doubt.to_vec());
+        let is_counted = question.kind == Kind::Claims && matches!(life.claim_count(), Ok(Some(_)));
         let Life { first, offer, owner, trades, tape, end, .. } = life;
         let (start, in_doubt) = (first.with(offer), in_doubt.unwrap_or_default());
         let finding = Finding {
@@ -184,6 +189,7 @@ impl Finding {
             holds,
             names_claimant,
             in_doubt,
+            is_counted,
         };
         Ok((finding, places))
     }

@@ -33,10 +33,11 @@ pub struct AssetStatement {
 }
 
 impl AssetStatement {
-    /// How many of the account's actions here are without their signed requests. Nothing shows
-    /// whether such a one had to wait, or its request was left out.
+    /// How many of the account's actions here are without their signed requests. Each was admitted
+    /// before its first commit, or before format 5, when nothing named an account's requests.
     pub fn unsigned(&self) -> usize {
-        self.commits.iter().map(AccountCommit::unsigned).sum()
+        let named = crate::named_in(&self.commits);
+        self.commits.iter().map(|commit| commit.unsigned(&named)).sum()
     }
 
     /// How many of the account's changes came before the first one here.

@@ -111,7 +111,8 @@ pub fn of<'a>(
     statement.assets.iter().flat_map(move |part| {
         let scale = genesis.assets[part.asset.index()].scale();
         let (group, account, claiming) = (part.asset, statement.account, HashMap::new());
-        let mut sheet = Sheet { genesis, group, account, scale, layout, claiming };
+        let mut sheet =
+            Sheet { genesis, group, account, scale, layout, claiming, named: HashMap::new() };
         let closing = sheet.closing(statement, part);
         part.commits.iter().flat_map(move |commit| sheet.commit(commit)).chain(closing)
     })
@@ -151,6 +152,8 @@ struct Sheet<'a> {
     layout: Layout,
     /// The signed limits of the orders that are claiming.
     claiming: HashMap<ActionId, Limit>,
+    /// The actions of the requests that changes have named so far.
+    named: HashMap<ActionId, Signed>,
 }
 
 impl Sheet<'_> {
@@ -171,6 +174,8 @@ impl Sheet<'_> {
             has_requests && request_in(record).is_some_and(|r| r.request.owner == account)
         };
         let (mut rows, mut signed) = (Vec::new(), HashMap::new());
+        let mut named = std::mem::take(&mut self.named);
+        named.extend(commit.named_actions().filter(|_| has_requests).map(|it| (it.id, it)));
         for (at, record) in proven.records() {
             if is_request(record) {
                 for action in Signed::all_in(record) {
@@ -182,10 +187,11 @@ impl Sheet<'_> {
                 } else {
                     record.subject()
                 };
-                let action = id.and_then(|id| signed.get(&id));
+                let action = id.and_then(|id| signed.get(&id).or(named.get(&id)));
                 rows.extend(self.entries(record, action, &blank));
             }
         }
+        self.named = named;
         let row = Row { entry: "balance".into(), ..blank };
         let is_own =
             |at, record: &Record| proven.concerns(at, record, &account) || is_request(record);
@@ -275,7 +281,7 @@ impl Sheet<'_> {
         })
     }
 
-    /// `signed` is the action that the record is about, if its commit admitted that.
+    /// `signed` is the action that the record is about, if that is at hand.
     fn entries(&mut self, record: &Record, signed: Option<&Signed>, blank: &Row) -> Vec<Row> {
         let about = |entry: &str, order: &ActionId, note: String| Row {
             entry: entry.into(),

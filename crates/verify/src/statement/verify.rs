@@ -21,6 +21,8 @@ pub enum StatementError {
     BadCertificate(u64),
     #[error("row {0}: rows before this one are missing, out of order or of another account")]
     Gap(u64),
+    #[error("row {0}: the certificate leaves out a signed request")]
+    Unsigned(u64),
     #[error("it ends before its closing balance")]
     Unfinished,
     #[error("row {row}, column {column:?}: the certificates say {certified:?}, not {found:?}")]
@@ -170,7 +172,9 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
             let is_next =
                 |commit: &AccountCommit| commit.change.sequence.checked_sub(1).is_some_and(follows);
             let commit = AccountCommit::new(proven, &account).filter(is_next);
-            commits.push(commit.ok_or(StatementError::Gap(row))?);
+            let commit =
+                Some(commit.ok_or(StatementError::Gap(row))?).filter(AccountCommit::has_requests);
+            commits.push(commit.ok_or(StatementError::Unsigned(row))?);
         }
     }
     Ok(Statement { account, assets })

@@ -361,7 +361,7 @@ fn a_nameless_proof_takes_only_public_records_and_so_shows_only_a_claim_that_tra
     assert!(places.iter().all(|at| HISTORY.get(*at).unwrap().is_public()));
     assert_eq!(claimants_rows(&finding), [(Some(1), Served::Reserved(3))]);
     assert_eq!(publicly(won, &public_records()).as_ref(), Ok(&finding));
-    assert!(!finding.names_claimant && finding.may_lack_claims());
+    assert!(!finding.names_claimant && !finding.may_lack_claims());
 
     let lost = rivals("other twin", "ioc of one twin");
     assert_eq!(Finding::nameless(lost, &HISTORY).err(), Some(ProofError::PrivateClaim));

@@ -4,9 +4,9 @@
 mod corpus;
 mod disputes;
 mod files;
-mod known;
 mod lies;
 mod mutate;
+mod omissions;
 
 use corpus::{CORPUS, Case, File, only};
 use harbourline_fuzz::{Net, Wire};
