@@ -34,7 +34,7 @@ pub struct Order {
 pub struct Replacement {
     pub terms: Terms,
     pub id: Option<ActionId>,
-    /// The size that its receipt gives it.
+    /// The size that its receipt gives it. Zero while it waits for that, with the old order closing.
     pub escrowed: Option<Lots>,
     /// What it has done since, which is reported after it.
     pub held: Vec<Execution>,
@@ -75,6 +75,10 @@ pub const PENDING_REPLACE: char = 'E';
 impl Replacement {
     pub fn new(terms: Terms) -> Replacement {
         Replacement { terms, id: None, escrowed: None, held: Vec::new(), is_announced: false }
+    }
+
+    pub fn awaits_receipt(&self) -> bool {
+        self.escrowed.unwrap_or(0) == 0
     }
 }
 

@@ -52,7 +52,7 @@ impl Trading {
                 let close = Execution::Close { end, why: closed.cause.to_string(), time };
                 let Some(mut order) = wire.state.holding(closed.order) else { return };
                 // The receipt of the order's own replacement comes next, and says more.
-                let is_awaited = |it: &Replacement| it.id.is_some() && it.escrowed.is_none();
+                let is_awaited = |it: &Replacement| it.id.is_some() && it.awaits_receipt();
                 if closed.cause == CloseCause::Replaced
                     && order.replacement.as_ref().is_some_and(is_awaited)
                 {
@@ -64,12 +64,19 @@ impl Trading {
             Record::Closing { order, cause: CloseCause::CancelAll, .. } => {
                 return self.note_swept(wire, (*order, false), (at, time));
             }
+            Record::Closing { order, cause: CloseCause::Replaced, .. } => {
+                return self.note_vacated(wire, *order);
+            }
             Record::Completed(completed) => (completed.id, completed.reason),
             Record::Released { order, .. } => (*order, None),
             _ => return,
         };
         // An order that may rest ends with a Closed record, or its last fill.
         let Some(mut order) = wire.state.holding(unfilled) else { return };
+        if order.replacement_by(unfilled).is_some_and(|it| it.awaits_receipt()) {
+            let why = Cause::TooLate.because(reason.unwrap_or(Reason::NothingToReplace));
+            return self.refuse_placing(wire, order, true, why);
+        }
         let of_replacement = order.replacement_by(unfilled).map(|it| it.terms.is_immediate());
         if of_replacement.unwrap_or(order.terms.is_immediate()) {
             let mut why = "the rest did not fill".to_owned();
@@ -88,6 +95,10 @@ impl Trading {
             wire.report(order.report(&self.genesis, '0', &format!("N-{}", receipt.id), time));
             return wire.change(Change::Order(order.into()));
         };
+        if receipt.amount == 0 && receipt.offer.is_none() {
+            // It is not placed, as the Completed record that follows says.
+            return;
+        }
         replacement.escrowed = Some(receipt.offer.unwrap_or(replacement.terms.limit).lots);
         let name = replacement.terms.name.clone();
         if is_old_open {
@@ -98,9 +109,22 @@ impl Trading {
         }
     }
 
+    /// Keeps an order open past its last fill, since its replacement is placed only after that (O3).
+    fn note_vacated(&mut self, wire: &mut Wire, old: ActionId) {
+        let Some(mut order) = wire.state.holding(old) else { return };
+        let is_next = |it: &&mut Replacement| it.id.is_some_and(|id| id != old);
+        let Some(replacement) = order.replacement.as_mut().filter(is_next) else { return };
+        replacement.escrowed.get_or_insert(0);
+        let name = replacement.terms.name.clone();
+        wire.change(Change::Order(order.into()));
+        self.announce(wire, &name);
+    }
+
     /// Reports a replacement, now that the old order has had its last fill.
     fn replace(&self, wire: &mut Wire, mut order: Order, time: Millis) {
-        let Some(replacement) = order.replacement.take() else { return };
+        let Some(replacement) = order.replacement.take_if(|it| !it.awaits_receipt()) else {
+            return wire.change(Change::Order(order.into()));
+        };
         let Some((id, escrowed)) = replacement.id.zip(replacement.escrowed) else { return };
         let old = std::mem::replace(&mut order.terms, replacement.terms).name;
         let open = escrowed.min(order.leaves());
@@ -232,7 +256,7 @@ impl Trading {
             return self.end(wire, order, (End::Rejected, why), wall_clock());
         }
         if order.is_escrowed && order.parts.is_empty() {
-            // Another program's replacement came first.
+            // It was not placed, or another program's came first.
             let why = Cause::Other.because(CloseCause::Replaced);
             return self.end(wire, order, (End::Canceled, why), wall_clock());
         }

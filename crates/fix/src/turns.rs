@@ -131,7 +131,7 @@ pub fn awaits_receipt(state: &State, step: &Step) -> bool {
     let (Task::Place { order, .. }, Some((_, id))) = (&step.task, step.sent) else { return false };
     state.open_order(*order).is_some_and(|order| {
         let replacement = order.replacement.as_ref().filter(|it| it.id == Some(id));
-        replacement.map_or(!order.is_escrowed, |it| it.escrowed.is_none())
+        replacement.map_or(!order.is_escrowed, |it| it.awaits_receipt())
     })
 }
 
@@ -228,7 +228,7 @@ impl Earlier {
             Task::Cancel { order } => {
                 let replacement = state.open_order(order).and_then(|it| it.replacement.as_ref());
                 self.unadmitted.contains(&order)
-                    || replacement.is_some_and(|it| it.escrowed.is_none())
+                    || replacement.is_some_and(|it| it.awaits_receipt())
             }
             Task::Place { .. } | Task::CancelReplaced { .. } => false,
         }

@@ -64,10 +64,6 @@ pub const MAX_PLACES: usize = 256;
 pub const MAX_WAITING: usize = 256;
 /// Actions in the requests that wait for another group (S1). Past it, one that must wait is refused.
 pub const MAX_WAITING_ACTIONS: usize = 16_384;
-/// Actions in one account's requests that wait, for whatever cause, and what a stop counts as (J7).
-/// A stop, and a cancel of an order that waits, look through them all.
-pub const MAX_WAITING_OF_ACCOUNT: usize = 32_768;
-pub(crate) const STOP_WEIGHT: usize = 8;
 /// One seat's reads that wait, a read of balances counting once for each account (S2). Past it, one that must
 /// wait gets a provisional answer.
 pub const MAX_WAITING_READS: usize = 16_384;
@@ -86,6 +82,8 @@ pub const SPENT_OFFERS: usize = 4;
 pub const READ_WORK_PER_COMMIT: usize = 4096;
 pub const LONG_READ: usize = 64;
 
+/// Ends that a commit carries out before its requests, and again after them: as many as it can admit (J7).
+pub(crate) const ENDS_PER_COMMIT: usize = 4 * REQUEST_WORK_PER_COMMIT;
 /// Orders that one commit closes by expiry, and again by cancel-all. The rest wait for the next.
 pub(crate) const CLOSES_PER_COMMIT: usize = 1024;
 /// Dead offers that one commit takes out of the books for expiry, and again for stops (O11).

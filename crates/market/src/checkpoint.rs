@@ -10,6 +10,7 @@ use crate::citations::Citations;
 use crate::claims::Claims;
 use crate::clocks::Clocks;
 use crate::context::Context;
+use crate::endings::Endings;
 use crate::exchange::{Exchange, Origin};
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
@@ -133,6 +134,7 @@ struct Head {
     actions: SavedActions,
     offers: SavedOffers,
     takers: Takers,
+    endings: Endings,
     purges: Purges,
     unlisted: Unlisted,
     claims: Claims,
@@ -158,6 +160,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         actions,
         offers,
         takers: ledger.takers.clone(),
+        endings: ledger.endings.clone(),
         purges: ledger.purges.clone(),
         unlisted: ledger.unlisted.clone(),
         claims: ledger.claims.clone(),
@@ -247,6 +250,7 @@ impl Parts {
             actions: actions.restored(head.actions),
             offers: Offers::new(&cx, offers, head.offers),
             takers: head.takers.restored(),
+            endings: head.endings,
             purges: head.purges,
             unlisted: head.unlisted,
             claims: head.claims,

@@ -8,6 +8,7 @@ use crate::book::offers::Offers;
 use crate::bounds::Room;
 use crate::claims::{Claims, Desk};
 use crate::context::Context;
+use crate::endings::Endings;
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
 use crate::members::Members;
@@ -37,6 +38,7 @@ pub struct Exchange {
     pub(crate) actions: Actions,
     pub(crate) offers: Offers,
     pub(crate) takers: Takers,
+    pub(crate) endings: Endings,
     pub(crate) purges: Purges,
     pub(crate) claims: Claims,
     pub(crate) tops: Tops,

@@ -50,6 +50,9 @@ impl Exchange {
         }
         self.accounts.assert_sound(&self.cx, owed);
         self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
+        for id in self.endings.iter().filter_map(|it| it.end.action()) {
+            find(&id.id(self.cx.group), Stage::Ending);
+        }
         for (ForEnd(order), cancel) in self.cx.waits.all() {
             find(&cancel.order, Stage::Cancelling(order));
         }

@@ -4,10 +4,9 @@ use crate::bounds::CLOSES_PER_COMMIT;
 use crate::checkpoint;
 use crate::checkpoint::Parts;
 use crate::exchange::{Exchange, Origin};
-use crate::orders::last_look;
 use crate::orders::prefetch::Ahead;
 use crate::rows;
-use crate::waits::{ForClaims, Timer};
+use crate::waits::Timer;
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Rules, Seat};
@@ -19,6 +18,13 @@ const RECORDS_PER_INPUT: usize = 4;
 const RECORDS_PER_ACTION: usize = 1;
 
 impl Exchange {
+    fn take_inputs(&mut self, inputs: &[(Seat, &Input)], ahead: &mut Ahead, out: &mut Output) {
+        for (seat, input) in inputs {
+            self.take_input(*seat, input, ahead, out);
+            self.follow_through(out);
+        }
+    }
+
     fn take_input(&mut self, seat: Seat, input: &Input, ahead: &mut Ahead, out: &mut Output) {
         match input {
             Input::Request { request, .. } => self.admit(request, ahead, out),
@@ -105,6 +111,7 @@ impl Exchange {
         self.cx.engine.give_notice(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
+        self.endings.clock.begin_commit(inputs);
         self.claims.begin_commit();
         self.purges.closes_left = CLOSES_PER_COMMIT;
     }
@@ -172,7 +179,6 @@ impl Machine for Exchange {
         let inputs: Vec<_> = inputs.collect();
         self.begin(&inputs, out);
         self.begin_upgrade(&inputs);
-        let released = self.release_held(last_look::lagging(&inputs));
         let sequenced = self.sequence(inputs);
         let mut fresh: Vec<_> = sequenced.iter().map(|(seat, input)| (*seat, &**input)).collect();
         fresh.retain(|(_, input)| self.upgrade.admits(input));
@@ -180,8 +186,6 @@ impl Machine for Exchange {
         let streams = fresh.partition_point(|(_, input)| matches!(input, Input::Stream(_)));
         let mut inputs = fresh;
         inputs.splice(streams..streams, due.iter().map(|(seat, input)| (*seat, &**input)));
-        self.hold_back(&mut inputs);
-        inputs.splice(streams..streams, released.iter().map(|(seat, input)| (*seat, input)));
         let mut ahead = Ahead::new(self.cx.group, inputs.iter().map(|(_, input)| *input));
         let steps = |(_, input): &(Seat, &Input)| match input {
             Input::Stream(extract) => extract.records.len(),
@@ -190,17 +194,19 @@ impl Machine for Exchange {
         let events = inputs.len() + inputs.iter().map(steps).sum::<usize>();
         out.reserve(RECORDS_PER_INPUT * events + RECORDS_PER_ACTION * ahead.actions());
         self.clear_overdue(out);
-        for (seat, input) in inputs {
-            self.take_input(seat, input, &mut ahead, out);
-            self.follow_through(out);
-        }
+        let (streams, requests) = inputs.split_at(streams);
+        self.take_inputs(streams, &mut ahead, out);
+        self.run_ends(out);
+        self.take_inputs(requests, &mut ahead, out);
         self.pass_deadlines(out);
         self.advance_upgrade(out);
         self.serve_waiters(out);
+        self.run_ends(out);
         self.resume_actions(out);
         self.tend_lines(out);
         self.tend_markets(out);
         self.end_if_quiet(out);
+        self.note_free_ends();
         self.close_books(out);
         self.resume_reads(out);
         out.name_passing();
@@ -216,6 +222,7 @@ impl Machine for Exchange {
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),
             self.claims.lines.next_timer(),
+            self.next_end(),
             self.members.next_timer(),
             self.accounts.next_timer(),
             self.offers.next_expiry().map(|(time, _)| time),
@@ -224,7 +231,7 @@ impl Machine for Exchange {
     }
 
     fn awaits_commit(&self) -> bool {
-        self.cx.waits.has(ForClaims)
+        self.endings.awaits_commit(self.cx.now)
     }
 
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

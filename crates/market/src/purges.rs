@@ -43,7 +43,7 @@ pub struct Purge {
 }
 
 /// An escrowed order, as far as a stop needs to know it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Placed {
     pub key: Key,
     pub receipt: Mark,

@@ -1,7 +1,7 @@
 //! How a ledger comes to its end, once three members have staged the next format (V1, V2).
 
 use crate::exchange::Exchange;
-use crate::waits::{ForAllowance, ForClaims, ForOwner};
+use crate::waits::{ForAllowance, ForOwner};
 use harbourline_types::{
     AT_ONCE, Action, Extract, Input, Membership, Message, Millis, Output, QUORUM, Reason, Record,
     Request, SEATS, Seat,
@@ -147,7 +147,7 @@ impl Exchange {
         let is_quiet = self.upgrade.phase == UpgradePhase::Closing
             && !waits.has_any::<ForOwner>()
             && !waits.has_any::<ForAllowance>()
-            && !waits.has_any::<ForClaims>()
+            && self.endings.iter().next().is_none()
             && self.takers.iter().all(|(_, taker)| taker.fill.is_some())
             && self.claims.holds().values().all(|hold| !hold.owes_grant)
             && self.purges.all().all(|purge| !purge.scanning)

@@ -2,7 +2,6 @@
 //! end those waits. An event looks only at its own cause.
 
 use crate::claims::shelter::Sheltered;
-use crate::waiting::load::{Load, taking_back};
 use harbourline_types::{
     Account, ActionId, FillId, Height, Input, MarketId, Millis, Open, Party, Read, SEATS, Seat,
     SignedRequest,
@@ -15,11 +14,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForAllowance(pub Seat);
 
-/// Each commit's requests that take offers back, until members have ordered their claims (J9).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ForClaims;
-
-/// An owner's requests that wait for funds, a price or a market's delay (S1, S3, J7).
+/// An owner's requests that wait for funds or a price (S1, S3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForOwner(pub Account);
 
@@ -110,7 +105,6 @@ const MISFILED: &str = "a waiter is filed under its own kind of cause";
 
 causes! {
     inputs: ForAllowance => (u32, Box<Input>),
-    held: ForClaims => HeldCommit,
     requests: ForOwner => WaitingRequest,
     cancels: ForEnd => Party,
     sweeps: ForFunds => UnfundedSweep,
@@ -130,7 +124,8 @@ pub struct Waits {
     counts: [usize; KINDS],
     /// The work of each seat's inputs.
     backlogs: [usize; SEATS],
-    owners_load: Load,
+    /// The actions in the requests of all [`ForOwner`] lines.
+    owners_load: usize,
     timers: BTreeSet<(Millis, Timer)>,
     /// When a waiting action or read may end with no input.
     wake_at: Option<Millis>,
@@ -157,8 +152,10 @@ impl Waits {
                 let (sum, work) = (&mut self.backlogs[seat.0.index() % SEATS], *work as usize);
                 *sum = if comes { *sum + work } else { *sum - work };
             }
-            (_, AnyWaiter::ForOwner(request)) if comes => self.owners_load.add(request),
-            (_, AnyWaiter::ForOwner(request)) => self.owners_load.remove(request),
+            (_, AnyWaiter::ForOwner(request)) => {
+                let (sum, size) = (&mut self.owners_load, request.signed.request.actions.len());
+                *sum = if comes { *sum + size } else { *sum - size };
+            }
             _ => {}
         }
     }
@@ -167,8 +164,8 @@ impl Waits {
         self.backlogs[seat.index() % SEATS]
     }
 
-    pub fn owners_load(&self) -> &Load {
-        &self.owners_load
+    pub fn owners_load(&self) -> usize {
+        self.owners_load
     }
 
     fn find<C: Cause>(&self, cause: C) -> Option<&BTreeMap<Ticket, AnyWaiter>> {
@@ -248,11 +245,8 @@ impl Waits {
         take: impl FnOnce(&mut WaitingRequest),
     ) {
         let Some(request) = self.get_mut(line, ticket) else { return };
-        let before = taking_back(request);
         take(request);
-        let (after, is_over) = (taking_back(request), request.actions.is_empty());
-        self.owners_load.shift(before, after);
-        if is_over {
+        if request.actions.is_empty() {
             self.remove(line, ticket);
         }
     }
@@ -302,7 +296,7 @@ impl Waits {
 
     /// The time at which an empty commit would next end a wait.
     pub fn next_timer(&self, now: Millis) -> Option<Millis> {
-        let is_behind = self.has_any::<ForAllowance>() || self.has_any::<ForClaims>();
+        let is_behind = self.has_any::<ForAllowance>();
         [is_behind.then_some(now), self.wake_at, self.timers.first().map(|(at, _)| *at)]
             .into_iter()
             .flatten()
@@ -317,20 +311,20 @@ pub struct Arrival {
     pub time: Millis,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WaitingRequest {
-    pub signed: Arc<SignedRequest>,
+/// From when a request's next action counts its wait.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Since {
     pub arrival: Arrival,
-    /// The action that waits, and those that keep their turn behind it, each with its position.
-    pub actions: VecDeque<(ActionId, usize)>,
+    /// When the other group was asked for its price, if the action is a post-only order (S3).
+    pub asked: Option<Arrival>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HeldCommit {
-    pub since: Millis,
-    /// The seats that have had more to order in every commit since.
-    pub awaited: [bool; SEATS],
-    pub requests: Vec<(Seat, Input)>,
+pub struct WaitingRequest {
+    pub signed: Arc<SignedRequest>,
+    pub since: Since,
+    /// The action that waits, and those that keep their turn behind it, each with its position.
+    pub actions: VecDeque<(ActionId, usize)>,
 }
 
 /// Another home's sweep, for which this group has yet to find the funds.

@@ -105,6 +105,11 @@ impl Timings {
     pub fn longest_wait_ms(&self) -> Millis {
         (self.claim_wait_ms / 2).saturating_mul(3)
     }
+
+    /// How long earlier claims may hold up an offer's end: as long as one of them can last (J7).
+    pub fn longest_hold_ms(&self) -> Millis {
+        self.fill_deadline_ms.saturating_add(self.longest_wait_ms())
+    }
 }
 
 impl Default for Timings {

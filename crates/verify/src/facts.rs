@@ -489,8 +489,9 @@ impl Case<'_> {
         require((0..).zip(&demands).all(is_met), Misfit::NotAsSigned)?;
         let size: u128 = demands.iter().map(|demand| u128::from(demand.limit.lots)).sum();
         let counted = self.told.effects.and_then(|e| e.replaced).map_or(0, |old| old.counted);
-        let left =
-            size.checked_sub([done.filled, done.resting, counted].map(u128::from).iter().sum());
+        // The old order may have filled more than the whole of a smaller replacement (O3).
+        let size = size.saturating_sub(counted.into());
+        let left = size.checked_sub(u128::from(done.filled) + u128::from(done.resting));
         left.and_then(|left| left.try_into().ok()).ok_or(Misfit::NotAsSigned)
     }
 }

@@ -115,7 +115,7 @@ def _completion_checks(action: Action, answer: Answer, done: r.Completed) -> Che
         Misfit.REPEATED_FILL,
         bool(answer.totals) or len(fills) + bool(answer.effects) == len(done.fills),
     )
-    size = sum(leg.limit.lots for leg in legs) - answer.counted
+    size = max(0, sum(leg.limit.lots for leg in legs) - answer.counted)
     yield Misfit.SIZE, done.filled + done.resting <= size
     if effects := answer.effects:
         replaces = action.replaces if isinstance(action, wire.Place) else None

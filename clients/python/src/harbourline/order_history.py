@@ -281,7 +281,8 @@ class OrderHistory:
         def escrow(lots: int) -> int:
             return lots * each + fee_on(lots * each, ppm)
 
-        if isinstance(action, Take) or not action.replaces:
+        # A replacement that was not placed escrows nothing, which says nothing of earlier fills.
+        if isinstance(action, Take) or not action.replaces or not receipt.amount:
             return limit.lots
         return bisect_left(range(min(limit.lots, 2**63 - 1)), receipt.amount, key=escrow)
 

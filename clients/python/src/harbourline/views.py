@@ -51,9 +51,9 @@ def order(
     """`limit` is as it was signed. `lots` are what earlier orders count for, and its own fills."""
     market, filled = network.markets[limit.market], sum(lots)
     status: Literal["open", "closed", "canceled"] = (
-        "open" if is_open else "closed" if filled == limit.lots else "canceled"
+        "open" if is_open else "closed" if filled >= limit.lots else "canceled"
     )
-    amount, done, left = map(market.size.show, (limit.lots, filled, limit.lots - filled))
+    amount, done, left = map(market.size.show, (limit.lots, filled, max(0, limit.lots - filled)))
     price, counted = market.price.show(limit.price), market.size.show(lots[0])
     sizes = amount, done, left
     return Order(

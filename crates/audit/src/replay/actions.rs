@@ -116,6 +116,17 @@ impl Actions {
         Ok(())
     }
 
+    /// The order that `id` is to replace, unless another action under way is to replace it too.
+    pub fn alone_replaces(&self, id: ActionId) -> Option<ActionId> {
+        let replaces = |it: &Signed| match &it.action {
+            Action::Place(order) => order.replaces.map(|old| (it.owner, old)),
+            _ => None,
+        };
+        let own = replaces(self.admitted.get(&id)?)?;
+        let mut rivals = self.admitted.iter().filter(|(other, _)| **other != id);
+        (!rivals.any(|(_, it)| replaces(it) == Some(own))).then_some(own.1)
+    }
+
     /// Whether the owner asked for `order` to be closed for this cause.
     pub fn asked_to_close(&self, order: ActionId, owner: &Account, cause: CloseCause) -> bool {
         match cause {

@@ -244,7 +244,10 @@ impl Replay {
     pub(super) fn escrowed(&mut self, receipt: &Escrowed) -> Check {
         let Escrowed { id, owner, amount, .. } = *receipt;
         let mut signed = self.actions.run(id, &owner, self.time)?;
-        self.check_rights(id, (owner, signed.delegate), &signed.action)?;
+        // Only a replacement that is not placed escrows nothing.
+        if amount > 0 {
+            self.check_rights(id, (owner, signed.delegate), &signed.action)?;
+        }
         if self.actions.is_barred(id, owner) {
             let fault = fault!(CancelIsFinal, "{id} runs after its cancel was acknowledged");
             // Earlier rules forgot the cancel while the order waited for its turn.
@@ -253,12 +256,14 @@ impl Replay {
             }
             self.outdated(fault);
         }
-        let replaced = self.replace(id, &mut signed)?;
+        let replaced = self.replace(receipt, &mut signed)?;
         let height = if self.rules.has(Rule::CitedHeights) { self.at.height } else { 0 };
         let (origin, seen) = (Origin { id, stamp: signed.stamp, height }, signed.seen);
         let order = Order::new((owner, origin), signed.action, &self.genesis, self.group);
         let mut order = order.ok_or_else(|| fault!(Signed, "{id} is no order for this group"))?;
-        let is_barred = self.is_barred(&order, seen) || self.switch_is_overdue(&owner);
+        let is_placed = replaced.is_none() || order.parts[0].limit.lots > 0;
+        let is_barred =
+            is_placed && (self.is_barred(&order, seen) || self.switch_is_overdue(&owner));
         require!(!is_barred, CancelIsFinal, "{id} runs, though it was signed before a stop");
         order.fee.iter().try_for_each(|fee| self.check_payee(id, &fee.to))?;
         order.owes_effects =
@@ -267,7 +272,7 @@ impl Replay {
         order.replaced = replaced.map(Box::new);
         order.must_complete = replaced.is_some() && self.rules.has(Rule::WholeAnswers);
         self.actions.client_ids.opened(&id);
-        let rests = matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
+        let rests = is_placed && matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let offer = rests.then_some(order.parts[0].limit);
         require!(receipt.offer == offer, Signed, "{id} enters the book otherwise than as signed");
         let needed = order.escrow(&self.genesis)?;
@@ -369,8 +374,8 @@ impl Replay {
             _ => self.actions.asked_to_close(id, owner, cause),
         };
         require!(justified, StaysFillable, "{id} is closed without cause: {cause:?}");
-        if cause == CloseCause::Replaced && !order.closing {
-            self.vacated = Some(Vacated::of(id, order));
+        if cause == CloseCause::Replaced && (!order.closing || self.vacated.contains_key(&id)) {
+            self.vacated.insert(id, Vacated::of(order));
         }
         self.change(id, |order| {
             (order.open, order.closing) = (false, true);

@@ -2,42 +2,60 @@
 
 use super::{Replay, actions::Signed, orders::Order};
 use crate::violation::{Check, fault, require};
-use harbourline_types::{Action, ActionId, Effects, MarketId, Replaced, Rule};
+use harbourline_types::{
+    Action, ActionId, Effects, Escrowed, Lots, MarketId, Replaced, Rule, Rules,
+};
 
-/// An order that has just been closed for one whose receipt is to follow.
+/// From these rules on, an offer's end waits for earlier claims (J7). A replacement waits for the
+/// fills that hold its old offer, and counts only what has traded.
+pub(super) const ENDINGS: Rules = Rules(5);
+
+/// An order that is closed for one whose receipt is to follow.
 pub(super) struct Vacated {
     market: MarketId,
-    /// With all that a replacement could count.
-    old: Replaced,
+    /// What the orders before it had taken off its size.
+    earlier: Lots,
+    filled: Lots,
+    reserved: Lots,
 }
 
 impl Vacated {
-    pub fn of(id: ActionId, order: &Order) -> Vacated {
-        let part = &order.parts[0];
-        let (filled, reserved) = (part.filled, part.reserved);
-        let counted = order.replaced.as_ref().map_or(0, |old| old.counted) + filled + reserved;
-        Vacated {
-            market: part.limit.market,
-            old: Replaced { order: id, filled, reserved, counted },
-        }
+    pub fn of(order: &Order) -> Vacated {
+        let (part, earlier) = (&order.parts[0], order.replaced.as_ref().map_or(0, |it| it.counted));
+        Vacated { market: part.limit.market, earlier, filled: part.filled, reserved: part.reserved }
     }
 }
 
 impl Replay {
-    /// Takes off a new order's size what it must count, and gives the order that it replaced.
-    pub(super) fn replace(&mut self, id: ActionId, signed: &mut Signed) -> Check<Option<Replaced>> {
-        let (vacated, Action::Place(new)) = (self.vacated.take(), &mut signed.action) else {
+    /// Takes off a new order's size what it must count, and gives the order that it replaced. One
+    /// that is not placed, and so escrows nothing, has no size left.
+    pub(super) fn replace(
+        &mut self,
+        receipt: &Escrowed,
+        signed: &mut Signed,
+    ) -> Check<Option<Replaced>> {
+        let (id, waits) = (receipt.id, self.rules >= ENDINGS);
+        let Action::Place(new @ harbourline_types::Order { replaces: Some(_), .. }) =
+            &mut signed.action
+        else {
+            require!(waits || self.vacated.is_empty(), Signed, "{id} replaces no order");
             return Ok(None);
         };
-        let closed = vacated.as_ref().map(|vacated| vacated.old.order);
-        require!(closed == new.replaces, Signed, "{id} does not replace the order that it names");
-        let Some(Vacated { market, mut old }) = vacated else { return Ok(None) };
-        if signed.stamp.is_none() || signed.full_size || market != new.limit.market {
-            old.counted = 0;
+        let vacated = new.replaces.and_then(|old| self.vacated.remove_entry(&old));
+        let (order, vacated) = vacated
+            .ok_or_else(|| fault!(Signed, "{id} does not replace the order that it names"))?;
+        let Vacated { market, earlier, filled, reserved } =
+            self.orders.get(&order).map_or(vacated, Vacated::of);
+        let counts = signed.stamp.is_some() && !signed.full_size && market == new.limit.market;
+        let counted = if counts { earlier + filled + if waits { 0 } else { reserved } } else { 0 };
+        if waits && receipt.amount == 0 {
+            new.limit.lots = 0;
+        } else {
+            require!(!waits || reserved == 0, NoOverfill, "{id} is placed while {order} may fill");
+            let left = new.limit.lots.checked_sub(counted).filter(|left| *left > 0);
+            new.limit.lots = left.ok_or_else(|| fault!(NoOverfill, "{id} has no size left"))?;
         }
-        let left = new.limit.lots.checked_sub(old.counted).filter(|left| *left > 0);
-        new.limit.lots = left.ok_or_else(|| fault!(NoOverfill, "{id} has no size left"))?;
-        Ok(Some(old))
+        Ok(Some(Replaced { order, filled, reserved, counted }))
     }
 
     pub(super) fn effects(&mut self, effects: &Effects) -> Check {
@@ -54,7 +72,8 @@ impl Replay {
 
     pub(super) fn check_refusal(&self, id: ActionId) -> Check {
         let has_replaced = self.orders.get(&id).is_some_and(|order| order.must_complete);
-        let has_vacated = self.vacated.is_some() && self.rules.has(Rule::WholeAnswers);
+        let has_vacated = self.rules.has(Rule::WholeAnswers)
+            && self.actions.alone_replaces(id).is_some_and(|old| self.vacated.contains_key(&old));
         let is_clean = !has_replaced && !has_vacated;
         require!(
             is_clean,

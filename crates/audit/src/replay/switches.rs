@@ -3,7 +3,7 @@
 //! History may drop the settings and firings of a switch while its account has no funds (K9). So
 //! what is known of one holds only until the account is next empty.
 
-use super::Replay;
+use super::{Replay, replacing::ENDINGS};
 use crate::{
     Map,
     violation::{Check, require},
@@ -17,6 +17,8 @@ const FIRED_FIRST: u32 = 1_024;
 struct Switch {
     /// As last set, even if it has fired since.
     due: Option<Millis>,
+    /// Until when earlier claims may put off its firing (J7).
+    held_until: Millis,
     /// Whether a record must yet say that it has fired.
     is_armed: bool,
     /// The last arrival before it fired, or may have. Closing those orders may take several commits.
@@ -48,14 +50,16 @@ impl Replay {
     pub(super) fn switch_is_overdue(&self, owner: &Account) -> bool {
         self.rules.has(Rule::PromptSwitches)
             && self.switch_is_due(owner)
+            && self.switches.all[owner].held_until <= self.time
             && self.switches.all[owner].is_armed
             && !self.switch_is_unknown(owner)
     }
 
     /// Whether the ledger may have counted the switch as fired, though no record says so yet.
     pub(super) fn switch_may_be_overdue(&self, owner: &Account) -> bool {
+        let is_armed = || self.switch_is_due(owner) && self.switches.all[owner].is_armed;
         self.switch_is_overdue(owner)
-            || self.switches.firings >= FIRED_FIRST && self.switch_is_unknown(owner)
+            || self.switches.firings >= FIRED_FIRST && (self.switch_is_unknown(owner) || is_armed())
     }
 
     /// Whether the owner's switch may close the order with this `arrival`.
@@ -73,6 +77,10 @@ impl Replay {
             switch.fired_through = Some(self.orders.arrivals);
         }
         switch.due = after_ms.and_then(|after| self.time.checked_add(after));
+        if self.rules >= ENDINGS {
+            let delay = self.genesis.longest_cancel_delay(self.group);
+            switch.held_until = self.time + delay + self.genesis.timings.longest_hold_ms();
+        }
         // The first rules fired switches with no record.
         switch.is_armed = self.rules.has(Rule::Stops);
         switch.spell = self.accounts.spell(&owner);

@@ -1,5 +1,6 @@
 //! A revoked key does nothing more (O7), and cancel-all and the dead man's switch close what they should (O4).
 
+use super::calm::Troubles;
 use super::stops::follows;
 use super::view::View;
 use super::{Tally, require};
@@ -22,7 +23,11 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
 }
 
 /// The switch closes no offer before its time, and no offer that it covers outlasts a commit after that time.
+/// In a troubled time, claims that came before a short setting may have held it up (J7).
 pub fn switch_fires(view: &View, tally: &mut Tally) {
+    let (troubles, timings) = (Troubles::of(view), &view.genesis.timings);
+    let delay = view.genesis.cancel_delays.values().copied().max().unwrap_or(0);
+    let longest_hold = delay + timings.fill_deadline_ms + timings.claim_wait_ms / 2 * 3;
     // For each account and group, where its switch was armed and when it was then due.
     let mut switches = HashMap::<_, Vec<_>>::new();
     for (id, act) in &view.acts {
@@ -30,7 +35,10 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
             && let Some(armed) = act.acknowledgement(*id)
         {
             let switch = switches.entry((act.request.owner, id.group)).or_default();
-            switch.push((armed.at, armed.time + after_ms));
+            let sent_ms = act.sent_us() / 1000;
+            let is_calm = troubles.is_calm(sent_ms, sent_ms + after_ms);
+            let latest = (*after_ms).max(if is_calm { delay } else { longest_hold });
+            switch.push((armed.at, armed.time + after_ms, armed.time + latest));
         }
     }
     switches.values_mut().for_each(|armings| armings.sort_unstable());
@@ -38,12 +46,12 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
         let (Some(receipt), Some(end)) = (offer.receipt(), offer.close()) else { continue };
         let Record::Closed { cause, .. } = end.record else { continue };
         let Some(armings) = switches.get(&(offer.request.owner, id.group)) else { continue };
-        let since = &armings[armings.partition_point(|(at, _)| *at < receipt.at)..];
-        for &(_, due) in since.iter().take_while(|(at, _)| *at < end.at) {
+        let since = &armings[armings.partition_point(|(at, ..)| *at < receipt.at)..];
+        for &(_, due, latest) in since.iter().take_while(|(at, ..)| *at < end.at) {
             let early = cause == Cause::DeadMansSwitch && end.time < due;
             require!(
                 tally,
-                !early && end.at.height <= view.timeline.height_after(id.group, due),
+                !early && end.at.height <= view.timeline.height_after(id.group, latest),
                 "{id:?} was closed at {} by {cause:?}, and the switch was due at {due}",
                 end.time
             );

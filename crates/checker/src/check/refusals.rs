@@ -61,13 +61,10 @@ pub fn tell_all(view: &View, tally: &mut Tally) {
             "{id:?} was told {told:?}, and the old order filled {filled}"
         );
         if act.request.counts_fills() {
-            let total = filled + act.size().unwrap_or_default();
-            require!(
-                tally,
-                total <= limit.lots,
-                "{id:?} and the order that it replaced may fill {total} of {}",
-                limit.lots
-            );
+            let (size, left) = (act.size().unwrap_or_default(), limit.lots.saturating_sub(filled));
+            require!(tally, size <= left, "{id:?} may fill {size}, and its old order left {left}");
+            let counted = told.map_or(0, |it| it.counted);
+            require!(tally, counted <= filled, "{id:?} counts {counted}, and {filled} traded");
         }
     }
 }

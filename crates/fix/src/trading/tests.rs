@@ -6,7 +6,7 @@ use crate::message::time_text;
 use crate::orders::Execution;
 use crate::session::tests::{assert_sent, connected, frame_of};
 use harbourline_types::{
-    CloseCause, Closed, Escrowed, Lots, Reason, Record, RecordRef, Side, Ticks, fixture,
+    CloseCause, Closed, Completed, Escrowed, Lots, Reason, Record, RecordRef, Side, Ticks, fixture,
 };
 use std::future::ready;
 
@@ -443,6 +443,28 @@ fn size_that_an_aborted_fill_takes_from_a_replacement_is_restated_and_not_lost_t
         panic!("no replacement")
     };
     assert_eq!(next.limit.lots, 14);
+}
+
+#[test]
+fn an_order_outlives_its_last_fill_while_its_replacement_waits_for_that() {
+    let (mut rig, old) = Rig::resting();
+    let [new] = rig.ask(&replace("b", "a", "1.5", 61)).sign(BASE);
+    let (owner, cause) = (rig.wire.state.account, CloseCause::Replaced);
+    rig.record(Record::Closing { order: old.1, owner, cause, released: 0 });
+    rig.fill(&old, 10, 600).close(&old, cause).expect(&["150=E", "150=F|39=E|11=a|14=1.0"]);
+    rig.receipt(&new, 5).expect(&["150=5|39=1|11=b|151=0.5"]);
+}
+
+#[test]
+fn a_replacement_that_is_not_placed_ends_its_order() {
+    let (mut rig, old) = Rig::resting();
+    let [Sent(_, id, _)] = rig.ask(&replace("b", "a", "0.3", 61)).sign(BASE);
+    rig.fill(&old, 4, 600).close(&old, CloseCause::Replaced).expect(&["150=F|14=0.4"]);
+    let (owner, receipt) = (rig.wire.state.account, RecordRef { group: BASE, height: 1, index: 0 });
+    rig.record(Record::Escrowed(Escrowed { id, owner, amount: 0, offer: None, claiming: true }));
+    let reason = Some(Reason::AlreadyFilled);
+    let done = Completed { id, owner, receipt, fills: Vec::new(), filled: 0, resting: 0, reason };
+    rig.record(Record::Completed(done)).expect(&["150=4|11=a|14=0.4|151=0.0", "35=9|11=b|39=4"]);
 }
 
 #[test]

@@ -99,10 +99,17 @@ impl Context {
 impl Accounts {
     /// Checks that the request's signer may do `action` for the owner now.
     pub fn authorise(&self, cx: &Context, request: &Request, action: &Action) -> Verdict {
-        let Some(signer) = request.signer.filter(|signer| *signer != request.owner) else {
-            return Ok(());
-        };
-        let key = self.settings_of(&request.owner).and_then(|it| it.trading_key(&signer));
+        self.authorise_key(cx, (&request.owner, request.signer), action)
+    }
+
+    pub fn authorise_key(
+        &self,
+        cx: &Context,
+        (owner, signer): (&Account, Option<PublicKey>),
+        action: &Action,
+    ) -> Verdict {
+        let Some(signer) = signer.filter(|signer| signer != owner) else { return Ok(()) };
+        let key = self.settings_of(owner).and_then(|it| it.trading_key(&signer));
         let key = key.filter(|key| !key.rights.have_expired(cx.now));
         key.ok_or(Reason::NotAuthorised)?.check(cx, action)
     }

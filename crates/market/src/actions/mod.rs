@@ -31,6 +31,8 @@ pub enum Stage {
     Waiting,
     /// An order that never rests, which holds escrow.
     Claiming,
+    /// A cancel, replacement or cancel-all whose offers have yet to close (J7).
+    Ending,
     /// A cancel of this order, which a fill holds.
     Cancelling(ActionId),
     /// A cancel-all at work.
@@ -64,10 +66,10 @@ impl Actions {
         self.running.push(id.into());
     }
 
-    /// Runs an action again that has been [`Stage::Waiting`].
+    /// Runs an action again that has been [`Stage::Waiting`] or [`Stage::Ending`].
     pub fn resume(&mut self, id: &ActionId) {
         let stage = self.under_way.remove(&id.into());
-        assert_eq!(stage, Some(Stage::Waiting), "{id} is run again");
+        assert!(matches!(stage, Some(Stage::Waiting | Stage::Ending)), "{id} is run again");
         self.running.push(id.into());
     }
 

@@ -90,12 +90,25 @@ impl Exchange {
         let due = due.transpose()?;
 
         let account = self.enter_for_setting(party, false, out)?;
-        self.accounts.arm_switch(&self.cx, account, due, request, out)?;
+        // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
+        let latest = |delay| out.time() + delay + self.cx.genesis.timings.longest_hold_ms();
+        let soon = due.zip(self.delay_of_all(account, None)).filter(|(due, it)| *due < latest(*it));
+        let armed = soon.map(|(_, delay)| latest(delay)).or(due);
+        self.accounts.arm_switch(&self.cx, account, armed, request, out)?;
+        self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);
         if self.accounts.is_overdue(&self.cx, account) {
             self.fire(account, out);
         }
         Ok(())
+    }
+
+    /// Gives a switch the time that it was set for, now that its turn has come (J7).
+    pub(crate) fn finish_setting(&mut self, account: AccountNo, due: Millis, out: &mut Output) {
+        self.accounts.bring_switch_forward(account, due);
+        if self.accounts.is_overdue(&self.cx, account) {
+            self.fire(account, out);
+        }
     }
 
     pub(super) fn transfer(

@@ -112,7 +112,12 @@ impl Exchange {
         match action {
             Action::Place(order) => {
                 let counts_fills = !request.extras_of(position).is_full_size();
-                self.place(party, order, Manner { serial, counts_fills }, out)
+                self.place(
+                    party,
+                    order,
+                    Manner { serial, signer: request.signer, counts_fills },
+                    out,
+                )
             }
             Action::Cancel { order } => self.cancel(party, order, out),
             Action::Take { limit, offer, fee } => {
@@ -170,7 +175,7 @@ impl Exchange {
             None => self.actions.stage(&key).map(|stage| match stage {
                 Stage::Claiming => Some(*id),
                 Stage::Cancelling(order) => Some(order),
-                Stage::Waiting | Stage::Stopping => None,
+                Stage::Waiting | Stage::Ending | Stage::Stopping => None,
             }),
         };
         match (pending, now.saturating_sub(id.admit_by)) {

@@ -5,10 +5,11 @@ use crate::accounts::stops::Signing;
 use crate::actions::{Stage, Verdict};
 use crate::book::owners::Pick;
 use crate::bounds::MAX_WAITING;
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::tables::Mark;
-use harbourline_types::{MarketId, Output, Party, Reason, Request};
+use harbourline_types::{MarketId, Millis, Output, Party, Reason, Request};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -25,24 +26,58 @@ impl Exchange {
             return Err(Reason::UnknownMarket);
         }
         let account = self.accounts.find(&party.owner);
-        if account.is_some_and(|account| self.purges.of(account).len() >= MAX_WAITING) {
+        let under_way = |it| self.purges.of(it).len() + self.endings.cancel_alls(it);
+        if account.is_some_and(|account| under_way(account) >= MAX_WAITING) {
             return Err(Reason::Overloaded);
         }
         let earlier = request.identified().take(position).map(|(id, _)| (&id).into()).collect();
         let signed = Signing::of(request, self.cx.group, out.height());
-        let mut purge =
+        let purge =
             Purge { id: Some(party.order), market, signed, earlier, ..Purge::of_switch(out) };
-        self.stop(party.owner, &mut purge, out);
-        let Some(account) = account.filter(|_| self.accounts.has_funds(&party.owner)) else {
-            self.acknowledge(party, 0, out);
-            return Ok(());
-        };
-        self.actions.go_on(&party.order, Stage::Stopping);
-        self.start_purge(account, purge, out);
+        match account.and_then(|it| Some((it, self.delay_of_all(it, market)?))) {
+            Some((account, delay)) => {
+                self.endings.begin(account, End::CancelAll(purge.into()), delay, out);
+                self.actions.go_on(&party.order, Stage::Ending);
+            }
+            None => self.cancel_all_now(party, purge, out),
+        }
         Ok(())
     }
 
+    /// The delay for ending the owner's offers in one market or in all; `None` if it has none. It
+    /// may have a million, so they are not searched for their markets.
+    pub(super) fn delay_of_all(
+        &self,
+        owner: AccountNo,
+        market: Option<MarketId>,
+    ) -> Option<Millis> {
+        (self.accounts.get(owner).open_orders > 0).then(|| match market {
+            Some(market) => self.cx.genesis.cancel_delay(market),
+            None => self.cx.genesis.longest_cancel_delay(self.cx.group),
+        })
+    }
+
+    /// Goes on with a cancel-all whose turn has come (J7).
+    pub(crate) fn finish_cancel_all(&mut self, owner: AccountNo, purge: Purge, out: &mut Output) {
+        let order = purge.id.expect("a cancel-all has an id");
+        self.actions.resume(&order);
+        let party = Party { order, owner: *self.accounts.key(owner) };
+        self.cancel_all_now(party, Purge { began: Mark::next(out), ..purge }, out);
+    }
+
+    fn cancel_all_now(&mut self, party: Party, mut purge: Purge, out: &mut Output) {
+        self.stop(party.owner, &mut purge, out);
+        match self.accounts.find(&party.owner).filter(|_| self.accounts.has_funds(&party.owner)) {
+            Some(account) => {
+                self.actions.go_on(&party.order, Stage::Stopping);
+                self.start_purge(account, purge, out);
+            }
+            None => self.acknowledge(party, 0, out),
+        }
+    }
+
     pub(super) fn start_purge(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
+        self.stop_successors(owner, &purge);
         purge.count_takers(self.takers.of_owner(owner));
         let at = self.purges.start(owner, purge);
         self.advance_purge(owner, at, (self.purges.closes_left, 0), out);

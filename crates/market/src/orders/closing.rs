@@ -6,6 +6,7 @@ use crate::bounds::{
     CLOSES_PER_COMMIT, MAX_WAITING, URGENT_WITHDRAWALS_PER_COMMIT, WITHDRAWALS_PER_COMMIT,
 };
 use crate::claims::line::Wait;
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::waits::ForEnd;
@@ -18,6 +19,29 @@ impl Exchange {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
         }
+        let offer = self.offers.slot_of(order).map(|slot| &self.offers[slot]);
+        let claimable = match offer.filter(|it| *self.accounts.key(it.owner) == party.owner) {
+            Some(offer) => self.is_live(offer).then_some((offer.owner, offer.market)),
+            None => {
+                self.successor_of(&party.owner, order).map(|(of, it)| (of, it.order.limit.market))
+            }
+        };
+        let Some((owner, market)) = claimable else { return self.cancel_now(party, order, out) };
+        let end = End::Cancel { id: (&party.order).into(), order: order.into() };
+        self.endings.begin(owner, end, self.cx.genesis.cancel_delay(market), out);
+        self.actions.go_on(&party.order, Stage::Ending);
+        Ok(())
+    }
+
+    /// Goes on with a cancel whose turn has come (J7).
+    pub(crate) fn finish_cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) {
+        self.actions.resume(&party.order);
+        if let Err(reason) = self.cancel_now(party, order, out) {
+            self.refuse(party, reason, out);
+        }
+    }
+
+    fn cancel_now(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
         self.cancel_waiting(Party { order: *order, ..party }, out);
         let slot = self.offers.slot_of(order);
         let owner = match slot {

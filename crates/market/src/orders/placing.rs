@@ -3,19 +3,22 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
 use crate::actions::Verdict;
-use crate::book::offer::{Activity, Flags, NEVER, Offer, Slot};
+use crate::book::offer::{Flags, NEVER, Offer, Slot};
 use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillId, FillKind, Limit, Lots, Open,
-    Order, Output, Party, Reason, Record, Replaced, TimeInForce,
+    ActionId, Atoms, Completed, Escrowed, Fee, FillKind, Limit, Lots, Open, Order, Output, Party,
+    PublicKey, Reason, Record, Replaced, TimeInForce,
 };
+use serde::{Deserialize, Serialize};
 
 /// What the request says of how to place an order.
-#[derive(Clone, Copy)]
-pub(crate) struct Manner {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Manner {
     pub serial: Serial,
+    /// The trading key that signed it, if any.
+    pub signer: Option<PublicKey>,
     /// Whether its size includes what the order that it replaces has filled (O3).
     pub counts_fills: bool,
 }
@@ -34,52 +37,60 @@ impl Exchange {
     pub(super) fn place(
         &mut self,
         party: Party,
-        signed: &Order,
+        order: &Order,
         manner: Manner,
         out: &mut Output,
     ) -> Verdict {
-        self.escrow_for(&signed.limit, &signed.fee)?;
-        if signed.expires_at.is_some_and(|time| time <= self.cx.now) {
-            return Err(Reason::Expired);
+        let amount = self.escrow_for(&order.limit, &order.fee)?;
+        self.check_expiry(order)?;
+        if let Some(old) = &order.replaces {
+            return self.replace(party, (order, old), manner, out);
         }
-        let replaced =
-            signed.replaces.map(|old| self.replaceable(party, old, signed.tif)).transpose()?;
-        let old = replaced.map(|slot| self.as_replaced(slot, &signed.limit, manner));
-        if old.is_some_and(|old| old.counted > 0 && self.set_aside_for(&old.order).is_some()) {
-            return Err(Reason::InDoubt);
-        }
-        let lots = signed.limit.lots.saturating_sub(old.map_or(0, |old| old.counted));
-        if lots == 0 {
-            return Err(Reason::AlreadyFilled);
-        }
-        let order = &Order { limit: Limit { lots, ..signed.limit }, ..*signed };
-        let amount = money::escrow(&self.cx.genesis, &order.limit, order.fee.as_ref());
-        let freed = replaced.map_or(0, |slot| self.escrow_above_reserved(slot));
-        let owner = self.funded(&party.owner, amount.saturating_sub(freed))?;
+        let owner = self.funded(&party.owner, amount)?;
         let bond = match order.tif {
-            TimeInForce::Ioc | TimeInForce::Fok => self.cx.can_claim(&order.limit).map(|()| 0)?,
-            _ => self.room_for_offer(owner, replaced, (amount, freed))?,
+            TimeInForce::Ioc | TimeInForce::Fok => 0,
+            TimeInForce::Gtc | TimeInForce::PostOnly => self.room_for_offer(owner, amount)?,
         };
-        if order.tif == TimeInForce::PostOnly && self.tops.crosses(&order.limit) {
-            return Err(Reason::WouldTake);
+        self.check_entry(order)?;
+        self.enter((party, owner), (order, amount, bond), None, manner.serial, out);
+        Ok(())
+    }
+
+    pub(super) fn check_expiry(&self, order: &Order) -> Verdict {
+        let has_expired = order.expires_at.is_some_and(|time| time <= self.cx.now);
+        if has_expired { Err(Reason::Expired) } else { Ok(()) }
+    }
+
+    /// Refuses an order that must claim and cannot, or that must not and would.
+    pub(super) fn check_entry(&self, order: &Order) -> Verdict {
+        match order.tif {
+            TimeInForce::Ioc | TimeInForce::Fok => self.cx.can_claim(&order.limit),
+            TimeInForce::PostOnly if self.tops.crosses(&order.limit) => Err(Reason::WouldTake),
+            TimeInForce::Gtc | TimeInForce::PostOnly => Ok(()),
         }
-        if let Some(slot) = replaced {
-            self.close(slot, CloseCause::Replaced, out);
-        }
+    }
+
+    /// Escrows an order whose funds have been checked, and lets it claim or rest.
+    pub(super) fn enter(
+        &mut self,
+        (party, owner): (Party, AccountNo),
+        (order, amount, bond): (&Order, Atoms, Atoms),
+        old: Option<Replaced>,
+        serial: Serial,
+        out: &mut Output,
+    ) {
         let kind = match order.tif {
             TimeInForce::Ioc => FillKind::Partial,
             TimeInForce::Fok => FillKind::Whole,
             TimeInForce::Gtc | TimeInForce::PostOnly => {
                 self.accounts.lock(owner, amount + bond);
-                self.rest((party, owner), (order, amount + bond, bond), old, manner.serial, out);
-                return Ok(());
+                return self.rest((party, owner), (order, amount + bond, bond), old, serial, out);
             }
         };
         let leg = self.cx.leg(party, order.limit, Vec::new());
         self.takers.expect_effects(party.order, old);
-        self.stake(owner, Open::new(kind, vec![leg]), order.fee, manner.serial, out);
+        self.stake(owner, Open::new(kind, vec![leg]), order.fee, serial, out);
         self.attempt(party.order, out);
-        Ok(())
     }
 
     pub(crate) fn take(
@@ -102,38 +113,6 @@ impl Exchange {
         Ok(())
     }
 
-    /// The open offer that a new order replaces. A fok has none, since it may be refused later.
-    fn replaceable(&self, party: Party, old: ActionId, tif: TimeInForce) -> Result<Slot, Reason> {
-        if tif == TimeInForce::Fok {
-            return Err(Reason::Malformed);
-        }
-        let slot = self.offers.slot_of(&old).ok_or(Reason::NothingToReplace)?;
-        let offer = &self.offers[slot];
-        if *self.accounts.key(offer.owner) != party.owner {
-            return Err(Reason::NotAuthorised);
-        }
-        if self.is_live(offer) { Ok(slot) } else { Err(Reason::NothingToReplace) }
-    }
-
-    /// The fill that holds `order` only to close it (O6). None of that size will trade, so a
-    /// replacement cannot count it, and waits.
-    pub(crate) fn set_aside_for(&self, order: &ActionId) -> Option<FillId> {
-        let slot = self.offers.slot_of(order)?;
-        let (offer, holds) = (&self.offers[slot], self.claims.holds());
-        let is_aside =
-            |fill: &FillId| holds.get(fill).is_some_and(|it| it.own.contains(&offer.key));
-        offer.activity().holders.iter().copied().find(is_aside)
-    }
-
-    /// Reserved size counts as filled, so that the orders together can never pass the new size.
-    fn as_replaced(&self, slot: Slot, by: &Limit, manner: Manner) -> Replaced {
-        let offer = &self.offers[slot];
-        let Activity { filled, reserved, counted, .. } = *offer.activity();
-        let counts = manner.counts_fills && offer.market == by.market;
-        let counted = if counts { counted + filled + reserved } else { 0 };
-        Replaced { order: offer.key.id(self.cx.group), filled, reserved, counted }
-    }
-
     /// Gives an escrowed order its place in the book, and lets it take first if it crosses (M3).
     fn rest(
         &mut self,
@@ -149,7 +128,8 @@ impl Exchange {
         // M2: it is newer than all that has been heard from the other group, even if that clock is
         // ahead. It may cross an offer there that is reserved, and so in no best price.
         let escrowed_at = self.cx.clocks.after(self.cx.half(market).1, now);
-        let takes = crosses && self.cx.can_claim(&order.limit).is_ok();
+        let takes =
+            crosses && order.tif == TimeInForce::Gtc && self.cx.can_claim(&order.limit).is_ok();
         if takes {
             self.desk().let_resting_go_first(market, out);
         }

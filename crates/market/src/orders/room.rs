@@ -3,7 +3,6 @@
 
 use crate::accounts::AccountNo;
 use crate::actions::Verdict;
-use crate::book::offer::Slot;
 use crate::bounds::MAX_ORDERS_PER_ACCOUNT;
 use crate::exchange::Exchange;
 use harbourline_types::{Account, Atoms, Fee, Party, Reason};
@@ -30,28 +29,21 @@ impl Exchange {
         self.lacking.is_some_and(|lacking| lacking <= posted)
     }
 
-    /// The bond that a new offer adds to its escrow. One that replaces another takes over its room.
+    /// The bond that a new offer adds to its `escrow`.
     pub(super) fn room_for_offer(
         &mut self,
         owner: AccountNo,
-        replaced: Option<Slot>,
-        (escrow, freed): (Atoms, Atoms),
+        escrow: Atoms,
     ) -> Result<Atoms, Reason> {
-        let is_full = self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
-            || self.offers.len() >= self.cx.room.most_orders;
-        let (bond, returned) = match replaced.map(|slot| self.offers[slot].activity()) {
-            Some(old) => (old.bond, if old.reserved == 0 { old.bond } else { 0 }),
-            None if is_full => return Err(Reason::TooManyOpen),
-            None if self.offers.len() >= self.cx.room.free_orders => {
-                (self.accounts.bond(&self.cx), 0)
-            }
-            None => (0, 0),
-        };
-        if bond > 0 {
-            let (owner, needed) = (*self.accounts.key(owner), escrow.saturating_add(bond));
-            self.afford_bond(&owner, 0, needed.saturating_sub(freed + returned))?;
+        if self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
+            || self.offers.len() >= self.cx.room.most_orders
+        {
+            return Err(Reason::TooManyOpen);
+        } else if self.offers.len() < self.cx.room.free_orders {
+            return Ok(0);
         }
-        Ok(bond)
+        let (owner, bond) = (*self.accounts.key(owner), self.accounts.bond(&self.cx));
+        self.afford_bond(&owner, bond, escrow)
     }
 
     /// The bond that the sender of `amount` must post, if the payee is new to this group.

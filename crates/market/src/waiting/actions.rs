@@ -1,6 +1,5 @@
-//! An action waits if undecided fills could make up the funds that it lacks (S1), if it is post-only
-//! and seems to cross (S3), or if its market delays what takes an offer back (J7). A refusal changes
-//! nothing, so it is simply run again.
+//! An action waits if undecided fills or ending offers could make up the funds that it lacks (S1), or
+//! if it is post-only and seems to cross (S3). A refusal changes nothing, so it is simply run again.
 
 use crate::accounts::AccountNo;
 use crate::actions::Stage;
@@ -9,9 +8,10 @@ use crate::exchange::Exchange;
 use crate::tables::Mark;
 use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
-use crate::waits::{Arrival, ForOwner, Ticket, WaitingRequest};
+use crate::waits::{Arrival, ForOwner, Since, Ticket, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, MarketId, Output, Party, Reason, Request, SignedRequest,
+    Account, Action, ActionId, Atoms, Height, MarketId, Order, Output, Party, Reason, Request,
+    SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -40,14 +40,23 @@ fn set_the_same(one: &Action, other: &Action) -> bool {
 }
 
 impl Exchange {
-    /// The number of an account that has `amount` free. The error is [`Reason::InDoubt`] if
-    /// undecided fills could make up what it lacks.
+    /// The number of an account that has `amount` free, besides what its replacements will need. The
+    /// error is [`Reason::InDoubt`] if undecided fills or ending offers could make up what it lacks.
     pub(crate) fn funded(&mut self, owner: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
+        let promiser = self.endings.has_promises().then(|| self.accounts.find(owner)).flatten();
+        let amount = amount.saturating_add(promiser.map_or(0, |it| self.endings.promised(it)));
         self.accounts.funded(owner, amount).map_err(|reason| {
             let lacking = amount - self.accounts.balance(owner).free;
             self.lacking = Some(lacking);
-            if self.exposure_of_balance(owner).most >= lacking { Reason::InDoubt } else { reason }
+            let may_come = self.is_ending_offers(owner, Height::MAX)
+                || self.exposure_of_balance(owner).most >= lacking;
+            if may_come { Reason::InDoubt } else { reason }
         })
+    }
+
+    /// Whether offers that `owner` took back at `height` or before have yet to close (J7).
+    fn is_ending_offers(&self, owner: &Account, height: Height) -> bool {
+        self.accounts.find(owner).is_some_and(|owner| self.endings.has_any(owner, height))
     }
 
     /// Runs the action at `position` of a request that is being admitted, now or after its wait.
@@ -65,30 +74,27 @@ impl Exchange {
         if is_order(action) && self.actions.is_barred(signed.request.admit_by, &party) {
             return self.refuse(party, Reason::CancelledFirst, out);
         }
-        let is_delayed = self.delay_of(&party.owner, action, false) > 0;
-        let keeps_turn = spends(action) || is_delayed;
-        let line = ForOwner(party.owner);
+        let (line, mut since) =
+            (ForOwner(party.owner), Since { arrival: arrival(out), asked: None });
         let ahead = match self.waiting_setting(line, signed, action) {
-            Some((ticket, rival)) => self
-                .cx
-                .waits
-                .get_mut(line, ticket)
-                .map(|it| (it, Some(rival).filter(|_| !keeps_turn))),
+            Some((ticket, rival)) => {
+                self.cx.waits.get_mut(line, ticket).map(|it| (it, Some(rival)))
+            }
             None => {
                 let latest = self.cx.waits.last_mut(line);
-                latest.filter(|it| keeps_turn && it.signed == *signed).map(|it| (it, None))
+                latest.filter(|it| spends(action) && it.signed == *signed).map(|it| (it, None))
             }
         };
         if let Some((request, rival)) = ahead {
             let place = rival.map_or(request.actions.len(), |rival| rival + 1);
             request.actions.insert(place, (party.order, position));
-        } else if self.try_action(party, (signed, position), (arrival(out), Ticket::MAX), out) {
+        } else if self.try_action(party, (signed, position), (&mut since, Ticket::MAX), out) {
             return;
-        } else if !self.has_room_to_wait(&signed.request, is_delayed || action.is_protective()) {
+        } else if self.cx.waits.owners_load() + signed.request.actions.len() > MAX_WAITING_ACTIONS {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
-            self.cx.waits.push(line, WaitingRequest { signed, arrival: arrival(out), actions });
+            self.cx.waits.push(line, WaitingRequest { signed, since, actions });
         }
         self.actions.go_on(&party.order, Stage::Waiting);
     }
@@ -112,44 +118,36 @@ impl Exchange {
         })
     }
 
-    /// A delay is short and certain to end, so what waits for one is bounded only for each account.
-    fn has_room_to_wait(&self, request: &Request, is_delayed: bool) -> bool {
-        let (load, size) = (self.cx.waits.owners_load(), request.actions.len());
-        load.has_room_for(request) && (is_delayed || load.shared() + size <= MAX_WAITING_ACTIONS)
-    }
-
     /// Runs or refuses an action, and says whether it did either.
     fn try_action(
         &mut self,
         party: Party,
         (signed, position): (&Arc<SignedRequest>, usize),
-        (arrival, ticket): (Arrival, Ticket),
+        (since, ticket): (&mut Since, Ticket),
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
-        let may_wait = self.accounts.authorise(&self.cx, &signed.request, action).is_ok();
-        if may_wait && self.is_delayed(&party.owner, action, (arrival, ticket != Ticket::MAX)) {
-            return false;
-        }
-        if may_wait
-            && let Action::Place(order) = action
+        if let Action::Place(order) = action
             && let Some(old) = order.replaces
             && self.waits_before(&party.owner, ticket, old)
+            && self.accounts.authorise(&self.cx, &signed.request, action).is_ok()
         {
             return false;
         }
         self.lacking = None;
         let Err(reason) = self.run(party, (signed, position), out) else { return true };
         let ruling = match (reason, action) {
-            (Reason::InDoubt, _) => match self.rule_on_replacement(action) {
-                Some(ruling) => ruling,
-                None if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
-                    Ruling::Refuse(Reason::InDoubt)
-                }
-                None => self.rule_on_funds(&party.owner, arrival),
-            },
+            (Reason::InDoubt, _) if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
+                Ruling::Refuse(Reason::InDoubt)
+            }
+            (Reason::InDoubt, _) => self.rule_on_funds(&party.owner, since.arrival),
+            (Reason::TooManyOpen, Action::Place(_))
+                if self.is_ending_offers(&party.owner, since.arrival.height) =>
+            {
+                Ruling::Wait
+            }
             (Reason::WouldTake, Action::Place(order)) => {
-                self.rule_on_cross(party, order.limit.market, arrival, out)
+                self.rule_on_cross(party, order, since, out)
             }
             _ => Ruling::Refuse(reason),
         };
@@ -166,18 +164,11 @@ impl Exchange {
             && earlier.flat_map(|(_, request)| &request.actions).any(|(id, _)| *id == action)
     }
 
-    /// `None` unless the action replaces an offer that is set aside (O6).
-    fn rule_on_replacement(&self, action: &Action) -> Option<Ruling> {
-        let Action::Place(order) = action else { return None };
-        let is_in_doubt = self.cx.engine.is_in_doubt(self.set_aside_for(&order.replaces?)?);
-        Some(if is_in_doubt { Ruling::Refuse(Reason::InDoubt) } else { Ruling::Wait })
-    }
-
     /// An unheard grant may pay anyone, so a key with nothing can wait for one. Such actions get only
     /// half of the room.
     fn is_crowded_out(&mut self, owner: &Account) -> bool {
-        let is_crowded = self.cx.waits.owners_load().shared() >= MAX_WAITING_ACTIONS / 2;
-        if !is_crowded {
+        let is_crowded = self.cx.waits.owners_load() >= MAX_WAITING_ACTIONS / 2;
+        if !is_crowded || self.is_ending_offers(owner, Height::MAX) {
             return false;
         }
         let own = self.exposure([Subject::Balance(*owner), Subject::Stakes(*owner)]);
@@ -185,6 +176,9 @@ impl Exchange {
     }
 
     pub(super) fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
+        if self.is_ending_offers(owner, arrival.height) {
+            return Ruling::Wait;
+        }
         let exposure = self.exposure_of_balance(owner);
         if exposure.staked_at.is_some_and(|height| height <= arrival.height) {
             return Ruling::Wait;
@@ -196,24 +190,34 @@ impl Exchange {
         }
     }
 
-    /// Only a price that the other group gave after the order arrived may refuse it.
+    /// Only a price that the other group was asked for after the order arrived may refuse it.
     fn rule_on_cross(
         &mut self,
         party: Party,
-        market: MarketId,
-        arrival: Arrival,
+        order: &Order,
+        since: &mut Since,
         out: &mut Output,
     ) -> Ruling {
-        let (other, now) = (self.cx.half(market).1, self.cx.now);
-        let until = arrival.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
+        let (market, arrival, now) = (order.limit.market, since.arrival, self.cx.now);
+        // A maker that moves both its quotes may cross its own, which ends in the other group meanwhile.
+        let moved_at = arrival.time + self.cx.genesis.cancel_delay(market);
+        if order.replaces.is_some() && now < moved_at {
+            self.cx.waits.wake_by(moved_at);
+            return Ruling::Wait;
+        } else if self.is_ending_offers(&party.owner, arrival.height) {
+            return Ruling::Wait;
+        }
+        let (other, asked) =
+            (self.cx.half(market).1, *since.asked.get_or_insert(self::arrival(out)));
+        let until = asked.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
         let question = self.tops.question(market);
-        if question.answered >= arrival.height {
+        if question.answered >= asked.height {
             let waits = self.follows_own_claim(party, market, arrival);
             return if waits { Ruling::Wait } else { Ruling::Refuse(Reason::WouldTake) };
         } else if now >= until || self.cx.engine.admits(other, now) == Err(Reason::GroupUnreachable)
         {
             return Ruling::Refuse(Reason::GroupUnreachable);
-        } else if question.asked < arrival.height {
+        } else if question.asked < asked.height {
             question.asked = out.height();
             self.cx.engine.ask_top(other, market, out);
         }
@@ -253,19 +257,22 @@ impl Exchange {
     /// meanwhile, as do the others, so that a stop among its actions finds them.
     fn resume(&mut self, line: ForOwner, ticket: Ticket, out: &mut Output) -> bool {
         while let Some(request) = self.cx.waits.get_mut(line, ticket) {
-            let (signed, arrival, (order, position)) =
-                (request.signed.clone(), request.arrival, request.actions[0]);
+            let (signed, mut since, (order, position)) =
+                (request.signed.clone(), request.since, request.actions[0]);
             self.actions.resume(&order);
-            if !self.try_action(
-                Party { order, owner: line.0 },
-                (&signed, position),
-                (arrival, ticket),
-                out,
-            ) {
+            let party = Party { order, owner: line.0 };
+            if !self.try_action(party, (&signed, position), (&mut since, ticket), out) {
                 self.actions.go_on(&order, Stage::Waiting);
+                self.cx.waits.shorten(line, ticket, |request| request.since = since);
                 return false;
             }
-            self.cx.waits.shorten(line, ticket, |request| _ = request.actions.pop_front());
+            // The next action may need what a replacement frees.
+            let is_ending = self.actions.stage(&(&order).into()) == Some(Stage::Ending);
+            let arrival = if is_ending { arrival(out) } else { since.arrival };
+            self.cx.waits.shorten(line, ticket, |request| {
+                request.actions.pop_front();
+                request.since = Since { arrival, asked: None };
+            });
             self.follow_through(out);
         }
         true
@@ -293,13 +300,15 @@ impl Exchange {
             self.cx.waits.shorten(
                 ForOwner(*owner),
                 ticket,
-                |WaitingRequest { signed, actions, .. }| {
+                |WaitingRequest { signed, since, actions }| {
+                    let first = actions.front().copied();
                     actions.retain(|&(order, position)| {
                         let ends =
                             is_meant(order, &signed.request, &signed.request.actions[position].1);
                         ended.extend(ends.then_some(order));
                         !ends
                     });
+                    since.asked.take_if(|_| actions.front() != first.as_ref());
                 },
             );
         }

@@ -3,9 +3,7 @@
 //! What those fills would change waits for them.
 
 mod actions;
-mod delays;
 pub mod exposure;
-pub mod load;
 mod sweeps;
 
 use crate::waits::Arrival;

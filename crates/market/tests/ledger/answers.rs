@@ -65,7 +65,7 @@ fn replacements_count_every_earlier_fill_and_say_so() {
     s.run_for(6);
     let third = s.order(0, replacing(second, sell(102, 10), PostOnly));
     let (_, resting, effects) = told(&mut s, third);
-    let old = Replaced { order: second, filled: 0, reserved: 1, counted: 5 };
+    let old = Replaced { order: second, filled: 1, reserved: 0, counted: 5 };
     assert_eq!((resting, effects.replaced), (5, Some(old)));
 
     let too_small = s.order(0, replacing(third, sell(103, 5), Gtc));

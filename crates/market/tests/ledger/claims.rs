@@ -115,7 +115,7 @@ fn a_fok_that_is_short_only_by_reserved_size_waits_and_keeps_its_place() {
 }
 
 #[test]
-fn a_cancel_refuses_the_queue_and_a_long_wait_ends() {
+fn a_cancel_refuses_only_later_claims_and_a_long_wait_ends() {
     let mut s = Script::new(3, 3);
     let offer = s.rest(0, sell(100, 1));
     reserve_in_vain(&mut s, buy(100, 1), offer);
@@ -123,10 +123,8 @@ fn a_cancel_refuses_the_queue_and_a_long_wait_ends() {
     let (began, tired) = (s.now, s.take(2, buy(100, 1), offer));
     assert_eq!(s.outcome(tired), Err(Reason::Contended));
     assert_eq!(s.now - began, s.genesis.timings.claim_wait_ms + 15);
-    let queued = s.take(2, buy(100, 1), offer);
-    s.run_for(20);
     s.cancel(0, offer);
-    assert_eq!(s.outcome(queued), Err(Reason::OfferGone));
+    s.run_for(20);
     // It stays open while it is reserved, but no claim on it can succeed.
     let late = s.take(2, buy(100, 1), offer);
     assert_eq!(s.outcome(late), Err(Reason::OfferGone));

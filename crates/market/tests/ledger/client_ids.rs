@@ -210,9 +210,8 @@ fn a_repeated_transfer_pays_once_and_a_refused_one_keeps_no_id() {
 fn each_of_many_orders_is_found_by_its_client_id_until_it_closes() {
     let mut s = Script::new(2, 1);
     let orders: Vec<_> = (0..40).map(|n| named(&mut s, 0, &n.to_string(), &quote(9 + n))).collect();
-    for order in orders.iter().step_by(3) {
-        s.cancel(0, *order);
-    }
+    let cancels: Vec<_> = orders.iter().step_by(3).map(|order| s.cancel(0, *order)).collect();
+    cancels.into_iter().for_each(|cancel| _ = s.answer(cancel));
     for (n, order) in (0..).zip(orders) {
         let which = Which::Named { signer: None, client_id: ClientId::from(n).into() };
         let Reading::Orders(found) = s.read(BASE, Query::Orders { owner: account(0), which })

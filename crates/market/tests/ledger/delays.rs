@@ -316,7 +316,7 @@ fn an_account_that_has_used_up_its_own_room_to_wait_holds_up_nobody() {
     let mut s = script();
     (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
     let [_, other] = [0, 1].map(|trader| s.rest(trader, sell(100, 1)));
-    let stops: Vec<_> = (0..17)
+    let stops: Vec<_> = (0..2)
         .map(|_| {
             let request =
                 s.request(0, BASE, vec![Action::CancelAll { market: None }; limits::MAX_ACTIONS]);
@@ -325,7 +325,7 @@ fn an_account_that_has_used_up_its_own_room_to_wait_holds_up_nobody() {
         .collect();
     let cancel = s.cancel(1, other);
     assert_eq!(
-        [stops[15], stops[16], cancel].map(|id| s.outcome(id)),
+        [stops[0], stops[1], cancel].map(|id| s.outcome(id)),
         [Ok(0), Err(Reason::Overloaded), Ok(0)]
     );
     s.finish();
@@ -353,8 +353,7 @@ fn a_cancel_does_not_withdraw_a_replacement_during_its_delay() {
 }
 
 #[test]
-#[should_panic(expected = "was withdrawn during its delay")]
-fn known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail() {
+fn nor_does_the_revocation_of_its_key() {
     let rests = withdrawn(|_| Action::RevokeKey { key: account(1) });
     assert!(!rests, "the replacement was withdrawn during its delay");
 }

@@ -308,8 +308,7 @@ fn a_maker_gains_no_time_to_cancel_by_keeping_a_cross_going() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel passed an ioc")]
-fn known_issue_a_maker_gains_time_to_cancel_behind_a_stream_that_is_a_second_late() {
+fn a_maker_gains_no_time_to_cancel_behind_a_stream_that_is_a_second_late() {
     for cut_ms in (1_100..1_900).step_by(100) {
         let mut s = Script::delaying((3, 3), 50);
         let quote = s.rest(1, buy(50, 1));

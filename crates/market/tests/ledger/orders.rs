@@ -147,8 +147,8 @@ fn a_fok_passes_any_number_of_reserved_offers() {
 }
 
 #[test]
-fn a_replacement_never_counts_an_offer_that_is_only_set_aside_as_filled() {
-    for (is_aborted, outcome) in [(true, Ok(0)), (false, Err(Reason::NothingToReplace))] {
+fn a_replacement_never_counts_an_offer_that_gives_way_as_filled() {
+    for is_aborted in [true, false] {
         let mut s = Script::new(2, 2);
         let old = s.rest(0, sell(100, 2));
         s.rest(1, sell(101, 1));
@@ -161,8 +161,8 @@ fn a_replacement_never_counts_an_offer_that_is_only_set_aside_as_filled() {
             s.run_for(1_900);
             s.conditions.delay_ms = (5, 5);
         }
-        assert_eq!(s.outcome(new), outcome);
+        assert_eq!(s.outcome(new), Ok(0));
         s.finish();
-        assert_eq!(s.holds(0, BASE).1, if is_aborted { 20 } else { 0 });
+        assert_eq!(s.holds(0, BASE).1, 20, "{is_aborted}");
     }
 }

@@ -127,7 +127,9 @@ fn one_session_needs_no_clock_to_order_its_stop_and_its_orders() {
     let before = timed(s.request(0, BASE, vec![quote(100)]), now + 5_000);
     let both = s.request(0, BASE, vec![quote(101), CANCEL_ALL, quote(102)]);
     let after = timed(s.request(0, BASE, vec![quote(103)]), now - 60_000);
-    let [_, before, after] = [&both, &before, &after].map(|request| s.submit(0, request));
+    s.submit(0, &both);
+    s.run_for(1);
+    let [before, after] = [&before, &after].map(|request| s.submit(0, request));
     assert_eq!([before, after].map(|id| s.outcome(id)), [Err(Reason::Stopped), Ok(0)]);
     assert_eq!(s.holds(0, BASE), (-20, 20));
     s.finish();

@@ -264,11 +264,10 @@ fn a_post_only_order_that_has_waited_for_funds_asks_for_the_price() {
 }
 
 #[test]
-#[should_panic(expected = "a group in reach was called unreachable")]
-fn known_issue_a_post_only_order_that_has_waited_two_seconds_is_refused_unasked() {
+fn so_does_one_that_has_waited_two_seconds() {
     // With the wait for a resend, its funds come after 2 s, and before their fill is in doubt.
     let outcome = post_only_after_waiting(1_750);
-    assert_ne!(outcome, Err(Reason::GroupUnreachable), "a group in reach was called unreachable");
+    assert_eq!(outcome, Err(Reason::WouldTake), "a group in reach was called unreachable");
 }
 
 #[test]

@@ -102,8 +102,11 @@ fn check_replacements(
         ensure!(filled(&old) <= told, "{}'s answer leaves out fills of {old}", sent.id);
         let counted = if world.plan.options.full_size { 1 } else { usize::MAX };
         let chain = std::iter::successors(Some(sent.id), replaced_by).take(counted);
-        let total: Lots = chain.map(|id| filled(&id)).sum();
-        ensure!(total <= limit.lots, "{} and the orders that it replaced fill {total}", sent.id);
+        let earlier: Lots = chain.skip(1).map(|id| filled(&id)).sum();
+        let (own, left) = (filled(&sent.id), limit.lots.saturating_sub(earlier));
+        ensure!(own <= left, "{} fills {own}, and those that it replaced {earlier}", sent.id);
+        let counted = effects(answer).and_then(|it| it.replaced).map_or(0, |it| it.counted);
+        ensure!(counted <= earlier, "{} counts {counted}, and {earlier} traded", sent.id);
     }
     Ok(())
 }

@@ -1,0 +1,174 @@
+//! Nothing ends an offer ahead of an order that was placed first (J7).
+//!
+//! What takes an offer back is checked at once, and from then on cannot fail or be withdrawn. The
+//! offer is *ending*, and can still be claimed. It closes once the `clock` has passed the end's
+//! fence, and the claims that came by then have had their answers (`turns`).
+
+mod clock;
+mod turns;
+
+use crate::accounts::AccountNo;
+use crate::orders::replacing::Successor;
+use crate::purges::Purge;
+use crate::tables::Key;
+use clock::{Clock, Fence};
+use harbourline_types::{Atoms, Height, Millis, Output};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+
+/// What takes offers back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum End {
+    Cancel {
+        id: Key,
+        order: Key,
+    },
+    /// The id of its [`Successor`].
+    Replacement(Key),
+    CancelAll(Box<Purge>),
+    /// A setting of the switch that is short enough to serve as a cancel-all, by its number.
+    Setting(u64),
+}
+
+impl End {
+    /// The action that is answered after it.
+    pub fn action(&self) -> Option<Key> {
+        match self {
+            End::Cancel { id, .. } | End::Replacement(id) => Some(*id),
+            End::CancelAll(purge) => purge.id.as_ref().map(Key::from),
+            End::Setting(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ending {
+    pub owner: AccountNo,
+    pub end: End,
+    height: Height,
+    /// Once it has passed, its time is that of the commit in which it did.
+    fence: Fence,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Endings {
+    pub clock: Clock,
+    /// Those whose fences have yet to pass, by their delay, oldest first.
+    fenced: BTreeMap<Millis, VecDeque<Ending>>,
+    /// Those that wait only for their turn.
+    due: VecDeque<Ending>,
+    /// Whether the last commit has left one of those whose turn has come.
+    is_behind: bool,
+    /// How many each owner began at each height.
+    by_owner: BTreeMap<(AccountNo, Height), u128>,
+    cancel_alls: BTreeMap<AccountNo, u128>,
+    successors: BTreeMap<(AccountNo, Key), Successor>,
+    /// What each owner's successors will need of its free balance.
+    promised: BTreeMap<AccountNo, u128>,
+    /// The number of each owner's last setting, and when that is to fire, while it is an [`End`].
+    settings: BTreeMap<AccountNo, (u64, Millis)>,
+    settings_made: u64,
+}
+
+/// Changes a sum in a table that keeps no zero.
+fn shift<K: Ord>(sums: &mut BTreeMap<K, u128>, key: K, (before, after): (u64, u64)) {
+    let (before, after) = (u128::from(before), u128::from(after));
+    match sums.entry(key) {
+        Entry::Occupied(sum) if *sum.get() + after == before => _ = sum.remove(),
+        Entry::Occupied(mut sum) => *sum.get_mut() = *sum.get() + after - before,
+        Entry::Vacant(place) if after > 0 => _ = place.insert(after),
+        Entry::Vacant(_) => {}
+    }
+}
+
+impl Endings {
+    pub fn begin(&mut self, owner: AccountNo, end: End, delay: Millis, out: &Output) {
+        let fence = self.clock.fence(out.time(), delay);
+        let ending = Ending { owner, end, height: out.height(), fence };
+        self.count(&ending, (0, 1));
+        self.fenced.entry(delay).or_default().push_back(ending);
+    }
+
+    fn count(&mut self, ending: &Ending, change: (u64, u64)) {
+        shift(&mut self.by_owner, (ending.owner, ending.height), change);
+        if matches!(ending.end, End::CancelAll(_)) {
+            shift(&mut self.cancel_alls, ending.owner, change);
+        }
+    }
+
+    fn pass_fences(&mut self, now: Millis) {
+        for line in self.fenced.values_mut() {
+            while let Some(mut ending) =
+                line.pop_front_if(|it| self.clock.has_passed(it.fence, now))
+            {
+                ending.fence.time = now;
+                self.due.push_back(ending);
+            }
+        }
+    }
+
+    fn next_fence(&self) -> Option<Millis> {
+        self.fenced.values().filter_map(|line| Some(line.front()?.fence.time)).min()
+    }
+
+    /// Whether an end waits for no time, but only for one more commit (J9).
+    pub fn awaits_commit(&self, now: Millis) -> bool {
+        self.next_fence().is_some_and(|time| time <= now)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Ending> {
+        self.due.iter().chain(self.fenced.values().flatten())
+    }
+
+    /// Whether `owner` has an end under way that began at `height` or before.
+    pub fn has_any(&self, owner: AccountNo, height: Height) -> bool {
+        self.by_owner.range((owner, 0)..=(owner, height)).next().is_some()
+    }
+
+    pub fn cancel_alls(&self, owner: AccountNo) -> usize {
+        self.cancel_alls.get(&owner).map_or(0, |count| *count as usize)
+    }
+
+    pub fn promised(&self, owner: AccountNo) -> Atoms {
+        self.promised.get(&owner).map_or(0, |sum| (*sum).try_into().unwrap_or(Atoms::MAX))
+    }
+
+    pub fn has_promises(&self) -> bool {
+        !self.promised.is_empty()
+    }
+
+    pub fn successor(&self, owner: AccountNo, id: Key) -> Option<&Successor> {
+        self.successors.get(&(owner, id))
+    }
+
+    pub fn put_successor(&mut self, owner: AccountNo, id: Key, successor: Successor) {
+        shift(&mut self.promised, owner, (0, successor.promised));
+        assert!(self.successors.insert((owner, id), successor).is_none(), "it is kept once");
+    }
+
+    pub fn take_successor(&mut self, owner: AccountNo, id: Key) -> Successor {
+        let successor = self.successors.remove(&(owner, id)).expect("it is kept until its turn");
+        shift(&mut self.promised, owner, (successor.promised, 0));
+        successor
+    }
+
+    pub fn successors_mut(&mut self, owner: AccountNo) -> impl Iterator<Item = &mut Successor> {
+        self.successors.range_mut((owner, Key::FIRST)..=(owner, Key::LAST)).map(|(_, it)| it)
+    }
+
+    /// Notes that the owner's switch has been set anew. If it is `due` soon, that is an end.
+    pub fn note_setting(&mut self, owner: AccountNo, due: Option<(Millis, Millis)>, out: &Output) {
+        self.settings.remove(&owner);
+        if let Some((due, delay)) = due {
+            self.settings_made += 1;
+            self.settings.insert(owner, (self.settings_made, due));
+            self.begin(owner, End::Setting(self.settings_made), delay, out);
+        }
+    }
+
+    /// When the switch is to fire, unless it has been set again since that setting.
+    fn take_setting(&mut self, owner: AccountNo, number: u64) -> Option<Millis> {
+        let (_, due) = *self.settings.get(&owner).filter(|(last, _)| *last == number)?;
+        self.settings.remove(&owner).map(|_| due)
+    }
+}

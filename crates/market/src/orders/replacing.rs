@@ -1,0 +1,232 @@
+//! A replacement ends its old offer (J7), and is placed once it is known what that has filled (O3).
+
+use crate::accounts::AccountNo;
+use crate::actions::{Stage, Verdict};
+use crate::book::offer::Activity;
+use crate::endings::End;
+use crate::exchange::Exchange;
+use crate::money;
+use crate::orders::placing::Manner;
+use crate::purges::{Placed, Purge};
+use crate::tables::{Key, Mark};
+use harbourline_types::{
+    Account, Action, ActionId, Atoms, CloseCause, Completed, Escrowed, Limit, Lots, MarketId,
+    Order, Output, Party, Reason, Record, Replaced, TimeInForce,
+};
+use serde::{Deserialize, Serialize};
+
+/// A replacement that has yet to be placed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Successor {
+    pub order: Order,
+    manner: Manner,
+    /// As a stop sees it.
+    placed: Placed,
+    pub old: Key,
+    /// What it will need of its owner's free balance. No other action may spend that.
+    pub promised: Atoms,
+    /// If so it is not placed. The old offer ends all the same.
+    is_stopped: bool,
+    vacated: Option<Vacated>,
+}
+
+/// What is left to know of the old offer, once that is closing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Vacated {
+    /// What the orders before it had filled; `None` if no fills come off the new size.
+    counted: Option<Lots>,
+    bond: Atoms,
+}
+
+/// The order that a replacement names, as it stands when that arrives.
+struct Old {
+    owner: AccountNo,
+    market: MarketId,
+    /// By it, and by the orders that it replaced.
+    filled: Lots,
+    /// Its escrow, and the part of that which no fill holds.
+    escrow: Atoms,
+    unreserved: Atoms,
+}
+
+impl Successor {
+    pub fn has_vacated(&self) -> bool {
+        self.vacated.is_some()
+    }
+}
+
+impl Exchange {
+    fn escrow_of(&self, order: &Order, less: Lots) -> Atoms {
+        let limit = Limit { lots: order.limit.lots.saturating_sub(less), ..order.limit };
+        money::escrow(&self.cx.genesis, &limit, order.fee.as_ref())
+    }
+
+    /// A live offer of the same owner, or a replacement that has yet to become one.
+    fn replaceable(&self, party: Party, old: &ActionId) -> Result<Old, Reason> {
+        if let Some(slot) = self.offers.slot_of(old) {
+            let offer = &self.offers[slot];
+            if *self.accounts.key(offer.owner) != party.owner {
+                return Err(Reason::NotAuthorised);
+            }
+            let Activity { filled, counted, bond, .. } = *offer.activity();
+            let old = Old {
+                owner: offer.owner,
+                market: offer.market,
+                filled: counted + filled,
+                escrow: offer.escrow(&self.cx.genesis) - bond,
+                unreserved: self.escrow_above_reserved(slot),
+            };
+            return if self.is_live(offer) { Ok(old) } else { Err(Reason::NothingToReplace) };
+        }
+        let (owner, next) = self.successor_of(&party.owner, old).ok_or(Reason::NothingToReplace)?;
+        let (market, escrow) = (next.order.limit.market, self.escrow_of(&next.order, 0));
+        Ok(Old { owner, market, filled: 0, escrow, unreserved: escrow })
+    }
+
+    /// The replacement `order` of `owner`, if it has yet to be placed.
+    pub(super) fn successor_of(
+        &self,
+        owner: &Account,
+        order: &ActionId,
+    ) -> Option<(AccountNo, &Successor)> {
+        let owner = self.accounts.find(owner).filter(|_| order.group == self.cx.group)?;
+        Some((owner, self.endings.successor(owner, order.into())?))
+    }
+
+    /// Refuses a replacement, or else ends its old offer for good. A fok may be refused later, so it
+    /// cannot replace.
+    pub(super) fn replace(
+        &mut self,
+        party: Party,
+        (order, old_id): (&Order, &ActionId),
+        manner: Manner,
+        out: &mut Output,
+    ) -> Verdict {
+        if order.tif == TimeInForce::Fok {
+            return Err(Reason::Malformed);
+        }
+        let old = self.replaceable(party, old_id)?;
+        let counts = manner.counts_fills && old.market == order.limit.market;
+        let (counted, freed) = if counts { (old.filled, old.escrow) } else { (0, old.unreserved) };
+        if order.limit.lots <= counted {
+            return Err(Reason::AlreadyFilled);
+        }
+        let promised = self.escrow_of(order, counted).saturating_sub(freed);
+        if promised > 0 {
+            self.funded(&party.owner, promised)?;
+        }
+        self.check_entry(order)?;
+        let id = Key::from(&party.order);
+        let successor = Successor {
+            order: order.clone(),
+            manner,
+            placed: Placed { key: id, receipt: Mark::next(out), serial: manner.serial },
+            old: old_id.into(),
+            promised,
+            is_stopped: false,
+            vacated: None,
+        };
+        self.endings.put_successor(old.owner, id, successor);
+        let delay = self.cx.genesis.cancel_delay(old.market);
+        self.endings.begin(old.owner, End::Replacement(id), delay, out);
+        self.actions.go_on(&party.order, Stage::Ending);
+        Ok(())
+    }
+
+    /// Keeps the replacements that a stop ends from being placed.
+    pub(super) fn stop_successors(&mut self, owner: AccountNo, purge: &Purge) {
+        for it in self.endings.successors_mut(owner) {
+            it.is_stopped |= purge.covers(it.placed, |market| market == it.order.limit.market);
+        }
+    }
+
+    /// Whether it has yet to learn what fills will take of its old offer, and may still be placed.
+    pub(crate) fn awaits_fills(&self, successor: &Successor) -> bool {
+        !successor.is_stopped
+            && self.offers.find(&successor.old).is_some()
+            && !self.in_doubt(&successor.old.id(self.cx.group))
+    }
+
+    /// Closes the old offer, and places the new order when it can. Says whether it is done.
+    pub(crate) fn go_on_replacing(&mut self, owner: AccountNo, id: Key, out: &mut Output) -> bool {
+        let party = Party { order: id.id(self.cx.group), owner: *self.accounts.key(owner) };
+        self.fire_if_overdue(&party.owner, out);
+        let mut successor = self.endings.take_successor(owner, id);
+        let Some(vacated) = successor.vacated.or_else(|| self.vacate(&mut successor, out)) else {
+            let reason =
+                if successor.is_stopped { Reason::Stopped } else { Reason::NothingToReplace };
+            self.refuse(party, reason, out);
+            return true;
+        };
+        if self.awaits_fills(&successor) {
+            self.endings.put_successor(owner, id, successor);
+            return false;
+        }
+        self.actions.resume(&party.order);
+        let old = self.as_replaced(&successor.old, vacated);
+        if let Err(reason) = self.place_successor(party, &successor, (old, vacated.bond), out) {
+            self.complete_unplaced(party, old, reason, out);
+        }
+        true
+    }
+
+    /// `None` if something else has ended the old offer, so that the replacement has changed nothing.
+    fn vacate(&mut self, successor: &mut Successor, out: &mut Output) -> Option<Vacated> {
+        let slot = self.offers.find(&successor.old).filter(|it| self.is_live(&self.offers[*it]))?;
+        let offer = &self.offers[slot];
+        let Activity { filled, counted, bond, .. } = *offer.activity();
+        let counts = successor.manner.counts_fills && offer.market == successor.order.limit.market;
+        let less = if counts { counted + filled } else { 0 };
+        successor.promised = self.escrow_of(&successor.order, less).saturating_add(bond);
+        successor.vacated = Some(Vacated { counted: counts.then_some(counted), bond });
+        self.close(slot, CloseCause::Replaced, out);
+        successor.vacated
+    }
+
+    fn as_replaced(&self, old: &Key, vacated: Vacated) -> Replaced {
+        let (filled, reserved) = match self.offers.find(old).map(|it| self.offers[it].activity()) {
+            Some(activity) => (activity.filled, activity.reserved),
+            None => (self.actions.recall(self.cx.now, old).expect("it has just ended").filled, 0),
+        };
+        let counted = vacated.counted.map_or(0, |earlier| earlier + filled);
+        Replaced { order: old.id(self.cx.group), filled, reserved, counted }
+    }
+
+    fn place_successor(
+        &mut self,
+        party: Party,
+        Successor { order, manner, is_stopped, .. }: &Successor,
+        (old, bond): (Replaced, Atoms),
+        out: &mut Output,
+    ) -> Verdict {
+        let lots = order.limit.lots.saturating_sub(old.counted);
+        if *is_stopped {
+            return Err(Reason::Stopped);
+        } else if old.reserved > 0 {
+            return Err(Reason::InDoubt);
+        } else if lots == 0 {
+            return Err(Reason::AlreadyFilled);
+        }
+        self.check_expiry(order)?;
+        let signer = (&party.owner, manner.signer);
+        self.accounts.authorise_key(&self.cx, signer, &Action::Place(order.clone()))?;
+        let order = Order { limit: Limit { lots, ..order.limit }, ..*order };
+        let bond = if order.tif == TimeInForce::Ioc { 0 } else { bond };
+        let amount = self.escrow_of(&order, 0);
+        let owner = self.accounts.funded(&party.owner, amount.saturating_add(bond))?;
+        self.enter((party, owner), (&order, amount, bond), Some(old), manner.serial, out);
+        Ok(())
+    }
+
+    /// Answers a replacement that has closed its old offer, and so cannot be refused (O10).
+    fn complete_unplaced(&mut self, party: Party, old: Replaced, reason: Reason, out: &mut Output) {
+        let Party { order: id, owner } = party;
+        let receipt = Escrowed { id, owner, amount: 0, offer: None, claiming: true };
+        let receipt = out.push(Record::Escrowed(receipt));
+        self.takers.expect_effects(id, Some(old));
+        let fills = self.takers.tell_effects(party, out).into_iter().collect();
+        let completed =
+            Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason: Some(reason) };
+        self.actions.answer(&id, Record::Completed(completed), 0, out);
+    }
+}

@@ -1,0 +1,244 @@
+//! J7: an offer that is ending closes behind every earlier claim, and nothing can withdraw its end.
+//! O3: a replacement counts only what has traded.
+
+use crate::script::*;
+use harbourline_types::*;
+
+const DELAY: Millis = 200;
+/// All the base asset that a trader has, in lots.
+const ALL: Lots = FUNDS / 10;
+
+fn replacing(old: ActionId, limit: Limit, tif: TimeInForce) -> Action {
+    Action::Place(Order { replaces: Some(old), ..Order::new(limit, tif) })
+}
+
+fn ways_back(order: ActionId) -> [Action; 5] {
+    [
+        Action::Cancel { order },
+        replacing(order, sell(900, 1), PostOnly),
+        Action::CancelAll { market: None },
+        Action::CancelAll { market: Some(MarketId(0)) },
+        Action::CancelAllAfter { after_ms: Some(0) },
+    ]
+}
+
+fn ids(s: &mut Script, group: GroupId, actions: Vec<Action>) -> Vec<ActionId> {
+    let request = s.request(0, group, actions);
+    s.submit(0, &request);
+    request.identified().map(|(id, _)| id).collect()
+}
+
+/// What an order left resting, and what it says of the order that it replaced.
+fn placed(s: &mut Script, id: ActionId) -> (Lots, Option<Replaced>) {
+    let resting = match s.answer(id) {
+        Record::Escrowed(receipt) => receipt.offer.unwrap().lots,
+        Record::Completed(completed) => completed.resting,
+        other => panic!("{other:?}"),
+    };
+    let effects = |it: &Record| match it {
+        Record::Effects(effects) if effects.id == id => effects.replaced,
+        _ => None,
+    };
+    (resting, s.records(id.group).find_map(effects))
+}
+
+/// Trader 1 holds `lots` of the offer with a sweep that needs a group which is cut off.
+fn hold_in_vain(s: &mut Script, offer: ActionId, lots: Lots) {
+    s.cut.insert(GroupId(2));
+    s.sweep(1, &[(buy(100, lots), &[offer]), (on(2, sell(1, 1)), &[])]);
+    s.run_for(20);
+    assert!(s.records(BASE).any(|it| matches!(it, Record::Claimed(_))));
+}
+
+#[test]
+fn no_way_back_passes_a_claim_that_queues_on_the_offer() {
+    for (way, delay) in (0..5).flat_map(|way| [(way, 0), (way, DELAY)]) {
+        let mut s = Script::delaying((3, 3), delay);
+        let offer = s.rest(0, sell(100, 1));
+        hold_in_vain(&mut s, offer, 1);
+        s.run_for(1_300);
+        let queued = s.take(2, buy(100, 1), offer);
+        s.run_for(20);
+        s.act(0, BASE, ways_back(offer)[way].clone());
+        assert_eq!(s.outcome(queued), Ok(1), "way {way}, delay {delay}");
+        s.finish();
+    }
+}
+
+#[test]
+fn a_replacement_that_cannot_be_funded_is_refused_at_once_and_gives_no_head_start() {
+    let mut s = Script::delaying((2, 3), DELAY);
+    let offer = s.rest(0, sell(100, 1));
+    let too_large = replacing(offer, sell(900, ALL + 1), PostOnly);
+    let early = s.act(0, BASE, too_large.clone());
+    s.run_for(DELAY - 20);
+    s.act(1, BASE, Action::Transfer { to: account(0), amount: 10 });
+    let funded = s.act(0, BASE, too_large);
+    s.run_for(DELAY / 2);
+    let ioc = s.place(2, buy(100, 1), Ioc);
+    assert_eq!([early, ioc].map(|id| s.outcome(id)), [Err(Reason::InsufficientFunds), Ok(1)]);
+    assert_eq!(s.outcome(funded), Err(Reason::NothingToReplace));
+    s.finish();
+}
+
+#[test]
+fn no_later_action_spends_what_a_replacement_will_need() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let offer = s.rest(0, sell(100, 1));
+    let new = s.act(0, BASE, replacing(offer, sell(101, ALL), Gtc));
+    s.run_for(20);
+    let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: 1 });
+    assert_eq!(placed(&mut s, new), (ALL, None));
+    assert_eq!(s.outcome(transfer), Err(Reason::InsufficientFunds));
+    s.finish();
+}
+
+#[test]
+fn an_order_waits_for_the_funds_that_an_earlier_end_frees_and_for_nothing_else() {
+    for (way, delay) in [0, 2, 3].into_iter().flat_map(|way| [(way, 0), (way, DELAY)]) {
+        let mut s = Script::delaying((2, 1), delay);
+        let offer = s.rest(0, sell(100, ALL - 1));
+        let [small, large] = [1, ALL - 1].map(|it| Action::Place(Order::new(sell(101, it), Gtc)));
+        let ids = ids(&mut s, BASE, vec![ways_back(offer)[way].clone(), small, large]);
+        assert_eq!((placed(&mut s, ids[1]).0, s.closed(offer)), (1, None), "{way}");
+        assert_eq!(placed(&mut s, ids[2]).0, ALL - 1, "{way}");
+        s.finish();
+        assert_eq!(s.holds(0, BASE).1, FUNDS);
+    }
+}
+
+#[test]
+fn a_replacement_counts_what_traded_while_its_old_offer_was_ending() {
+    for (size, resting) in [(10, 6), (4, 0), (3, 0)] {
+        let mut s = Script::delaying((2, 2), DELAY);
+        let order = s.rest(0, sell(100, 10));
+        let new = s.act(0, BASE, replacing(order, sell(101, size), Gtc));
+        s.run_for(DELAY - 12);
+        s.place(1, buy(100, 4), Ioc);
+        let old = Replaced { order, filled: 4, reserved: 0, counted: 4 };
+        assert_eq!(placed(&mut s, new), (resting, Some(old)));
+        assert_eq!(s.closed(order), Some((CloseCause::Replaced, 4, 6)));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_replacement_counts_nothing_that_was_only_reserved() {
+    for delay in [0, DELAY] {
+        let mut s = Script::delaying((3, 2), delay);
+        let offer = s.rest(0, sell(100, 10));
+        hold_in_vain(&mut s, offer, 10);
+        let new = s.act(0, BASE, replacing(offer, sell(101, 10), Gtc));
+        assert_eq!(placed(&mut s, new), (10, None));
+        s.finish();
+        assert_eq!(s.holds(0, BASE), (-100, 100));
+    }
+}
+
+#[test]
+fn nor_what_its_old_offer_had_reserved_for_a_claim_of_its_own() {
+    let mut s = Script::new(2, 2);
+    s.rest(1, buy(100, 1));
+    let order = s.place(0, sell(100, 10), Gtc);
+    s.run_for(2);
+    let new = s.act(0, BASE, replacing(order, sell(101, 10), Gtc));
+    let old = Replaced { order, filled: 1, reserved: 0, counted: 1 };
+    assert_eq!(placed(&mut s, new), (9, Some(old)));
+    s.finish();
+}
+
+/// A replacement waits for a fill that holds 4 lots of its old offer, whose home is cut off.
+fn behind_a_lost_fill(s: &mut Script) -> (ActionId, Replaced) {
+    let order = s.rest(0, sell(100, 10));
+    s.place(1, buy(100, 4), Ioc);
+    s.run_for(7);
+    s.cut.insert(QUOTE);
+    let new = s.act(0, BASE, replacing(order, sell(101, 10), Gtc));
+    (new, Replaced { order, filled: 0, reserved: 4, counted: 0 })
+}
+
+#[test]
+fn a_replacement_is_not_placed_while_its_old_offers_fill_is_in_doubt() {
+    let mut s = Script::new(2, 2);
+    let (new, old) = behind_a_lost_fill(&mut s);
+    let began = s.now;
+    assert_eq!(placed(&mut s, new), (0, Some(old)));
+    assert!(s.now - began <= 3_000);
+    s.finish();
+    assert_eq!(s.holds(0, BASE).1, 0);
+}
+
+#[test]
+fn a_stop_ends_a_replacement_that_waits() {
+    for stop in [2, 3, 4] {
+        let mut s = Script::new(2, 2);
+        let (new, old) = behind_a_lost_fill(&mut s);
+        s.run_for(100);
+        s.act(0, BASE, ways_back(new)[stop].clone());
+        s.run_for(20);
+        s.cut.clear();
+        assert_eq!(placed(&mut s, new), (0, Some(old)));
+        s.finish();
+        assert_eq!(s.holds(0, BASE).1, 0);
+    }
+}
+
+#[test]
+fn each_of_a_chain_of_replacements_takes_one_delay() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let mut chain = vec![(s.now, s.rest(0, sell(100, 10)))];
+    s.place(1, buy(100, 3), Ioc);
+    for price in 101..130 {
+        let old = chain.last().unwrap().1;
+        chain.push((s.now, s.act(0, BASE, replacing(old, sell(price, 10), PostOnly))));
+        s.run_for(30);
+    }
+    let cancel = s.cancel(0, chain.last().unwrap().1);
+    for (sent, id) in chain.split_off(1) {
+        assert_eq!((placed(&mut s, id).0, s.answers[&id].0 - sent), (7, DELAY + 5));
+    }
+    assert!(matches!(s.answer(cancel), Record::Closed(it) if it.released == 7));
+    s.finish();
+}
+
+#[test]
+fn a_maker_moves_both_its_quotes_past_each_other() {
+    for (is_replacement, delay) in [(true, 0), (true, DELAY), (false, 0), (false, DELAY)] {
+        let mut s = Script::delaying((2, 1), delay);
+        let old = [s.rest(0, buy(99, 1)), s.rest(0, sell(100, 1))];
+        let requote = |(order, limit): (ActionId, Limit)| match is_replacement {
+            true => vec![replacing(order, limit, PostOnly)],
+            false => vec![Action::Cancel { order }, Action::Place(Order::new(limit, PostOnly))],
+        };
+        let new = [(old[0], buy(104, 1)), (old[1], sell(105, 1))]
+            .map(|it| *ids(&mut s, it.0.group, requote(it)).last().unwrap());
+        assert_eq!(new.map(|id| placed(&mut s, id).0), [1, 1]);
+        s.finish();
+        assert_eq!([BASE, QUOTE].map(|group| s.holds(0, group).1), [10, 104]);
+    }
+}
+
+#[test]
+fn a_post_only_replacement_that_would_take_leaves_its_old_offer() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let offer = s.rest(0, sell(101, 1));
+    s.rest(1, buy(100, 1));
+    let new = s.act(0, BASE, replacing(offer, sell(100, 1), PostOnly));
+    assert_eq!(s.outcome(new), Err(Reason::WouldTake));
+    s.finish();
+    assert_eq!(s.closed(offer), None);
+}
+
+#[test]
+fn with_no_delay_an_end_still_waits_for_the_next_commits_claims() {
+    for way in 0..5 {
+        let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
+        let offer = s.rest(0, sell(100, 1));
+        let ioc = s.place(1, buy(100, 1), Ioc);
+        // The claim comes 10 ms after the order is sent, and this a commit before it.
+        s.run_for(4);
+        s.act(0, BASE, ways_back(offer)[way].clone());
+        assert_eq!(s.outcome(ioc), Ok(1), "{way}");
+        s.finish();
+    }
+}
