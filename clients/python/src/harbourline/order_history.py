@@ -12,7 +12,7 @@ from .answers import admitted_actions
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link, Position
 from .clock import Instant
-from .errors import Forged, HistoryEnds
+from .errors import Forged, HistoryEnds, Unavailable
 from .evidence import Evidence
 from .kept import back_to
 from .network import Asset, Market
@@ -62,13 +62,39 @@ class OrderHistory:
         """The undecided fills that `find` or `latest` has left out."""
         return self._chain.in_doubt
 
-    async def find(self, id: Id) -> list[Order]:
-        """The order, or a sweep's legs. Its time grows with the history since it was placed."""
-        async for placed in self._placed(None, self._earliest(id)):
+    async def find(self, id: Id, market: Market | None = None) -> list[Order]:
+        """The order, or a sweep's legs, which are those in `market` if it has any there.
+
+        Its time grows with the history since it was placed.
+        """
+        found = await self._search(id, self._earliest(id))
+        if not (found and market and market.symbol in found[0].sweep):
+            return found
+        return [o for o in found if o.symbol == market.symbol] or [
+            await self._leg_elsewhere(id, market, found[0])
+        ]
+
+    async def _search(self, id: Id, earliest: int) -> list[Order]:
+        async for placed in self._placed(None, earliest):
             if placed == id:
                 return await self._states(id)
             del self._lives[placed]
         return []
+
+    async def _leg_elsewhere(self, id: Id, market: Market, own: Order) -> Order:
+        """The leg that another group pays for, of a sweep whose leg in its home is `own`."""
+        sweep, client_id = self._lives[id].signed or (None, None)
+        assert isinstance(sweep, Sweep)
+        limit = next(each for each in _merged(sweep) if each.market == market.number)
+        if own.status == "closed":
+            # It filled, so the payer has it. The home's times say nothing of when that was there.
+            payer = self._brokers.network.assets[market.payer(limit.side)]
+            legs = await OrderHistory(self._brokers, payer, self._owner)._search(id, 0)
+            if leg := next((each for each in legs if each.symbol == market.symbol), None):
+                return leg
+            raise Unavailable(f"{id} has filled, and has yet to settle in {payer.symbol}")
+        leg = views.with_options(self._order(id, limit, is_leg=True), sweep, client_id)
+        return replace(leg, sweep=own.sweep, status=own.status)
 
     async def latest(
         self, market: Market, since: int | None, limit: int, ended: bool
@@ -257,16 +283,11 @@ class OrderHistory:
 
     def _legs(self, id: Id, sweep: Sweep, client_id: str | None) -> list[Order]:
         """One order for each side of a market. Only its home lists a sweep that is unfilled."""
-        markets, merged = self._brokers.network.markets, dict[tuple[int, Side], Limit]()
-        for limit in (leg.limit for leg in sweep.legs):
-            if other := merged.get((limit.market, limit.side)):
-                worst = other.price if other.accepts(limit.price) else limit.price
-                limit = replace(limit, price=worst, lots=limit.lots + other.lots)
-            merged[limit.market, limit.side] = limit
-        symbols = tuple(dict.fromkeys(markets[number].symbol for number, _ in merged))
+        markets, merged = self._brokers.network.markets, _merged(sweep)
+        symbols = tuple(dict.fromkeys(markets[limit.market].symbol for limit in merged))
         legs = (
             views.with_options(self._order(id, limit, is_leg=True), sweep, client_id)
-            for limit in merged.values()
+            for limit in merged
             if markets[limit.market].payer(limit.side) == self._asset.group
         )
         is_home = id.group == self._asset.group
@@ -298,6 +319,17 @@ class OrderHistory:
             with suppress(HistoryEnds):
                 self._fetched = await self._brokers.read(f"/v1/actions/{id}/request", {}, use)
         return self._fetched.get(id)
+
+
+def _merged(sweep: Sweep) -> list[Limit]:
+    """One limit for each side of a market."""
+    merged = dict[tuple[int, Side], Limit]()
+    for limit in (leg.limit for leg in sweep.legs):
+        if other := merged.get((limit.market, limit.side)):
+            worst = other.price if other.accepts(limit.price) else limit.price
+            limit = replace(limit, price=worst, lots=limit.lots + other.lots)
+        merged[limit.market, limit.side] = limit
+    return list(merged.values())
 
 
 def _signed_in(evidence: Evidence, group: int, owner: bytes) -> dict[Id, Signed]:

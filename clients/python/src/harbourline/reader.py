@@ -156,28 +156,24 @@ class Reader:
         """An order as it is now. One that has ended is worked out from the account's history.
 
         For a sweep it is the leg in `symbol`, or else the first that its home paid for.
+        It waits for an order that may yet be placed, so `OrderNotFound` is final.
         """
         order, began = self._action_id(id), Instant.now()
-        market, was_answered = None if symbol is None else self.network.market(symbol), False
+        market, is_settled = None if symbol is None else self.network.market(symbol), False
         asset = self.network.assets[order.group]
-        while not (found := await self._orders_under(order, asset)):
-            # An order that waits for funds, or for a market's delay, has no receipt yet.
-            fate = await self.fetch_fate(id)
-            if was_answered or not isinstance(fate, r.Pending | r.Answered):
+        while not (found := await self._orders_under(order, asset, market)):
+            # History is read once more after the fate, since the order may have run between them.
+            if is_settled:
                 raise OrderNotFound(f"this account has placed no order {id}")
             if not began.is_within(int(1000 * self._brokers.timeout)):
-                raise Unavailable(f"{id} has been admitted, and is still waiting to be placed")
-            was_answered = isinstance(fate, r.Answered)
-            await asyncio.sleep(0 if was_answered else FIRST_PAUSE)
-        if market and market.symbol in found[0].sweep:
-            for other in {market.base, market.quote} - {asset}:
-                found += await OrderHistory(self._brokers, other, self._owner).find(order)
-            found.sort(key=lambda leg: leg.symbol != market.symbol)
+                raise Unavailable(f"{id} has not been placed, and still may be")
+            is_settled = not isinstance(await self.fetch_fate(id), r.NotYet | r.Pending)
+            await asyncio.sleep(0 if is_settled else FIRST_PAUSE)
         return (await self.fetch_trade_times(found[:1]))[0]
 
-    async def _orders_under(self, id: Id, asset: Asset) -> list[Order]:
+    async def _orders_under(self, id: Id, asset: Asset, market: Market | None) -> list[Order]:
         held = await read_orders(self._brokers, self._owner, asset, id)
-        return held or await OrderHistory(self._brokers, asset, self._owner).find(id)
+        return held or await OrderHistory(self._brokers, asset, self._owner).find(id, market)
 
     async def fetch_orders(
         self, symbol: str, since: int | None = None, limit: int = 100, *, ended: bool = False
