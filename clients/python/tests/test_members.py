@@ -223,24 +223,25 @@ async def test_retired_keys_deceive_no_new_client(
     assert any("balances" in seen for seen in liar.seen)
 
 
-@pytest.mark.parametrize("hours_since_confirmed", [None, 25, 23])
-async def test_nor_one_that_reaches_no_other_group_unless_its_roster_is_under_a_day_old(
-    dev: Dev, past: Past, newcomer: hl.Network, liar: Liar, hours_since_confirmed: int | None
+@pytest.mark.parametrize("minutes_since_confirmed", [None, 23 * 60, 14, -14, 12])
+async def test_nor_one_that_reaches_no_other_group_unless_it_has_a_lease(
+    dev: Dev, past: Past, newcomer: hl.Network, liar: Liar, minutes_since_confirmed: int | None
 ) -> None:
     async def only_btc(request: web.Request) -> web.Response:
         return await liar.relay(request) if request.query["asset"] == "BTC" else web.Response()
 
-    if hours_since_confirmed and newcomer.roster_file:
-        at = int(time.time() - 3600 * hours_since_confirmed) * 1000
+    if minutes_since_confirmed and newcomer.roster_file:
+        at = int(time.time() - 60 * minutes_since_confirmed) * 1000
         roster = {"network": newcomer.id, "lineages": [], "confirmed_at": at}
         newcomer.roster_file.write_text(json.dumps(roster))
     liar.lie, liar.lies_about_members = lambda answer: forged(dev, answer), True
     liar.instead["/handovers"] = only_btc
     async with hl.Reader(newcomer, [liar.url], account=past.account, timeout=3) as reader:
-        if hours_since_confirmed == 23:
+        if minutes_since_confirmed == 12:
+            # A test network has no gap between handovers, so the lease proves nothing here.
             assert (await reader.fetch_balance(["BTC"]))["BTC"].free < 1
             return
-        with pytest.raises(hl.Unavailable, match="no second group"):
+        with pytest.raises(hl.Unavailable, match="members unconfirmed"):
             await reader.fetch_balance(["BTC"])
 
 

@@ -62,8 +62,10 @@ pub fn wall_clock() -> Millis {
 
 impl App {
     pub fn new(setup: &Setup, unsent_kib: Arc<Semaphore>, slow_lane: Handle) -> Arc<App> {
-        let Setup { genesis, opening_file, peer, member, status, limits, .. } = setup;
-        let gateway = |brokers| Gateway::new(genesis.clone(), brokers, (*peer, member.clone()));
+        let Setup { genesis, opening_file, roster_file, peer, member, status, limits, .. } = setup;
+        let gateway = |brokers| {
+            Gateway::new(genesis.clone(), brokers, (*peer, member.clone()), roster_file.clone())
+        };
         Arc::new(App {
             gateway: gateway(vec![*peer]),
             every_peer: gateway(genesis.peers().collect()),
@@ -152,6 +154,7 @@ mod tests {
     async fn callers_who_wait_for_one_group_leave_a_turn_at_anothers_history() {
         let (genesis, _) = fixture::small_network(2, 1, 1);
         let setup = Setup {
+            roster_file: None,
             listener: None,
             admin_listener: None,
             proxies: Vec::new(),

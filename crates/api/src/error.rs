@@ -139,6 +139,9 @@ impl From<harbourline_client::Error> for Error {
             Unserved(error) => error.into(),
             Nonsense => Error::senseless(),
             Timeout => Code::Timeout.because("the group did not answer in time"),
+            Unconfirmed => Code::Unavailable.because(
+                "members unconfirmed: this broker reaches no more than half of the groups",
+            ),
             HalfShown(_) => Code::Unavailable.because(error),
             Unresolved(_) => Code::Timeout.because(error),
             Delayed { delay: Delay::NoBroker, .. } => Code::Unavailable.because(error),

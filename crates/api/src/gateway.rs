@@ -14,6 +14,7 @@ use harbourline_types::{
     Topic,
 };
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
@@ -153,16 +154,38 @@ fn with_tag(nonce: Option<Tag>) -> (Tag, Options) {
 
 impl Gateway {
     /// `local` is how the broker's own peer is reached. Nobody is dialled until something is asked.
-    pub fn new(genesis: Arc<Genesis>, brokers: Vec<PeerId>, local: (PeerId, Member)) -> Gateway {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        brokers: Vec<PeerId>,
+        local: (PeerId, Member),
+        roster_file: Option<PathBuf>,
+    ) -> Gateway {
         let local = Some(local);
-        let config =
-            Config { brokers, local, roam: false, max_pending: MOST_PENDING, ..Config::default() };
+        let config = Config {
+            brokers,
+            local,
+            roster_file,
+            roam: false,
+            max_pending: MOST_PENDING,
+            ..Config::default()
+        };
         Gateway {
             genesis,
             config: config.into(),
             pass: None,
             connection: Arc::default(),
             fetches_paid: Arc::new(Instant::now().into()),
+        }
+    }
+
+    /// Keeps the roster confirmed, so that no call waits for that, and so that a broker which is cut
+    /// off has most of a lease left (T3).
+    pub async fn keep_lease(self) {
+        while self.config.roster_file.is_some() {
+            let survey = async { Ok::<_, Error>(self.client().await?.survey().await?) };
+            let is_confirmed = survey.await.is_ok_and(|(_, witnesses)| !witnesses.is_empty());
+            let renewal = Duration::from_millis(self.genesis.roster_renewal() * 3 / 4);
+            sleep(if is_confirmed { renewal } else { CHECK_EVERY }).await;
         }
     }
 

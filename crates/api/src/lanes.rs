@@ -65,6 +65,7 @@ impl Lanes {
         let lane =
             |runtime| Lane { runtime, app: App::new(setup, unsent_kib.clone(), slowest.clone()) };
         let (orders, reads) = (lane(thread("http", 0)?), lane(thread("http-reads", 5)?));
+        reads.runtime.spawn(reads.app.gateway.clone().keep_lease());
         Ok(Lanes { orders, reads, history: lane(slowest.clone()) })
     }
 }

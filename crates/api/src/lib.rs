@@ -50,6 +50,8 @@ pub struct Setup {
     pub proxies: Vec<IpAddr>,
     pub genesis: Arc<Genesis>,
     pub opening_file: PathBuf,
+    /// Where its clients of the peer share their lease on the roster (T3).
+    pub roster_file: Option<PathBuf>,
     pub peer: PeerId,
     /// The peer's key, and an address at which this machine reaches it.
     pub member: Member,

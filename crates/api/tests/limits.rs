@@ -39,6 +39,7 @@ impl Server {
         let (genesis, opening_file) = (Genesis::new(file).unwrap().into(), opening.path().into());
         let (listener, admin_listener, proxies) = (Some(listener), None, Vec::new());
         let setup = Setup {
+            roster_file: None,
             listener,
             admin_listener,
             proxies,

@@ -76,8 +76,9 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
     let (genesis, roster_path) = (Arc::new(genesis), roster_file::beside(&args.genesis));
     let (mut roster, confirmed_at) = roster_file::load_dated(&roster_path, &genesis)?;
     let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let is_confirmed =
-        confirmed_at.is_some_and(|at| now.abs_diff(at) < harbourline_types::ROSTER_TRUSTED_FOR);
+    let is_confirmed = confirmed_at
+        .and_then(|at| now.checked_sub(at))
+        .is_some_and(|age| age < genesis.roster_lease());
     let scope = scope(&genesis, &args.assets)?;
     let key = args.key.as_deref().map(keyfile::load).transpose()?;
     let broker = Broker::new(url, ca.as_deref())?.serving(&genesis, key.as_ref(), now)?;

@@ -7,9 +7,9 @@ use base64::prelude::*;
 use harbourline_console::eprintln;
 use harbourline_link::tls;
 use harbourline_types::{
-    CONFIRMING_GROUPS, Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship,
-    LONGEST_PASS_MS, Leave, Millis, Pass, PeerId, Query, Reading, Record, Roster, SecretKey,
-    StoredCommit, Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
+    Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship, LONGEST_PASS_MS, Leave,
+    Millis, Pass, PeerId, Query, Reading, Record, Roster, SecretKey, StoredCommit, Tag, Verifier,
+    Warrant, codec, limits::MAX_PAGE, lineage_digest,
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -282,8 +282,8 @@ impl History for RemoteHistory<'_> {
 }
 
 /// Audits `network`, from its founding to now, through `broker`. The
-/// handovers that it learns are added to `roster`. One that `is_confirmed` needs no second group.
-/// It also returns whether a second group has confirmed it now.
+/// handovers that it learns are added to `roster`. One that `is_confirmed` needs no other groups.
+/// It also returns whether over half of the groups have confirmed it now.
 pub fn audit_url(
     broker: &Broker,
     network: &Network,
@@ -292,8 +292,11 @@ pub fn audit_url(
 ) -> Result<(Report, bool)> {
     let genesis = &network.genesis;
     let answered = broker.survey(genesis, roster, &scope)?;
-    let is_confirmed_now = answered >= CONFIRMING_GROUPS.min(genesis.assets.len());
-    ensure!(is_confirmed || is_confirmed_now, "no second group has confirmed who the members are");
+    let is_confirmed_now = answered >= genesis.confirming_groups();
+    ensure!(
+        is_confirmed || is_confirmed_now,
+        "members unconfirmed: no more than half of the groups have said who the members are"
+    );
     let heads = broker.heads(genesis, roster, &scope)?;
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();
     let history = RemoteHistory { broker, genesis, heads, failure: OnceLock::new() };

@@ -30,6 +30,7 @@ impl Verifier {
         let mut encoded = encode(&genesis);
         // With no delays, even their count is left out.
         encoded.truncate(encoded.len() - usize::from(genesis.cancel_delays.is_empty()));
+        encoded.extend(genesis.timings.handover_gap_ms.iter().flat_map(|gap| encode(&(0u8, *gap))));
         Self { network: hash(&encoded), genesis, signed: Mutex::default() }
     }
 

@@ -61,6 +61,11 @@ impl Network {
         Network::found_with(port, "")
     }
 
+    /// Its groups may hand over one seat after another.
+    fn found_without_gap(port: u16) -> Network {
+        Network::found_with(port, "timings = { handover_gap_ms = 0 }")
+    }
+
     /// With `settings` at the top of the spec.
     fn found_with(port: u16, settings: &str) -> Network {
         let network = Network { running: Vec::new(), root: tempfile::tempdir().unwrap(), port };

@@ -57,7 +57,7 @@ fn nothing_is_sealed_while_the_members_are_unconfirmed() {
     world.place(Ioc);
     world.run(50);
     // After a long sleep, the locks that it holds may be retired members'.
-    (world.skew, world.brokers.outage) = (2 * ROSTER_TRUSTED_FOR as i64, true);
+    (world.skew, world.brokers.outage) = (2 * USUAL_HANDOVER_GAP as i64, true);
     let taker = world.place(Ioc);
     world.run(5000);
     assert_eq!(world.brokers.submitted.values().sum::<usize>(), 1);

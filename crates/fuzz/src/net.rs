@@ -56,7 +56,8 @@ pub struct Net {
 impl Net {
     /// A [`fixture::small_network`] that has started. The client turns to `brokers` first.
     pub fn new(groups: u16, brokers: &[PeerId], tuning: &Tuning) -> Net {
-        let network = fixture::small_network(groups, TRADERS, 1 << 40);
+        let (genesis, opening) = fixture::small_network(groups, TRADERS, 1 << 40);
+        let network = (fixture::with_handover_gap(&genesis, 0), opening);
         Net::start(network, brokers, tuning, BTreeMap::new())
     }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 struct Contents {
     network: NetworkId,
     lineages: Vec<Vec<Handover>>,
-    /// When two groups last told a client that there was no more to know (T3).
+    /// When a client last asked over half of the groups, and so came to know no more (T3).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     confirmed_at: Option<Millis>,
 }

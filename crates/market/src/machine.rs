@@ -210,7 +210,7 @@ impl Machine for Exchange {
         self.close_books(out);
         self.resume_reads(out);
         out.name_passing();
-        self.members.conclude(out);
+        self.members.conclude(&self.cx, out);
         self.upgrade.forget_retired(out);
         self.actions.end_commit(&self.cx);
     }

@@ -47,6 +47,7 @@ pub fn serve(node: &Node, key: PublicKey) -> Result<Option<Serving>> {
         proxies: node.config.http_proxies.clone(),
         genesis: node.genesis.clone(),
         opening_file: node.config.genesis.with_file_name(OPENING_FILE),
+        roster_file: Some(harbourline_link::roster_file::beside(&node.config.genesis)),
         peer: node.id,
         member: Member { firm: String::new(), key, address: local.to_string() },
         status: Arc::new(move || handle.status().ok().map(flatten)),

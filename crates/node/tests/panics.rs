@@ -17,6 +17,7 @@ fn panic_in_the_api_and_then_outside() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let setup = Setup {
+        roster_file: None,
         listener: Some(listener),
         admin_listener: None,
         proxies: Vec::new(),

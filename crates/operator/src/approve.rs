@@ -65,10 +65,17 @@ pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String>
         own.wait_until(|own| is_seated(own) || approvals(own) < Some(QUORUM))?;
         match approvals(&own).filter(|_| !is_seated(&own)) {
             Some(QUORUM..) if own.is_unheard => bail!(
-                "the group has not handed {name} over, since under half of the other groups know \
+                "the group has not handed {name} over, since no more than half of the other groups know \
                  your group's last handover. Another one now could let retired keys deceive a \
                  newcomer. The approvals stand, and take effect once it is in touch with them"
             ),
+            Some(QUORUM..) if let Some(seconds) = own.gap_left(seat.seat(), &member) => {
+                return Ok(format!(
+                    "Approved {} for {name}. Another seat has just got a new key, so it takes effect in \
+                     {seconds} s, once every client must have heard of that. The approvals stand.",
+                    member.firm
+                ));
+            }
             Some(QUORUM..) if absence.is_none() && !may_count => bail!(
                 "the group has not handed {name} over, since one of the other members is not running. \
                  The group would stop until the new member has caught up. The approvals stand, and take \
@@ -117,7 +124,10 @@ pub fn list(Own { config }: Own) -> Result<String> {
         let state = match (is_chosen, QUORUM.saturating_sub(by.len())) {
             (true, _) => "being handed over".to_owned(),
             (_, 0) if own.is_unheard => {
-                "waits until half of the other groups know the last handover".to_owned()
+                "waits until over half of the other groups know the last handover".to_owned()
+            }
+            (_, 0) if let Some(seconds) = own.gap_left(*seat, member) => {
+                format!("waits {seconds} s more, since another seat has just got a new key")
             }
             (_, 0) => format!("waits until {QUORUM} of the next members are running"),
             (_, more) => format!("needs {more} more"),
@@ -136,6 +146,7 @@ struct OwnPeer {
     key: SecretKey,
     address: String,
     candidates: Candidates,
+    candidates_wait_ms: Vec<u64>,
     is_unheard: bool,
     state_is_small: bool,
 }
@@ -150,8 +161,17 @@ impl OwnPeer {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
         let (address, candidates) = (address.to_string(), Candidates::default());
-        let (is_unheard, state_is_small) = (false, false);
-        let mut own = OwnPeer { network, id, key, address, candidates, is_unheard, state_is_small };
+        let (candidates_wait_ms, is_unheard, state_is_small) = Default::default();
+        let mut own = OwnPeer {
+            network,
+            id,
+            key,
+            address,
+            candidates,
+            candidates_wait_ms,
+            is_unheard,
+            state_is_small,
+        };
         let is_ready = own.ask(Vec::new())?;
         ensure!(is_ready || !own.is_seated(), "your peer is catching up; try again later");
         Ok(own)
@@ -168,10 +188,18 @@ impl OwnPeer {
         // The peer's ledger may be a step ahead of the handovers that it shows, or behind.
         if report.status.epoch == self.network.roster.epoch(self.id.group()) {
             self.candidates = report.status.candidates;
+            self.candidates_wait_ms = report.status.candidates_wait_ms;
             self.is_unheard = report.status.handover_is_unheard;
         }
         // The member that offers what nothing proves may be the liar that is to be replaced.
         Ok(report.status.ready || report.status.working && report.status.history.unproven.is_some())
+    }
+
+    /// The seconds for which `member` must still wait, since another seat got a new key (T5).
+    fn gap_left(&self, seat: Seat, member: &Member) -> Option<u64> {
+        let mut waits = self.candidates.all.iter().zip(&self.candidates_wait_ms);
+        let (_, ms) = waits.find(|(it, _)| (it.seat, &it.member) == (seat, member))?;
+        (*ms > 0).then(|| ms.div_ceil(1000))
     }
 
     fn is_seated(&self) -> bool {

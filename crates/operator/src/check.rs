@@ -86,13 +86,20 @@ fn panel_lacks(genesis: &Genesis) -> Option<String> {
 }
 
 fn unusual_timings(genesis: &Genesis) -> Vec<String> {
-    let [ours, usual] = [&genesis.timings, &Timings::default()].map(|timings| json!(timings));
+    let handover_gap_ms = Some(harbourline_types::USUAL_HANDOVER_GAP);
+    let usual = Timings { handover_gap_ms, ..Timings::default() };
+    let [ours, usual] = [&genesis.timings, &usual].map(|timings| json!(timings));
     let differing = ours.as_object().into_iter().flatten().filter(|(name, ms)| usual[name] != **ms);
     differing.map(|(name, ms)| format!("timer {name}: {ms}, in place of {}", usual[name])).collect()
 }
 
 fn warnings(genesis: &Genesis, opening: Option<&OpeningFile>) -> Vec<String> {
     let mut warnings = Vec::new();
+    if genesis.handover_gap() == 0 {
+        let why =
+            "with no gap between handovers, retired keys can deceive a client that is cut off";
+        warnings.push(why.to_owned());
+    }
     if genesis.test_network {
         warnings.push("this is a test network, whose peers can be told to lie".to_owned());
     }

@@ -9,6 +9,8 @@ use harbourline_types::{
 use serde::Deserialize;
 
 const LONGEST_MS: i64 = 86_400_000;
+/// Clients must confirm their rosters well within it (T3).
+const LEAST_HANDOVER_GAP_MS: u64 = 5_000;
 const NEVER_ZERO: [&str; 3] = ["admit_window_ms", "fill_deadline_ms", "appeal_after_ms"];
 
 /// The contents of `network.toml`.
@@ -88,7 +90,11 @@ impl Spec {
     fn timings(&self) -> Result<Timings> {
         let mut table = toml::Table::try_from(Timings::default())?;
         table.extend(self.timings.clone());
-        let timings = table.try_into()?;
+        let timings: Timings = table.try_into()?;
+        ensure!(
+            timings.handover_gap_ms.is_none_or(|gap| gap == 0 || gap >= LEAST_HANDOVER_GAP_MS),
+            "handover_gap_ms must be 0 or at least {LEAST_HANDOVER_GAP_MS}"
+        );
         for (name, value) in &self.timings {
             let least = i64::from(NEVER_ZERO.contains(&name.as_str()));
             let fits = value.as_integer().is_some_and(|ms| (least..=LONGEST_MS).contains(&ms));

@@ -74,6 +74,14 @@ impl Peer {
         self.duties.again_at = has_more.then_some(now + AGAIN);
     }
 
+    /// As [`crate::Status::candidates_wait_ms`].
+    pub(crate) fn candidates_wait_ms(&self, members: &harbourline_market::Members) -> Vec<u64> {
+        let (genesis, now) = (&self.cx.genesis, self.member.replica.group_time());
+        let ends = |candidate| members.gap_ends(genesis, self.cx.id.group(), candidate);
+        let wait = |candidate| ends(candidate).saturating_sub(now).min(genesis.handover_gap());
+        members.candidates().all.iter().map(wait).collect()
+    }
+
     /// Returns whether there were any.
     fn order_duties(&mut self) -> bool {
         let (ledger, by) = (self.member.replica.machine(), self.cx.id.seat());

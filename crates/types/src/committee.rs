@@ -1,8 +1,10 @@
 //! Who speaks for a group, and how that changes.
 
+mod lease;
 mod membership;
 mod roster;
 
+pub use lease::USUAL_HANDOVER_GAP;
 pub use membership::*;
 pub use roster::*;
 

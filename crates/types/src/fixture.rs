@@ -154,3 +154,10 @@ impl Succession {
         CertifiedCommit { stored: StoredCommit { header, records }, tree }
     }
 }
+
+/// The same network with another gap between handovers (T5), and so with another id.
+pub fn with_handover_gap(genesis: &Genesis, gap: Millis) -> Arc<Genesis> {
+    let mut file = GenesisFile::clone(genesis);
+    file.timings.handover_gap_ms = Some(gap);
+    Arc::new(Genesis::new(file).expect("any gap will do"))
+}

@@ -89,6 +89,9 @@ pub struct Timings {
     pub retry_for_ms: Millis,
     /// The gap between a book's conflated deltas (M4).
     pub depth_interval_ms: Millis,
+    /// The least time between new keys in two seats of a group, if it is not the usual one (T5).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub handover_gap_ms: Option<Millis>,
 }
 
 impl Timings {
@@ -122,6 +125,7 @@ impl Default for Timings {
             claim_wait_ms: 1_000,
             retry_for_ms: 3_000,
             depth_interval_ms: 100,
+            handover_gap_ms: None,
         }
     }
 }
@@ -158,7 +162,7 @@ impl Genesis {
                 *longest = file.cancel_delays.get(name).map_or(*longest, |it| *it.max(longest));
             }
         }
-        Ok(Genesis { id: Digest::of(&codec::encode(&file)), file, longest_cancel_delays })
+        Ok(Genesis { id: network_id(&file), file, longest_cancel_delays })
     }
 
     /// Reads the text of `genesis.json`.
@@ -213,6 +217,13 @@ impl Genesis {
     pub fn committee(&self, group: GroupId) -> Option<Committee> {
         Some(Committee::founding(group, self.asset(group)?.members.clone()))
     }
+}
+
+/// The gap came after networks were founded, so it is hashed last, and only if it is stated.
+fn network_id(file: &GenesisFile) -> NetworkId {
+    let mut rest = file.clone();
+    let gap = rest.timings.handover_gap_ms.take().map(|gap| codec::encode(&(0u8, gap)));
+    Digest::of(&[codec::encode(&rest), gap.unwrap_or_default()].concat())
 }
 
 fn check(file: &GenesisFile) -> Result<(), String> {

@@ -136,6 +136,7 @@ class Brokers:
 
     async def confirm(self, extracts: Sequence[Extract]) -> None:
         """Raises unless each group's present members stand behind these signed headers."""
+        await self._survey.hear_groups(anew=False)
         await self._survey.catch_up(extracts)
         await self._vouching.check(extracts)
 

@@ -21,6 +21,8 @@ Amount = Decimal | Fraction | int | str
 _DIGITS = 100
 _WIDE = Context(prec=_DIGITS)
 
+_USUAL_HANDOVER_GAP_MS = 15 * 60_000
+
 
 class Domain(IntEnum):
     REQUEST = 1
@@ -100,6 +102,7 @@ class Network:
         genesis: wire.Genesis,
         roster_file: Path | None = None,
         cancel_delays: Mapping[str, int] | None = None,
+        handover_gap_ms: int | None = None,
     ) -> None:
         # In milliseconds, by market (J7). A network with none has the id that it had without them.
         self.genesis, self.cancel_delays = genesis, dict(sorted((cancel_delays or {}).items()))
@@ -108,7 +111,10 @@ class Network:
             if cancel_delays
             else b""
         )
-        self.id = blake3(encode(genesis) + delays).hexdigest()
+        gap = b"" if handover_gap_ms is None else b"\0" + encode(handover_gap_ms, int)
+        self.id = blake3(encode(genesis) + delays + gap).hexdigest()
+        # For how long over half of the groups' word on the members counts (T3).
+        self.roster_lease_ms = (usual := handover_gap_ms or _USUAL_HANDOVER_GAP_MS) - usual // 8
         # Where the handovers that have been seen are kept.
         self.roster_file = roster_file or (None if genesis.test_network else _users_roster(self.id))
         self.assets = [Asset(*numbered) for numbered in enumerate(genesis.assets)]
@@ -125,7 +131,8 @@ class Network:
                 fields.pop("cancel_delays", None),
                 Path(path).absolute().with_suffix(".roster.json"),
             )
-            return cls(_genesis(fields), roster, delays)
+            gap = fields["timings"].pop("handover_gap_ms", None)
+            return cls(_genesis(fields), roster, delays, gap)
         except (ValueError, LookupError, TypeError, AttributeError, ArithmeticError) as error:
             raise BadRequest(f"{path} is not a genesis file: {error!r}") from error
 

@@ -4,7 +4,6 @@ import json
 import os
 import sys
 import tempfile
-import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import asdict
@@ -14,6 +13,7 @@ from typing import Any
 
 from blake3 import blake3
 
+from .clock import Instant
 from .errors import BadRequest, Forged
 from .evidence import Verifier
 from .network import Network
@@ -46,16 +46,23 @@ class Roster:
     def __init__(self, verifier: Verifier) -> None:
         self._verifier, self._network = verifier, verifier.network
         self.lineages: dict[int, Lineage] = {}
-        # When two groups last said that there was no more to know, in ms since 1970 (T3).
+        # When over half of the groups were last asked what they know, in ms since 1970 (T3).
         self.confirmed_at: int | None = None
+        # The same by the clock that is never set back, if that was in this run.
+        self._confirmed_since: int | None = None
         self._load()
 
-    def confirm(self) -> None:
-        self.confirmed_at = time.time_ns() // 1_000_000
+    def confirm(self, asked: Instant) -> None:
+        self._confirmed_since, self.confirmed_at = asked
 
     def is_confirmed_within(self, milliseconds: int) -> bool:
-        at = self.confirmed_at
-        return at is not None and abs(time.time() * 1000 - at) < milliseconds
+        now, since = Instant.now(), self._confirmed_since
+        if self.confirmed_at is None:
+            return False
+        by_wall = now.wall - self.confirmed_at
+        if since is None:
+            return 0 <= by_wall < milliseconds
+        return max(by_wall, now.monotonic - since) < milliseconds
 
     def is_news(self, lineage: Lineage) -> bool:
         known = self.lineages.get(lineage[0].replacement.group, ()) if lineage else ()

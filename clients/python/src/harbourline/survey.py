@@ -1,7 +1,8 @@
 """Asks other groups who a group's members are, before believing that group (T3).
 
-Keys that were retired while this client was away can still sign, and would not mention it. If too
-few groups answer, it goes on only with a roster that two have confirmed within a day.
+Keys that were retired while this client was away can still sign, and would not mention it. So
+answers count only under a lease, which over half of the groups give by certifying the handovers
+that they have pinned. A client at work renews it long before it ends.
 """
 
 import asyncio
@@ -21,19 +22,25 @@ from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
 from .wire import Extract
 
-# Groups that are asked, and how many of them must answer.
-_ASKED, _NEEDED = 5, 3
+# So many more groups are asked than must answer, and one for each eight that must.
+_SPARES = 2
+# Those that must answer when the lease is young, and only their clocks or their news are wanted.
+_FEW = 3
 # A group that is out of reach costs this once.
 _SECONDS = 2.0
 # Retired peers may be the first brokers on the list, so a question soon goes to others as well.
 _BROKERS_ASKED, _BETWEEN_BROKERS = 12, 0.125
-_REFRESH_AFTER_MS, _STALE_AFTER_MS = 60_000, 600_000
-# With two, each group has another's word for its members.
-_CONFIRMING = 2
-_TRUSTED_FOR_MS, _STORE_EVERY_MS = 86_400_000, 3_600_000
+# How long a question may take, a renewal rests after it has failed, and the groups' clocks serve.
+_QUESTION_MS, _REST_MS, _CLOCKS_MS = 60_000, 10_000, 600_000
+_UNCONFIRMED = "members unconfirmed: no more than half of the groups answer"
 log = logging.getLogger("harbourline")
 Ask = Callable[[str, Query], Awaitable[Read]]
 Testimony = tuple[Extract, tuple[Lineage, ...]]
+
+
+class _Answer(NamedTuple):
+    asked: Instant
+    extract: Extract
 
 
 class _Question(NamedTuple):
@@ -47,30 +54,34 @@ class Survey:
 
     def __init__(self, network: Network, roster: Roster, urls: Sequence[str], ask: Ask) -> None:
         self._network, self._roster, self._urls, self._ask = network, roster, urls, ask
+        self._lease, self._renewal = network.roster_lease_ms, network.roster_lease_ms // 3
+        # When the last round began, and the last in which any group answered.
+        self._tried: Instant | None = None
         self._began: Instant | None = None
-        # Those that have answered since the last round that counted.
-        self._heard: set[int] = set()
+        # The answers since the lease was last renewed, each with when it was asked for.
+        self._heard: dict[int, _Answer] = {}
         self._round: asyncio.Task[None] | None = None
         # For each group, a question that outlived its round. Its answer counts in a later one.
         self._late: dict[int, _Question] = {}
 
     def refresh(self) -> None:
         """Starts a round in the background, if one is due."""
-        if not self._is_within(_REFRESH_AFTER_MS):
+        is_resting = _is_within(self._tried, min(_REST_MS, self._renewal // 2))
+        if not (is_resting or self._roster.is_confirmed_within(self._renewal)):
             self._start()
 
     async def catch_up(self, extracts: Iterable[Extract]) -> None:
         """Makes the roster fit to judge these. Other groups' word on a handover comes first."""
         news = [each.lineage for each in extracts if self._roster.is_news(each.lineage)]
-        if news or not self._is_within(_STALE_AFTER_MS):
+        if news or not self._roster.is_confirmed_within(self._lease):
             await asyncio.wait([self._start()])
-            if not self._is_within(_STALE_AFTER_MS):
-                raise BrokerError("no second group has confirmed who the members are")
+            if not self._roster.is_confirmed_within(self._lease):
+                raise BrokerError({"code": "unavailable", "message": _UNCONFIRMED})
             self._adopt(news)
 
     async def hear_groups(self, anew: bool) -> None:
         """Has some groups answer, unless they have lately and need not `anew`."""
-        if anew:
+        if anew or not _is_within(self._began, _CLOCKS_MS):
             await asyncio.wait([self._start()])
         await self.catch_up(())
 
@@ -80,9 +91,6 @@ class Survey:
             await asyncio.wait([self._round])
         await _end(self._late.values())
 
-    def _is_within(self, milliseconds: int) -> bool:
-        return self._began is not None and self._began.is_within(milliseconds)
-
     def _start(self) -> asyncio.Task[None]:
         if self._round is None or self._round.done():
             self._round = asyncio.create_task(self._run())
@@ -90,46 +98,52 @@ class Survey:
 
     async def _run(self) -> None:
         began, groups = Instant.now(), len(self._network.assets)
-        silent = [group for group in range(groups) if group not in self._heard]
-        witnesses = random.sample(silent, min(_ASKED, len(silent)))
-        needed = 1 if self._heard else min(_NEEDED, max(_CONFIRMING, len(witnesses) - 1))
-        heard = await self._hear(witnesses, needed)
-        self._adopt(extract.lineage for extract in heard)
-        self._heard |= self._present_groups(heard)
-        is_confirmed = len(self._heard) >= min(_CONFIRMING, groups)
-        if is_confirmed and not self._roster.is_confirmed_within(_STORE_EVERY_MS):
-            self._roster.confirm()
+        majority, is_young = groups // 2 + 1, self._roster.is_confirmed_within(self._renewal)
+        heard = {} if is_young else self._present(self._heard)
+        needed = min(_FEW, majority) if is_young else majority
+        silent = [group for group in range(groups) if group not in heard]
+        # After a round in vain it asks them all.
+        asked = min(len(silent), groups if self._late or heard else needed + _SPARES + needed // 8)
+        self._tried, self._heard = began, heard
+        await self._hear(random.sample(silent, asked), needed)
+        self._adopt(answer.extract.lineage for answer in heard.values())
+        self._began = began if heard else self._began
+        if len(present := self._present(heard)) >= majority and not is_young:
+            self._roster.confirm(min(answer.asked for answer in present.values()))
             self._save()
-        if heard and self._roster.is_confirmed_within(_TRUSTED_FOR_MS):
-            self._began, self._heard = began, set()
-            late, self._late = self._late, {}
+        if self._roster.is_confirmed_within(self._renewal):
+            late, self._late, self._heard = self._late, {}, {}
             await _end(late.values())
 
-    async def _hear(self, witnesses: list[int], needed: int) -> list[Extract]:
-        """What is said within one round's time. A slow broker's answer is not thrown away."""
-        earlier, self._late, heard = [*self._late.values()], {}, list[Extract]()
+    async def _hear(self, witnesses: list[int], needed: int) -> None:
+        """Adds what is said within one round's time. A slow broker's answer is not thrown away."""
+        earlier, self._late = [*self._late.values()], {}
         new = [
             _Question(g, Instant.now(), asyncio.create_task(self._in_time(g))) for g in witnesses
         ]
-        asking = [it for it in earlier if it.asked.is_within(_REFRESH_AFTER_MS)] + new
-        unread = {question.answer for question in asking}
+        unread = {question.answer: question for question in earlier + new}
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_SECONDS):
-                    while unread and len(self._present_groups(heard)) < needed:
-                        done, unread = await asyncio.wait(unread, return_when="FIRST_COMPLETED")
-                        heard += (extract for answer in done for extract in answer.result())
-            self._late = {it.group: it for it in reversed(asking) if it.answer in unread}
-            return heard
+                    while unread and len(self._present(self._heard)) < needed:
+                        done, _ = await asyncio.wait(unread, return_when="FIRST_COMPLETED")
+                        for group, asked, answer in map(unread.pop, done):
+                            self._heard.update((group, _Answer(asked, x)) for x in answer.result())
+            self._late = {question.group: question for question in reversed(unread.values())}
         finally:
             await _end(it for it in earlier + new if it not in self._late.values())
 
-    def _present_groups(self, heard: Iterable[Extract]) -> set[int]:
-        return {each.header.group for each in heard if self._is_present(each)}
+    def _present(self, heard: dict[int, _Answer]) -> dict[int, _Answer]:
+        """Those that are fresh, and not known to be from retired keys."""
+        return {
+            group: answer
+            for group, answer in heard.items()
+            if answer.asked.is_within(self._lease) and self._is_present(answer.extract)
+        }
 
     async def _in_time(self, group: int) -> list[Extract]:
         with suppress(TimeoutError):
-            return await asyncio.wait_for(self._question(group), _REFRESH_AFTER_MS / 1000)
+            return await asyncio.wait_for(self._question(group), _QUESTION_MS / 1000)
         return []
 
     async def _question(self, group: int) -> list[Extract]:
@@ -150,9 +164,11 @@ class Survey:
     async def _from_any_broker(self, group: int, known: tuple[bytes, ...]) -> Testimony | None:
         query = {"asset": self._network.assets[group].symbol}
         query |= {"known": ",".join(digest.hex() for digest in known)} if known else {}
+        # Many groups are asked at once in a large network, so their copies must be rarer.
+        gap = _BETWEEN_BROKERS * max(1, len(self._network.assets) // 12)
 
         async def ask(turn: int, url: str) -> Testimony:
-            await asyncio.sleep(turn * _BETWEEN_BROKERS)
+            await asyncio.sleep(turn * gap)
             read = await self._ask(url + "/v1/handovers", query)
             lineages = read.reading(group, r.HandoversQuery(known), r.Handovers).lineages
             if not self._is_present(read.extracts[group]):
@@ -183,6 +199,10 @@ class Survey:
             self._roster.save()
         except OSError as error:
             log.warning("the roster could not be saved: %s", error)
+
+
+def _is_within(instant: Instant | None, milliseconds: int) -> bool:
+    return instant is not None and instant.is_within(milliseconds)
 
 
 async def _end(questions: Iterable[_Question]) -> None:

@@ -28,7 +28,7 @@ impl Options {
             ("depth_interval_ms", &[100, 20, 500]),
         ];
         let lines = timers.map(|(name, choices)| format!("{name} = {}\n", self.pick(choices)));
-        format!("[timings]\n{}", lines.concat())
+        format!("[timings]\nhandover_gap_ms = 0\n{}", lines.concat())
     }
 
     pub fn asset(&mut self) -> String {

@@ -92,7 +92,7 @@ pub async fn check(
     let text = match unseen.is_empty() {
         true => String::new(),
         false => format!(
-            "not checked: whether {} has replaced these signers since, as no other group was reached",
+            "not checked: whether {} has replaced these signers since, as too few groups were reached",
             unseen.join(" or ")
         ),
     };

@@ -94,7 +94,7 @@ impl Network {
 
 #[test]
 fn every_key_changes_and_whoever_was_away_finds_the_groups() {
-    let mut network = Network::found(17411);
+    let mut network = Network::found_without_gap(17411);
     network.start_all();
     network.trade("before");
     (1..).zip(founders()).take(4).for_each(|(host, name)| network.replace(&name, host, [4, 4]));
@@ -118,7 +118,7 @@ fn every_key_changes_and_whoever_was_away_finds_the_groups() {
 
 #[test]
 fn every_address_changes_even_while_a_member_is_down() {
-    let mut network = Network::found(17412);
+    let mut network = Network::found_without_gap(17412);
     network.start_all();
     network.trade("before");
     network.stop("BTC-3", "KILL");
@@ -145,7 +145,7 @@ fn every_address_changes_even_while_a_member_is_down() {
 
 #[test]
 fn retired_keys_deceive_no_newcomer_and_nobody_who_has_seen_a_later_epoch() {
-    let mut network = Network::found(17413);
+    let mut network = Network::found_without_gap(17413);
     network.start_all();
     network.trade("genuine");
     network.ok("statement early.csv --key seller");
@@ -177,7 +177,7 @@ fn retired_keys_deceive_no_newcomer_and_nobody_who_has_seen_a_later_epoch() {
         config.save(&path).unwrap();
         network.start(&format!("old-{name}"), "true");
     }
-    // Only someone whose roster was confirmed within a day, and before the handovers, can be deceived.
+    // This network has no gap between handovers, so a lease from before them still runs.
     let victim = network.newcomer("victim");
     fs::write(network.path("victim.roster.json"), &first_roster).unwrap();
     eventually("the retired peers to answer", || {
@@ -190,7 +190,7 @@ fn retired_keys_deceive_no_newcomer_and_nobody_who_has_seen_a_later_epoch() {
     for who in ["new", "returning"].map(|name| network.newcomer(name)) {
         let read = format!("balances --key seller --asset BTC --broker BTC/0 --timeout 5s {who}");
         let error = network.run(&read).unwrap_err();
-        assert!(error.contains("no second group"), "{error}");
+        assert!(error.contains("members unconfirmed"), "{error}");
     }
 
     for command in ["balances --key seller --asset BTC", &pay("0.4")] {
@@ -247,7 +247,7 @@ fn retired_keys_deceive_no_newcomer_and_nobody_who_has_seen_a_later_epoch() {
 
 #[test]
 fn a_handover_that_would_stop_the_group_waits_and_can_be_withdrawn() {
-    let mut network = Network::found(17415);
+    let mut network = Network::found_without_gap(17415);
     network.start_all();
     network.stop("BTC-3", "KILL");
     let (next, seat) = (network.successor("BTC-2", 12), network.seat("BTC-2"));
@@ -275,7 +275,7 @@ fn a_handover_that_would_stop_the_group_waits_and_can_be_withdrawn() {
 
 #[test]
 fn a_handover_that_would_pause_the_group_needs_an_operators_word() {
-    let mut network = Network::found(17469);
+    let mut network = Network::found_without_gap(17469);
     network.start_all();
     enlarge_btc(&network);
     network.stop("BTC-3", "KILL");
@@ -321,7 +321,7 @@ fn a_retired_founder_is_refused_another_seat(network: &Network) {
 
 #[test]
 fn a_member_moves_to_a_new_address_with_its_key_and_its_disk() {
-    let mut network = Network::found(17416);
+    let mut network = Network::found_without_gap(17416);
     network.start_all();
     network.trade("before");
     network.stop("BTC-0", "TERM");
@@ -356,7 +356,7 @@ fn a_second_unheard_handover_waits_for_the_other_group(network: &mut Network) {
     let refusal = network.approve("BTC-2", "BTC-3").unwrap_err();
     assert!(refusal.contains("know your group's last handover"), "{refusal}");
     let standing = network.ok("member approvals --config BTC-0/node.toml");
-    assert!(standing.contains("waits until half of the other groups"), "{standing}");
+    assert!(standing.contains("waits until over half of the other groups"), "{standing}");
     others.iter().for_each(|name| network.start(name, "true"));
     eventually("the standing approvals to take effect", || {
         let standing = network.run("member approvals --config BTC-0/node.toml").ok()?;

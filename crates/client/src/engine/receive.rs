@@ -322,7 +322,7 @@ impl Core {
             }
             (Purpose::Search(by), reply) => self.search_on((by, group), reply),
             (Purpose::Locks, Reply::Reading(reading, _)) => self.take_locks(group, reading),
-            (Purpose::Survey, Reply::Reading(reading, _)) => self.take_testimony(group, &reading),
+            (Purpose::Survey, Reply::Reading(it, proof)) => self.take_testimony(group, &it, &proof),
             (Purpose::Vouch(height), Reply::Reading(reading, _)) => {
                 self.take_voucher((group, height), &reading);
                 self.vouching.has_news = true;

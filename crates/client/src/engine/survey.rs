@@ -1,31 +1,30 @@
 //! Asks other groups who a group's members are, before believing that group (T3).
 //!
 //! Keys that were retired while this client was away can still sign, and would not mention it. So
-//! no answer is read until several groups have certified the handovers that they have pinned. If fewer
-//! answer, the client goes on only with a roster that two groups have confirmed within a day.
+//! answers are read only under a lease, which over half of the groups give by certifying the handovers
+//! that they have pinned. A client at work renews it long before it ends, and so never waits for it.
 
 use super::Core;
 use super::jobs::{Purpose, Work};
 use super::pace::{MS, SECOND};
+use crate::Proven;
+use harbourline_types::io::Now;
 use harbourline_types::{
-    ActionId, BrokerMessage, CONFIRMING_GROUPS, Digest, GroupId, Handover, Kinship, Micros, Millis,
-    PeerId, Query, ROSTER_TRUSTED_FOR, Reading, Reason, Record, Roster, Seat, codec,
-    lineage_digest,
+    ActionId, BrokerMessage, Digest, GroupId, Handover, Kinship, Micros, Millis, PeerId, Query,
+    Reading, Reason, Record, Roster, Seat, SignedHeader, Warrant, codec, lineage_digest,
 };
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-/// Groups that are asked, and how many of them must answer.
-const ASKED: usize = 5;
-const NEEDED: usize = 3;
-/// The brokers may be the retired keys themselves. So while answers are lacking, the client dials
-/// a member of a silent group after each gap. Groups that are out of reach cost all the gaps.
+/// A few more groups are asked than must answer: this many, and one for each so many that must.
+const SPARES: usize = 2;
+const SPARE_FOR_EACH: usize = 8;
+/// While answers are lacking, the client asks every silent group after each gap, and dials a member of
+/// one, since its brokers may be the retired keys themselves. After the first few the gaps are longer.
 const VISITS: usize = 10;
 const VISIT_GAP: Micros = 200 * MS;
-/// A client at work asks again this often. After the longer time it believes nothing until it has.
-const REFRESH_AFTER: Micros = 60 * SECOND;
-const STALE_AFTER: Micros = 600 * SECOND;
-/// A confirmation is stored again once it has moved on by this much.
-const STORE_EVERY: Millis = 3_600_000;
+const GAP_WHILE_WAITING: Micros = SECOND;
+const GAP_UNDER_LEASE: Micros = 10 * SECOND;
 /// Messages that may wait for the survey, and their encoded bytes. Others are dropped, and their jobs
 /// are sent again.
 const MOST_HELD: usize = 4096;
@@ -34,96 +33,106 @@ const MOST_HELD_BYTES: usize = 64 << 20;
 #[derive(Default)]
 pub struct Survey {
     round: Option<Round>,
-    /// When the last round ended, by both clocks, since only the wall clock runs during a suspend.
-    ended: Option<(Micros, u64)>,
-    /// The groups that have answered in the last round.
-    heard: Vec<GroupId>,
     /// What no witness can overrule: the roster on disk, or as the last round left it.
     pub settled: Roster,
-    /// When the roster was last confirmed, by the wall clock and to within `STORE_EVERY`.
+    /// When the round began that last confirmed the roster, by the wall clock.
     pub confirmed_at: Option<Millis>,
+    /// The same by the monotonic clock, if that was in this run. Only the wall clock runs during a
+    /// suspend, and only this one is never set back.
+    confirmed_since: Option<Micros>,
+    /// The groups that answered in that round, unless a caller has asked for a new one.
+    witnesses: Option<Vec<GroupId>>,
+    is_wanted: bool,
     held: Vec<(PeerId, BrokerMessage)>,
     held_bytes: usize,
 }
 
 struct Round {
+    began: Now,
     /// The job that asks each group that has yet to answer, and the lineages that it has shown.
     asking: BTreeMap<GroupId, (u64, Vec<Digest>)>,
-    needed: usize,
+    /// The header under which each of the others has answered.
+    heard: BTreeMap<GroupId, Arc<SignedHeader>>,
     visits: usize,
     /// Set while some broker is ready.
     visit_at: Option<Micros>,
-    holds_answers: bool,
 }
 
 impl Survey {
     pub fn next_wake(&self) -> Option<Micros> {
         self.round.as_ref()?.visit_at
     }
+
+    fn age(&self, now: Now) -> Millis {
+        let by_wall = self.confirmed_at.and_then(|at| now.wall.checked_sub(at));
+        match self.confirmed_since {
+            Some(since) => by_wall.unwrap_or(0).max(now.monotonic.saturating_sub(since) / MS),
+            None => by_wall.unwrap_or(Millis::MAX),
+        }
+    }
 }
 
 impl Core {
-    /// The groups that last vouched for this client's roster; `None` until they have been asked.
+    /// The groups that have last confirmed this client's roster; `None` until some have in this run.
     pub fn witnesses(&self) -> Option<&[GroupId]> {
-        self.survey.ended.filter(|_| !self.is_surveying()).map(|_| &self.survey.heard[..])
+        self.survey.witnesses.as_deref().filter(|_| !self.is_surveying())
     }
 
-    /// Whether `group` has answered in the last survey, or the one under way.
+    /// Asks the groups now, however young the lease is.
+    pub fn survey_afresh(&mut self) {
+        (self.survey.witnesses, self.survey.is_wanted) = (None, true);
+    }
+
+    /// Whether `group` has answered in the survey that is under way.
     pub fn has_heard(&self, group: GroupId) -> bool {
-        self.survey.heard.contains(&group)
+        self.survey.round.as_ref().is_some_and(|round| round.heard.contains_key(&group))
     }
 
-    /// Whether answers wait because no second group has confirmed who the members are.
+    /// Whether answers wait because some groups answer, but too few to confirm who the members are.
     pub fn lacks_witnesses(&self) -> bool {
-        self.is_surveying()
-            && self.survey.heard.len() == 1
-            && !self.is_confirmed_within(ROSTER_TRUSTED_FOR)
+        self.is_surveying() && self.survey.round.as_ref().is_some_and(|it| !it.heard.is_empty())
     }
 
-    fn is_confirmed_within(&self, span: Millis) -> bool {
-        self.survey.confirmed_at.is_some_and(|at| self.now.wall.abs_diff(at) < span)
-    }
-
-    /// Whether nothing but the survey's own answers may be believed yet.
+    /// Whether it has no lease, so that nothing but the survey's own answers may be believed.
     pub(super) fn is_surveying(&self) -> bool {
-        self.survey.round.as_ref().is_some_and(|round| round.holds_answers)
+        self.survey.age(self.now) >= self.genesis.roster_lease()
     }
 
     /// Runs before the inbox is read, and keeps from it all that must wait.
     pub(super) fn tend_survey(&mut self) {
-        if self.survey.round.is_none() {
-            self.begin_survey();
-        }
+        self.begin_survey();
         if self.is_surveying() {
             std::mem::take(&mut self.inbox)
                 .into_iter()
                 .for_each(|(peer, message)| self.hold(peer, message));
         }
-        let Some(round) = &mut self.survey.round else { return };
-        let (now, has_broker) = (self.now.monotonic, self.pool.iter().any(|(_, b)| b.is_ready()));
-        round.visit_at = has_broker.then(|| round.visit_at.unwrap_or(now + VISIT_GAP));
-        if round.visit_at.is_some_and(|at| at <= now) {
-            let silent = round.asking.len().max(1);
-            if let Some(group) = round.asking.keys().nth(round.visits % silent) {
-                self.pool.visit(PeerId::new(*group, Seat::wrapping(round.visits / silent)), now);
-            }
-            (round.visits, round.visit_at) = (round.visits + 1, Some(now + VISIT_GAP));
-        }
-        if round.needed == 0 || round.visits == VISITS {
-            round.asking.values().for_each(|(job, _)| drop(self.jobs.remove(*job)));
-            if self.survey.heard.len() < CONFIRMING_GROUPS.min(self.genesis.assets.len()) {
-                if !self.is_confirmed_within(ROSTER_TRUSTED_FOR) {
-                    return self.ask_witnesses(true);
-                }
-            } else if !self.is_confirmed_within(STORE_EVERY) {
-                (self.survey.confirmed_at, self.roster_has_news) = (Some(self.now.wall), true);
-            }
-            (self.survey.round, self.survey.ended) = (None, Some((now, self.now.wall)));
-            self.survey.settled = self.roster.clone();
-            self.inbox.append(&mut self.survey.held);
+        self.begin_survey();
+        self.press_silent_groups();
+        if !self.is_surveying() && !self.survey.held.is_empty() {
+            self.inbox.splice(..0, self.survey.held.drain(..));
             self.survey.held_bytes = 0;
-            self.resend_those_without_locks();
         }
+    }
+
+    fn press_silent_groups(&mut self) {
+        let has_broker = self.pool.iter().any(|(_, broker)| broker.is_ready());
+        let (now, is_waiting) = (self.now.monotonic, self.is_surveying());
+        let Some(round) = &mut self.survey.round else { return };
+        let gap = match is_waiting {
+            _ if round.visits < VISITS => VISIT_GAP,
+            true => GAP_WHILE_WAITING,
+            false => GAP_UNDER_LEASE.min(self.genesis.roster_renewal() * MS),
+        };
+        round.visit_at = has_broker.then(|| round.visit_at.unwrap_or(Micros::MAX).min(now + gap));
+        if round.visit_at.is_none_or(|at| at > now) {
+            return;
+        }
+        let silent = round.asking.len().max(1);
+        if let Some(group) = round.asking.keys().nth(round.visits % silent) {
+            self.pool.visit(PeerId::new(*group, Seat::wrapping(round.visits / silent)), now);
+        }
+        (round.visits, round.visit_at) = (round.visits + 1, Some(now + gap));
+        self.ask_witnesses(self.genesis.groups());
     }
 
     /// Takes from a message only what the survey needs, and keeps the rest for later.
@@ -164,35 +173,34 @@ impl Core {
         job.is_some_and(|job| matches!(job.work, Work::Read(_, Purpose::Survey)))
     }
 
-    /// A client beside its own peer takes that peer's word.
     fn begin_survey(&mut self) {
-        let age = self.survey.ended.map_or(Micros::MAX, |(monotonic, wall)| {
-            let by_wall = self.now.wall.saturating_sub(wall).saturating_mul(1000);
-            by_wall.max(self.now.monotonic - monotonic)
-        });
-        let is_at_work = self.survey.ended.is_none() || self.jobs.len() + self.actions.len() > 0;
-        if age < REFRESH_AFTER || !is_at_work || self.config.local.is_some() {
+        let Survey { round, confirmed_at, is_wanted, held, .. } = &self.survey;
+        let is_at_work = confirmed_at.is_none() || self.jobs.len() + self.actions.len() > 0;
+        let has_news = |it: &BrokerMessage| matches!(it, BrokerMessage::Extracts(_));
+        let is_needed = || is_at_work || self.inbox.iter().chain(held).any(|(_, it)| has_news(it));
+        let is_due = self.survey.age(self.now) >= self.genesis.roster_renewal();
+        if round.is_some() || !(*is_wanted || is_due && is_needed()) {
             return;
         }
-        self.survey.heard.clear();
-        self.ask_witnesses(age >= STALE_AFTER);
+        let (asking, heard) = Default::default();
+        self.survey.round =
+            Some(Round { began: self.now, asking, heard, visits: 0, visit_at: None });
+        self.survey.is_wanted = false;
+        let (groups, needed) = (self.genesis.assets.len(), self.genesis.confirming_groups());
+        let first = self.random.number() as usize % groups;
+        let all = (first..first + groups).map(|group| GroupId((group % groups) as u16));
+        self.ask_witnesses(all.take(needed + SPARES + needed / SPARE_FOR_EACH));
     }
 
-    /// Starts a round with groups that have not been heard. One that follows a round in vain needs
-    /// only as many as confirm the roster.
-    fn ask_witnesses(&mut self, holds_answers: bool) {
-        let (groups, heard) = (self.genesis.assets.len(), self.survey.heard.clone());
-        let (first, asked) = (self.random.number() as usize % groups, ASKED.min(groups));
-        let needed = match self.survey.round {
-            None => NEEDED.min(asked.saturating_sub(1).max(CONFIRMING_GROUPS)).min(asked),
-            Some(_) => CONFIRMING_GROUPS.min(groups) - heard.len(),
-        };
-        let all = (first..first + groups).map(|group| GroupId((group % groups) as u16));
-        let witnesses = all.filter(|group| !heard.contains(group)).take(asked);
-        let asking = witnesses.map(|group| (group, (self.ask_witness(group, &[]), Vec::new())));
-        let asking = asking.collect();
-        let visit_at = self.survey.round.as_ref().and_then(|round| round.visit_at);
-        self.survey.round = Some(Round { asking, needed, visits: 0, visit_at, holds_answers });
+    /// Asks those of `groups` that have not answered, and have no question on its way.
+    fn ask_witnesses(&mut self, groups: impl Iterator<Item = GroupId>) {
+        let Some(mut round) = self.survey.round.take() else { return };
+        for group in groups.filter(|group| !round.heard.contains_key(group)) {
+            if round.asking.get(&group).is_none_or(|(job, _)| !self.jobs.table.contains_key(job)) {
+                round.asking.insert(group, (self.ask_witness(group, &[]), Vec::new()));
+            }
+        }
+        self.survey.round = Some(round);
     }
 
     fn ask_witness(&mut self, group: GroupId, shown: &[Digest]) -> u64 {
@@ -201,7 +209,7 @@ impl Core {
     }
 
     /// A reading may have been cut short, so a witness that had news is asked again.
-    pub(super) fn take_testimony(&mut self, group: GroupId, reading: &Reading) {
+    pub(super) fn take_testimony(&mut self, group: GroupId, reading: &Reading, proof: &Proven) {
         let asked = self.survey.round.as_mut().and_then(|round| round.asking.remove(&group));
         let Some((_, mut shown)) = asked else { return };
         let lineages = if let Reading::Handovers(all) = reading { &all[..] } else { &[] };
@@ -212,11 +220,25 @@ impl Core {
         let Some(round) = &mut self.survey.round else { return };
         match again {
             Some(job) => drop(round.asking.insert(group, (job, shown))),
-            None => {
-                round.needed = round.needed.saturating_sub(1);
-                self.survey.heard.push(group);
-            }
+            None => drop(round.heard.insert(group, proof.extract().header.clone())),
         }
+        // What one group has pinned may show that retired keys have answered for another.
+        round.heard.retain(|_, it| self.roster.warrant(&self.genesis, it) == Warrant::Present);
+        if round.heard.len() >= self.genesis.confirming_groups() {
+            self.renew_lease();
+        }
+    }
+
+    fn renew_lease(&mut self) {
+        let Some(Round { began, asking, heard, .. }) = self.survey.round.take() else { return };
+        asking.values().for_each(|(job, _)| drop(self.jobs.remove(*job)));
+        let survey = &mut self.survey;
+        (survey.confirmed_at, survey.confirmed_since) = (Some(began.wall), Some(began.monotonic));
+        survey.witnesses = (!survey.is_wanted).then(|| heard.into_keys().collect());
+        (survey.settled, self.roster_has_news) = (self.roster.clone(), true);
+        // A round that has taken very long gives no lease, and the next must start at once.
+        self.survey.is_wanted |= self.is_surveying();
+        self.resend_those_without_locks();
     }
 
     /// What another group has pinned overrules what a mere broker has just said.

@@ -139,9 +139,9 @@ mod tests {
             }
             _ => None,
         };
-        let local = Some((broker, genesis.member(broker).unwrap().clone()));
-        let config = Config { brokers: vec![broker], roam: false, local, ..Config::default() };
+        let config = Config { brokers: vec![broker], roam: false, ..Config::default() };
         let (mut core, now) = (Core::new(genesis.clone(), config, [1; 32]), Now::default());
+        core.recall(&Roster::default(), Some(now.wall));
         let fetch = Fetch { group, height: 1, select: Select::Records(vec![0]) };
         core.fetch(now, fetch, Options::default()).unwrap();
         let mut out = Vec::new();

@@ -102,8 +102,8 @@ pub enum Error {
     Timeout,
     /// As `Timeout`, when the answers that came may be from retired keys (T3).
     #[error(
-        "only one group answers, and no second group has confirmed who its members are within a \
-         day; name a peer of another group (--peer), or get a newer roster file"
+        "members unconfirmed: no more than half of the groups answer, so those that do may be keys \
+         that have been retired; name a peer that reaches more groups (--peer), or try again later"
     )]
     Unconfirmed,
     /// As `Timeout`, when the peers that were reached cannot be talked to.

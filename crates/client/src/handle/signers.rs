@@ -12,9 +12,11 @@ const GAP: Duration = Duration::from_millis(5);
 const AT_ONCE: usize = 64;
 
 impl Client {
-    /// The known handovers once other groups have been asked, and those that answered.
+    /// The known handovers once the groups have been asked afresh, and those that confirmed them.
+    /// There are none if too few have answered in time.
     pub async fn survey(&self) -> Result<(Roster, Vec<GroupId>), Error> {
         let deadline = Instant::now() + self.read_timeout;
+        self.call(|hub| hub.driver.core().survey_afresh()).await?;
         loop {
             let look = |hub: &mut super::Hub| {
                 let core = hub.driver.core();

@@ -90,14 +90,20 @@ impl Election {
         self.present_at = Default::default();
     }
 
-    /// Notes an answer to the roll call. Returns whether that has led to a choice.
-    pub fn attend(&mut self, committee: &Committee, seat: Seat, now: Millis) -> bool {
+    /// Notes an answer to the roll call. Returns whether that has led to a choice, among those
+    /// that are due.
+    pub fn attend(
+        &mut self,
+        committee: &Committee,
+        (seat, now): (Seat, Millis),
+        is_due: impl Fn(&Replacement) -> bool,
+    ) -> bool {
         if self.present_at[seat.index()].replace(now) == Some(now) || self.chosen.is_some() {
             return false;
         }
         let workable = self.approved().filter(|each| self.working_after(each, now) >= QUORUM);
         let mut next = workable.map(|each| replacement(committee, each.seat, &each.member));
-        self.chosen = next.find(|replacement| committee.admits(replacement));
+        self.chosen = next.find(|replacement| committee.admits(replacement) && is_due(replacement));
         self.chosen.is_some()
     }
 

@@ -2,6 +2,7 @@
 
 mod disclosure;
 mod election;
+mod gap;
 mod inquiries;
 mod rows;
 mod succession;
@@ -10,10 +11,11 @@ mod tidings;
 use crate::context::Context;
 pub use disclosure::Disclosures;
 use election::Election;
+use gap::Gap;
 use harbourline_types::{
-    Approval, Candidates, Digest, Genesis, GroupId, Handover, Height, Kinship, Membership, Millis,
-    Output, Reading, Replacement, Roster, SEATS, Seat, SignedHeader, Warrant, codec, group_of,
-    lineage_digest,
+    Approval, Candidate, Candidates, Digest, Genesis, GroupId, Handover, Height, Kinship,
+    Membership, Millis, Output, Reading, Replacement, Roster, SEATS, Seat, SignedHeader, Warrant,
+    codec, group_of, lineage_digest,
 };
 use inquiries::Inquiries;
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,7 @@ const READING_BYTES: usize = 64 << 10;
 pub struct Members {
     pub(crate) succession: Succession,
     election: Election,
+    gap: Gap,
     /// The other groups' handovers.
     pinned: Roster,
     pub(crate) inquiries: Inquiries,
@@ -65,6 +68,15 @@ impl Members {
     /// have pinned the last handover (T5).
     pub fn awaits_others(&self) -> bool {
         self.awaits_others
+    }
+
+    /// The group time before which `candidate` is not chosen, once the others have pinned the last
+    /// handover (T5).
+    pub fn gap_ends(&self, genesis: &Genesis, group: GroupId, candidate: &Candidate) -> Millis {
+        let (lineage, Candidate { seat, member, .. }) =
+            (self.succession.lineage(), candidate.clone());
+        let next = Replacement { group, epoch: lineage.len() as u32 + 1, seat, member };
+        self.gap.ends_for(genesis, lineage, &next)
     }
 
     /// Whether members should say that they are present.
@@ -108,7 +120,16 @@ impl Members {
         self.pinned.lineages().chain([own]).for_each(|lineage| cx.engine.pin(lineage));
         if !own.is_empty() {
             let send = || Tidings::send(&mut cx.engine, cx.group, out);
-            self.awaits_others = !self.tidings.get_or_insert_with(send).are_heard(&cx.engine);
+            self.tidings.get_or_insert_with(send);
+        }
+        self.note_pins(cx, out.time());
+    }
+
+    fn note_pins(&mut self, cx: &Context, now: Millis) {
+        let Some(tidings) = &self.tidings else { return };
+        self.awaits_others = !tidings.are_heard(&cx.genesis, &cx.engine);
+        if !self.awaits_others {
+            self.gap.heard(now);
         }
     }
 
@@ -149,7 +170,9 @@ impl Members {
             Membership::Present if self.awaits_others => {}
             Membership::Present => {
                 let committee = self.succession.committee(genesis, group);
-                self.revision += u64::from(self.election.attend(committee, author, out.time()));
+                let (gap, now) = (&self.gap, out.time());
+                let is_due = |next: &_| gap.ends_for(genesis, committee.lineage(), next) <= now;
+                self.revision += u64::from(self.election.attend(committee, (author, now), is_due));
             }
             Membership::Lineage(lineage) => self.pin(group, lineage),
             Membership::Disclosure(word) => {
@@ -174,12 +197,14 @@ impl Members {
     }
 
     /// Ends the commit, with the handover that it decided if there is one.
-    pub(crate) fn conclude(&mut self, out: &mut Output) {
+    pub(crate) fn conclude(&mut self, cx: &Context, out: &mut Output) {
+        self.note_pins(cx, out.time());
         self.checks = Default::default();
         self.inquiries.expire(out);
         if let Some(replacement) = self.succession.conclude(out) {
             self.disclosures.set(replacement.seat, &Default::default());
             self.election.begin_epoch(replacement);
+            self.gap.handed_over(&cx.genesis, self.succession.lineage());
             self.tidings = None;
             self.revision += 1;
         }

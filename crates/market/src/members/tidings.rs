@@ -1,7 +1,7 @@
 //! Whether the other groups know this group's present members. Newcomers learn them there (T3, T5).
 
 use harbourline_commit::Engine;
-use harbourline_types::{GroupId, Output};
+use harbourline_types::{Genesis, GroupId, Output};
 use serde::{Deserialize, Serialize};
 
 /// One message to each other group under this epoch's header. A group pins a header's handovers
@@ -16,10 +16,10 @@ impl Tidings {
         Tidings(others.map(|to| (to, engine.ping(to, out))).collect())
     }
 
-    /// Whether half of the other groups have them. All would let one dead group stop every
-    /// handover, and one could be on the same side of a cut.
-    pub fn are_heard(&self, engine: &Engine) -> bool {
+    /// Whether over half of the other groups have them. All would let one dead group stop every
+    /// handover.
+    pub fn are_heard(&self, genesis: &Genesis, engine: &Engine) -> bool {
         let heard = self.0.iter().filter(|(group, sequence)| engine.acked(*group) >= *sequence);
-        2 * heard.count() >= self.0.len()
+        heard.count() >= genesis.pinning_groups()
     }
 }

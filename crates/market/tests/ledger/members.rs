@@ -168,6 +168,7 @@ fn of_two_replacements_at_once_each_keeps_the_approvals_of_those_who_stay() {
     assert_eq!(ledger.approvers(), [(0, vec![3]), (3, vec![0, 1, 3])]);
     ledger.keys[2] = newcomer(2, 1).0;
     ledger.hear_other();
+    ledger.now += USUAL_HANDOVER_GAP;
     assert_eq!(ledger.run(&[0, 1, 3]), None, "the first newcomer is not running yet");
     assert_eq!(ledger.run(&[0, 1, 2, 3]), Some(3));
 }
@@ -180,8 +181,39 @@ fn seats_that_were_approved_together_change_hands_only_as_the_other_group_hears_
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
     ledger.keys[2] = newcomer(2, 1).0;
     assert_eq!(ledger.run(&[0, 1, 2, 3]), None);
+    ledger.now += USUAL_HANDOVER_GAP;
+    assert_eq!(ledger.run(&[0, 1, 2, 3]), None);
     ledger.hear_other();
+    ledger.now += USUAL_HANDOVER_GAP - 1_000;
+    assert_eq!(ledger.run(&[0, 1, 2, 3]), None, "a lease from before the first may still run");
+    ledger.now += 1_000;
     assert_eq!(ledger.run(&[0, 1, 2, 3]), Some(3));
+}
+
+#[test]
+fn a_newcomer_that_fails_and_a_member_that_moves_wait_for_no_gap_and_shorten_none() {
+    let mut ledger = Ledger::new();
+    for generation in [1, 2] {
+        ledger.approve(&[0, 1, 2], (3, generation));
+        assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+        ledger.hear_other();
+    }
+    ledger.keys[3] = newcomer(3, 2).0;
+    ledger.now += USUAL_HANDOVER_GAP / 2;
+    let moved = Member { key: ledger.keys[1].public(), ..newcomer(1, 1).1 };
+    for by in [0, 2, 3] {
+        let Membership::Consent(last) = ledger.consent(by, (1, 0), false) else { panic!() };
+        let (sequence, candidate) = (last.consent.sequence + 1, Some(moved.clone()));
+        let consent = Consent { sequence, candidate, ..last.consent };
+        let signed = consent.sign(ledger.origin.genesis.id(), &ledger.keys[usize::from(by)]);
+        ledger.say(0, Membership::Consent(signed.into()));
+    }
+    assert_eq!(ledger.run(&[0, 2, 3]), Some(1));
+    ledger.hear_other();
+    ledger.approve(&[0, 2, 3], (1, 1));
+    assert_eq!(ledger.run(&[0, 2, 3]), None);
+    ledger.now += USUAL_HANDOVER_GAP / 2;
+    assert_eq!(ledger.run(&[0, 2, 3]), Some(1));
 }
 
 /// A group whose first handover was heard, and that has then been cut off and had a second.
@@ -207,27 +239,9 @@ fn a_group_that_is_cut_off_can_replace_one_member() {
 fn known_issue_a_group_that_is_cut_off_cannot_replace_a_second_member() {
     let mut ledger = cut_off_after_a_handover();
     ledger.keys[3] = newcomer(3, 2).0;
+    ledger.now += USUAL_HANDOVER_GAP;
     ledger.approve(&[0, 1, 3], (2, 1));
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2), "no second handover");
-}
-
-/// The other half of the groups had heard, so both were allowed (journal/bugs/panel-kb2-*).
-#[test]
-#[should_panic(expected = "retired keys pass")]
-fn known_issue_groups_that_have_missed_two_handovers_vouch_for_retired_keys() {
-    let mut ledger = Ledger::new();
-    let genesis = ledger.origin.genesis.clone();
-    let mut real = Succession::new(&genesis, OTHER);
-    let retired = real.certify((1, 1), Digest::ZERO, &[Record::Gone(Vec::new())]).stored.header;
-    (0..2).for_each(|seat| real.replace(Seat(seat), 1));
-    let [Reading::Handovers(told)] = &ledger.read(Query::Handovers(Vec::new()))[..] else {
-        panic!()
-    };
-    let (mut newcomer, mut informed) = (Roster::default(), Roster::default());
-    told.iter().for_each(|lineage| newcomer.set(lineage));
-    informed.set(real.lineage());
-    let [seen, truth] = [newcomer, informed].map(|roster| roster.warrant(&genesis, &retired));
-    assert_eq!(seen, truth, "retired keys pass");
 }
 
 #[test]

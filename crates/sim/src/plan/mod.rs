@@ -61,6 +61,7 @@ impl Plan {
     /// A network with nothing to do.
     pub fn idle(seed: u64, groups: u16, conditions: Conditions) -> Plan {
         let (genesis, opening) = fixture::small_network(groups, TRADERS, 1_000_000);
+        let genesis = fixture::with_handover_gap(&genesis, 0);
         Plan {
             seed,
             network: Network { genesis, opening },

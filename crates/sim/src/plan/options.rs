@@ -71,5 +71,6 @@ fn timings(rng: &mut Rng) -> Timings {
         claim_wait_ms: pick(rng, &[800, 1_000]),
         retry_for_ms: pick(rng, &[2_500, 3_000, 4_000]),
         depth_interval_ms: pick(rng, &[1, 100, 1_000]),
+        handover_gap_ms: Some(0),
     }
 }

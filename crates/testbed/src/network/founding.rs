@@ -99,6 +99,8 @@ pub fn found(
     file.assets.iter_mut().for_each(|asset| asset.reserve = reserve);
     let delays = setup.markets.iter().filter_map(|it| Some((it.name.clone(), it.cancel_delay_ms?)));
     file.cancel_delays = delays.collect();
+    // Its keys are no secret, and whoever tries handovers should not have to wait.
+    file.timings.handover_gap_ms = Some(0);
     let genesis = Genesis::new(file)?;
     fs::write(dir.join(GENESIS_FILE), genesis.to_json())?;
     fs::write(dir.join(OPENING_FILE), codec::encode(opening))?;

@@ -1,21 +1,13 @@
 //! What someone knows of every group's handovers, and what a signed header is worth in that light.
 
 use crate::{
-    Digest, Genesis, GroupId, Handover, Member, Millis, PeerId, Replacement, SignedHeader,
-    Verifier, codec,
+    Digest, Genesis, GroupId, Handover, Member, PeerId, Replacement, SignedHeader, Verifier, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Signers of a header who must still hold their seats for one of them to be honest.
 const PRESENT_SIGNERS: usize = 2;
-
-/// A roster is confirmed once this many groups have said what they have pinned, since each group
-/// then has another's word for its members (T3).
-pub const CONFIRMING_GROUPS: usize = 2;
-/// A confirmed roster is gone by for this long while too few groups answer, so that a trader can
-/// still work in a partition. Journal 181 weighs that against the risk.
-pub const ROSTER_TRUSTED_FOR: Millis = 24 * 3_600_000;
 
 /// The lineage of each group that has left its first epoch. It is only ever extended (T1).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
