@@ -21,6 +21,7 @@ from harbourline.evidence import merkle_root
 from harbourline.network import Domain
 from harbourline.passes import Pass, Passes
 from harbourline.postcard import decode, encode
+from harbourline.questions import OfCommit, OfRead
 from harbourline.steps import Decided, Fill, FillId
 from harbourline.transport import BrokerError, Transport
 
@@ -154,8 +155,10 @@ def test_one_wrong_group_of_two_does_not_date_a_pass(dev: Dev, wrong_by: int) ->
     passes, now = Passes(dev.network, Transport(), (hl.Key.generate(), None), None), Instant.now()
     passes.clocks.answered(0, now.wall, now)
     passes.clocks.answered(1, now.wall + wrong_by, now)
-    until = decode(Pass, bytes.fromhex(passes._sign(0))).leave.until
-    assert abs(until - now.wall - 1_200_000) < 60_000
+    until = decode(Pass, bytes.fromhex(passes._sign(0, OfCommit(0, 1)))).leave.until
+    assert abs(until - now.wall - 120_000) < 60_000
+    until = decode(Pass, bytes.fromhex(passes._sign(0, OfRead((0, 1), bytes(32))))).leave.until
+    assert 60_000 < until - now.wall < 1_380_000
 
 
 async def test_two_brokers_that_call_a_group_unreachable_keep_no_cancel_from_the_others(

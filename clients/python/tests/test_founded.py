@@ -22,7 +22,7 @@ from liar import Liar, holding
 
 import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline import wire
+from harbourline import streams, wire
 from harbourline.ccxt.named_edits import NamedEdits
 from harbourline.lives import PublicLife
 from harbourline.postcard import encode
@@ -189,6 +189,44 @@ async def test_a_broker_that_drops_the_pass_does_not_make_an_owners_proof_public
     liar.instead[f"/proofs/limit/{offer.id}"] = anonymously
     assert not (await owner.prove("limit", offer.id)).is_public
     assert any(answer.get("public") for answer in liar.seen)
+
+
+async def test_a_calls_pass_lets_its_broker_ask_nothing_else(
+    dev: Founded, trader: NewTrader, liar: Liar
+) -> None:
+    owner, shown = await trader([liar.url]), dict[str, dict[str, str]]()
+
+    async def keep_the_pass(request: web.Request) -> web.Response:
+        shown[request.path_qs] = {"Authorization": request.headers["Authorization"]}
+        return await liar.relay(request)
+
+    async def is_served(path: str, headers: dict[str, str]) -> bool:
+        async with liar.session.get(liar.honest + path, headers=headers) as answer:
+            return answer.status != 403
+
+    liar.instead = dict.fromkeys(["/balances", "/orders", "/history", "/keys"], keep_the_pass)
+    await owner.fetch_balance(["BTC", "GOLD"])
+    await owner.fetch_trading_keys(["EUR"])
+    assert [change async for change in owner.fetch_history("BTC")]
+    await owner.transfer("BTC", 1, hl.Key.generate().public)
+    others = [f"/v1/balances?accounts={owner.account}&assets=EUR,BTC"]
+    others += [f"/v1/accounts/{owner.account}/history?asset={it}" for it in ("BTC", "EUR")]
+    assert len(shown) == 4
+    for own, headers in shown.items():
+        assert [it for it in [*shown, *others] if await is_served(it, headers)] == [own]
+
+
+async def test_a_stream_outlasts_its_pass_with_no_gap(
+    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(streams, "_RENEWED_AFTER", 0.2)
+    owner, payee = await trader(), hl.Key.generate().public
+    async with aclosing(owner.watch_balance("BTC")) as balances, asyncio.timeout(60):
+        first, ranking = (await anext(balances)).sequence, list(owner._brokers.urls)
+        for later in range(1, 9):
+            await asyncio.gather(owner.transfer("BTC", "0.1", payee), asyncio.sleep(0.1))
+            assert (await anext(balances)).sequence == first + later
+    assert owner._brokers.urls[-1] == ranking[-1], "no broker is blamed for a renewal"
 
 
 async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader) -> None:

@@ -1,6 +1,7 @@
 """When a pass ends."""
 
 import asyncio
+from collections.abc import Sequence
 from unittest.mock import AsyncMock
 
 from conftest import Dev
@@ -17,12 +18,13 @@ async def test_a_refused_pass_is_followed_by_one_that_new_answers_date(dev: Dev)
     began = Instant.now()
     later = began.wall + 25 * MINUTE
 
-    async def hear_groups(anew: bool) -> None:
-        if anew:  # The other groups are not among those that answer.
+    async def hear_groups(_url: str, doubted: Sequence[int]) -> None:
+        if doubted:  # The other groups are not among those that answer.
             passes.clocks.answered(0, later, Instant.now())
 
     async def ends() -> int:
-        return decode(Pass, bytes.fromhex(await passes.for_broker("url"))).leave.until
+        shown = await passes.for_call("url", "records/0-1-0", {})
+        return decode(Pass, bytes.fromhex(shown)).leave.until
 
     transport = AsyncMock(**{"call.return_value": {"broker": 0}})
     passes = Passes(dev.network, transport, (hl.Key.generate(), None), hear_groups)

@@ -224,7 +224,7 @@ fn keys_transfers_and_mistakes() {
         dev.json("alice", &format!("key revoke {dave} --asset BTC"))["status"],
         "not_granted"
     );
-    dev.fails("alice", &format!("key revoke {alice}"), "own key always signs");
+    dev.fails("alice", &format!("key grant {alice}"), "own key always signs");
     dev.fails("alice", &format!("key grant {dave} --view-only --asset EUR"), "revoke it first");
     let granted = ["EUR", "GOLD"].map(|asset| {
         json!({ "asset": asset, "key": dave, "may": "trade", "transferred_today": null, "expires": null })

@@ -73,6 +73,12 @@ impl Exchange {
             || self.accounts.settings_of(account).is_some_and(|it| it.lets_read(key, now))
     }
 
+    /// Whether the key that signed `leave` has since withdrawn its passes here (A2).
+    pub fn has_withdrawn(&self, leave: &harbourline_types::Leave) -> bool {
+        let withdrawal = self.accounts.settings_of(&leave.key).and_then(|it| it.passes_withdrawn);
+        withdrawal.is_some_and(|it| leave.is_ended_by(self.cx.group, it))
+    }
+
     pub(crate) fn desk(&mut self) -> Desk<'_> {
         let Exchange { cx, accounts, actions, offers, takers, purges, claims, tops, feeds, .. } =
             self;

@@ -1,7 +1,7 @@
 //! The custodian's gate: who is served which account, and which records of history (A).
 //!
-//! Orders never come this way. An owner's read is judged by its pass alone. That of a granted key
-//! needs the ledger, and waits for a moment at which the ledger is not at work.
+//! Orders never come this way. An owner's pass for one question is judged alone. A lasting one, or that
+//! of a granted key, needs the ledger, and waits for a moment at which the ledger is not at work.
 
 use crate::history::search::Foreign;
 use crate::outbox::Asker;
@@ -9,9 +9,10 @@ use crate::outbox::links::Priority;
 use crate::peer::Peer;
 use crate::routing::pairing::serves_from_commits;
 use crate::wire::{PeerMessage, PrivateRead};
+use harbourline_market::Exchange;
 use harbourline_types::{
-    Account, Credentials, Disclosure, Extract, Fetch, Input, Micros, Pass, PeerId, Query, Reason,
-    Record, Scope, Seat, Select, Sight,
+    Account, Asked, Credentials, Disclosure, Extract, Fetch, Input, Leave, Micros, Millis, Pass,
+    PeerId, Query, Reason, Record, Seat, Select, Sight,
 };
 
 /// Questions that may wait for the ledger. More are turned away as an overload.
@@ -26,7 +27,8 @@ enum Question {
 
 /// Whose grants a question needs.
 enum Grantors {
-    All(Vec<Account>),
+    /// With the pass, which may have been withdrawn.
+    All(Vec<Account>, Leave),
     /// It is served as the first of these that has granted the key.
     Any(Vec<Account>),
 }
@@ -40,10 +42,12 @@ struct Waiting {
 }
 
 impl Waiting {
-    fn is_granted(&mut self, may_read: impl Fn(&Account, &Account) -> bool) -> bool {
-        let has_granted = |account: &Account| may_read(account, &self.key);
+    fn is_granted(&mut self, ledger: &Exchange, now: Millis) -> bool {
+        let has_granted = |account: &Account| ledger.may_read(account, &self.key, now);
         match (&self.grantors, &mut self.question) {
-            (Grantors::All(accounts), _) => accounts.iter().all(has_granted),
+            (Grantors::All(accounts, leave), _) => {
+                !ledger.has_withdrawn(leave) && accounts.iter().all(has_granted)
+            }
             (Grantors::Any(owners), Question::Fetch { sight, .. }) => {
                 sight.account = owners.iter().copied().find(has_granted);
                 sight.account.is_some()
@@ -77,7 +81,7 @@ impl Peer {
         &mut self,
         from: PeerId,
         pass: Option<&Pass>,
-        asked: impl FnOnce() -> Scope,
+        asked: Asked,
     ) -> Result<(), Reason> {
         let Some(pass) = pass.filter(|_| !self.sees_all(None)) else { return Ok(()) };
         if !pass.leave.is_current(self.member.replica.wall_time(self.cx.now.monotonic)) {
@@ -95,8 +99,11 @@ impl Peer {
             return;
         }
         let (pass, accounts) = (pass.clone(), read.query.accounts().to_vec());
-        let scope = || Scope::of_read(read.id.group, &read.query, *follows);
-        match self.check_pass(from, pass.as_ref(), scope) {
+        match self.check_pass(
+            from,
+            pass.as_ref(),
+            Asked::Read(read.id.group, &read.query, *follows),
+        ) {
             Ok(()) if self.sees_all(pass.as_ref()) => self.let_in(from, Question::Read(asked)),
             Ok(()) => self.judge(from, pass, accounts, Question::Read(asked)),
             Err(reason) => self.keep_out(from, Question::Read(asked), reason),
@@ -111,11 +118,13 @@ impl Peer {
         credentials: Credentials,
     ) {
         let pass = credentials.pass.as_ref();
-        let checked = self.check_pass(from, pass, || Scope::of_fetch(&fetch));
+        let checked = self.check_pass(from, pass, Asked::Fetch(&fetch));
         let sight = checked.and_then(|()| match self.sees_all(pass) {
             true => Ok(Sight::whole()),
             false => self.sight_of(from, &credentials),
         });
+        let only = pass.and_then(|pass| pass.leave.scope.question());
+        let sight = sight.map(|sight| sight.narrowed(only, &fetch.select));
         let question = |sight| Question::Fetch { token, fetch: fetch.clone(), sight };
         let sight = match sight {
             Ok(sight) if sight.is_whole => return self.let_in(from, question(sight)),
@@ -172,13 +181,15 @@ impl Peer {
         let reaches = |pass: &Pass| {
             pass.leave.account.is_none_or(|only| accounts.iter().all(|account| *account == only))
         };
-        let Some(key) = pass.filter(reaches).map(|pass| pass.leave.key) else {
+        let Some(Pass { leave, .. }) = pass.filter(reaches) else {
             return self.not_granted(from, question);
         };
-        if accounts.iter().all(|account| *account == key) {
+        let key = leave.key;
+        if !leave.is_lasting() && accounts.iter().all(|account| *account == key) {
             self.let_in(from, question);
         } else {
-            self.await_ledger(Waiting { from, key, grantors: Grantors::All(accounts), question });
+            let grantors = Grantors::All(accounts, leave);
+            self.await_ledger(Waiting { from, key, grantors, question });
         }
     }
 
@@ -206,15 +217,14 @@ impl Peer {
         }
         let now = replica.wall_time(self.cx.now.monotonic);
         let (mut others, ledger) = (std::mem::take(&mut gate.waiting), replica.machine());
-        let granted = Vec::from_iter(others.extract_if(.., |it| {
-            replica.is_caught_up()
-                && it.is_granted(|account, key| ledger.may_read(account, key, now))
-        }));
+        let granted = Vec::from_iter(
+            others.extract_if(.., |it| replica.is_caught_up() && it.is_granted(&ledger, now)),
+        );
         drop(ledger);
         granted.into_iter().for_each(|it| self.let_in(it.from, it.question));
         for Waiting { from, grantors, question, .. } in others {
             match grantors {
-                Grantors::All(_) => self.not_granted(from, question),
+                Grantors::All(..) => self.not_granted(from, question),
                 Grantors::Any(_) => self.keep_out(from, question, Reason::Private),
             }
         }
@@ -227,7 +237,7 @@ impl Peer {
                 if !matches!(fetch.select, Select::Account { .. })
                     && self.member.replica.is_caught_up() =>
             {
-                let sight = Sight { account: None, ..sight };
+                let sight = Sight { account: None, key: None, ..sight };
                 self.let_in(from, Question::Fetch { token, fetch, sight });
             }
             _ => self.keep_out(from, question, Reason::Private),
@@ -278,10 +288,13 @@ impl Peer {
             viewers.revoked_at(&(ours, *account)).is_some() && {
                 let pass = self.shared.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
                 let now = self.member.replica.wall_time(self.cx.now.monotonic);
-                let may_read = |key| {
-                    key == *account || self.member.replica.machine().may_read(account, &key, now)
+                let may_read = |Pass { leave, .. }: &Pass| {
+                    leave.key == *account && !leave.is_lasting() || {
+                        let ledger = self.member.replica.machine();
+                        !ledger.has_withdrawn(leave) && ledger.may_read(account, &leave.key, now)
+                    }
                 };
-                !self.sees_all(pass) && !pass.map(|pass| pass.leave.key).is_some_and(may_read)
+                !self.sees_all(pass) && !pass.is_some_and(may_read)
             }
         })
     }

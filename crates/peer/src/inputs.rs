@@ -6,7 +6,7 @@ use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::priority::may_take;
 use crate::wire::{PeerMessage, PrivateRead};
-use harbourline_types::{ActionId, Extract, Input, Membership, PeerId, Reason, Scope, limits};
+use harbourline_types::{ActionId, Asked, Extract, Input, Membership, PeerId, Reason, limits};
 
 impl Peer {
     /// Takes an input, to be checked with the others of this turn.
@@ -40,9 +40,9 @@ impl Peer {
     pub(crate) fn receive_read(&mut self, from: Asker, asked: PrivateRead) {
         let PrivateRead { read, mut pass, follows } = asked;
         let (cx, shared) = (&mut self.cx, &mut self.shared);
-        let scope = || Scope::of_read(read.id.group, &read.query, follows);
+        let asked = Asked::Read(read.id.group, &read.query, follows);
         if let Some(Err(reason)) =
-            pass.as_mut().map(|it| shared.admission.take_pass(cx, from, it, scope))
+            pass.as_mut().map(|it| shared.admission.take_pass(cx, from, it, asked))
         {
             return shared.turn_away(cx, from, &Input::Read(read), reason);
         }

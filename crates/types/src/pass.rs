@@ -1,8 +1,9 @@
 //! What a reader shows in order to be served an account (A2).
 
+use crate::question::Question;
 use crate::{
-    Account, Digest, Domain, Extract, Fetch, GroupId, Millis, NetworkId, PeerId, PublicKey, Query,
-    SecretKey, Signature, SignedRequest, Tag, codec,
+    Account, Asked, Digest, Domain, Extract, GroupId, Height, Millis, NetworkId, PeerId, PublicKey,
+    SecretKey, Seen, Signature, SignedRequest, Tag, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -21,28 +22,44 @@ pub struct Leave {
     pub scope: Scope,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// All but `One` are for a caller who tells the broker the secret with their hash. Custodians never see
+/// the secret, so one cannot take the pass back to the broker and read other assets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Scope {
-    /// The one question with this digest, so that a broker learns no more than it carries.
+    /// The one message with this digest, so that a broker learns no more than it carries.
     One(Digest),
-    /// Any question, from a caller who tells the broker the secret with this hash. Custodians never
-    /// see the secret, so one cannot take the pass back to the broker and read other assets.
+    /// Any question, until the key withdraws its passes.
     Any(Digest),
+    /// What one call to the broker needs.
+    Only(Digest, Question),
+    /// As `Any`, and signed after these heights. So a withdrawal that ran by then does not end it.
+    AnySince(Digest, Seen),
 }
 
 impl Scope {
-    /// A read of `group`, and the stream of its account if the reader `follows` that.
-    pub fn of_read(group: GroupId, query: &Query, follows: bool) -> Scope {
-        Scope::One(Digest::of(&codec::encode(&(0u8, group, query, follows))))
-    }
-
-    pub fn of_fetch(fetch: &Fetch) -> Scope {
-        Scope::One(Digest::of(&codec::encode(&(1u8, fetch))))
-    }
-
     pub fn of_secret(secret: &Tag) -> Scope {
         Scope::Any(Digest::of(&secret.0))
     }
+
+    pub fn question(&self) -> Option<&Question> {
+        if let Scope::Only(_, question) = self { Some(question) } else { None }
+    }
+
+    /// Whether it names no more groups than there are, so that peers can afford to remember it.
+    pub fn fits(&self, groups: usize) -> bool {
+        match self {
+            Scope::Only(_, Question::Read { groups: named, .. }) => named.len() <= groups,
+            Scope::AnySince(_, seen) => seen.groups() <= groups,
+            _ => true,
+        }
+    }
+}
+
+/// Where and when a key withdrew its passes in one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    pub height: Height,
+    pub time: Millis,
 }
 
 /// A signed [`Leave`]. As text it is its encoding in hex.
@@ -50,7 +67,7 @@ impl Scope {
 pub struct Pass {
     pub leave: Leave,
     pub signature: Signature,
-    /// For [`Scope::Any`]. The broker takes it off.
+    /// If its [`Scope`] calls for one. The broker takes it off.
     pub secret: Option<Tag>,
 }
 
@@ -63,9 +80,24 @@ impl Leave {
         self.until.checked_sub(now).is_some_and(|left| left <= LONGEST_PASS_MS)
     }
 
-    /// Whether it reaches to the question whose own scope is `asked`.
-    pub fn covers(&self, asked: impl FnOnce() -> Scope) -> bool {
-        matches!(self.scope, Scope::Any(_)) || self.scope == asked()
+    pub fn covers(&self, asked: Asked) -> bool {
+        match &self.scope {
+            Scope::One(digest) => *digest == asked.digest(),
+            Scope::Only(_, question) => question.needs(asked),
+            Scope::Any(_) | Scope::AnySince(..) => true,
+        }
+    }
+
+    /// Whether it is for any question, and so can be withdrawn.
+    pub fn is_lasting(&self) -> bool {
+        matches!(self.scope, Scope::Any(_) | Scope::AnySince(..))
+    }
+
+    /// It is not, if it cites the withdrawal or ends later than any pass from before could.
+    pub fn is_ended_by(&self, group: GroupId, withdrawal: Withdrawal) -> bool {
+        let cites =
+            matches!(&self.scope, Scope::AnySince(_, it) if it.of(group) >= withdrawal.height);
+        self.is_lasting() && !cites && self.until <= withdrawal.time.saturating_add(LONGEST_PASS_MS)
     }
 }
 
@@ -76,8 +108,12 @@ impl Pass {
 
     /// Whether it has the secret, if its scope calls for one.
     pub fn is_whole(&self) -> bool {
-        matches!(self.leave.scope, Scope::One(_))
-            || self.secret.is_some_and(|secret| Scope::of_secret(&secret) == self.leave.scope)
+        match &self.leave.scope {
+            Scope::One(_) => true,
+            Scope::Any(hash) | Scope::Only(hash, _) | Scope::AnySince(hash, _) => {
+                self.secret.is_some_and(|secret| Digest::of(&secret.0) == *hash)
+            }
+        }
     }
 }
 

@@ -134,7 +134,7 @@ pub enum Action {
     GrantKey {
         key: PublicKey,
     },
-    /// Withdraws either kind of grant.
+    /// Withdraws either kind of grant. Of the owner's own key, it withdraws only the lasting passes (A2).
     RevokeKey {
         key: PublicKey,
     },

@@ -1,8 +1,9 @@
 //! Which questions and records are public, and whose the others are (A1).
 
+use crate::question::Question;
 use crate::{
     Account, ActionId, Envelope, Genesis, Mention, Message, PanelStep, PublicKey, Query, Record,
-    RecordRef, Share, Step, Terms,
+    RecordRef, Select, Share, Step, Terms, Trade,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -92,6 +93,15 @@ impl Record {
         }
     }
 
+    fn has_trade_of(&self, order: ActionId) -> bool {
+        let trades: &[Trade] = match (self, self.step()) {
+            (Record::Filled(filled), _) => &filled.terms.trades,
+            (_, Some((_, Step::Granted(trades)))) => trades,
+            _ => &[],
+        };
+        trades.iter().flat_map(Trade::parties).any(|party| party.order == order)
+    }
+
     fn belongs_to(&self, account: &Account) -> bool {
         let mut found = false;
         self.for_each_owner(|owner| found |= owner == account);
@@ -110,6 +120,10 @@ pub struct Sight {
     pub places: BTreeSet<RecordRef>,
     /// Shares of fills that the asker holds. Each opens the same trades in the fill's other groups.
     pub shares: Vec<Terms>,
+    /// An account's chain is served only past the change with this number.
+    pub after: u64,
+    /// If set, no private record is served but those of this order's trades.
+    pub only_trades_of: Option<ActionId>,
 }
 
 impl Sight {
@@ -117,9 +131,23 @@ impl Sight {
         Sight { is_whole: true, ..Sight::default() }
     }
 
+    /// Keeps a search that `question` needs from showing more than that asks.
+    pub fn narrowed(self, question: Option<&Question>, select: &Select) -> Sight {
+        match (question, select) {
+            (Some(&Question::Stream { after, .. }), _) => Sight { after, ..self },
+            (
+                Some(&Question::Order { claimant, .. }),
+                Select::Mentions { mention: Mention::Fill(_), .. },
+            ) => Sight { only_trades_of: claimant, ..self },
+            _ => self,
+        }
+    }
+
     /// Whether it shows `record`, which is at `at` among the encoded records of its `commit`.
     pub fn shows(&self, at: RecordRef, record: &Record, commit: &[Bytes]) -> bool {
-        if self.is_whole || record.is_public() || self.places.contains(&at) {
+        if self.only_trades_of.is_some_and(|order| !record.has_trade_of(order)) {
+            return record.is_public();
+        } else if self.is_whole || record.is_public() || self.places.contains(&at) {
             return true;
         }
         let shares = LazyCell::new(|| record.shares_among(at.index, commit));

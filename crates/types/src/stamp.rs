@@ -32,6 +32,11 @@ impl Seen {
         self.0.iter().find(|(cited, _)| *cited == group).map(|(_, height)| *height)
     }
 
+    /// How many it cites.
+    pub fn groups(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

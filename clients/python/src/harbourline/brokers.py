@@ -8,7 +8,7 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import urlsplit
 
@@ -69,11 +69,20 @@ class Brokers:
         self._vouching = Vouching(network, self._roster, self._true_digest)
 
     def read_as(self, key: Key, account: bytes | None) -> None:
-        """Shows `key`'s pass with each call about an account. A test network needs none."""
+        """Has `key` sign a pass for each call about an account. A test network needs none."""
         if not self.network.genesis.test_network:
-            hear_groups = self._survey.hear_groups
-            self._passes = Passes(self.network, self.transport, (key, account), hear_groups)
+            self._passes = Passes(self.network, self.transport, (key, account), self._hear_groups)
             self.transport.passes = self._passes
+
+    async def _hear_groups(self, url: str, doubted: Sequence[int]) -> None:
+        """Learns the time, and anew that of the groups for which a broker has refused a pass."""
+        await self._survey.hear_groups(bool(doubted))
+        if known := [asset for asset in self.network.assets if asset.group in doubted]:
+            query = {"assets": ",".join(asset.symbol for asset in known)}
+            read = await self._ask_about_members(url + "/v1/groups", query)
+            for asset in known:
+                with suppress(Forged):
+                    read.reading(asset.group, r.HealthQuery(), r.Health)
 
     def configure(self, urls: Sequence[str], timeout: float) -> None:
         given = list(dict.fromkeys(url.rstrip("/") for url in urls))

@@ -57,6 +57,7 @@ class Chain(ABC, Generic[T]):
         # As of the last walk that began at the head.
         self.in_doubt: tuple[str, ...] = ()
         self.history_away = False
+        self.needs_pass = "account" in topic and brokers.transport.passes is not None
 
     @abstractmethod
     async def head(self) -> Position:
@@ -119,6 +120,13 @@ class Chain(ABC, Generic[T]):
             start, size = page[-1].before, min(4 * size, _LARGEST_PAGE)
 
     async def _page(self, brokers: Brokers, start: Position | None, size: int) -> list[Link[T]]:
+        if start is None and self.needs_pass:
+            # A pass names its page, so that it opens no later one.
+            start = await self.head()
+            self.in_doubt = start.in_doubt
+            if not start.sequence:
+                return []
+
         def use(read: Read) -> tuple[Position, list[Link[T]]]:
             first = start or self._page_head(read)
             return first, self.run(read.evidence, first.sequence)

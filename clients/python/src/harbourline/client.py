@@ -292,6 +292,10 @@ class Client(Reader):
         answers = await self._set(self._assets(assets), wire.RevokeKey(self._trading_key(public)))
         return any(answer.closed for answer in answers)
 
+    async def withdraw_passes(self, assets: Sequence[str] | None = None) -> None:
+        """Ends every pass from `harbourline pass` that the owner's own key has signed so far."""
+        await self._set(self._assets(assets), wire.RevokeKey(self._owner))
+
     def _trading_key(self, public: str) -> bytes:
         key = parse_key(public, "a public key")
         if key == self._owner:

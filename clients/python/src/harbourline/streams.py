@@ -16,6 +16,8 @@ T = TypeVar("T")
 # So a broker is left once it is 2.5 s behind.
 _BETWEEN_READS, _TO_CATCH_UP = 1.5, 1.0
 _MOST_UNREAD = 256
+# Seconds after which an account's stream is subscribed to again, before its pass has ended.
+_RENEWED_AFTER = 60.0
 # A longer gap is fetched in pages, which keep their progress when a broker fails.
 _MOST_RESUMED = 8
 
@@ -72,6 +74,17 @@ class _Listener(Generic[T]):
         self._chain, self._received, self._reader_was_slow = chain, after, False
 
     async def receive(self, url: str) -> NoReturn:
+        while True:
+            try:
+                async with asyncio.timeout(
+                    _RENEWED_AFTER if self._chain.needs_pass else None
+                ) as due:
+                    await self._subscribe(url)
+            except TimeoutError:
+                if not due.expired():
+                    raise
+
+    async def _subscribe(self, url: str) -> NoReturn:
         chain, brokers = self._chain, self._chain.brokers
         topic = {**chain.topic, "after": self._received}
         async with brokers.transport.subscribe(url, topic) as subscription:

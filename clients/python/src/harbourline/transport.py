@@ -3,7 +3,6 @@
 import asyncio
 import json
 import os
-import re
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, contextmanager, suppress
@@ -19,9 +18,6 @@ MOST_BYTES = 32 << 20
 _MOST_VALUES = 500_000
 _HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "5"}
 _CLOSE_WITHIN = 0.05
-# Only these calls bear a pass, so a broker that serves market data learns of no account.
-# Nor do a request and the read of its fate, which would show whose a seal is before it has a place.
-_ABOUT_ACCOUNTS = re.compile("balances|accounts|actions/.*/request|records|fills|proofs")
 Query = Mapping[str, str | int]
 
 
@@ -81,7 +77,7 @@ def parse_answer(text: bytes | bytearray) -> dict[str, Any]:
 
 
 class PassMaker(Protocol):
-    async def for_broker(self, url: str) -> str: ...
+    async def for_call(self, url: str, path: str, query: Query) -> str | None: ...
 
     def forget(self, url: str) -> None: ...
 
@@ -134,8 +130,8 @@ class Transport:
     async def call(self, url: str, query: Query, body: object = None) -> dict[str, Any]:
         method, text = "GET" if body is None else "POST", bytearray()
         way, (broker, _, path) = self._way(method, url, self.route.proxy), url.rpartition("/v1/")
-        if self.passes and _ABOUT_ACCOUNTS.match(path):
-            way["headers"]["Authorization"] = f"Harbourline {await self.passes.for_broker(broker)}"
+        if self.passes and (shown := await self.passes.for_call(broker, path, query)):
+            way["headers"]["Authorization"] = f"Harbourline {shown}"
         session = self.session
         with _as_its_fault():
             async with session.request(
@@ -159,8 +155,8 @@ class Transport:
 
     @asynccontextmanager
     async def subscribe(self, url: str, topic: Query) -> AsyncIterator["Subscription"]:
-        if self.passes and "account" in topic:
-            topic = {**topic, "pass": await self.passes.for_broker(url)}
+        if self.passes and (shown := await self.passes.for_call(url, "stream", topic)):
+            topic = {**topic, "pass": shown}
         way = self._way("GET", stream := url + "/v1/stream", self.route.socket_proxy)
         session = self.session
         with _as_its_fault():

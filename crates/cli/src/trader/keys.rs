@@ -10,6 +10,8 @@ use harbourline_link::keyfile;
 use harbourline_types::PublicKey;
 use serde_json::json;
 
+const OWN_KEY: &str = "an account's own key always signs for it";
+
 #[derive(Subcommand)]
 pub enum Key {
     /// Make a key file that only you can read. Whoever has it controls the account
@@ -30,7 +32,7 @@ pub enum Key {
         #[command(flatten)]
         rights: Box<RightsOptions>,
     },
-    /// Withdraw a grant
+    /// Withdraw a grant. Of your own key, withdraw the passes that it has signed
     Revoke(TradingKey),
     /// List an account's keys, with their rights
     List(super::look::Holdings),
@@ -83,7 +85,8 @@ enum Change {
 impl TradingKey {
     async fn run(self, change: Change) -> Result<()> {
         let ((client, genesis), trader) = (self.online.connect()?, self.online.signer.trader()?);
-        ensure!(self.trading_key != trader.account(), "an account's own key always signs for it");
+        let is_own = self.trading_key == trader.account();
+        ensure!(!is_own || matches!(change, Change::Revoke), OWN_KEY);
         let groups = self.assets.groups(&genesis)?;
         let results = match &change {
             Change::Trade(options) => {
@@ -94,6 +97,12 @@ impl TradingKey {
             Change::Revoke => client.revoke_key(&trader, &groups, self.trading_key).await,
         };
         self.online.print_each(&genesis, results, |answers| match change {
+            Change::Revoke if is_own => {
+                harbourline_console::eprintln!(
+                    "warning: {OWN_KEY}. If it has leaked, move the funds"
+                );
+                show::done_in(&genesis, "passes_withdrawn", answers)
+            }
             Change::Revoke => show::revoked(&genesis, answers),
             Change::Trade(_) | Change::View => show::done_in(&genesis, "granted", answers),
         })

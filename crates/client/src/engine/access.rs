@@ -4,8 +4,8 @@ use super::Core;
 use super::jobs::Job;
 use crate::{Ticket, Trader};
 use harbourline_types::{
-    ActionId, ClientMessage, Credentials, Extract, GroupId, Leave, Millis, Pass, PeerId, Scope,
-    Select, SignedRequest, Tag,
+    ActionId, Asked, ClientMessage, Credentials, Digest, Extract, GroupId, Leave, Millis, Pass,
+    PeerId, Scope, Select, SignedRequest, Tag,
 };
 use std::sync::Arc;
 
@@ -34,15 +34,27 @@ pub struct Access {
 
 impl Trader {
     /// Lets `broker` read, until then, all that this key may. Whoever has the pass can use it there.
-    /// `secret` must be random. A delegated key's pass is for its one account.
+    /// `secret` must be random. A delegated key's pass is for its one account. It cites nothing, so it is
+    /// no good for up to a day after [`crate::Client::withdraw_passes`]; [`crate::Client::pass`] is.
     pub fn pass(
         &self,
         network: &harbourline_types::NetworkId,
         (broker, until): (PeerId, Millis),
         secret: Tag,
     ) -> Pass {
+        self.pass_for(network, (broker, until), secret, Scope::Any)
+    }
+
+    /// The same, with the `scope` that the secret's hash gives.
+    pub fn pass_for(
+        &self,
+        network: &harbourline_types::NetworkId,
+        (broker, until): (PeerId, Millis),
+        secret: Tag,
+        scope: impl FnOnce(Digest) -> Scope,
+    ) -> Pass {
         let (key, account) = (self.key.public(), self.signer.map(|_| self.owner));
-        let leave = Leave { key, account, broker, until, scope: Scope::of_secret(&secret) };
+        let leave = Leave { key, account, broker, until, scope: scope(Digest::of(&secret.0)) };
         leave.sign(network, &self.key, Some(secret))
     }
 }
@@ -73,8 +85,9 @@ impl Core {
                 if self.genesis.guards_accounts() && !read.query.accounts().is_empty() =>
             {
                 let follows = self.followed_by(job).is_some();
-                let scope = Scope::of_read(job.group, &read.query, follows);
-                let pass = reader.map(|it| self.pass(it, (job.group, broker), scope, false).into());
+                let asked = Asked::Read(job.group, &read.query, follows);
+                let pass = reader.and_then(|it| self.pass(it, (job.group, broker), asked, false));
+                let pass = pass.map(Box::new);
                 ClientMessage::ReadAs { read, pass, follows }
             }
             (ClientMessage::Fetch { token, fetch }, Some(access))
@@ -83,7 +96,8 @@ impl Core {
                 let names_owner = !matches!(fetch.select, Select::Account { .. });
                 let to = (job.group, broker);
                 let credentials = Credentials {
-                    pass: reader.map(|it| self.pass(it, to, Scope::of_fetch(&fetch), names_owner)),
+                    pass: reader
+                        .and_then(|it| self.pass(it, to, Asked::Fetch(&fetch), names_owner)),
                     request: access.request.clone(),
                     records: access.records.clone(),
                 };
@@ -98,18 +112,23 @@ impl Core {
         &self,
         reader: &Reader,
         (group, broker): (GroupId, PeerId),
-        scope: Scope,
+        asked: Asked,
         names_owner: bool,
-    ) -> Pass {
+    ) -> Option<Pass> {
         let Trader { owner, signer, key } = match reader {
             Reader::Key(trader) => trader,
-            Reader::Pass(pass) => return Pass::clone(pass),
+            // What a call's pass does not cover, other credentials may open.
+            Reader::Pass(pass) => {
+                let covers = pass.leave.scope.question().is_none_or(|it| it.needs(asked));
+                return covers.then(|| Pass::clone(pass));
+            }
         };
         let until =
             (self.group_time(self.now, group) / PASS_SPAN_MS + 2).saturating_mul(PASS_SPAN_MS);
         let account = signer.and(names_owner.then_some(*owner));
+        let scope = Scope::One(asked.digest());
         let leave = Leave { key: signer.unwrap_or(*owner), account, broker, until, scope };
-        leave.sign(self.genesis.id(), key, None)
+        Some(leave.sign(self.genesis.id(), key, None))
     }
 
     /// Whether a refusal of the job's pass may be down to a clock that this client has yet to set.

@@ -3,7 +3,8 @@
 use super::{Client, Error, PerGroup};
 use crate::{Access, Answer, Certified, Reader, Trader, Unserved};
 use harbourline_types::{
-    Account, Action, Extract, Grant, GroupId, Pass, PublicKey, Query, Reading, Reason, Rights,
+    Account, Action, Extract, Grant, GroupId, Millis, Pass, PeerId, PublicKey, Query, Reading,
+    Reason, Rights, Scope, Tag,
 };
 use std::sync::Arc;
 
@@ -32,6 +33,24 @@ impl Client {
     /// The same for someone who has given this client's one broker a [`Trader::pass`].
     pub fn reading_with(&self, pass: Arc<Pass>) -> Client {
         self.showing(Access { reader: Some(Reader::Pass(pass)), ..Access::default() })
+    }
+
+    /// A [`Trader::pass`] that cites the height of each group that answers in time, so that no earlier
+    /// withdrawal there ends it.
+    pub async fn pass(&self, trader: &Trader, to: (PeerId, Millis), secret: Tag) -> Pass {
+        let groups = Vec::from_iter(self.genesis.groups());
+        let reads =
+            self.in_each(&groups, |client, group| async move { client.health(group).await });
+        let height = |(group, read): (_, Result<Certified<_>, _>)| {
+            Some((group, read.ok()?.proof.header().height))
+        };
+        let seen = reads.await.into_iter().filter_map(height).collect();
+        trader.pass_for(self.genesis.id(), to, secret, |hash| Scope::AnySince(hash, seen))
+    }
+
+    /// Ends, in `groups`, every lasting pass that the owner's own key has signed so far.
+    pub async fn withdraw_passes(&self, owner: &Trader, groups: &[GroupId]) -> PerGroup {
+        self.revoke_key(owner, groups, owner.account()).await
     }
 
     /// A handle that may also fetch the first try that the `duplicate` points to.

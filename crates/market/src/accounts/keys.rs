@@ -8,7 +8,7 @@ use crate::actions::Verdict;
 use crate::bounds::MAX_KEYS;
 use crate::context::Context;
 use harbourline_types::{
-    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights,
+    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights, Withdrawal,
 };
 
 impl Accounts {
@@ -24,7 +24,7 @@ impl Accounts {
         }
     }
 
-    /// The owner's key signs whatever the ledger says, so it can be neither granted nor revoked.
+    /// The owner's key signs whatever the ledger says, so it cannot be granted.
     pub fn check_trading_key(&self, party: Party, key: &PublicKey) -> Verdict {
         if *key == party.owner { Err(Reason::Malformed) } else { Ok(()) }
     }
@@ -94,6 +94,18 @@ impl Accounts {
         };
         self.note_change(cx, account, Change { key: *key, by: signed.serial, revoked_at: 0 });
         action
+    }
+
+    /// Says whether history may note it. With no funds that takes one of the free grants.
+    pub fn withdraw_passes(&mut self, cx: &Context, owner: &Account, out: &Output) -> bool {
+        let (account, is_unpaid) = (self.enter(owner), !self.has_funds(owner));
+        let settings = self.settings_mut(account);
+        settings.passes_withdrawn = Some(Withdrawal { height: out.height(), time: cx.now });
+        let is_free = is_unpaid && settings.has_free_grant(cx.now);
+        if is_free {
+            settings.use_free_grant(cx.now);
+        }
+        is_free || !is_unpaid
     }
 
     /// Says whether `key` had been granted.

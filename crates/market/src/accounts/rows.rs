@@ -6,7 +6,7 @@ use crate::accounts::rights::TradingKey;
 use crate::accounts::settings::Settings;
 use crate::accounts::{AccountNo, Accounts, Saved};
 use crate::rows::{Holder, Row, SettingsRow};
-use harbourline_types::GroupId;
+use harbourline_types::{GroupId, Withdrawal};
 
 impl Accounts {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
@@ -37,6 +37,10 @@ impl Accounts {
                 held.into_iter()
                     .for_each(|it| (it.rights, it.transferred) = (*rights, transferred));
             }
+            Row::Withdrawal { owner, height, time } if owner < self.len() => {
+                let withdrawal = Withdrawal { height, time };
+                self.settings_mut(AccountNo(owner)).passes_withdrawn = Some(withdrawal);
+            }
             Row::Bond { action, owner, amount, until } if owner < self.len() => {
                 let bond = Bond { key: (&action).into(), owner: AccountNo(owner), amount };
                 self.bonds.put(until, bond);
@@ -60,11 +64,14 @@ impl Accounts {
 }
 
 fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
-    let Settings { keys: trading, viewers, switch, grants_owed_until, .. } = settings;
+    let Settings { keys: trading, viewers, switch, grants_owed_until, passes_withdrawn, .. } =
+        settings;
     let keys = trading.iter().map(|it| it.key).collect();
     let row = SettingsRow { owner, keys, viewers, switch, grants_owed_until };
     let rights = trading.into_iter().map(|TradingKey { key, rights, transferred, .. }| {
         Row::Rights { owner, key, rights: rights.into(), transferred }
     });
-    [Row::Settings(row.into())].into_iter().chain(rights).collect()
+    let withdrawal =
+        passes_withdrawn.map(|Withdrawal { height, time }| Row::Withdrawal { owner, height, time });
+    [Row::Settings(row.into())].into_iter().chain(rights).chain(withdrawal).collect()
 }

@@ -22,6 +22,8 @@ pub struct Settings {
     pub viewers: Vec<PublicKey>,
     /// When it will have earned back the grants that it made with no funds.
     pub grants_owed_until: Millis,
+    /// The owner's last withdrawal of the passes that its own key has signed (A2).
+    pub passes_withdrawn: Option<harbourline_types::Withdrawal>,
 }
 
 /// The switch's last setting.

@@ -64,8 +64,10 @@ impl Exchange {
         signed: Signing,
         out: &mut Output,
     ) -> Verdict {
-        self.accounts.check_trading_key(party, key)?;
         let lacks_room = !self.has_room_for_setting(&party.owner, false);
+        if *key == party.owner {
+            return self.withdraw_passes(party, lacks_room, out);
+        }
         let was_granted = if lacks_room {
             // With no settings it has no key, so only a grant that is on its way must be barred.
             self.accounts.note_revocation(&mut self.cx, out.height(), party.owner, signed.serial);
@@ -76,6 +78,19 @@ impl Exchange {
         };
         self.acknowledge(party, was_granted.into(), out);
         self.accounts.note(party, Action::RevokeKey { key: *key }, was_granted, out);
+        Ok(())
+    }
+
+    /// The owner's key signs whatever the ledger says, but its lasting passes end (A2). An account that
+    /// is here already needs no room for that.
+    fn withdraw_passes(&mut self, party: Party, lacks_room: bool, out: &mut Output) -> Verdict {
+        let key = party.owner;
+        if lacks_room && self.accounts.find(&key).is_none() && !self.accounts.has_funds(&key) {
+            return Err(Reason::BondNeeded);
+        }
+        let is_noted = self.accounts.withdraw_passes(&self.cx, &key, out);
+        self.acknowledge(party, 0, out);
+        self.accounts.note(party, Action::RevokeKey { key }, is_noted, out);
         Ok(())
     }
 

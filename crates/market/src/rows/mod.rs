@@ -130,6 +130,12 @@ pub enum Row {
     },
     /// As [`Row::Stop`], if its record has listed the fills that were under way.
     ListedStop(Box<StopRow>),
+    /// Where and when the owner last withdrew its passes (A2).
+    Withdrawal {
+        owner: Holder,
+        height: Height,
+        time: Millis,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -133,7 +133,7 @@ fn a_revocation_says_whether_it_found_the_key_and_the_owners_own_is_refused() {
         let revoke = s.act(0, BASE, Action::RevokeKey { key: account(1) });
         assert!(matches!(s.answer(revoke), Record::Acknowledged { closed, .. } if closed == found));
     }
-    let own = s.act(0, BASE, Action::RevokeKey { key: account(0) });
+    let own = s.act(0, BASE, Action::GrantKey { key: account(0) });
     assert_eq!(s.outcome(own), Err(Reason::Malformed));
     s.finish();
 }

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::history::bytes_of;
 use crate::outbox::Asker;
 use harbourline_flow::Generations;
-use harbourline_types::{Credentials, Extract, Pass, PeerId, Reason, Scope};
+use harbourline_types::{Asked, Credentials, Extract, Pass, PeerId, Reason};
 
 /// What checking a signature alone costs against a rate, in actions.
 const CHECK_COST: u64 = 50;
@@ -26,15 +26,16 @@ pub fn cost_of_checks(Credentials { request, records, .. }: &Credentials) -> u64
 }
 
 impl Admission {
-    /// Whether `pass` lets `broker` ask the question whose scope is `asked`. `from` has shown it.
+    /// Whether `pass` lets `broker` ask that. `from` has shown it.
     pub fn check_pass(
         &mut self,
         cx: &mut Context,
         (from, broker): (Asker, PeerId),
         pass: &Pass,
-        asked: impl FnOnce() -> Scope,
+        asked: Asked,
     ) -> Result<(), Reason> {
-        if pass.leave.broker != broker || !pass.leave.covers(asked) {
+        let fits = pass.leave.scope.fits(cx.genesis.assets.len());
+        if pass.leave.broker != broker || !fits || !pass.leave.covers(asked) {
             return Err(Reason::BadPass);
         }
         if !self.passes.iter().any(|known| known.contains(pass)) {
@@ -67,7 +68,7 @@ impl Admission {
         cx: &mut Context,
         client: Asker,
         pass: &mut Pass,
-        asked: impl FnOnce() -> Scope,
+        asked: Asked,
     ) -> Result<(), Reason> {
         let is_whole = pass.is_whole();
         pass.secret = None;

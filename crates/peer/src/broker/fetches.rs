@@ -13,8 +13,8 @@ use crate::wire::PeerMessage;
 use harbourline_flow::FairQueue;
 use harbourline_types::io::SessionId;
 use harbourline_types::{
-    BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, SEATS, Scope,
-    Seat, Select, Verifier, codec,
+    BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, SEATS, Seat,
+    Select, Verifier, codec,
 };
 use harbourline_verify::{Proven, reply_to};
 use std::collections::BTreeMap;
@@ -139,8 +139,8 @@ impl Fetches {
             return Self::answer(cx, session, client_token, Some(Vec::new()));
         }
         if let Some(pass) = credentials.as_mut().and_then(|shown| shown.pass.as_mut()) {
-            let scope = || Scope::of_fetch(&fetch);
-            match shared.admission.take_pass(cx, Asker::Client(session), pass, scope) {
+            let asked = harbourline_types::Asked::Fetch(&fetch);
+            match shared.admission.take_pass(cx, Asker::Client(session), pass, asked) {
                 Ok(()) => {}
                 Err(Reason::RateLimited) => return Self::answer(cx, session, client_token, None),
                 Err(reason) => return Self::deny(cx, session, client_token, reason),

@@ -268,7 +268,8 @@ impl Search {
                 self.next = (was_cut && has_room && last > 0).then(|| last + 1);
             }
             Select::Account { account, commits: wanted } => {
-                self.walk_back(wanted, commits, |commit, _| concerning(commit, &account));
+                let after = self.sight.after;
+                self.walk_back(wanted, commits, |commit, _| concerning(commit, &account, after));
             }
             Select::Deltas { market, newest, commits: wanted } => {
                 let link =
@@ -380,7 +381,7 @@ fn part(commit: StoredCommit, first: u32) -> Option<Extract> {
 }
 
 /// The commit's records that concern `account` or admit its requests, and the height of its change before.
-fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Height)> {
+fn concerning(commit: StoredCommit, account: &Account, after: u64) -> Option<(Extract, Height)> {
     let (mut indices, mut previous) = (Vec::new(), None);
     // A record that concerns an account holds its key, so the others need not be decoded.
     let key = memchr::memmem::Finder::new(&account.0);
@@ -393,7 +394,7 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
             indices.pop_if(|last| record.share().is_some_and(|share| share.whole == *last));
             indices.push(index);
             if let Record::Account(change) = record {
-                previous = Some(change.previous);
+                previous = (change.sequence > after).then_some(change.previous);
             }
         }
     }

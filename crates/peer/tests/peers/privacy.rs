@@ -5,10 +5,11 @@ use harbourline_client::{Access, Event, Reader, Trader, Unserved};
 use harbourline_fuzz::Wire;
 use harbourline_peer::wire::{PeerMessage, PrivateRead, decode_frame};
 use harbourline_types::fixture::{peer_key, trader_key};
+use harbourline_types::question::Question;
 use harbourline_types::{
-    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Disclosure, Extract, Fate, Feed,
-    Fetch, Input, Mention, Pass, Reason, Record, RecordRef, Request, Select, Stamp, Step, Terms,
-    Topic, Which, codec, merkle,
+    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Disclosure, Extract, Fate,
+    Feed, Fetch, FillId, Input, Mention, Pass, Reason, Record, RecordRef, Request, Rights, Scope,
+    Select, Stamp, Step, Terms, Topic, Which, codec, merkle,
 };
 use std::collections::BTreeMap;
 use std::{cell::RefCell, rc::Rc, sync::Arc};
@@ -234,16 +235,98 @@ fn a_granted_key_reads_and_follows_until_it_is_revoked() {
     assert_eq!(balance_as(&mut net, &reader(3, 0)).unwrap_err(), PRIVATE);
 }
 
+/// Trader `key` has given the broker a pass for an hour.
+fn holding(net: &Net, key: u64, scope: impl FnOnce(Digest) -> Scope) -> Access {
+    let (trader, to) = (Trader::new(trader_key(key)), (BROKER, net.now().wall + 3_600_000));
+    let pass = trader.pass_for(net.genesis.id(), to, Tag([1; 16]), scope);
+    Access { reader: Some(Reader::Pass(Arc::new(pass))), ..Access::default() }
+}
+
+/// The private records that any of `fetches` gives.
+fn opened(net: &mut Net, access: &Access, fetches: Vec<Fetch>) -> BTreeMap<RecordRef, Record> {
+    let mut all = BTreeMap::new();
+    for fetch in fetches {
+        let extracts = match fetch_as(net, access, fetch) {
+            Ok(Reply::Records(proven)) => vec![proven],
+            Ok(Reply::Commits(commits)) => commits,
+            Ok(Reply::Account(commits)) => commits.into_iter().map(|it| it.proven).collect(),
+            _ => Vec::new(),
+        };
+        all.extend(extracts.iter().flat_map(|it| it.records()).cloned());
+    }
+    all.retain(|_, record| !record.is_public());
+    all
+}
+
 #[test]
-#[should_panic(expected = "the pass still reads")]
-fn known_issue_a_pass_that_an_owner_has_signed_cannot_be_withdrawn() {
+fn an_owner_withdraws_its_lasting_passes_and_can_sign_another_at_once() {
     let mut net = guarded();
-    let reader = Some(Reader::Pass(Arc::new(pass(&net, 0, BROKER))));
-    let access = Access { reader, ..Access::default() };
-    balance_as(&mut net, &access).unwrap();
-    act(&mut net, 0, Action::RevokeKey { key: account(0) });
+    let offer = trade(&mut net);
+    let since = |height| move |hash| Scope::AnySince(hash, [(BASE, height)].into_iter().collect());
+    let earlier = [holding(&net, 0, Scope::Any), holding(&net, 0, since(1))];
+    earlier.iter().for_each(|access| follow(&mut net, access));
+    assert_eq!(updates_from_a_payment(&mut net), 1);
+    let (withdrawn, _) = act(&mut net, 0, Action::RevokeKey { key: account(0) });
     net.run(300);
-    assert!(balance_as(&mut net, &access).is_err(), "the pass still reads");
+    assert_eq!(updates_from_a_payment(&mut net), 0);
+    let in_base = Vec::from_iter(all_fetches(offer).into_iter().filter(|it| it.group == BASE));
+    for access in earlier {
+        assert!(balance_as(&mut net, &access).is_err(), "the pass still reads");
+        assert_eq!(opened(&mut net, &access, in_base.clone()), BTreeMap::new());
+    }
+    for access in [holding(&net, 0, since(withdrawn.at.height)), reader(0, 0)] {
+        balance_as(&mut net, &access).unwrap();
+    }
+}
+
+#[test]
+fn a_key_reads_nothing_once_it_has_expired_though_its_group_is_quiet() {
+    let mut net = guarded();
+    let rights = Rights { expires_at: Some(net.now().wall + 2_000), ..Rights::default() };
+    let (granted, _) = act(&mut net, 0, Action::grant(account(3), rights));
+    let select = Select::Account { account: account(0), commits: 9 };
+    let fetch = Fetch { group: BASE, height: granted.at.height, select };
+    net.run(300);
+    fetch_as(&mut net, &reader(3, 0), fetch.clone()).unwrap();
+    net.run(2_000);
+    assert_eq!(fetch_as(&mut net, &reader(3, 0), fetch).unwrap_err(), PRIVATE);
+}
+
+#[test]
+fn the_pass_of_one_call_opens_only_what_that_asks() {
+    let mut net = guarded();
+    let offer = trade(&mut net);
+    let (paid, _) = act(&mut net, 0, Action::Transfer { to: account(2), amount: 1 });
+    net.run(300);
+    let (group, account, height) = (BASE, account(0), paid.at.height);
+    let Ok(Reply::Reading(Reading::Balances(head), _)) = balance_as(&mut net, &reader(0, 0)) else {
+        panic!()
+    };
+    let mut fetches = all_fetches(offer);
+    for sequence in 0..3 {
+        let mention = Mention::Fill(FillId { home: GroupId(1), sequence });
+        fetches.push(Fetch { group, height: 1, select: Select::Mentions { mention, seat: None } });
+    }
+    let only = |net: &mut Net, question| {
+        let access = holding(net, 0, |hash| Scope::Only(hash, question));
+        (balance_as(net, &access).is_ok(), opened(net, &access, fetches.clone()))
+    };
+    let query = Digest::of(&codec::encode(&Query::Balances(vec![account])));
+    for (groups, reads) in [(vec![group], true), (vec![GroupId(1)], false)] {
+        assert_eq!(only(&mut net, Question::Read { groups, query }), (reads, BTreeMap::new()));
+    }
+    let stream = Question::Stream { group, account, after: head[0].sequence - 1 };
+    for (question, reads) in [(Question::Commit { group, height }, false), (stream, true)] {
+        let (has_read, records) = only(&mut net, question);
+        assert!(has_read == reads && records.contains_key(&paid.at));
+        assert!(records.keys().all(|at| (at.group, at.height) == (group, height)), "{records:?}");
+    }
+    let (has_read, records) = only(&mut net, Question::Order { order: offer, claimant: None });
+    assert!(!has_read && records.len() >= 3);
+    assert!(records.values().all(|it| it.mentions(group, Mention::Order(offer))));
+    let (order, claimant) = (paid.id, Some(paid.id));
+    let (_, records) = only(&mut net, Question::Order { order, claimant });
+    assert_eq!(records, BTreeMap::new(), "a search by fills gives another order's trades");
 }
 
 #[test]

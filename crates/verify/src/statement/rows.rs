@@ -312,7 +312,7 @@ impl Sheet<'_> {
             Record::Completed(done) if self.layout != Layout::First => {
                 Vec::from_iter(self.completion(done, about("closed", &done.id, String::new())))
             }
-            Record::Noted { id, action, .. } => {
+            Record::Noted { id, action, owner } => {
                 let of_key = |entry, key: &Account| Row {
                     account: key.to_string(),
                     ..about(entry, id, String::new())
@@ -327,6 +327,9 @@ impl Sheet<'_> {
                         vec![Row { account: key.to_string(), ..about("key granted", id, note) }]
                     }
                     Action::GrantViewingKey { key } => vec![of_key("viewing key granted", key)],
+                    Action::RevokeKey { key } if key == owner && self.layout != Layout::First => {
+                        vec![of_key("passes withdrawn", key)]
+                    }
                     Action::RevokeKey { key } => vec![of_key("key revoked", key)],
                     Action::Cancel { order } => {
                         vec![about("cancel", order, "found nothing open".into())]
