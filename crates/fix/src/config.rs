@@ -1,11 +1,19 @@
 //! The gateway's config file.
 
 use anyhow::{Context, Result, ensure};
-use harbourline_types::Account;
+use harbourline_link::roster_file;
+use harbourline_types::{Account, Genesis};
 use serde::Deserialize;
 use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A process that is dying, or a warden, holds the lock on `data_dir` for far less than all these.
+const LOCK_TRIES: u32 = 50;
+const LOCK_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,7 +48,7 @@ impl Config {
 
     /// Relative paths start from the file.
     pub fn load(path: &Path) -> Result<Config> {
-        let read = || anyhow::Ok(toml::from_str::<Config>(&std::fs::read_to_string(path)?)?);
+        let read = || anyhow::Ok(toml::from_str::<Config>(&fs::read_to_string(path)?)?);
         let mut config = read().with_context(|| format!("reading {}", path.display()))?;
         let keys = config
             .sessions
@@ -51,6 +59,34 @@ impl Config {
             *each = path.parent().unwrap_or(path).join(&*each);
         }
         Ok(config)
+    }
+
+    pub(crate) fn read_genesis(&self) -> Result<Arc<Genesis>> {
+        let read = || anyhow::Ok(Genesis::from_json(&fs::read_to_string(&self.genesis)?)?);
+        Ok(Arc::new(read().with_context(|| format!("reading {}", self.genesis.display()))?))
+    }
+
+    pub(crate) fn client(&self) -> harbourline_client::Config {
+        let roster_file = Some(roster_file::beside(&self.genesis));
+        harbourline_client::Config { roster_file, ..Default::default() }
+    }
+
+    pub(crate) fn journal(&self, session: &str) -> PathBuf {
+        self.data_dir.join(format!("{session}.journal"))
+    }
+
+    /// The name and key of each session whose orders must not outlast its client.
+    pub(crate) fn guarded_sessions(&self) -> impl Iterator<Item = (&str, &Path)> {
+        let guarded = self.sessions.iter().filter(|(_, session)| session.cancel_on_disconnect);
+        guarded.filter_map(|(name, session)| Some((&**name, session.key.as_deref()?)))
+    }
+
+    /// Keeps other gateways out of `data_dir` while the file is open.
+    pub(crate) fn lock(&self) -> Result<File> {
+        let lock = File::open(&self.data_dir)?;
+        let take = |_| lock.try_lock().inspect_err(|_| std::thread::sleep(LOCK_GAP)).is_ok();
+        ensure!((0..LOCK_TRIES).any(take), "another gateway uses {}", self.data_dir.display());
+        Ok(lock)
     }
 
     pub(crate) fn check(&self) -> Result<()> {

@@ -33,6 +33,8 @@ pub enum Event {
     /// An answer to the market data request with this number.
     MarketData(u64, Message),
     Failed(anyhow::Error),
+    /// The gateway is ending.
+    Stop,
 }
 
 pub struct Desk {
@@ -55,7 +57,15 @@ impl Desk {
         Desk { session, journal, trading, subscriptions, cancels_on_disconnect, connection }
     }
 
-    pub async fn run(mut self, mut events: mpsc::Receiver<Event>) -> Result<()> {
+    /// Ends at [`Event::Stop`], or when the session cannot go on.
+    pub async fn run(self, mut events: mpsc::Receiver<Event>) -> Result<()> {
+        let ended = self.work(&mut events).await;
+        // A connection writes out its last frames only while its events are taken.
+        tokio::spawn(async move { while events.recv().await.is_some() {} });
+        ended
+    }
+
+    async fn work(mut self, events: &mut mpsc::Receiver<Event>) -> Result<()> {
         let (mut batch, mut ticks) = (Vec::new(), tokio::time::interval(TICK));
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         self.trading.resume(&self.session.wire.state)?;
@@ -67,7 +77,11 @@ impl Desk {
                 _ = ticks.tick() => true,
             };
             for event in batch.drain(..) {
+                let is_last = matches!(event, Event::Stop);
                 self.handle(event)?;
+                if is_last {
+                    return self.flush();
+                }
             }
             if is_tick {
                 self.session.tick(Instant::now());
@@ -118,6 +132,7 @@ impl Desk {
                 self.subscriptions.pass_on(&mut self.session.wire, number, message)
             }
             Event::Failed(error) => return Err(error),
+            Event::Stop => self.session.log_out("The gateway is stopping"),
         }
         while let Some(request) = self.session.next_request() {
             self.serve(&request);

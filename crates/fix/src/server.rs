@@ -4,6 +4,7 @@ use crate::config::{Config, SessionConfig};
 use crate::desk::{Desk, Event};
 use crate::framing::{Frame, Unreadable, take_frame};
 use crate::journal::Journal;
+use crate::leftovers;
 use crate::lobby::Lobby;
 use crate::message::{Message, wall_clock};
 use crate::outlet;
@@ -12,7 +13,7 @@ use crate::state::State;
 use crate::tags::*;
 use crate::trading::{Role, Trading};
 use crate::wire::Wire;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use harbourline_console::remark;
 use harbourline_link::{keyfile, roster_file};
 use harbourline_types::{Genesis, SecretKey};
@@ -25,7 +26,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream, tcp::OwnedReadHalf, tcp::OwnedWriteHalf};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -48,6 +50,7 @@ pub struct Gateway {
     listener: std::net::TcpListener,
     sessions: Vec<(Desk, mpsc::Receiver<Event>)>,
     doors: Doors,
+    config: Config,
     _lock: File,
 }
 
@@ -55,19 +58,19 @@ struct Doors {
     comp_id: String,
     /// By SenderCompID, with the hash of its password.
     sessions: HashMap<String, (Option<blake3::Hash>, mpsc::Sender<Event>)>,
+    /// Each connection that has passed a door holds a receiver.
+    callers: watch::Sender<()>,
 }
 
 impl Gateway {
     pub fn open(config: Config) -> Result<Gateway> {
         config.check()?;
-        let read = || anyhow::Ok(Genesis::from_json(&fs::read_to_string(&config.genesis)?)?);
-        let genesis =
-            Arc::new(read().with_context(|| format!("reading {}", config.genesis.display()))?);
+        let genesis = config.read_genesis()?;
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&config.data_dir)?;
         File::open(config.data_dir.join(".."))?.sync_all()?;
-        let lock = File::open(&config.data_dir)?;
-        ensure!(lock.try_lock().is_ok(), "another gateway uses {}", config.data_dir.display());
-        let mut doors = Doors { comp_id: config.comp_id.clone(), sessions: HashMap::new() };
+        let (lock, callers) = (config.lock()?, watch::Sender::new(()));
+        let mut doors =
+            Doors { comp_id: config.comp_id.clone(), sessions: HashMap::new(), callers };
         let load = |(name, settings): (&String, _)| {
             load(&config, &genesis, name, settings).with_context(|| format!("the session {name}"))
         };
@@ -77,14 +80,12 @@ impl Gateway {
         if let (_, Some(error)) = roster_file::load_or_set_aside(&roster_path, &genesis)? {
             remark!("{error}; it is set aside, and will be learnt again");
         }
-        let client =
-            harbourline_client::Config { roster_file: Some(roster_path), ..Default::default() };
         let mut sessions = Vec::new();
         for ((name, settings), (key, state, journal)) in config.sessions.iter().zip(loaded) {
             let (sender, events) = mpsc::channel(UNREAD_EVENTS);
             let role =
                 if settings.key.is_some() { Role::Trader } else { Role::DropCopy(labels.clone()) };
-            let network = (genesis.clone(), client.clone());
+            let network = (genesis.clone(), config.client());
             let trading = Trading::new(network, (role, state.account, key), sender.clone());
             let session =
                 Session::new(Wire::new(state, (&config.comp_id, name)), genesis.test_network);
@@ -95,26 +96,49 @@ impl Gateway {
         }
         let listener = std::net::TcpListener::bind(config.listen);
         let listener = listener.with_context(|| format!("listening on {}", config.listen))?;
-        Ok(Gateway { listener, sessions, doors, _lock: lock })
+        Ok(Gateway { listener, sessions, doors, config, _lock: lock })
     }
 
     pub fn address(&self) -> Result<SocketAddr> {
         Ok(self.listener.local_addr()?)
     }
 
-    /// Returns only if a session cannot go on.
+    /// Serves until SIGTERM or SIGINT, or until a session cannot go on. It then logs the clients out,
+    /// and cancels what must not outlast them.
     pub fn serve(self) -> Result<()> {
-        let Gateway { listener, sessions, doors, _lock } = self;
+        let Gateway { listener, sessions, doors, config, _lock } = self;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         runtime.block_on(async {
+            let (stop, doors) = (stop_signal()?, Arc::new(doors));
             listener.set_nonblocking(true)?;
-            let mut tasks = JoinSet::new();
-            tasks.spawn(accept(TcpListener::from_std(listener)?, Arc::new(doors)));
-            sessions.into_iter().for_each(|(session, events)| _ = tasks.spawn(session.run(events)));
-            tasks.join_next().await.context("there is nothing to serve")??
+            let accepting = accept(TcpListener::from_std(listener)?, doors.clone());
+            let mut desks = JoinSet::new();
+            sessions.into_iter().for_each(|(desk, events)| _ = desks.spawn(desk.run(events)));
+            let mut ends = tokio::select! {
+                () = accepting => Vec::new(),
+                () = stop => Vec::new(),
+                failed = desks.join_next() => Vec::from_iter(failed.transpose()?),
+            };
+            for (_, events) in doors.sessions.values() {
+                _ = events.send(Event::Stop).await;
+            }
+            ends.extend(desks.join_all().await);
+            let cancels = leftovers::cancel(&config, leftovers::find(&config));
+            let (cancelled, _) = tokio::join!(cancels, timeout(LINGER, doors.callers.closed()));
+            let failures = ends.into_iter().chain([cancelled]).filter_map(Result::err);
+            failures.reduce(|first, next| anyhow!("{first:#}; {next:#}")).map_or(Ok(()), Err)
         })
     }
+}
+
+/// Ends at SIGTERM or SIGINT, which no longer end the process once this has returned.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    })
 }
 
 fn load(
@@ -131,7 +155,7 @@ fn load(
         .transpose()?;
     let account = settings.account.or(key.as_ref().map(|key| key.public()));
     let account = account.context("it needs a key, or an account to copy")?;
-    let path = config.data_dir.join(format!("{name}.journal"));
+    let path = config.journal(name);
     let state = Journal::read(&path).with_context(|| format!("reading {}", path.display()))?;
     let mut state = state.unwrap_or_else(|| State::new(*genesis.id(), account));
     let is_ours = (state.network, state.account) == (*genesis.id(), account);
@@ -143,7 +167,7 @@ fn load(
     Ok((key, state, journal))
 }
 
-async fn accept(listener: TcpListener, doors: Arc<Doors>) -> Result<()> {
+async fn accept(listener: TcpListener, doors: Arc<Doors>) {
     let mut lobby = Lobby::default();
     for number in 0.. {
         match listener.accept().await {
@@ -164,7 +188,6 @@ async fn accept(listener: TcpListener, doors: Arc<Doors>) -> Result<()> {
             Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
         }
     }
-    Ok(())
 }
 
 impl Doors {
@@ -210,6 +233,7 @@ struct Caller {
     writer: OwnedWriteHalf,
     logon: Frame,
     events: mpsc::Sender<Event>,
+    _counted: watch::Receiver<()>,
 }
 
 async fn greet(socket: TcpStream, doors: &Doors) -> Result<Caller> {
@@ -224,13 +248,13 @@ async fn greet(socket: TcpStream, doors: &Doors) -> Result<Caller> {
         bail!("no FIX 4.4 message came");
     };
     let events = doors.open(&logon.message)?.clone();
-    Ok(Caller { reader, writer, logon, events })
+    Ok(Caller { reader, writer, logon, events, _counted: doors.callers.subscribe() })
 }
 
 impl Caller {
     /// Ends when the client goes, or the session lets go of the connection.
     async fn converse(self, number: u64) -> Result<()> {
-        let Caller { mut reader, mut writer, logon, events } = self;
+        let Caller { mut reader, mut writer, logon, events, _counted } = self;
         let ((socket, unsent), room) = (outlet::open(), Arc::new(Semaphore::new(UNREAD_BYTES)));
         let post = async |event| events.send(event).await.ok().context("the session has ended");
         post(Event::Connected(number, logon, socket)).await?;

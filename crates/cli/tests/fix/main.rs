@@ -1,9 +1,12 @@
 //! The FIX gateway, between QuickFIX and real peers.
 
 mod faults;
+mod plain;
 mod quickfix;
+mod stops;
 mod turns;
 
+use plain::Plain;
 use quickfix::QuickFix;
 use serde_json::Value;
 use std::fs;
