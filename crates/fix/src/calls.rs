@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-const READ_TIMEOUT: Duration = Duration::from_secs(3);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(3);
 pub const RETRY_GAP: Duration = Duration::from_millis(500);
 /// How often the fates of a call's open actions are read.
 const FATES_EVERY: Duration = Duration::from_secs(4);

@@ -21,7 +21,7 @@ const MOST_HELD: usize = 200_000;
 const LONGEST_NAME: usize = 64;
 /// Values of BusinessRejectReason.
 const UNSUPPORTED: u8 = 3;
-const NOT_AVAILABLE: u8 = 4;
+pub const NOT_AVAILABLE: u8 = 4;
 
 impl Trading {
     pub fn request(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
@@ -87,15 +87,9 @@ impl Trading {
     fn change(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
         let (name, old) = (request.need(CL_ORD_ID)?, request.need(ORIG_CL_ORD_ID)?);
         request.need(SYMBOL)?;
-        if request.is_set(POSS_RESEND) {
-            if wire.state.named(name).is_some() {
-                return self.status(wire, request);
-            }
-            if let Some(order) = wire.state.unchanged_by(name).cloned() {
-                let report = self.status_of(order);
-                wire.report(report.with(TEXT, format!("{name} was rejected")));
-                return Ok(());
-            }
+        let has_come = wire.state.named(name).or(wire.state.unchanged_by(name)).is_some();
+        if request.is_set(POSS_RESEND) && has_come {
+            return self.status(wire, request);
         }
         let order = wire.state.named(old).cloned();
         if let Err(refusal) = self.begin_change(wire, name, order.clone(), request) {
@@ -167,28 +161,6 @@ impl Trading {
         wrong.map_or(Ok(()), |(tag, _)| Err(Cause::Other.at(tag, "it is not the order's")))
     }
 
-    /// Answers an OrderStatusRequest, or a request that has come before.
-    fn status(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
-        let name = request.need(CL_ORD_ID)?;
-        let report = match wire.state.named(name).cloned() {
-            Some(order) => {
-                let is_former = name != order.terms.name && order.live_names().all(|it| it != name);
-                self.status_of(order).with_any(ORIG_CL_ORD_ID, is_former.then_some(name))
-            }
-            None => (about_no_order(request, 'I', "0")?)
-                .with(ORD_REJ_REASON, Cause::UnknownOrder.ord_rej_reason())
-                .with(TEXT, unknown_order().text),
-        };
-        wire.report(report.with_any(ORD_STATUS_REQ_ID, request.get(ORD_STATUS_REQ_ID)));
-        Ok(())
-    }
-
-    fn status_of(&self, mut order: Order) -> Message {
-        order.cancel.iter_mut().for_each(|it| it.is_announced = true);
-        order.replacement.iter_mut().for_each(|it| it.is_announced = true);
-        order.report(&self.genesis, 'I', "0", wall_clock())
-    }
-
     /// Cancels the session's own orders, in the order in which they came.
     pub fn cancel_open_orders(&mut self, wire: &mut Wire) {
         let is_left = |order: &&Order| order.end.is_none() && order.cancel.is_none();
@@ -202,7 +174,7 @@ impl Trading {
     }
 }
 
-fn unknown_order() -> Refusal {
+pub fn unknown_order() -> Refusal {
     Cause::UnknownOrder.because("this session has no such order")
 }
 
@@ -251,7 +223,7 @@ pub fn too_many() -> Refusal {
     Cause::Other.because("too many requests are under way")
 }
 
-fn business_reject(request: &Message, reason: u8, text: &str) -> Message {
+pub fn business_reject(request: &Message, reason: u8, text: &str) -> Message {
     Message::new(BUSINESS_MESSAGE_REJECT)
         .with_any(REF_SEQ_NUM, request.get(MSG_SEQ_NUM))
         .with(TEXT, text)
@@ -260,7 +232,7 @@ fn business_reject(request: &Message, reason: u8, text: &str) -> Message {
 }
 
 /// An ExecutionReport that says that `request` stands for no order.
-fn about_no_order(request: &Message, exec_type: char, exec_id: &str) -> Result<Message, Flaw> {
+pub fn about_no_order(request: &Message, exec_type: char, exec_id: &str) -> Result<Message, Flaw> {
     let report = Message::new(EXECUTION_REPORT)
         .with(ORDER_ID, "NONE")
         .with(CL_ORD_ID, request.need(CL_ORD_ID)?)

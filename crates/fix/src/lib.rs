@@ -26,6 +26,7 @@ mod reports;
 mod server;
 mod session;
 mod state;
+mod status;
 mod tags;
 mod terms;
 mod trace;

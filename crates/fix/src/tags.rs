@@ -74,6 +74,7 @@ pub const REF_TAG_ID: u32 = 371;
 pub const REF_MSG_TYPE: u32 = 372;
 pub const SESSION_REJECT_REASON: u32 = 373;
 pub const EXEC_RESTATEMENT_REASON: u32 = 378;
+pub const BUSINESS_REJECT_REF_ID: u32 = 379;
 pub const BUSINESS_REJECT_REASON: u32 = 380;
 pub const MAX_MESSAGE_SIZE: u32 = 383;
 pub const CXL_REJ_RESPONSE_TO: u32 = 434;

@@ -46,3 +46,28 @@ fn a_log_that_is_stuck_or_closed_stops_no_session() {
         assert!(converse(&network, &frames).contains("|35=5|"));
     }
 }
+
+#[test]
+fn a_status_after_a_restart_has_the_fill_from_meanwhile_or_is_not_known() {
+    let (mut network, sessions) = (Network::start(), "sessions.bot.key = 'net/setup/alice.key'");
+    network.restart_gateway(sessions);
+    let mut bot = Plain::log_on(&network);
+    bot.send("D", &terms("a", SELL, "1", 60000));
+    bot.until("150=0");
+    let gateway = network.gateway.as_mut().unwrap();
+    gateway.kill().unwrap();
+    gateway.wait().unwrap();
+    network.ask("buy BTC/EUR 0.4 60000 --tif fok", "bob");
+    network.signal_btc("-STOP");
+    network.restart_gateway(sessions);
+    let mut bot = Plain::log_on(&network);
+    let mut ask = || {
+        bot.send("H", "11=a|55=BTC/EUR|54=2");
+        std::iter::repeat_with(|| bot.next()).find(|it| it.has("150=I") || it.has("35=j")).unwrap()
+    };
+    let in_outage = ask();
+    network.signal_btc("-CONT");
+    assert!(in_outage.has("35=j|379=a|380=4"), "{in_outage:?}");
+    let status = std::iter::repeat_with(ask).take(20).find(|it| it.has("150=I")).unwrap();
+    assert!(status.has("39=1|14=0.400"), "{status:?}");
+}

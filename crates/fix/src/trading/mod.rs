@@ -7,6 +7,7 @@ use crate::haste::Haste;
 use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::state::{Call, Change, State, Step, Task};
+use crate::status::{Head, Questions};
 use crate::terms::{Cause, Refusal};
 use crate::trace::{Streak, Trace};
 use crate::turns::{self, Funds};
@@ -47,6 +48,7 @@ pub enum News {
     /// What history says of a forgotten mass cancel's step.
     Traced(u64, ActionId, Trace),
     Commit(GroupId, AccountCommit),
+    Head(GroupId, Head),
 }
 
 pub struct Trading {
@@ -74,6 +76,7 @@ pub struct Trading {
     /// When each group last got orders.
     signed_at: HashMap<GroupId, Millis>,
     pub haste: Haste,
+    pub questions: Questions,
 }
 
 impl Trading {
@@ -111,6 +114,7 @@ impl Trading {
             untraced,
             signed_at,
             haste,
+            questions: Questions::default(),
         }
     }
 
@@ -162,6 +166,9 @@ impl Trading {
                 );
             }
         }
+        for group in self.questions.start_reads() {
+            tokio::spawn(self.line()?.read_head(group));
+        }
         Ok(())
     }
 
@@ -173,6 +180,7 @@ impl Trading {
         self.reject_overdue(wire, now);
         self.hasten_cancels(wire, now);
         self.skip_cancelled(wire, now);
+        self.answer_questions(wire, now);
         while let Some((_, name)) = self.to_announce.pop_front_if(|(due, _)| *due <= now) {
             self.announce(wire, &name);
         }
@@ -259,6 +267,11 @@ impl Trading {
                 }
                 wire.change(Change::Cursor(asset, commit.change.sequence));
                 self.settle_forgotten(wire);
+                self.answer_questions(wire, wall_clock());
+            }
+            News::Head(asset, head) => {
+                self.questions.take_head(asset, head);
+                self.answer_questions(wire, wall_clock());
             }
         }
         Ok(())

@@ -10,6 +10,8 @@ use harbourline_types::{
 };
 use std::future::ready;
 
+mod status;
+
 /// Sells in A0/A1 pay this group, and buys the next.
 const BASE: GroupId = GroupId(0);
 const QUOTE: GroupId = GroupId(1);
@@ -67,7 +69,15 @@ impl Rig {
         (rig, sent)
     }
 
+    /// A read that the request needs shows no change that the session lacks.
     fn ask(&mut self, text: &str) -> &mut Rig {
+        for group in self.only_ask(text).trading.questions.start_reads() {
+            self.trading.take(&mut self.wire, News::Head(group, Ok(0))).unwrap();
+        }
+        self
+    }
+
+    fn only_ask(&mut self, text: &str) -> &mut Rig {
         let has_time = text.contains("|60=") || text.starts_with("35=H");
         let time =
             if has_time { String::new() } else { format!("|60={}", time_text(wall_clock())) };
