@@ -1,5 +1,6 @@
 //! FIX messages, and what can be wrong with one.
 
+use crate::tags::POSS_RESEND;
 use harbourline_types::Millis;
 use jiff::{Timestamp, civil::DateTime};
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,13 @@ impl Display for Flaw {
 impl std::error::Error for Flaw {}
 
 impl Message {
+    /// A copy with PossResend, which comes first because it belongs to the header.
+    pub fn resent(&self) -> Message {
+        let mut copy = Message::new(&self.kind).with(POSS_RESEND, 'Y');
+        copy.fields.extend(self.fields.iter().filter(|(tag, _)| *tag != POSS_RESEND).cloned());
+        copy
+    }
+
     pub fn new(kind: &str) -> Message {
         Message { kind: kind.into(), fields: Vec::new() }
     }

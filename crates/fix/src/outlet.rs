@@ -8,7 +8,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-/// Reports get their numbers only while fewer bytes of them wait, so a reset gives up few that never left.
+/// Reports get their numbers only while fewer bytes of them wait, so that a backlog stays in the journal.
 const WINDOW: usize = 256 << 10;
 /// Other messages cannot be put off. A client that leaves this many bytes unread is disconnected.
 const MOST_UNSENT: usize = 32 << 20;

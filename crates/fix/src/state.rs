@@ -4,6 +4,7 @@ use crate::drop_copy::Labels;
 use crate::mass_cancel::MassCancel;
 use crate::message::Message;
 use crate::orders::Order;
+use crate::tags::*;
 use crate::trace::{self, Streak};
 use harbourline_types::{
     Account, Action, ActionId, Digest, Genesis, GroupId, MarketId, Millis, RecordRef, Request,
@@ -53,6 +54,8 @@ pub struct State {
     pub swept: BTreeMap<u64, u32>,
     /// And where history has closes that may be its.
     pub streaks: BTreeMap<u64, Vec<Streak>>,
+    /// The client has shown that it has read all messages with lower numbers.
+    pub read_below: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -137,6 +140,9 @@ pub enum Change {
     Passed(Millis),
     Swept(u64),
     MayHaveSwept(u64, RecordRef),
+    ReadBelow(u64),
+    /// The reports that the client may not have read are held again, ahead of the rest.
+    UnreadHeld,
 }
 
 impl Call {
@@ -172,7 +178,18 @@ impl State {
             copies_since: None,
             swept: BTreeMap::new(),
             streaks: BTreeMap::new(),
+            read_below: 1,
         }
+    }
+
+    /// What has been sent of orders and trades, and may not have been read. A Reject names a message
+    /// by its number and a status is of its moment, so neither would mean the same later.
+    pub fn unread(&self) -> impl DoubleEndedIterator<Item = &Message> {
+        let lasts = |report: &&Message| {
+            ![REJECT, BUSINESS_MESSAGE_REJECT].contains(&&*report.kind)
+                && report.get(EXEC_TYPE) != Some("I")
+        };
+        self.kept.range(self.read_below..).map(|(_, (_, report))| report).filter(lasts)
     }
 
     pub fn use_of(&self, name: &str) -> Option<&Named> {
@@ -230,8 +247,13 @@ impl State {
                 trace::add_close(self.streaks.entry(step).or_default(), at)
             }
             Change::Reset => {
-                (self.next_in, self.next_out, self.dropped) = (1, 1, 0);
+                (self.next_in, self.next_out, self.dropped, self.read_below) = (1, 1, 0, 1);
                 self.kept.clear();
+            }
+            Change::ReadBelow(number) => self.read_below = self.read_below.max(number),
+            Change::UnreadHeld => {
+                let again = Vec::from_iter(self.unread().rev().map(Message::resent));
+                again.into_iter().for_each(|report| self.held.push_front(report));
             }
             Change::Held(report) => self.held.push_back(report),
             Change::Released => self.held.clear(),

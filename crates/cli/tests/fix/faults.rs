@@ -71,3 +71,20 @@ fn a_status_after_a_restart_has_the_fill_from_meanwhile_or_is_not_known() {
     let status = std::iter::repeat_with(ask).take(20).find(|it| it.has("150=I")).unwrap();
     assert!(status.has("39=1|14=0.400"), "{status:?}");
 }
+
+#[test]
+fn a_reset_brings_the_fill_that_was_sent_and_not_read_and_none_that_was_read() {
+    let (mut network, sessions) = (Network::start(), "sessions.bot.key = 'net/setup/alice.key'");
+    network.restart_gateway(sessions);
+    let mut bot = Plain::log_on(&network);
+    bot.send("D", &terms("a", SELL, "1", 60000));
+    bot.until("150=0");
+    let question = bot.until("35=1");
+    bot.send("0", &format!("112={}", question.get(112)));
+    network.ask("buy BTC/EUR 0.4 60000 --tif fok", "bob");
+    // The client dies with this, and so never books it.
+    let sent = bot.until("150=F");
+    network.restart_gateway(sessions);
+    let again = Plain::log_on(&network).until("35=8");
+    assert!(again.has(&format!("97=Y|150=F|17={}", sent.get(17))), "{again:?}");
+}

@@ -8,7 +8,7 @@ mod format1;
 mod format2;
 
 use crate::state::{Change, State};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use harbourline_types::codec;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
@@ -16,7 +16,9 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-const MAGIC: &[u8] = b"harbourline fix 3\n";
+const MAGIC: &[u8] = b"harbourline fix 4\n";
+/// Its state ended before `read_below`.
+const MAGIC_3: &[u8] = b"harbourline fix 3\n";
 /// A frame starts with its length, and a part of its hash.
 const HEADER: usize = 16;
 const MARK_BYTES: usize = HEADER + size_of::<u64>();
@@ -41,14 +43,16 @@ impl Journal {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => bytes?,
         };
-        if let Some(frames) = bytes.strip_prefix(format1::MAGIC) {
-            return format1::read(frames).map(Some);
-        }
-        if bytes.starts_with(format2::MAGIC) {
-            return format2::read(&bytes).map(Some);
-        }
-        ensure!(bytes.starts_with(MAGIC), "it is no journal of this version");
-        Ok(Some(read_marked(&bytes, &[])?.0))
+        let mut state = match bytes.split_at_checked(MAGIC.len()) {
+            Some((MAGIC, _)) => return Ok(Some(read_marked(&bytes, &[])?.0)),
+            Some((MAGIC_3, _)) => read_marked(&bytes, &codec::encode(&0u64))?.0,
+            Some((format2::MAGIC, _)) => format2::read(&bytes)?,
+            Some((format1::MAGIC, frames)) => format1::read(frames)?,
+            _ => bail!("it is no journal of this version"),
+        };
+        // Older gateways never asked, and a client must not get months of reports again.
+        state.read_below = state.next_out;
+        Ok(Some(state))
     }
 
     /// Replaces the file with one that holds `state`.
@@ -164,6 +168,14 @@ mod tests {
     fn next_in(path: &Path, bytes: &[u8]) -> Option<u64> {
         fs::write(path, bytes).unwrap();
         Some(Journal::read(path).ok()??.next_in)
+    }
+
+    /// The released program wrote it: a resting order with one fill, and no Logout.
+    #[test]
+    fn a_stored_journal_of_format_3_opens_with_its_reports_taken_as_read() {
+        let state = Journal::read(Path::new("src/journal/format3.journal")).unwrap().unwrap();
+        assert_eq!((state.kept.len(), state.unread().count()), (2, 0));
+        assert_eq!(state.named("a").unwrap().filled, 400);
     }
 
     #[test]

@@ -41,6 +41,7 @@ impl Session {
             return Err(Defect::OutOfRange.at(tag));
         }
         if resets {
+            self.wire.change(Change::UnreadHeld);
             self.wire.change(Change::Reset);
         } else if sequence < self.wire.state.next_in {
             self.log_out_behind(sequence);
@@ -48,7 +49,10 @@ impl Session {
         }
         let interval = Duration::from_secs(seconds);
         self.pulse = Pulse { interval, heard_at: Instant::now(), tested_at: None };
-        (self.queue, self.early_bytes, self.gap) = Default::default();
+        (self.queue, self.early_bytes, self.gap, self.reading) = Default::default();
+        if let Some(expected) = expected {
+            self.wire.change(Change::ReadBelow(expected));
+        }
         self.wire.most_bytes = most_bytes;
         let reply = Message::new(LOGON).with(ENCRYPT_METHOD, 0).with(HEART_BT_INT, seconds);
         let reply = reply.with_any(RESET_SEQ_NUM_FLAG, resets.then_some('Y'));

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 mod logon;
+mod reading;
 #[cfg(test)]
 pub mod tests;
 
@@ -30,6 +31,7 @@ pub struct Session {
     queue: BTreeMap<u64, Option<Frame>>,
     early_bytes: usize,
     gap: Option<Gap>,
+    reading: reading::Reading,
 }
 
 struct Pulse {
@@ -55,7 +57,8 @@ impl Session {
     /// `is_test` says that its orders go to a test network.
     pub fn new(wire: Wire, is_test: bool) -> Session {
         let pulse = Pulse { interval: Duration::ZERO, heard_at: Instant::now(), tested_at: None };
-        Session { wire, is_test, pulse, queue: BTreeMap::new(), early_bytes: 0, gap: None }
+        let (queue, early_bytes, gap, reading) = Default::default();
+        Session { wire, is_test, pulse, queue, early_bytes, gap, reading }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -172,6 +175,7 @@ impl Session {
     }
 
     fn administer(&mut self, message: &Message) -> Result<(), Flaw> {
+        self.note_reading(message);
         match &*message.kind {
             TEST_REQUEST => {
                 let id = message.need(TEST_REQ_ID)?;
@@ -205,6 +209,7 @@ impl Session {
     pub fn tick(&mut self, now: Instant) {
         if self.is_connected() {
             self.watch_gap(now);
+            self.watch_reading(now);
             self.keep_alive(now);
         }
     }

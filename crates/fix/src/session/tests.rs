@@ -263,3 +263,53 @@ fn no_report_repeats_a_long_field() {
         Ok(())
     );
 }
+
+const FILL: &str = "35=8|37=o|17=e|150=F|39=1|55=X|54=1|151=1|14=1|6=1";
+
+fn report(session: &mut Session, exec_id: &str) {
+    let mut fill = frame_of(FILL).message.but_with(EXEC_ID, exec_id);
+    fill.fields
+        .retain(|(tag, _)| ![MSG_TYPE, SENDER_COMP_ID, TARGET_COMP_ID, SENDING_TIME].contains(tag));
+    session.wire.report(fill);
+    assert_sent(&mut session.wire, &[&format!("17={exec_id}|97=")]);
+}
+
+/// Lets time pass until the client is asked how far it has read, and gives the TestReqID.
+fn question(session: &mut Session) -> String {
+    [0, 3].into_iter().for_each(|it| session.tick(Instant::now() + Duration::from_secs(it)));
+    let reading::Reading::Asked(_, id) = &session.reading else { panic!("it was not asked") };
+    assert_sent(&mut session.wire, &[&format!("35=1|112={id}")]);
+    id.clone()
+}
+
+#[test]
+fn a_reset_sends_again_the_reports_that_the_client_has_not_shown_it_has_read() {
+    let mut session = logged_on();
+    report(&mut session, "read");
+    let id = question(&mut session);
+    report(&mut session, "unread");
+    says(&mut session, &format!("35=0|34=2|112={id}"), &[]);
+    question(&mut session);
+    says(&mut session, &format!("35=0|34=3|112={id}"), &[]);
+    says(&mut session, "35=0|34=4|55=X", &["35=3"]);
+    session.disconnect();
+    session.wire.report(Message::new(REJECT).with(REF_SEQ_NUM, 1).with(TEXT, "held"));
+    for later in [&["58=held"][..], &[]] {
+        session = connected(session.wire.state, &format!("{LOGON_1}|141=Y"));
+        let again = [&["35=A|34=1", "34=2|17=unread|97=Y"], later].concat();
+        assert_sent(&mut session.wire, &again);
+    }
+
+    let session = connected(session.wire.state, "35=A|34=2|98=0|108=30|789=3");
+    let mut session = connected(session.wire.state, &format!("{LOGON_1}|141=Y"));
+    assert_sent(&mut session.wire, &["35=A"]);
+}
+
+#[test]
+fn a_question_that_a_gap_has_swallowed_is_asked_again() {
+    let mut session = logged_on();
+    report(&mut session, "a");
+    let first = question(&mut session);
+    says(&mut session, "35=2|34=2|7=3|16=0", &["35=4|34=3|36=4"]);
+    assert_ne!(question(&mut session), first);
+}
