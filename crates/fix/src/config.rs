@@ -89,7 +89,7 @@ impl Config {
         Ok(lock)
     }
 
-    pub(crate) fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self, is_test_network: bool) -> Result<()> {
         ensure!(!self.sessions.is_empty(), "the config has no sessions");
         for name in self.sessions.keys().chain([&self.comp_id]) {
             let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
@@ -101,8 +101,12 @@ impl Config {
             ensure!(!has_both, "{name} has a key, so it needs no viewing_key");
             let is_empty = session.password.as_ref().is_some_and(String::is_empty);
             ensure!(!is_empty, "{name} has an empty password, which would let anyone in");
-            let is_guarded = session.password.is_some() || self.listen.ip().is_loopback();
-            ensure!(is_guarded, "{name} needs a password, since other machines can connect");
+            // Loopback alone keeps out neither a tunnel's callers nor this machine's other users.
+            let may_be_open = is_test_network && self.listen.ip().is_loopback();
+            ensure!(
+                session.password.is_some() || may_be_open,
+                "{name} needs a password: set one in [sessions.{name}], and have its client send it in tag 554"
+            );
         }
         Ok(())
     }
@@ -112,7 +116,14 @@ impl Config {
 fn a_session_that_others_can_reach_needs_a_password_with_something_in_it() {
     let check = |password: &str| {
         let head = "genesis = 'g'\ndata_dir = 'd'\nlisten = '0.0.0.0:1'\n[sessions.A]\nkey = 'k'\n";
-        toml::from_str::<Config>(&format!("{head}{password}")).unwrap().check().is_ok()
+        toml::from_str::<Config>(&format!("{head}{password}")).unwrap().check(true).is_ok()
     };
     assert_eq!(["", "password = ''", "password = 'x'"].map(check), [false, false, true]);
+}
+
+#[test]
+fn only_a_test_network_on_loopback_does_without_passwords() {
+    let text = "genesis = 'g'\ndata_dir = 'd'\nlisten = '127.0.0.1:1'\nsessions.A.key = 'k'";
+    let config = toml::from_str::<Config>(text).unwrap();
+    assert_eq!([false, true].map(|is_test| config.check(is_test).is_ok()), [false, true]);
 }

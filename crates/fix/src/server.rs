@@ -64,8 +64,8 @@ struct Doors {
 
 impl Gateway {
     pub fn open(config: Config) -> Result<Gateway> {
-        config.check()?;
         let genesis = config.read_genesis()?;
+        config.check(genesis.test_network)?;
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&config.data_dir)?;
         File::open(config.data_dir.join(".."))?.sync_all()?;
         let (lock, callers) = (config.lock()?, watch::Sender::new(()));

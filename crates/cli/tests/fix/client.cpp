@@ -25,6 +25,7 @@ struct Printer : FIX::NullApplication {
     if (has_type(message, "3")) print(message);
   }
   void toAdmin(FIX::Message &message, const FIX::SessionID &) override {
+    if (has_type(message, "A")) message.setField(FIX::FIELD::Password, "open");
     if (has_type(message, "3")) print(message);
   }
 };

@@ -24,9 +24,9 @@ fn fix_sessions_read_a_private_account_with_their_keys() {
     let seller = harbourline_link::keyfile::load(&network.path("seller")).unwrap().public();
     let config = format!(
         "genesis = 'genesis.json'\ndata_dir = 'fix'\nlisten = '127.0.0.1:0'\n\
-         sessions.bot = {{ key = 'bot', account = '{seller}' }}\n\
-         sessions.stranger = {{ key = 'stranger', account = '{seller}' }}\n\
-         sessions.risk = {{ viewing_key = 'risk', account = '{seller}' }}"
+         sessions.bot = {{ key = 'bot', account = '{seller}', password = 'open' }}\n\
+         sessions.stranger = {{ key = 'stranger', account = '{seller}', password = 'open' }}\n\
+         sessions.risk = {{ viewing_key = 'risk', account = '{seller}', password = 'open' }}"
     );
     fs::write(network.path("fix.toml"), config).unwrap();
     let mut command = Command::new(BINARY);
