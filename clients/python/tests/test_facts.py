@@ -172,12 +172,19 @@ async def test_each_check_alone_stops_some_false_answer(dev: Dev, cases: list[Ca
     assert alone == set(Misfit)
 
 
-async def test_an_id_used_for_another_action_is_a_conflict(dev: Dev, cases: list[Case]) -> None:
+async def test_another_action_under_a_used_number_is_not_given_its_answer(
+    dev: Dev, cases: list[Case], monkeypatch: pytest.MonkeyPatch
+) -> None:
     request = cases[0].signed.request
     other = next(other_limits(cases[0].action))
     signed = replace(
         cases[0].signed, request=replace(request, actions=((request.actions[0][0], other),))
     )
-    (outcome,) = outcomes(signed, Verifier(dev.network).verify(cases[0].extracts)).values()
+    evidence = Verifier(dev.network).verify(cases[0].extracts)
+    assert not outcomes(signed, evidence)
+    # Only a group with too many faulty members could give it that answer.
+    (id,) = outcomes(cases[0].signed, evidence)
+    monkeypatch.setattr("harbourline.answers.action_ids", lambda _: [id])
+    (outcome,) = outcomes(signed, evidence).values()
     assert isinstance(outcome, hl.Conflict)
     assert isinstance(outcome, hl.OutcomeUnknown)

@@ -269,14 +269,14 @@ async def test_a_transfer_from_before_an_upgrade_is_paid_once(
     payer, payee = await trader([liar.url]), await trader()
     to, now = payee._owner.hex(), time.time_ns() // 1_000_000
     # As format 2 left it: numbered by its client id, which the ledger does not hold.
-    with monkeypatch.context() as patch:
-        patch.setattr("secrets.randbits", lambda _: 77)
-        first = await payer.transfer("EUR", 5, to)
+    first = await payer.transfer("EUR", 5, to)
+    tags = {77: wire.Id.parse(first).tag}
+    monkeypatch.setattr("harbourline.old_transfers.numbered_tag", lambda _, n: tags.get(n))
     run = Submission.run
 
     async def upgraded(submission: Submission) -> list[Outcome]:
         extras = (extra for _, extra in submission._signed.request.extras)
-        if any(isinstance(it, wire.FirstTried) and it.time < now - 60_000 for it in extras):
+        if not any(isinstance(it, wire.FirstTried) and it.time >= now - 60_000 for it in extras):
             return [hl.Refused("", wire.Reason.RETRY_TOO_OLD)]
         return await run(submission)
 

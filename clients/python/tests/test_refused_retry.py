@@ -97,22 +97,37 @@ def after_the_next_request(liar: Liar, then: Callable[[], Awaitable[Any]]) -> No
     liar.instead["/requests"] = relay
 
 
-@pytest.mark.parametrize("price", [1000, 1010])
-async def test_a_first_try_that_runs_after_its_retry_was_refused_is_the_answer(
-    trader: NewTrader, liar: Liar, price: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
+async def retry_from_a_slow_clock(
+    trader: NewTrader, liar: Liar, monkeypatch: pytest.MonkeyPatch, price: int, lag_ms: int
+) -> tuple[hl.Order | BaseException, list[hl.Order]]:
+    """The retry of a bid that is held up until the ask in its way has gone, and what then rests."""
+
     async def lagging_time(group: int) -> int:
-        return await group_time(group) - 5000
+        return await group_time(group) - lag_ms
 
     seller, buyer = await trader(), await trader([liar.url], patience=30)
     await seller.create_order(MARKET, "limit", "sell", 1, 1000)
     await give_up(bid(buyer), hold_requests(liar))
-    # The ledger stops only a try whose stamp is older than the refused one's.
     group_time = buyer._sender.group_time
     monkeypatch.setattr(buyer._sender, "group_time", lagging_time)
     after_the_next_request(liar, seller.cancel_all_orders)
     (result,) = await asyncio.gather(bid(buyer, price), return_exceptions=True)
-    (resting,) = await buyer.fetch_open_orders(MARKET)
+    return result, await buyer.fetch_open_orders(MARKET)
+
+
+async def test_no_first_try_runs_after_its_retry_was_refused_whatever_the_clocks(
+    trader: NewTrader, liar: Liar, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    result, resting = await retry_from_a_slow_clock(trader, liar, monkeypatch, 1000, 5000)
+    assert isinstance(result, hl.Refused)
+    assert (result.reason, resting) == ("would_take", [])
+
+
+@pytest.mark.parametrize("price", [1000, 1010])
+async def test_a_first_try_that_runs_after_its_retry_came_too_late_is_the_answer(
+    trader: NewTrader, liar: Liar, price: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    result, (resting,) = await retry_from_a_slow_clock(trader, liar, monkeypatch, price, 17_000)
     if price == resting.price:
         assert isinstance(result, hl.Order)
         assert result.id == resting.id
@@ -212,12 +227,7 @@ async def test_an_edit_by_name_runs_after_a_later_one_has_overtaken_it_and_been_
     ]
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(hl.Refused, match="superseded"),
-    strict=True,
-    reason="its stamp lags, and it cites no height from after the refusal",
-)
-async def test_an_order_that_is_signed_just_after_another_programs_refusal_runs(
+async def test_an_order_that_may_be_older_than_another_programs_refusal_is_told_just_that(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
     async def answer_late(request: web.Request) -> web.Response:
@@ -233,4 +243,39 @@ async def test_an_order_that_is_signed_just_after_another_programs_refusal_runs(
         liar.instead.clear()
         with pytest.raises(hl.InsufficientFunds):
             await bid(near, 200_000)
+    with pytest.raises(hl.Refused, match="refused_meanwhile"):
+        await bid(far)
     assert (await bid(far)).status == "open"
+
+
+async def test_an_order_that_is_surely_later_than_another_programs_refusal_runs(
+    dev: Dev, trader: NewTrader
+) -> None:
+    one = await trader()
+    await one.fetch_balance(["EUR"])
+    async with hl.Client(dev.network, dev.urls, one._sender._key) as other:
+        with pytest.raises(hl.InsufficientFunds):
+            await bid(other, 200_000)
+    await asyncio.sleep(2)
+    assert (await bid(one)).status == "open"
+
+
+async def test_two_programs_may_set_one_switch_in_turn(dev: Dev, trader: NewTrader) -> None:
+    one = await trader()
+    async with hl.Client(dev.network, dev.urls, one._sender._key) as other:
+        for turn, client in enumerate([one, other] * 2):
+            await client.cancel_all_orders_after(60_000 + turn, ["EUR"])
+
+
+@pytest.mark.parametrize("symbol", [MARKET, None])
+async def test_ccxt_finds_an_order_that_has_ended_by_its_client_id(
+    dev: Dev, trader: NewTrader, symbol: str | None
+) -> None:
+    await (await trader()).create_order(MARKET, "limit", "sell", 1, 1000)
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, await trader())) as bot:
+        find = partial(bot.fetch_order, "", symbol, {"clientOrderId": "buy"})
+        with pytest.raises(ccxt.OrderNotFound):
+            await find()
+        placed = await bot.create_order(MARKET, "limit", "buy", 1, 1000, {"clientOrderId": "buy"})
+        found = await find()
+    assert (found["id"], found["status"], found["filled"]) == (placed["id"], "closed", 1)

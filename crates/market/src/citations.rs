@@ -73,8 +73,9 @@ impl Citations {
         self.unkept_revocation = height;
     }
 
-    /// A grant's citation may be old, so that a cold key has time, unless it could hide such a revocation.
-    pub fn check_grant(&self, seen: Height) -> Verdict {
+    /// What a grant or a disarming must follow is kept for good, so a cold key has time to sign one. Only
+    /// such a revocation, or an import, could hide behind an old citation.
+    pub fn check_lasting(&self, seen: Height) -> Verdict {
         if seen >= self.unkept_revocation { Ok(()) } else { self.check_recent(seen) }
     }
 }
@@ -104,7 +105,7 @@ mod tests {
     #[test]
     fn nothing_from_before_an_import_can_be_cited() {
         let citations = Citations::starting_at(70);
-        for check in [Citations::check_recent, Citations::check_grant] {
+        for check in [Citations::check_recent, Citations::check_lasting] {
             assert_eq!([69, 70].map(|it| check(&citations, it).is_ok()), [false, true]);
         }
     }

@@ -3,6 +3,7 @@
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::checkpoint;
 use crate::checkpoint::Parts;
+use crate::citations::Citations;
 use crate::exchange::{Exchange, Origin};
 use crate::orders::prefetch::Ahead;
 use crate::rows;
@@ -101,6 +102,10 @@ impl Exchange {
     /// Phase 1.
     fn begin(&mut self, inputs: &[(Seat, &Input)], out: &mut Output) {
         self.cx.now = out.time();
+        if self.cx.rules.is_none() {
+            // An import carries no stops, refusals or revocations.
+            self.cx.citations = Citations::starting_at(out.height() - 1);
+        }
         self.cx.citations.begin_commit((out.time(), out.height()), self.cx.citation_life());
         let is_private =
             self.cx.genesis.guards_accounts() && !self.members.disclosures().is_public();

@@ -15,9 +15,11 @@ from .errors import (
     BadRequest,
     CancelFailed,
     DuplicateId,
+    Forgotten,
     HarbourlineError,
     HistoryEnds,
     MayHaveRun,
+    NeverRan,
     NotKept,
     OrderNotFound,
     OutcomeUnknown,
@@ -26,7 +28,7 @@ from .errors import (
 )
 from .grants import granting
 from .keys import Key, parse_key
-from .network import Amount, Asset, Network
+from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
 from .orders import read_orders
 from .reader import Reader
@@ -53,6 +55,10 @@ from .wire import Action, Extra, SignedRequest
 T = TypeVar("T")
 _MOST_LEGS = 64
 # Seconds for which other groups may show an order of the same name, once one has been found.
+# An order that expired then cannot run, and does not use up its client id.
+_LONG_AGO = 1
+# A group refuses to judge a first try that is over 23 hours old (O9).
+_DATABLE_MS = 22 * 3_600_000 + 50 * 60_000
 _NAMESAKES_WITHIN = 2.0
 _TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
 
@@ -230,6 +236,48 @@ class Client(Reader):
         if not found:
             raise OrderNotFound(f"no open order has the client id {client_id!r}")
         return found[0]
+
+    async def fetch_order_by_client_id(self, client_id: str, symbol: str | None = None) -> Order:
+        """The order to which this key gave `client_id`, if it is open or ended in the last day."""
+        with suppress(OrderNotFound):
+            return await self.fetch_open_order(client_id, symbol)
+        markets = self.network.markets if symbol is None else [self.network.market(symbol)]
+        halves = {it.payer(side): (it, side) for it in markets for side in wire.Side}
+
+        async def held_in(market: Market, side: wire.Side) -> list[Order]:
+            with suppress(OrderNotFound):
+                if holder := await self._holder(client_id, market, side, within_a_day=True):
+                    return [await self.fetch_order(holder, symbol)]
+            return []
+
+        found = await _any_found([held_in(*half) for half in halves.values()])
+        found = [it for it in found if symbol is None or it.symbol == markets[0].symbol]
+        if len(found) > 1:
+            raise BadRequest(f"{len(found)} orders have the client id {client_id!r}")
+        if not found:
+            raise OrderNotFound(f"no order of the last day has the client id {client_id!r}")
+        return found[0]
+
+    async def _holder(
+        self, client_id: str, market: Market, side: wire.Side, *, within_a_day: bool = False
+    ) -> str | None:
+        """The action that holds a client id. No read finds one that has ended, but an order that
+        has expired does, and it bars no try that is on its way (O9)."""
+        limit, group = wire.Limit(market.number, side, 1, 1), market.payer(side)
+        question = wire.Place(limit, wire.TimeInForce.IOC, _LONG_AGO, None, None)
+        with self._preparing(group, client_id):
+            since = await self._sender.group_time(group) - _DATABLE_MS if within_a_day else None
+        (said,) = await self.batch([(group, question, *_extras(client_id, since))])
+        match said:
+            case DuplicateId():
+                return said.first
+            case Refused(reason=wire.Reason.EXPIRED):
+                return None
+            case Refused(reason=wire.Reason.RETRY_TOO_OLD):
+                raise Unavailable(f"the group may have let {client_id!r} lapse; see fetch_orders")
+            case NeverRan() | Forgotten():
+                raise Unavailable(f"the group did not say who holds {client_id!r}: {said}")
+        return str(_raising(said).id)
 
     async def cancel_order(self, id: str, symbol: str | None = None) -> Cancellation:
         """Closes an order. `symbol` is accepted as in CCXT, but the id is enough."""

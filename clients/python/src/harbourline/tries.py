@@ -54,8 +54,10 @@ class _Try:
         return action_ids(self.signed.request)[self.position]
 
     @property
-    def action(self) -> wire.Action:
-        return self.signed.request.actions[self.position][1]
+    def asked(self) -> tuple[wire.Action, bool]:
+        """Its action, and whether that keeps its full size."""
+        request, position = self.signed.request, self.position
+        return request.actions[position][1], (position, wire.FullSize()) in request.extras
 
     @property
     def is_unknown(self) -> bool:
@@ -149,7 +151,7 @@ def _names(request: wire.Request) -> Iterator[tuple[int, Name]]:
 def _in_view_of(others: Sequence[_Try], retry: _Try) -> Outcome | None:
     """What the ledger would have answered, had `retry` come last. `None` if all have failed."""
     for other in sorted(others, key=lambda other: other.is_unknown):
-        outcome, is_same = other.outcome, other.action == retry.action
+        outcome, is_same = other.outcome, other.asked == retry.asked
         if isinstance(outcome, Answer) and not is_same:
             return DuplicateId(str(outcome.id))
         if isinstance(outcome, DuplicateId) and not is_same:

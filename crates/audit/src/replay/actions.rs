@@ -10,8 +10,8 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, GroupId, Millis, PublicKey, Reason, Rights,
-    Rule, Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, GroupId, Millis, PublicKey, Reason,
+    Rights, Rule, Rules, SignedRequest, Stamp,
 };
 use std::sync::Arc;
 
@@ -33,6 +33,7 @@ pub(super) struct Signed {
     pub action: Action,
     /// Those under which it was admitted.
     pub rules: Rules,
+    pub form: Form,
     pub stamp: Option<Stamp>,
     /// The height of this group that it cites.
     pub seen: u64,
@@ -76,6 +77,9 @@ impl Actions {
         }
         self.ended.insert(id, End::Ran);
         if let Some((name, term)) = signed.name.as_deref().zip(signed.term) {
+            if signed.form == Form::Fifth && !signed.action.is_protective() {
+                self.client_ids.check_try(name, id, signed.seen)?;
+            }
             self.client_ids.take(*name, id, (time, term))?;
         }
         Ok(signed)
@@ -242,6 +246,7 @@ impl Replay {
                     delegate,
                     action: action.clone(),
                     rules: self.rules,
+                    form: request.form,
                     stamp: request.stamp,
                     seen: request.seen.of(self.group),
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
@@ -263,7 +268,11 @@ impl Replay {
 
     pub(super) fn refused(&mut self, id: ActionId, reason: Reason) -> Check {
         self.check_refusal(id)?;
-        self.actions.client_ids.refused(&id);
+        // An order that has expired only asks who holds its client id.
+        let only_asks = |it: &&Signed| matches!(&it.action, Action::Place(order) if order.expires_at.is_some_and(|at| at <= self.time));
+        let tried = self.actions.admitted.get(&id).filter(|it| !only_asks(it));
+        let name = tried.and_then(|it| it.name.as_deref()).copied();
+        self.actions.client_ids.refused(&id, name, (self.at.height, self.time));
         self.end_bond(&id);
         if self.orders.get(&id).is_some() {
             self.actions.ended.remove(&id);

@@ -1,10 +1,11 @@
-//! One action runs under a client id while it is open, and for its term after (O9).
+//! One action runs under a client id while it is open, and for its term after. None runs that
+//! was signed before a refusal under it (O9).
 
 use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Action, ActionId, ClientId, Extras, Millis, Rule, Rules};
+use harbourline_types::{Account, Action, ActionId, ClientId, Extras, Height, Millis, Rule, Rules};
 
 const MINUTE_MS: Millis = 60_000;
 const DAY_MS: Millis = 86_400_000;
@@ -31,6 +32,8 @@ pub(super) struct ClientIds {
     holders: Map<Name, ActionId>,
     /// Each holder's name and term, and when it ended.
     held: Map<ActionId, (Name, Millis, Option<Millis>)>,
+    /// The height and time of the last refusal under each.
+    refusals: Map<Name, (Height, Millis)>,
     forget_at: usize,
 }
 
@@ -59,17 +62,30 @@ impl ClientIds {
         }
     }
 
-    pub fn refused(&mut self, id: &ActionId) {
-        if let Some((name, ..)) = self.held.remove(id) {
-            self.holders.remove(&name);
-        }
+    /// `name` is its client id, if it has yet to take that.
+    pub fn refused(&mut self, id: &ActionId, name: Option<Name>, at: (Height, Millis)) {
+        let held = self.held.remove(id).map(|(name, ..)| name);
+        held.iter().for_each(|name| _ = self.holders.remove(name));
+        self.refusals.extend(held.or(name).map(|name| (name, at)));
+    }
+
+    /// A try that runs must cite the last refusal under its client id.
+    pub fn check_try(&self, name: &Name, id: ActionId, seen: Height) -> Check {
+        let refused_at = self.refusals.get(name).map_or(0, |(height, _)| *height);
+        require!(
+            refused_at <= seen,
+            AtMostOnce,
+            "{id} runs, though a later try may have been refused"
+        );
+        Ok(())
     }
 
     pub fn forget_old(&mut self, time: Millis) {
-        if self.held.len() >= self.forget_at {
+        if self.held.len() + self.refusals.len() >= self.forget_at {
+            self.refusals.retain(|_, (_, at)| time <= at.saturating_add(DAY_MS));
             self.held.retain(|_, held| !has_lapsed(held, time));
             self.holders.retain(|_, id| self.held.contains_key(id));
-            self.forget_at = (2 * self.held.len()).max(1 << 16);
+            self.forget_at = (2 * (self.held.len() + self.refusals.len())).max(1 << 16);
         }
     }
 }

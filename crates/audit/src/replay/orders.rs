@@ -258,12 +258,13 @@ impl Replay {
         }
         let replaced = self.replace(receipt, &mut signed)?;
         let height = if self.rules.has(Rule::CitedHeights) { self.at.height } else { 0 };
-        let (origin, seen) = (Origin { id, stamp: signed.stamp, height }, signed.seen);
+        let (origin, cited) =
+            (Origin { id, stamp: signed.stamp, height }, (signed.form, signed.seen));
         let order = Order::new((owner, origin), signed.action, &self.genesis, self.group);
         let mut order = order.ok_or_else(|| fault!(Signed, "{id} is no order for this group"))?;
         let is_placed = replaced.is_none() || order.parts[0].limit.lots > 0;
         let is_barred =
-            is_placed && (self.is_barred(&order, seen) || self.switch_is_overdue(&owner));
+            is_placed && (self.is_barred(&order, cited) || self.switch_is_overdue(&owner));
         require!(!is_barred, CancelIsFinal, "{id} runs, though it was signed before a stop");
         order.fee.iter().try_for_each(|fee| self.check_payee(id, &fee.to))?;
         order.owes_effects =

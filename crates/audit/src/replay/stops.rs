@@ -5,7 +5,7 @@ use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Action, ActionId, FillId, MarketId, Millis, Rule, Stamp};
+use harbourline_types::{Account, Action, ActionId, FillId, Form, MarketId, Millis, Rule, Stamp};
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
 const SESSIONS: usize = 4;
@@ -111,13 +111,13 @@ impl Stops {
 
 impl Replay {
     /// Whether an arriving order, which cites the height `seen`, may have been signed before a stop.
-    pub(super) fn is_barred(&self, order: &Order, seen: u64) -> bool {
+    pub(super) fn is_barred(&self, order: &Order, (form, seen): (Form, u64)) -> bool {
         // The home of a sweep may have admitted it under older rules.
         let is_admitted_here = order.origin.id.group == self.group;
         let Some(signed) = order.origin.stamp else {
             return is_admitted_here && self.rules.has(Rule::CitedHeights);
         };
-        // A ledger forgets a stop once no order from before it can still be admitted.
+        // After this time a stop may be forgotten. The fifth form must then cite something later.
         let validity = self.genesis.timings.admit_window_ms.saturating_mul(2);
         let is_kept = |stop: &Stop| self.time < stop.time.saturating_add(validity);
         self.stops.of(order).filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
@@ -127,7 +127,7 @@ impl Replay {
                 is_kept(stop) && is_known && precedes(signed, own)
             }
             _ if !self.rules.has(Rule::CitedHeights) => signed.time < stop.time,
-            _ => is_kept(stop) && seen < stop.height,
+            _ => (is_kept(stop) || form == Form::Fifth) && seen < stop.height,
         })
     }
 

@@ -1,5 +1,6 @@
 //! Each check must reject a history that a quorum has signed, and name the record at fault.
 
+mod citations;
 mod copies;
 mod story;
 

@@ -8,6 +8,8 @@ pub const TIME: Millis = 1_000;
 
 /// Each group's commits, before they are signed.
 pub struct Story {
+    /// The commits from this height on are so much later.
+    pub pause: (Height, Millis),
     pub network: Network,
     pub groups: [Vec<Vec<Record>>; 3],
 }
@@ -104,7 +106,7 @@ pub const SWEEP: FillId = FillId { home: GroupId(2), sequence: 1 };
 impl Story {
     fn new() -> Story {
         let (genesis, opening) = small_network(3, 3, 1_000);
-        Story { network: Network { genesis, opening }, groups: Default::default() }
+        Story { network: Network { genesis, opening }, groups: Default::default(), pause: (0, 0) }
     }
 
     /// Trader 0 offers 5 lots at 7 and 5 at 8. Trader 1 buys 4 at up to 9, with a fee to trader 2.
@@ -255,7 +257,8 @@ impl Story {
             let (mut previous, mut links) = (Digest::ZERO, BTreeMap::new());
             let sign = |(height, records): (Height, &Vec<Record>)| {
                 let records = link(records, height, &mut links);
-                let commit = certify(genesis, (group, height, TIME), previous, &records).stored;
+                let time = TIME + if height >= self.pause.0 { self.pause.1 } else { 0 };
+                let commit = certify(genesis, (group, height, time), previous, &records).stored;
                 previous = commit.header.header.digest(genesis.id());
                 commit
             };

@@ -161,7 +161,8 @@ impl Client {
         unless_refused(Answer { is_repeat: true, ..found.ok_or(Unserved::NoSuchHistory)? })
     }
 
-    /// The tries may differ in `full_size`, which matters only to an answer that lists effects.
+    /// A first try from before format 5 may differ in `full_size`, which matters only to an answer that
+    /// lists effects.
     async fn answer_as(
         &self,
         sent @ (id, _): (ActionId, Option<Signed>),
@@ -206,7 +207,8 @@ impl Client {
         self.call(move |hub| {
             let now = hub.driver.now();
             let submit = |(action, options): (Action, Options)| {
-                let named = options.client_id.map(|name| (name, action.clone()));
+                let named =
+                    options.client_id.map(|name| (name, (action.clone(), options.full_size)));
                 let id = hub.driver.core().submit(now, &trader, action, options)?;
                 let earlier = named.and_then(|it| hub.tries.enter(&trader, id, it)).map(Box::new);
                 client.observer.iter().for_each(|observe| observe(id));

@@ -17,10 +17,13 @@ const POLL_GAP: Duration = Duration::from_millis(200);
 /// A client id, with what it is unique within.
 type Name = (Account, GroupId, ClientId);
 
+/// An action, and whether it keeps its full size.
+type Asked = (Action, bool);
+
 /// The named actions that this client has signed, and that have no outcome.
 #[derive(Default)]
 pub struct Tries {
-    by_name: HashMap<Name, Vec<(ActionId, Action)>>,
+    by_name: HashMap<Name, Vec<(ActionId, Asked)>>,
     sent: HashMap<ActionId, (Name, Instant)>,
 }
 
@@ -32,7 +35,7 @@ impl Tries {
         &mut self,
         trader: &Trader,
         id: ActionId,
-        (client_id, action): (ClientId, Action),
+        (client_id, action): (ClientId, Asked),
     ) -> Option<Earlier> {
         self.end(id);
         let name = (Request::namer_of(&trader.owner, trader.signer.as_ref()), id.group, client_id);

@@ -143,6 +143,9 @@ impl Accounts {
         out: &Output,
     ) -> Verdict {
         let signed = Signing::of(request, cx.group, out.height());
+        if due.is_none() {
+            cx.citations.check_lasting(signed.seen)?;
+        }
         let after_ms = due.map(|due| due - out.time());
         let new = SwitchSet { by: signed.serial, height: out.height(), after_ms };
         if !self.settings_mut(account).order_switch(signed.seen, new) {

@@ -196,6 +196,6 @@ impl Accounts {
     ) -> Verdict {
         let is_barred = self.settings_of(owner).is_some_and(|it| it.bars_grant(key, signed))
             || self.stops.bars_grant(cx, owner, signed);
-        if is_barred { Err(Reason::Superseded) } else { cx.citations.check_grant(signed.seen) }
+        if is_barred { Err(Reason::Superseded) } else { cx.citations.check_lasting(signed.seen) }
     }
 }

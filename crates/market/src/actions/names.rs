@@ -7,7 +7,7 @@ use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table, whole};
 use crate::tables::{Expiring, Index, Key, Keyed, Paged};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{Account, Action, Bytes, ClientId, Digest, Millis, codec};
+use harbourline_types::{Account, Action, Bytes, ClientId, Digest, Extras, Millis, codec};
 use serde::{Deserialize, Serialize};
 
 /// How long an action keeps its client id once it is over.
@@ -51,8 +51,11 @@ impl Name {
 pub struct Fingerprint([u8; 8]);
 
 impl Fingerprint {
-    pub fn of(action: &Action) -> Fingerprint {
-        Fingerprint(shortened(&codec::encode(action)))
+    /// A retry may give another date, but not another way to count its size.
+    pub fn of(action: &Action, extras: Extras) -> Fingerprint {
+        let mut bytes = codec::encode(action);
+        bytes.extend(extras.is_full_size().then_some(1));
+        Fingerprint(shortened(&bytes))
     }
 }
 

@@ -52,8 +52,9 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let Party { order: id, owner } = party;
-        let term = Term::of(&request.actions[position].1);
-        let (action, names) = (Fingerprint::of(&request.actions[position].1), &self.actions.names);
+        let (asked, extras) = (&request.actions[position].1, request.extras_of(position));
+        let (term, names) = (Term::of(asked), &self.actions.names);
+        let action = Fingerprint::of(asked, extras);
         let (first, same, fate) = if let Some(open) = names.open(&name) {
             let first = open.key.id(self.cx.group);
             (first, open.action == action, self.fate(&first))
@@ -61,8 +62,9 @@ impl Exchange {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
             (key.id(self.cx.group), over.action == action, fate)
-        } else if self.only_asks(&request.actions[position].1) {
-            self.refuse(party, Reason::Expired, out);
+        } else if self.only_asks(asked) {
+            let is_unsure = self.may_have_forgotten(term, extras.first_tried());
+            self.refuse(party, if is_unsure { Reason::RetryTooOld } else { Reason::Expired }, out);
             return false;
         } else {
             let (key, text) = ((&id).into(), text.as_str().into());

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// Starts the first chunk of rows, and no chunk of a checkpoint.
-const MAGIC: &[u8] = b"\xff\xffrows";
+pub const MAGIC: &[u8] = b"\xff\xffrows";
 
 /// An account's place among the [`Row::Account`] rows, from 0.
 pub type Holder = u32;

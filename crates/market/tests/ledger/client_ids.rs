@@ -2,6 +2,7 @@
 
 use crate::script::*;
 use harbourline_market::bounds::Room;
+use harbourline_market::rows::Row;
 use harbourline_types::*;
 
 /// Signs `action` anew, under the client id `name`.
@@ -298,4 +299,37 @@ fn an_order_from_a_fast_clock_trades_once_however_late_it_is_retried() {
             assert_eq!(s.trades, 1, "{ahead} ms ahead, {late} ms later");
         }
     }
+}
+
+#[test]
+fn a_transfer_that_may_be_older_than_the_ledgers_ids_is_refused_however_late_it_comes() {
+    let mut s = Script::new(2, 2);
+    let (pay, day) = (Action::Transfer { to: account(1), amount: 5 }, limits::ORDER_ID_MS);
+    let (first, known_from) = (named(&mut s, 0, "known", &pay), s.now - 1_000);
+    s.groups[BASE.index()].import(|row| match row {
+        Row::IdLimits { .. } => Row::IdLimits { known_from: Some(known_from), cut_short_at: None },
+        other => other,
+    });
+    wait(&mut s, 30 * day);
+    for date in [None, Some(known_from - 1), Some(s.now + day)] {
+        let retry = dated(&mut s, 0, ("lost", date), &pay);
+        assert_eq!(s.outcome(retry), Err(Reason::RetryTooOld), "{date:?}");
+    }
+    let retry = named(&mut s, 0, "known", &pay);
+    assert_eq!(duplicate(&mut s, retry).map(|it| it.first), Some(first));
+    let date = Some(s.now);
+    dated(&mut s, 0, ("new", date), &pay);
+    assert_eq!(s.holds(0, BASE), (-10, 0));
+}
+
+#[test]
+fn a_replacement_that_counts_its_size_otherwise_is_no_retry() {
+    let mut s = Script::new(2, 2);
+    let replaces = Some(s.rest(0, sell(9, 2)));
+    let edit = Action::Place(Order { replaces, ..Order::new(sell(10, 2), Gtc) });
+    named(&mut s, 0, "a", &edit);
+    let mut other = new_try(&mut s, edit);
+    other.extras.push((0, Extra::FullSize));
+    let other = s.submit(0, &other);
+    assert_eq!(duplicate(&mut s, other).map(|it| it.same), Some(false));
 }

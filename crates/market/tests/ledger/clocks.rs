@@ -227,3 +227,24 @@ fn an_offer_is_newer_than_one_that_a_sweep_held_whichever_clock_is_ahead() {
     s.finish();
     assert_eq!(s.settled(BASE)[0].price, 100);
 }
+
+#[test]
+fn no_request_outlives_a_safeguard_across_an_upgrade() {
+    let key = account(1);
+    let [arm, disarm] = [Some(60_000), None].map(|after_ms| Action::CancelAllAfter { after_ms });
+    for (action, safeguard) in [
+        (quote(), Action::CancelAll { market: None }),
+        (Action::GrantKey { key }, Action::RevokeKey { key }),
+        (disarm, arm),
+    ] {
+        let mut s = Script::new(2, 2);
+        let held = s.request(0, BASE, vec![action.clone()]);
+        s.session = Some(2);
+        let safeguard = s.act(0, BASE, safeguard);
+        assert_eq!(s.outcome(safeguard), Ok(0));
+        s.groups[BASE.index()].import(|row| row);
+        assert_eq!(outcome_of(&mut s, 0, &held), Err(Reason::StaleCitation), "{action:?}");
+        let anew = s.act(0, BASE, action);
+        assert_eq!(s.outcome(anew), Ok(0));
+    }
+}

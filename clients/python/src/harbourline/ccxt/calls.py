@@ -149,9 +149,11 @@ class Calls(Connection):
         return Listed(rows, trades.in_doubt, trades.history_away, trades.before)
 
     async def fetch_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
-        order = await self._reader.fetch_order(
-            await self._id(id, symbol, params), self._symbol(symbol)
-        )
+        name, symbol = accept(params, "clientOrderId").get("clientOrderId"), self._symbol(symbol)
+        if id or name is None:
+            order = await self._reader.fetch_order(await self._id(id, symbol, params), symbol)
+        else:
+            order = await self._signer.fetch_order_by_client_id(str(name), symbol)
         return self._orders([order])[0]
 
     async def _id(self, id: str, symbol: str | None, params: Params) -> str:

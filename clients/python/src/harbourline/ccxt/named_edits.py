@@ -16,10 +16,8 @@ from ..errors import DuplicateId, OrderNotFound, Refused, Unavailable
 from ..network import Market
 from ..records import Pending
 from ..results import Order
-from ..wire import Reason
+from ..wire import Reason, Side
 
-# An order that expired then cannot run, and does not use up its client id.
-_LONG_AGO = 1
 _MOST_RIVALS = 16
 _OWN_ID = re.compile(r"edit of [0-9]+-[0-9]+-[0-9a-f]{32}")
 
@@ -98,23 +96,10 @@ class NamedEdits:
         """The order with that client id, if it is open or such an edit has replaced it."""
         with suppress(OrderNotFound):
             return (await self._client.fetch_open_order(name, market.symbol)).id
-        old = await self._holder(name, market, side)
+        old = await self._client._holder(name, market, Side(side))
         if not old:
             raise OrderNotFound(f"no open order has the client id {name!r}")
-        if await self._holder(_id_for_edit_of(old), market, side):
+        if await self._client._holder(_id_for_edit_of(old), market, Side(side)):
             return old
         # It may have been on its way until now.
         return (await self._client.fetch_open_order(name, market.symbol)).id
-
-    async def _holder(self, name: str, market: Market, side: Any) -> str | None:
-        """The action that holds a client id. No read finds one that has ended, but a retry does."""
-        least = market.size.step, market.price.step
-        try:
-            await self._client.create_order(
-                market.symbol, "limit", side, *least, expires_at=_LONG_AGO, client_id=name
-            )
-        except DuplicateId as used:
-            return used.first
-        except Refused:
-            pass
-        return None

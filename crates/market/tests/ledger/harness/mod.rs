@@ -3,6 +3,7 @@
 mod player;
 
 use harbourline_market::Exchange;
+use harbourline_market::rows::{self, Row};
 pub use player::Player;
 
 use foldhash::HashMap;
@@ -304,6 +305,14 @@ impl Group {
             }
         }
         records
+    }
+
+    /// Goes on from its own rows, after `edit`, as after an upgrade.
+    pub fn import(&mut self, edit: impl FnMut(Row) -> Row) {
+        let rows = self.exchange.rows_to_export().map(edit);
+        let bytes = rows.fold(rows::MAGIC.to_vec(), |bytes, row| codec::encode_onto(&row, bytes));
+        self.exchange = Exchange::restore(&self.origin, &[bytes.into()]).expect("rows import");
+        self.twin = None;
     }
 
     pub fn renew_twin(&mut self) {
