@@ -41,11 +41,16 @@ pub struct Offer {
     pub lots: Lots,
     pub receipt: Mark,
     pub escrowed_at: Millis,
+    /// How far that is put after its receipt's time, to follow the other group's clock (M2).
+    pub ahead_ms: u32,
     /// [`NEVER`] if it does not expire.
     pub expires_at: Millis,
     pub activity: Option<Box<Activity>>,
     pub serial: Serial,
 }
+
+// A group holds millions.
+const _: () = assert!(size_of::<Offer>() <= 96);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Flags(u8);

@@ -147,6 +147,7 @@ impl Exchange {
             lots,
             receipt: out.push(Record::Escrowed(receipt)).into(),
             escrowed_at,
+            ahead_ms: (escrowed_at - now) as u32,
             expires_at: order.expires_at.unwrap_or(NEVER),
             activity: None,
             serial,

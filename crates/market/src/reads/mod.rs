@@ -116,7 +116,7 @@ impl Exchange {
             open: offer.view(self.cx.group),
             post_only: offer.flags.is_post_only(),
             fee: offer.activity().fee,
-            placed_at: offer.escrowed_at.min(self.cx.now),
+            placed_at: (offer.escrowed_at - u64::from(offer.ahead_ms)).min(self.cx.now),
             counted: offer.activity().counted,
             client_id: self.actions.names.of(&offer.key).and_then(|named| named.text.parse().ok()),
         }

@@ -31,7 +31,10 @@ impl Exchange {
     /// Accounts come before all that names one, and offers before the holds on them.
     pub fn rows_to_export(&self) -> impl Iterator<Item = Row> + Send + use<> {
         let group = self.cx.group;
-        let offers = self.offers.frozen().map(move |offer| Row::Offer(offer_row(group, offer)));
+        let offers = self.offers.frozen().map(move |offer| match offer.ahead_ms {
+            0 => Row::Offer(offer_row(group, offer)),
+            ms => Row::OfferAhead(offer_row(group, offer).into(), ms),
+        });
         let mut rest = vec![Row::Time(self.cx.now)];
         rest.extend(self.salts.0.map(Row::Salt));
         rest.extend(self.cx.clocks.rows());

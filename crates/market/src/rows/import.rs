@@ -31,6 +31,7 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
     while !frame.is_empty() {
         match frame.take()? {
             Row::Offer(row) => parts.offers.push(offer(row)),
+            Row::OfferAhead(row, ahead_ms) => parts.offers.push(Offer { ahead_ms, ..offer(*row) }),
             row => rest.extend(parts.accounts.import(row).and_then(|it| parts.actions.import(it))),
         }
     }
@@ -162,6 +163,7 @@ fn offer(row: OfferRow) -> Offer {
         lots,
         receipt: row.receipt.into(),
         escrowed_at: row.escrowed_at,
+        ahead_ms: 0,
         expires_at: row.expires_at.unwrap_or(NEVER),
         activity: None,
         serial: row.session.into(),

@@ -136,6 +136,8 @@ pub enum Row {
         height: Height,
         time: Millis,
     },
+    /// As [`Row::Offer`], if its `escrowed_at` is so many milliseconds after its receipt (M2).
+    OfferAhead(Box<OfferRow>, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

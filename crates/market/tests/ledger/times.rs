@@ -106,3 +106,18 @@ fn trade_and_ask(seed: u64) {
 fn no_trade_settles_behind_a_watermark_whichever_clock_is_ahead() {
     for_each_seed("0..6", trade_and_ask);
 }
+
+#[test]
+fn an_open_order_keeps_the_time_of_its_receipt_though_the_other_clock_is_ahead() {
+    let mut s = Script::new(2, 2);
+    s.groups[QUOTE.index()].ahead = 5_000;
+    s.rest(1, buy(90, 1));
+    let offer = s.rest(0, sell(100, 1));
+    let query = Query::Orders { owner: account(0), which: Which::Id(offer) };
+    for _ in 0..2 {
+        let Reading::Orders(open) = s.read(BASE, query.clone()) else { panic!() };
+        assert_eq!(open[0].placed_at, s.answers[&offer].0);
+        s.run_for(6_000);
+    }
+    s.finish();
+}
