@@ -297,6 +297,37 @@ async fn a_statement_with_any_row_changed_added_or_left_out_fails() {
 }
 
 #[tokio::test]
+async fn pages_by_time_skip_no_trade_that_settles_out_of_turn() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);
+    let began = served.brokers().ledger.time;
+    let settle = async |time: Millis, before: Millis| {
+        {
+            let ledger = &mut served.brokers().ledger;
+            let leads = vec![Lead { ms: 63, latest: began + 60 }];
+            ledger.watermark = Watermark { before: began + before, leads };
+            (ledger.time, ledger.trade_time) = (ledger.time + 1, Some(began + time));
+        }
+        client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
+    };
+    let page = async |start, most| {
+        let page = client.trades(account, &assets, start, most).await.unwrap();
+        let next = Start::After(page.next.to_string().parse().unwrap());
+        (Vec::from_iter(page.trades.iter().map(|it| it.time - began)), page.has_more, next)
+    };
+    for time in [60, 20, 30, 10] {
+        settle(time, 40).await;
+    }
+    let (all, has_more, after_all) = page(Start::Since(began), 9).await;
+    let (two, _, after_two) = page(Start::Since(began), 2).await;
+    assert_eq!((all, has_more, two), (vec![10, 20, 30], true, vec![10, 20]));
+    settle(40, 70).await;
+    assert_eq!(page(Start::Since(began + 31), 9).await.0, [40, 60]);
+    assert_eq!(page(after_all, 9).await.0, [60, 40]);
+    assert_eq!(page(after_two, 9).await.0, [60, 30, 40]);
+}
+
+#[tokio::test]
 async fn pruned_history_from_before_a_start_cuts_nothing_short() {
     let served = Served::start(Manner::Honest).await;
     let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);

@@ -99,10 +99,7 @@ impl Replay {
         for index in 0..records.len() {
             shares::check(&records, index).map_err(|fault| fault.at(place(&header, index)))?;
         }
-        if self.rules >= requests::SINCE {
-            requests::check(&records)
-                .map_err(|fault| fault.in_commit(header.group, header.height))?;
-        }
+        let named = requests::check(&records);
         for (index, record) in records.into_iter().enumerate() {
             self.at = place(&header, index);
             self.accounts.count(&shares, self.at.index, &record);
@@ -122,6 +119,7 @@ impl Replay {
         self.accounts
             .end_commit()
             .and(taped)
+            .and(if self.rules >= requests::SINCE { named } else { Ok(()) })
             .map_err(|fault| fault.in_commit(header.group, header.height))
     }
 

@@ -18,6 +18,9 @@ pub struct Ledger {
     open: Vec<Vec<Record>>,
     pub answers: HashMap<ActionId, RecordRef>,
     pub late_fills: bool,
+    /// The time of the next trades, and what a read of the watermark says.
+    pub trade_time: Option<Millis>,
+    pub watermark: Watermark,
     pub refuses_next: Option<Reason>,
     /// It was upgraded then, and refuses a transfer that is dated earlier.
     pub knows_ids_from: Millis,
@@ -50,6 +53,8 @@ impl Ledger {
             open: vec![Vec::new(); groups],
             answers: HashMap::new(),
             late_fills: false,
+            trade_time: None,
+            watermark: Watermark { before: Millis::MAX, leads: Vec::new() },
             refuses_next: None,
             knows_ids_from: 0,
             has_old_index: false,
@@ -132,7 +137,7 @@ impl Ledger {
             claimant,
             offer: rival(),
             offer_is_taker: false,
-            time: None,
+            time: self.trade_time,
         };
         let fill = FillId { home: claimant.order.group, sequence: self.answers.len() as u64 };
         let terms = Terms::new(fill, vec![trade]);
@@ -212,9 +217,7 @@ impl Ledger {
             Query::Locks => {
                 Reading::Locks(Some(self.locksmiths[id.group.index()].locks.locks.clone().into()))
             }
-            Query::Watermark(_) => {
-                Reading::Watermark(Watermark { before: u64::MAX, leads: vec![] })
-            }
+            Query::Watermark(_) => Reading::Watermark(self.watermark.clone()),
             Query::Handovers(_) => Reading::Handovers(Vec::new()),
             Query::Fate(action) => Reading::Fate(self.fate(*action)),
             Query::Balances(accounts) => {

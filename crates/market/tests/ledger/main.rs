@@ -12,6 +12,7 @@ mod closing;
 mod contests;
 mod crowds;
 mod delays;
+mod doctored;
 mod endings;
 mod gone;
 

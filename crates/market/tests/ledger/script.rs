@@ -241,11 +241,15 @@ impl Net {
             let total: Atoms = balances.map(|balance| balance.free + balance.escrowed).sum();
             assert_eq!(total, self.genesis.assets[id.index()].supply, "group {id}");
         }
-        let network = Network { genesis: self.genesis.clone(), opening: self.opening.clone() };
-        let history = Histories(self.groups.iter().map(|group| &group.history[..]).collect());
-        let report = audit(&network, &history, &[], &Scope::default());
+        let report = self.audit();
         assert_eq!((report.fills, report.open_fills), (self.trades, 0), "{}", report.verdict());
         report
+    }
+
+    pub fn audit(&self) -> Report {
+        let network = Network { genesis: self.genesis.clone(), opening: self.opening.clone() };
+        let history = Histories(self.groups.iter().map(|group| &group.history[..]).collect());
+        audit(&network, &history, &[], &Scope::default())
     }
 }
 
