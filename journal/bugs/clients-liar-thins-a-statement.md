@@ -25,13 +25,8 @@ A commit with an action that had to wait, such as a replacement, is fetched thre
 
 `a_request_that_a_broker_leaves_out_is_had_from_the_members` in `crates/client/tests/liars.rs`.
 
-## Tried, and left
+## The rest
 
-Whoever makes a statement file can still leave requests out. No verifier can refuse that with the records that released clients read:
-
-- An action that had to wait has its request in an earlier commit, which need not change the account. Its other records are those of an action that did not wait. So a thinned commit looks just like an honest one whose action waited.
-- `verify` could demand every request, if `statement` fetched those from their own commits. But it would then refuse honest files: those that releases have made, and any whose earlier commit is pruned. A forger could make a file of either kind.
-- Counting requests in the account's change would show the gap. But released clients count its records themselves, and would refuse every commit with a request.
-
-So `verify` says how many are not shown, and that count cannot be forged.
-`a_statement_cannot_leave_out_a_signed_request` in `crates/verify/tests/belonging/known.rs` is expected to fail.
+Whoever made a statement could still leave requests out, since a thinned commit looked just like an honest one whose action had waited. Since format 5 an account's change names its requests
+([entry 239](../239-counts-that-nobody-can-thin.md)). A client rejects a page that lacks one, and `verify` such a file. The members are asked only about older history.
+The tests are `a_statement_cannot_leave_out_a_signed_request` in `crates/verify/tests/belonging/omissions.rs`, and `market`'s `requests.rs`.

@@ -14,13 +14,13 @@ A fill settles in two groups, each in a commit of its own, and no record of one 
 
 ## Fix
 
-None. It is still open. The manual now says which time `trades` gives, and to match trades by id.
+The grant dates each trade, and the time is in the terms, the prints and the tape. Lists by time end at a watermark ([entry 236](../236-a-time-in-the-terms.md)). Trades from before format 5 keep their several times.
 
 ## Test
 
-`a_trade_has_one_time_for_both_parties` in `crates/verify/tests/belonging/known.rs`, which is expected to fail.
+`market` `times.rs`; `a_trade_has_one_time_for_both_parties` in `verify`; `pages_by_time_skip_no_trade_that_settles_out_of_turn` in `client`; Python's `test_paging.py`.
 
-## Tried, and left
+## Tried in format 4
 
 `Client::trades` was made to give Python's time, by walking the base asset's history for a page's purchases. It was run on ten trades of a `dev` network, and taken out again:
 

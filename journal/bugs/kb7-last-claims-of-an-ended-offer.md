@@ -24,16 +24,10 @@ Four more fetches for the claims on an ended offer. `verify` waits up to 3 s lon
 
 `a_last_claim_that_one_broker_leaves_out_is_in_the_proof` in `crates/client/tests/liars.rs`, and `verify_asks_the_network_for_a_last_claim_that_a_proof_leaves_out` in `crates/cli/tests/trading.rs`.
 
-## Tried, and left
+## The rest
 
-Whoever makes a file can still hide those claims from a verifier that is offline, or once they are pruned. None of them traded, so no jump that settled can be hidden. No offline verifier can close this with the records that released clients read:
-
-- Take two histories that differ only in one refused claim between an offer's last trade and its end. Its receipt, earlier claims, trades and end say the same in both, since none of them counts or names a later claim.
-- Only the hidden leaves of the commits in between differ. So the whole proof from one history and the thinned proof from the other look alike, and a verifier must pass both or neither.
-- Showing those leaves means showing every commit of the offer's life whole, with all accounts' records.
-- A closing `Claimed` record needs no new field. But it must follow every offer's end, or its absence proves nothing, and released clients would list it as a claim that somebody made.
-
-A later format could name the last claim in `Closed`. That would do nothing for history that is stored already.
-`a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade` in `crates/verify/tests/belonging/known.rs` shows it, and is expected to fail.
+Whoever made a file could still hide those claims from a verifier that was offline. Two histories that differed only in one such claim gave the same proof, so no verifier could tell them apart.
+Since format 5 an offer's end counts its claims ([entry 239](../239-counts-that-nobody-can-thin.md)), and the members are asked only about an offer that ended before. The test is
+`a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade` in `crates/verify/tests/belonging/omissions.rs`.
 
 A signed limit names its account, so a public proof cannot have one.

@@ -17,16 +17,8 @@ An answer thus names just the offers that its order ended, whenever a partition 
 **Test.** `market` `answers::an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer`, `an_order_names_its_own_offers_though_only_the_panel_joins_its_two_groups`
 and `a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_partition_comes`.
 
-**Still open.** An ioc that has already changed something completes when its next fill aborts: it has replaced an order, or traded or cancelled 256 own offers in an earlier fill. All that its answer says is true, but it does not say why the rest was released.
-`known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted` is expected to fail, as are the same for one that `had_already_traded` and one that `had_cancelled_own_offers`. No fix keeps released clients working:
+**The rest.** An ioc that has already changed something completes when its next fill aborts: it has replaced an order, or traded or cancelled 256 own offers in an earlier fill. Until format 5 its answer did not say why the rest was released.
+`Completed` now has that reason, in 3 bytes, unless no more was offered. A stop, a cancel and an expiry are reasons too. Every client shows it in words of its own, since a refusal's may say that it is safe to sign again.
+The tests are `an_aborted_ioc_that_replaced_an_order_says_that_it_was_aborted` and the three after it.
 
-| Way | Why not |
-|---|---|
-| Refuse it | A refusal says that nothing changed, and trades cannot be undone |
-| A new field, or the `Aborted` record in the answer's list | Released clients reject such an answer as forged |
-| A special value in a field that they read | They would report it as a fact, such as an own offer that was cancelled |
-| The broker adds the `Aborted` record unlisted | A broker could leave it out, so its absence would prove nothing |
-| Close a replaced order only if the fill commits | It mends one case of three, and leaves a maker's old quote live just when its group is cut off |
-
-**Tried.** The first two were built, and dropped. Refusing an ioc that had not traded said `fill_aborted` of orders that had closed others, and left those unnamed.
-Listing the `Aborted` record told all three cases apart, and passed the audit. But on a real network the answer was then rejected as not fitting what was signed, and the order's status became `unknown`. Released clients make the same check.
+**Tried.** Refusing an ioc that had not traded said `fill_aborted` of orders that had closed others, and left those unnamed. Listing the `Aborted` record in the answer made released clients reject it as forged.

@@ -232,6 +232,7 @@ impl Completed {
             Reason::Stopped => "a cancel-all or a dead man's switch ended it".to_owned(),
             Reason::CancelledFirst => "a cancel or a replacement ended it".to_owned(),
             Reason::Expired => "it expired".to_owned(),
+            Reason::InDoubt => "a fill of the order that it replaces is in doubt".to_owned(),
             other => other.to_string(),
         }
     }
