@@ -35,8 +35,7 @@ Commits from before the upgrade stay as they were signed.
 | A salt in the terms | Each client works out that hash itself to check a certificate, and the terms have no field that is not public or checked. |
 | Serving a `Ready` only to the parties | Released clients show no credentials for it (`Evidence::citing`), and in a sweep its commit has nothing that names a party. They could not complete a certificate. |
 
-**A pass that an owner's key has signed cannot be withdrawn** in the day at most that it lasts. One that a viewing key has signed can. A pass has no time of issue, and the Python client reads with
-the same kind, so "withdraw all" would shut its owner out. Withdrawing one needs a new action, a table in the ledger, and a wait for the ledger in every owner's read. That was not built.
+**A pass that an owner's key had signed could not be withdrawn.** It [can now](known-owners-pass-cannot-be-withdrawn.md).
 
 Real peers can lie only in a test network, which has no private accounts. The simulator runs its liars on private networks with `--private`.
 

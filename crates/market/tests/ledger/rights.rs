@@ -173,3 +173,58 @@ fn a_withheld_grant_does_not_widen_the_rights_of_a_later_one() {
         assert_eq!(by_key(&mut s, pay(KEY, 1)), Err(Reason::NotAuthorised));
     }
 }
+
+/// Has the key sign an order in the group that pays for it, and does not wait.
+fn place_by_key(s: &mut Script, limit: Limit, tif: TimeInForce) -> ActionId {
+    let request = s.request(OWNER, s.payer(&limit), vec![Action::Place(Order::new(limit, tif))]);
+    s.submit(KEY, &Request { signer: Some(account(KEY)), ..request })
+}
+
+fn owners_prices(s: &Script) -> Vec<Ticks> {
+    let is_owners = |it: &Trade| [it.claimant.owner, it.offer.owner].contains(&account(OWNER));
+    s.settled(QUOTE).into_iter().filter(is_owners).map(|trade| trade.price).collect()
+}
+
+#[test]
+fn an_order_that_could_not_claim_during_a_cut_is_not_taken_at_its_own_price() {
+    for (fair, bad) in [(sell(50, 9), buy(900, 1)), (buy(50, 9), sell(1, 1))] {
+        for (cut_ms, is_named) in [(300, false), (1_500, true), (9_000, false), (9_000, true)] {
+            let mut s = with_issuer(4);
+            let payer = s.payer(&bad);
+            assert_eq!(grant(&mut s, payer, Rights::default()), Ok(0));
+            s.rest(MAKER, fair);
+            s.run_for(200);
+            s.apart.extend([(BASE, QUOTE), (QUOTE, BASE)]);
+            s.place(ISSUER, Limit { price: fair.price, ..bad }, Ioc);
+            s.run_for(cut_ms);
+            let (order, hit) = (place_by_key(&mut s, bad, Gtc), Limit { side: fair.side, ..bad });
+            s.run_for(3);
+            s.apart.clear();
+            for _ in 0..100 {
+                _ = if is_named { s.take(ISSUER, hit, order) } else { s.place(ISSUER, hit, Ioc) };
+                s.run_for(10);
+            }
+            s.finish();
+            assert_eq!(owners_prices(&s), [fair.price], "{bad:?} after {cut_ms} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "passed the tied offer")]
+fn known_issue_a_failing_sweep_hides_the_book_from_a_keys_order() {
+    for (tif, lead) in [Ioc, Gtc, TimeInForce::PostOnly].map(|tif| [(tif, 0), (tif, 9)]).concat() {
+        let mut s = with_issuer(4);
+        assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
+        s.rest(MAKER, sell(50, 9));
+        (tif == Ioc).then(|| s.rest(ISSUER, sell(900, 1)));
+        s.run_for(200);
+        let empty = s.genesis.find_market("A1/A2").unwrap().0;
+        s.sweep(ISSUER, &[(buy(50, 9), &[]), (on(empty.0, sell(1, 1)), &[])]);
+        s.run_for(lead);
+        place_by_key(&mut s, buy(900, 1), tif);
+        s.place(ISSUER, sell(900, 1), Ioc);
+        s.finish();
+        assert!(!owners_prices(&s).contains(&900), "a {tif:?} passed the tied offer");
+    }
+}
