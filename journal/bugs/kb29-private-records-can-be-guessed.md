@@ -1,6 +1,6 @@
 # Private records could be confirmed by guessing
 
-**Fixed for proofs. Open for a fill's `Ready`, and for passes.**
+**Fixed for proofs. Open for a fill's `Ready`.**
 
 ## Found
 
@@ -42,4 +42,4 @@ Real peers can lie only in a test network, which has no private accounts. The si
 ## Test
 
 In `crates/peer/tests/peers/privacy.rs`: `a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof`. It replaces a test of that name whose commit was made by hand, and not by a ledger. Also the test in `crates/market/src/salts.rs`.
-`known_issue_a_guess_at_all_parties_of_a_fill_can_be_checked_against_its_ready` and `known_issue_a_pass_that_an_owner_has_signed_cannot_be_withdrawn` are expected to fail.
+`known_issue_a_guess_at_all_parties_of_a_fill_can_be_checked_against_its_ready` is expected to fail.

@@ -3,8 +3,8 @@
 use crate::Net;
 use harbourline_client::Options;
 use harbourline_types::{
-    Action, Fee, Feed, Fetch, GroupId, Limit, Lots, MarketId, Order, Query, Select, Side, SweepLeg,
-    Ticks, TimeInForce, Topic, fixture::trader_key,
+    Action, Fee, Feed, Fetch, GroupId, Limit, Lots, MarketId, Order, Query, Rights, Select, Side,
+    SweepLeg, Ticks, TimeInForce, Topic, fixture::trader_key,
 };
 
 pub fn limit(market: u16, side: Side, price: Ticks, lots: Lots) -> Limit {
@@ -39,6 +39,7 @@ pub fn story(net: &mut Net) {
         (2, Action::Cancel { order: bid }),
         (0, Action::Transfer { to: key, amount: 5 }),
         (0, Action::GrantKey { key }),
+        (0, Action::grant(key, Rights { fee, daily_limit: 5, expires_at, ..Rights::default() })),
         (0, Action::RevokeKey { key }),
         (2, Action::CancelAllAfter { after_ms: Some(200) }),
         (3, Action::CancelAll { market: Some(market) }),
@@ -49,6 +50,7 @@ pub fn story(net: &mut Net) {
     }
     let queries = [
         Query::Health,
+        Query::Grants(account),
         Query::Fate(offer),
         Query::Balances(vec![account]),
         Query::OpenOrders { owner: account, after: None, limit: 9 },

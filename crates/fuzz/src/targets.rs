@@ -3,14 +3,16 @@
 use crate::forge::{Power, sign_again};
 use crate::{Net, Wire, story};
 use harbourline_client::statement::{self, AssetStatement, Statement};
-use harbourline_client::{Certified, Event, Options, Outcome, Reply, SavedCertificate};
+use harbourline_client::{Certified, Event, Options, Outcome, Reply, SavedCertificate, Trader};
 use harbourline_market::{Exchange, Origin};
 use harbourline_peer::{Peer, Tuning};
 use harbourline_store::{History, HistoryReader, MemoryDisk, Store};
 use harbourline_types::io::{self, DiskOp, Effect, Recovered, SavedCheckpoint};
+use harbourline_types::question::Question;
 use harbourline_types::{
-    Bytes, CertifiedCommit, Digest, Extract, Fetch, FillCertificate, Genesis, GroupId, Machine,
-    Opening, PeerId, Query, Reading, Record, Select, StoredCommit, Verifier, codec, fixture,
+    ActionId, Bytes, CertifiedCommit, ClientMessage, Credentials, Digest, Extract, Fetch,
+    FillCertificate, Genesis, GroupId, Machine, Opening, PeerId, Query, Reading, Record, Scope,
+    Select, StoredCommit, Tag, Verifier, codec, fixture,
 };
 
 use std::{cell::RefCell, fs, path::Path, rc::Rc};
@@ -87,6 +89,7 @@ impl Default for Rig {
         tuning.ordering.checkpoint_bytes = 8 << 10;
         let mut rig = Rig { net: Net::new(3, &BROKERS, &tuning), samples: Vec::new() };
         rig.sample_frames();
+        rig.sample_passes();
         rig.sample_answers();
         rig.sample_statement();
         rig.sample_disk();
@@ -97,6 +100,29 @@ impl Default for Rig {
 }
 
 impl Rig {
+    /// A fetch under each kind of pass that names more than a hash.
+    fn sample_passes(&mut self) {
+        let (trader, group) = (Trader::new(fixture::trader_key(0)), GROUP);
+        let (account, secret, hash) = (trader.account(), Tag([1; 16]), Digest::of(&[1; 16]));
+        let order = ActionId { admit_by: 1, group, tag: secret };
+        let questions = [
+            Question::Read { groups: vec![group], query: hash },
+            Question::Page { group, account, height: 1, commits: 9 },
+            Question::Stream { group, account, after: 1 },
+            Question::Commit { group, height: 1 },
+            Question::Order { order, claimant: Some(order) },
+        ];
+        let lasting = Scope::AnySince(hash, [(group, 1)].into_iter().collect());
+        for scope in questions.map(|it| Scope::Only(hash, it)).into_iter().chain([lasting]) {
+            let to = (BROKERS[0], self.net.now().wall + 60_000);
+            let pass = Some(trader.pass_for(self.net.genesis.id(), to, secret, |_| scope));
+            let fetch = Fetch { group, height: 1, select: Select::Account { account, commits: 9 } };
+            let credentials = Credentials { pass, ..Credentials::default() }.into();
+            let frame = vec![ClientMessage::FetchAs { token: 1, fetch, credentials }];
+            self.samples.push((Target::ClientFrame, codec::encode(&frame)));
+        }
+    }
+
     fn sample_frames(&mut self) {
         let frames = Rc::new(RefCell::new(Vec::new()));
         let seen = frames.clone();

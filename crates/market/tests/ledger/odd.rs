@@ -91,6 +91,27 @@ impl Dice<'_> {
         }
     }
 
+    /// Grants get all sorts of rights, and half of the requests are signed for another trader.
+    fn with_rights(&mut self, (signer, mut request): (u64, Request)) -> (u64, Request) {
+        let is_grant = |(_, action): &(_, Action)| matches!(action, Action::GrantKey { .. });
+        for (_, action) in request.actions.iter_mut().filter(|it| is_grant(it)) {
+            let [trade, name_offers, pays, lasts] = [0.8; 4].map(|odds| self.rng.random_bool(odds));
+            let rights = Rights {
+                trade,
+                name_offers,
+                fee: pays.then(|| Fee { to: self.trader(), ppm: 50_000 }),
+                withdraw: false,
+                daily_limit: self.rng.random_range(0..6),
+                expires_at: (!lasts).then(|| self.now + self.rng.random_range(0..300)),
+            };
+            *action = Action::grant(self.trader(), rights);
+        }
+        if self.rng.random() {
+            (request.owner, request.signer) = (self.trader(), Some(account(signer)));
+        }
+        (signer, request)
+    }
+
     /// The request, and the trader who signs it.
     fn request(&mut self) -> (u64, Request) {
         let signer = self.rng.random_range(0..TRADERS);
@@ -115,6 +136,15 @@ impl Dice<'_> {
 }
 
 fn run(seed: u64) {
+    play(seed, false);
+}
+
+#[test]
+fn the_ledger_and_the_audit_agree_on_what_keys_with_any_rights_may_do() {
+    for_each_seed("0..6", |seed| play(seed, true));
+}
+
+fn play(seed: u64, has_rights: bool) {
     let conditions = Conditions {
         commit_ms: 1 + seed % 2 * 9,
         delay_ms: (1, 30),
@@ -126,7 +156,9 @@ fn run(seed: u64) {
     let (genesis, rng) = (s.genesis.clone(), &mut ChaCha8Rng::seed_from_u64(seed));
     for _ in 0..600 {
         let group = GroupId(rng.random_range(0..GROUPS));
-        let (signer, request) = Dice { rng, genesis: &genesis, group, now: s.now }.request();
+        let mut dice = Dice { rng, genesis: &genesis, group, now: s.now };
+        let plain = dice.request();
+        let (signer, request) = if has_rights { dice.with_rights(plain) } else { plain };
         s.submit(signer, &request);
         s.run_for(rng.random_range(0..20));
     }
