@@ -33,10 +33,6 @@ impl Clocks {
         self.heard.insert(group, time);
     }
 
-    pub fn has_reached(&self, other: GroupId, time: Millis) -> bool {
-        self.heard.get(&other).is_some_and(|heard| *heard >= time)
-    }
-
     /// Whether `other` has yet to reach a `deadline` that has passed here.
     pub fn is_behind(&self, other: GroupId, deadline: Millis, now: Millis) -> bool {
         self.heard.get(&other).is_some_and(|time| *time <= deadline)

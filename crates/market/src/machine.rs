@@ -92,7 +92,6 @@ impl Exchange {
                 Timer::WaitOver(fill) => self.desk().turn_down(fill, Reason::Contended, out),
                 Timer::Retry(order) if self.takers.get(&order).is_none() => {}
                 Timer::Retry(order) => self.attempt(order, out),
-                Timer::Serve(fill) => self.serve_waiter(fill, out),
                 Timer::Expiry => self.give_up_expired_claims(out),
             }
             self.follow_through(out);

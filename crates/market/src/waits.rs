@@ -346,6 +346,4 @@ pub enum Timer {
     Retry(ActionId),
     /// An expired offer's claim has had its time (O11).
     Expiry,
-    /// A claim that would cancel its owner's offers has had its market's delay (J7).
-    Serve(FillId),
 }

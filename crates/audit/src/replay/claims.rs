@@ -5,7 +5,7 @@ use crate::{
     summary::Jump,
     violation::{Check, require},
 };
-use harbourline_types::{ClaimResult, Claimed, FillId, RecordRef, Rules};
+use harbourline_types::{ClaimResult, Claimed, FillId, Reason, RecordRef, Rules};
 use std::collections::BTreeMap;
 
 /// The first rules under which an offer's end counts its claims.
@@ -17,6 +17,8 @@ pub(super) struct Claims {
     places: u32,
     last: Option<RecordRef>,
     queue: BTreeMap<u32, FillId>,
+    /// Whether it has met an order of its owner's, so that this order and matches may pass it (O6).
+    pub gives_way: bool,
 }
 
 impl Claims {
@@ -46,7 +48,7 @@ impl Claims {
             ClaimResult::Reserved(_) => {
                 require!(place <= first, ClaimOrder, "claim {place} on {offer} passes {first}");
             }
-            ClaimResult::Refused(_) => {}
+            ClaimResult::Refused(reason) => self.gives_way |= reason == Reason::SelfTrade,
         }
         Ok(waited.is_some())
     }

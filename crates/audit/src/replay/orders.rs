@@ -165,7 +165,7 @@ impl Order {
 
     fn servable_rank(&self) -> Option<Rank> {
         let free = self.parts[0].unreserved() > 0 && !self.claims.has_queue();
-        self.rank().filter(|_| self.open && !self.claiming && free)
+        self.rank().filter(|_| self.open && !self.claiming && !self.claims.gives_way && free)
     }
 
     pub fn is_over(&self) -> bool {

@@ -1,5 +1,6 @@
 //! This group's half of one market (O3).
 
+use crate::book::giving_way::GivingWay;
 use crate::book::offer::{Priority, Slot, Standing};
 use crate::tables::{Links, List, merge};
 use harbourline_types::Lots;
@@ -34,6 +35,8 @@ pub struct Book {
     queues: BTreeMap<u64, List>,
     /// The other free offers.
     returned: BTreeMap<Priority, Slot>,
+    /// The free offers that give way, which are in neither of those.
+    pub giving_way: GivingWay,
     held: BTreeMap<Priority, Slot>,
     levels: BTreeMap<u64, Level>,
     /// The last published size of each level that has been touched since (M4).
@@ -43,10 +46,10 @@ pub struct Book {
 impl Book {
     /// Adds an offer that is newer than all others at its price. `links` serves all books.
     pub fn add(&mut self, links: &mut Links, (priority, slot): Placed, standing: Standing) {
-        if standing.free {
+        if standing.is_firm() {
             links.push(self.queues.entry(priority.0).or_default(), slot.0);
         }
-        let before = Standing { free: standing.free, ..Standing::default() };
+        let before = Standing { free: standing.is_firm(), ..Standing::default() };
         self.restand(links, (priority, slot), before, standing);
     }
 
@@ -64,14 +67,19 @@ impl Book {
             _ => None,
         };
         if !links.is_listed(slot.0) {
-            file(&mut self.returned, before.free, after.free);
-        } else if !after.free
+            file(&mut self.returned, before.is_firm(), after.is_firm());
+        } else if !after.is_firm()
             && let Entry::Occupied(mut queue) = self.queues.entry(priority.0)
         {
             links.remove(queue.get_mut(), slot.0);
             if queue.get().length() == 0 {
                 queue.remove();
             }
+        }
+        if before.gives_way != after.gives_way
+            && let Some(owner) = before.gives_way.or(after.gives_way)
+        {
+            self.giving_way.file(owner, (priority, slot), after.gives_way.is_some());
         }
         file(&mut self.held, before.held, after.held);
         if (before.shown, before.open) != (after.shown, after.open) {
@@ -116,7 +124,7 @@ impl Book {
         self.levels.range(from..).map(|(rank, level)| (*rank, level.open))
     }
 
-    /// The free offers, in order of priority.
+    /// The free offers that do not give way, in order of priority.
     pub fn free(
         &self,
         links: &Links,

@@ -1,5 +1,6 @@
 //! The open offers, and their order in each market.
 
+mod giving_way;
 pub mod half;
 pub mod offer;
 pub mod offers;

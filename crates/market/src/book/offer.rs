@@ -106,6 +106,8 @@ pub struct Activity {
     pub arriving: Option<Vec<RecordRef>>,
     /// Its Completed record, if it took on arrival.
     pub completed: Option<Mark>,
+    /// The fills in which it has met an order of its owner's, unless those were aborted (O6).
+    pub gives_way_to: Vec<FillId>,
     /// Set once it must close as soon as no fill holds it (O4).
     pub closing: Option<CloseCause>,
     /// What the orders that it replaced took off its signed size (O3).
@@ -126,6 +128,7 @@ const UNTOUCHED: Activity = Activity {
     last_claim: None,
     arriving: None,
     completed: None,
+    gives_way_to: Vec::new(),
     closing: None,
     counted: 0,
     bond: 0,
@@ -142,6 +145,15 @@ pub struct Standing {
     pub shown: Lots,
     /// The part of that which a new claim could take.
     pub open: Lots,
+    /// Its owner, if it is free and gives way (O6).
+    pub gives_way: Option<AccountNo>,
+}
+
+impl Standing {
+    /// Whether it counts for best prices and crosses.
+    pub fn is_firm(self) -> bool {
+        self.free && self.gives_way.is_none()
+    }
 }
 
 impl Offer {
@@ -199,12 +211,14 @@ impl Offer {
             return Standing::default();
         }
         let free = self.unreserved() > 0 && activity.queue.is_empty();
-        let rests = activity.arriving.is_none();
+        let gives_way = !activity.gives_way_to.is_empty();
+        let rests = activity.arriving.is_none() && !gives_way;
         Standing {
             free,
             held: activity.reserved > 0 || !activity.queue.is_empty(),
             shown: if rests { self.remaining() } else { 0 },
             open: if rests && free { self.unreserved() } else { 0 },
+            gives_way: (free && gives_way).then_some(self.owner),
         }
     }
 

@@ -9,7 +9,9 @@ use crate::context::Context;
 use crate::money;
 use crate::tables::{Index, Key, Links, Mark, Paged, merge};
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{ActionId, Atoms, Bytes, Genesis, GroupId, MarketId, Millis, Party};
+use harbourline_types::{
+    Account, ActionId, Atoms, Bytes, Genesis, GroupId, MarketId, Millis, Party,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
@@ -21,6 +23,9 @@ const PERIODS: usize = 512;
 fn period(key: &Key) -> usize {
     (key.admit_by / 256 % PERIODS as u64) as usize
 }
+
+/// The owner of a claim, and where to find its number.
+pub type Claimant<'a> = Option<(&'a Accounts, &'a Account)>;
 
 /// Sorts offers by when they expire.
 pub type Expiry = (Millis, Mark);
@@ -198,14 +203,31 @@ impl Offers {
         self.book(market).free(&self.queued, |slot| self[slot].priority())
     }
 
-    /// The offers that a new claim could take from, in order of priority.
-    pub fn free(&self, market: MarketId) -> impl Iterator<Item = Slot> + Clone {
+    /// The free offers that count for best prices and matches, in order of priority.
+    pub fn firm(&self, market: MarketId) -> impl Iterator<Item = Slot> + Clone {
         self.placed_free(market).map(|(_, slot)| slot)
     }
 
-    /// Every offer, free or held, in order of priority.
-    pub fn all(&self, market: MarketId) -> impl Iterator<Item = Slot> {
-        merge(self.placed_free(market), self.book(market).held()).map(|(_, slot)| slot)
+    /// The offers that a new claim could take from, in order of priority: those, and the offers of
+    /// others that give way (O6). A match has no one `claimant`, and gets none of the second kind.
+    pub fn free(&self, market: MarketId, claimant: Claimant) -> impl Iterator<Item = Slot> + Clone {
+        merge(self.placed_free(market), self.giving_way(market, claimant)).map(|(_, slot)| slot)
+    }
+
+    /// The same with the held offers.
+    pub fn all(&self, market: MarketId, claimant: Claimant) -> impl Iterator<Item = Slot> {
+        let free = merge(self.placed_free(market), self.giving_way(market, claimant));
+        merge(free, self.book(market).held()).map(|(_, slot)| slot)
+    }
+
+    fn giving_way(
+        &self,
+        market: MarketId,
+        claimant: Claimant,
+    ) -> impl Iterator<Item = Placed> + Clone + use<'_> {
+        let offers = &self.book(market).giving_way;
+        let claimant = claimant.filter(|_| !offers.is_empty());
+        claimant.map(|(accounts, owner)| offers.but_for(accounts.find(owner))).into_iter().flatten()
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Offer> {

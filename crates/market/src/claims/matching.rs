@@ -1,6 +1,6 @@
 //! Keeps a market's two halves from staying crossed (M1-M3).
 
-use crate::book::offer::Slot;
+use crate::book::offer::{Activity, Slot};
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::plan::MAX_DEAD;
@@ -36,7 +36,7 @@ impl Desk<'_> {
             dead += usize::from(!counts);
             (dead < MAX_DEAD).then_some(counts.then_some(slot))
         };
-        self.offers.free(market).map_while(counts).flatten()
+        self.offers.firm(market).map_while(counts).flatten()
     }
 
     /// The rank of the best price that a claim could get now.
@@ -121,7 +121,8 @@ impl Desk<'_> {
         // An offer that is used up or gave way is still in the table, until this match has let it go.
         let is_open = |leg: &Leg| {
             let offer = self.offers.slot_of(&leg.claimant.order).map(|slot| &self.offers[slot]);
-            offer.is_some_and(|it| it.remaining() > 0 && it.activity().closing.is_none())
+            let stays = |it: &Activity| it.closing.is_none() && it.gives_way_to.is_empty();
+            offer.is_some_and(|it| it.remaining() > 0 && stays(it.activity()))
         };
         let is_wide = legs.get(FIRST_LEGS - 1).is_some_and(|leg| !is_open(leg));
         let has_failed = aborted.is_some() && is_open(&legs[0]);

@@ -1,6 +1,7 @@
 //! Works out what a claim could get from this group's offers, and changes nothing (C2-C4, O6).
 
 use crate::book::offer::{Offer, Slot};
+use crate::book::offers::Claimant;
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::own_offers::MAX_ASIDE;
@@ -79,10 +80,16 @@ impl<'a> Planner<'a> {
         (0..).zip(&self.hold.open.legs).filter(move |(_, l)| desk.cx.maker_of(l) == desk.cx.group)
     }
 
+    pub(super) fn claimant(&self) -> Claimant<'a> {
+        let owner = &self.hold.first_leg().claimant.owner;
+        (self.hold.open.kind != FillKind::Match).then_some((self.desk.accounts, owner))
+    }
+
     fn what_there_is(&mut self) -> Decision {
         let mut otherwise = Decision::Refuse(Reason::NotEnoughOffered);
         let is_match = self.hold.open.kind == FillKind::Match;
-        let mut free = self.desk.offers.free(self.hold.first_leg().limit.market).peekable();
+        let market = self.hold.first_leg().limit.market;
+        let mut free = self.desk.offers.free(market, self.claimant()).peekable();
         for (position, leg) in self.legs() {
             let is_named = !leg.offers.is_empty();
             while position > 0 && free.next_if(|slot| self.is_spent(*slot)).is_some() {}
@@ -123,8 +130,8 @@ impl<'a> Planner<'a> {
         for (position, leg) in self.legs() {
             let (offers, market) = (&self.desk.offers, leg.limit.market);
             let found = match (leg.offers.is_empty(), with_held) {
-                (true, true) => self.walk(position, leg, offers.all(market)),
-                (true, false) => self.walk(position, leg, offers.free(market)),
+                (true, true) => self.walk(position, leg, offers.all(market, self.claimant())),
+                (true, false) => self.walk(position, leg, offers.free(market, self.claimant())),
                 (false, _) => self.named(position, leg),
             };
             match found {

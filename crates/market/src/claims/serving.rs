@@ -12,10 +12,9 @@ use harbourline_types::{
 use std::sync::Arc;
 
 pub enum Judged {
-    /// It has its answer, or waits outside its line for a delay or for ties.
+    /// It has its answer, or waits outside its line for ties.
     Out,
     Waits(MarketId, Wait),
-    /// The offers that the plan evicts must be closed before it is carried out.
     Due(Decision, Plan),
 }
 
@@ -32,7 +31,7 @@ impl Desk<'_> {
         (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);
     }
 
-    /// Decides on a claim. One that has had its wait for ties or for a delay gets no second one.
+    /// Decides on a claim. One that has had its wait for ties gets no second one.
     pub fn judge(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Judged {
         let Some(hold) = self.claims.holds.get(&fill).filter(|hold| hold.owes_grant) else {
             return Judged::Out;
@@ -50,9 +49,6 @@ impl Desk<'_> {
             Ok(planned) => planned,
             Err((market, wait)) => return Judged::Waits(market, wait),
         };
-        if self.waits_out_delay(fill, decision, &plan, out) {
-            return Judged::Out;
-        }
         self.survey_waiters(&plan);
         self.note_harm(fill, decision, &plan);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {

@@ -23,8 +23,8 @@ impl Planner<'_> {
             match (leg.offers.is_empty(), self.hold.wait_until) {
                 (false, _) => Box::new(desk.named(leg).into_iter()),
                 // The offers that it queues on count as held, and may be its own to take.
-                (true, Some(_)) => Box::new(desk.offers.all(limit.market)),
-                (true, None) => Box::new(desk.offers.free(limit.market)),
+                (true, Some(_)) => Box::new(desk.offers.all(limit.market, self.claimant())),
+                (true, None) => Box::new(desk.offers.free(limit.market, self.claimant())),
             };
         let is_wanted = |slot: &Slot| {
             let was_wanted = wanted > 0;

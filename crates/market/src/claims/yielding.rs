@@ -33,7 +33,9 @@ impl Desk<'_> {
             };
             let first = match leg.offers.is_empty() {
                 true => self.on_offer(market).next(),
-                false => self.named(leg).into_iter().find(|it| self.offers[*it].standing().free),
+                false => {
+                    self.named(leg).into_iter().find(|it| self.offers[*it].standing().is_firm())
+                }
             };
             let offered = first.map(|slot| self.offers[slot].price);
             offered.is_some_and(|it| side.accepts(price, it) && side.accepts(older, it))

@@ -26,6 +26,8 @@ pub enum End {
     /// The id of its [`Successor`].
     Replacement(Key),
     CancelAll(Box<Purge>),
+    /// An offer that gives way to an order of its owner's (O6).
+    SelfTrade(Key),
     /// A setting of the switch that is short enough to serve as a cancel-all, by its number.
     Setting(u64),
 }
@@ -36,7 +38,7 @@ impl End {
         match self {
             End::Cancel { id, .. } | End::Replacement(id) => Some(*id),
             End::CancelAll(purge) => purge.id.as_ref().map(Key::from),
-            End::Setting(_) => None,
+            End::SelfTrade(_) | End::Setting(_) => None,
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::endings::{End, Ending};
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use crate::waits::ForTies;
-use harbourline_types::{FillId, MarketId, Millis, Output, Party};
+use harbourline_types::{CloseCause, FillId, MarketId, Millis, Output, Party};
 use std::collections::BTreeMap;
 
 /// For each owner and market, when the first claim came that queues on one of those offers.
@@ -65,6 +65,11 @@ impl Exchange {
             }
             End::Replacement(_) => {}
             End::CancelAll(purge) => self.finish_cancel_all(owner, *purge, out),
+            End::SelfTrade(order) => {
+                if let Some(slot) = self.offers.find(&order) {
+                    self.close(slot, CloseCause::SelfTrade, out);
+                }
+            }
             End::Setting(number) => {
                 if let Some(due) = self.endings.take_setting(owner, number) {
                     self.finish_setting(owner, due, out);
@@ -80,7 +85,7 @@ impl Exchange {
                 Some(successor) if successor.has_vacated() => return self.awaits_fills(successor),
                 successor => successor.map(|it| it.old),
             },
-            End::Cancel { order, .. } => Some(*order),
+            End::Cancel { order, .. } | End::SelfTrade(order) => Some(*order),
             End::CancelAll(_) | End::Setting(_) => None,
         };
         if order.is_some_and(|order| self.endings.successor(owner, order).is_some()) {

@@ -1,7 +1,9 @@
 //! Leads each claim to its answer in certified order, and closes the offers that must give way (C1, O6).
 
+use crate::book::offer::Slot;
 use crate::claims::line::{Holder, Turn, Wait};
 use crate::claims::serving::Judged;
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::waits::ForTies;
 use harbourline_types::{
@@ -50,7 +52,7 @@ impl Exchange {
         self.serve_or_defer(fill, true, out);
     }
 
-    /// The same for a claim that has had its wait in a sheltered market (C7), or for a delay (J7).
+    /// The same for a claim that has had its wait in a sheltered market (C7).
     pub(crate) fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
         self.serve_or_defer(fill, false, out);
     }
@@ -72,10 +74,7 @@ impl Exchange {
         match self.desk().judge(fill, may_wait, out) {
             Judged::Out => {}
             Judged::Waits(market, wait) => return Some((market, wait)),
-            Judged::Due(decision, plan) => {
-                plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out));
-                self.desk().carry_out(fill, decision, plan, out);
-            }
+            Judged::Due(decision, plan) => self.desk().carry_out(fill, decision, plan, out),
         }
         None
     }
@@ -107,16 +106,31 @@ impl Exchange {
         });
         let Some(open) = hold.map(|hold| hold.open.clone()) else { return };
         for (position, leg) in (0..).zip(&open.legs) {
-            let cause = if leg.post_only && legs.would_take.contains(&position) {
-                CloseCause::WouldTake
-            } else if legs.self_trades.contains(&position) {
-                CloseCause::SelfTrade
+            let Some(slot) = self.offers.slot_of(&leg.claimant.order) else { continue };
+            if leg.post_only && legs.would_take.contains(&position) {
+                self.close(slot, CloseCause::WouldTake, out);
+            } else if legs.self_trades.contains(&position) && self.is_live(&self.offers[slot]) {
+                self.desk().give_way(fill, slot, out);
+                self.end_own_offer(slot, out);
+            }
+        }
+    }
+
+    /// Ends the offers that a fill has put out of its way, now that it has settled `with` a group.
+    pub(super) fn end_evicted(&mut self, fill: FillId, with: GroupId, out: &mut Output) {
+        for slot in self.desk().evicted_by(fill, with) {
+            if self.offers[slot].activity().gives_way_to.contains(&fill) {
+                self.end_own_offer(slot, out);
             } else {
-                continue;
-            };
-            if let Some(slot) = self.offers.slot_of(&leg.claimant.order) {
+                let cause = self.desk().cause_of_aside(fill, slot);
                 self.close(slot, cause, out);
             }
         }
+    }
+
+    fn end_own_offer(&mut self, slot: Slot, out: &Output) {
+        let offer = &self.offers[slot];
+        let delay = self.cx.genesis.cancel_delay(offer.market);
+        self.endings.begin(offer.owner, End::SelfTrade(offer.key), delay, out);
     }
 }

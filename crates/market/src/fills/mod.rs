@@ -100,15 +100,7 @@ impl Exchange {
         } else {
             self.pay(with, filled, out);
         }
-        for key in self.claims.holds()[&fill].own.clone() {
-            let slot = self.offers.find(&key);
-            if let Some(slot) =
-                slot.filter(|slot| self.cx.half(self.offers[*slot].market).1 == with)
-            {
-                let cause = self.desk().cause_of_aside(fill, slot);
-                self.close(slot, cause, out);
-            }
-        }
+        self.end_evicted(fill, with, out);
     }
 
     fn pay(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
@@ -134,6 +126,7 @@ impl Exchange {
             self.desk().withdraw(fill, reason, out);
         }
         self.desk().unreserve(fill, with);
+        self.desk().restore_evicted(fill, with);
         self.desk().untie(fill, with, true);
         self.desk().charge_hold(fill, reason);
     }

@@ -10,8 +10,7 @@ use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
 use crate::waits::{Arrival, ForOwner, Since, Ticket, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Height, MarketId, Order, Output, Party, Reason, Request,
-    SignedRequest,
+    Account, Action, ActionId, Atoms, Height, Order, Output, Party, Reason, Request, SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -212,8 +211,7 @@ impl Exchange {
         let until = asked.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
         let question = self.tops.question(market);
         if question.answered >= asked.height {
-            let waits = self.follows_own_claim(party, market, arrival);
-            return if waits { Ruling::Wait } else { Ruling::Refuse(Reason::WouldTake) };
+            return Ruling::Refuse(Reason::WouldTake);
         } else if now >= until || self.cx.engine.admits(other, now) == Err(Reason::GroupUnreachable)
         {
             return Ruling::Refuse(Reason::GroupUnreachable);
@@ -223,18 +221,6 @@ impl Exchange {
         }
         self.cx.waits.wake_by(until);
         Ruling::Wait
-    }
-
-    /// Whether a claim of the same owner came before the order, and may yet cancel the offer that is
-    /// in its way. The answer to a claim brings the next price. An order of its own request may have
-    /// waited, and so have claimed only after the request arrived.
-    fn follows_own_claim(&mut self, party: Party, market: MarketId, arrival: Arrival) -> bool {
-        if self.cx.genesis.cancel_delay(market) == 0 {
-            return false;
-        }
-        let [any, of_request] = [None, Some(party.order.admit_by)]
-            .map(|admit_by| self.exposure([Subject::OwnOffers(party.owner, market, admit_by)]));
-        any.awaited_by(arrival.height + 1).is_some() || of_request.oldest.is_some()
     }
 
     fn resume_requests(&mut self, out: &mut Output) {

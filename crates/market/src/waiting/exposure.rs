@@ -8,7 +8,7 @@ use crate::tables::Lookup;
 use crate::takers::Taker;
 use harbourline_commit::Undecided;
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, FillId, FillKind, Height, Limit, MarketId, Millis, Party, Side,
+    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Party, Side,
 };
 use std::collections::BTreeSet;
 
@@ -23,9 +23,6 @@ pub enum Subject {
     Order(ActionId),
     Book(MarketId),
     AnyTrade,
-    /// An account's offers in the other half of a market, which its own claims cancel only after the
-    /// market's delay (O6). With a time, only by the claims of its requests with that admit-by time.
-    OwnOffers(Account, MarketId, Option<Millis>),
 }
 
 /// The undecided fills that may change some subjects.
@@ -112,7 +109,6 @@ impl Exchange {
             };
             self.note_escrow(&fill, hold, &mut note);
             self.note_payees(&fill, hold, &mut note);
-            self.note_own_offers(&fill, hold, &mut note);
         }
         for (_, taker) in self.takers.iter() {
             if taker.fill.is_none_or(|fill| !in_doubt.contains(&fill)) {
@@ -182,21 +178,6 @@ impl Exchange {
             let market = self.offers[*slot].market;
             for subject in [Subject::Order(order), Subject::Orders(owner), Subject::Book(market)] {
                 note(subject, 0);
-            }
-        }
-    }
-
-    fn note_own_offers(
-        &self,
-        fill: &Undecided,
-        hold: &Hold,
-        note: &mut impl FnMut(Subject, Atoms),
-    ) {
-        let (Party { order, owner }, market) =
-            (hold.first_leg().claimant, hold.first_leg().limit.market);
-        if fill.fill.home == self.cx.group && hold.open.kind == FillKind::Partial {
-            for admit_by in [None, Some(order.admit_by)] {
-                note(Subject::OwnOffers(owner, market, admit_by), 0);
             }
         }
     }

@@ -7,10 +7,6 @@ const DELAY: Millis = 200;
 
 /// Market 0 delays cancels. Market 1, which has the same base, does not.
 fn script() -> Script {
-    script_under()
-}
-
-fn script_under() -> Script {
     Script::delaying((3, 3), DELAY)
 }
 
@@ -105,7 +101,7 @@ fn a_delay_names_a_market_has_a_limit_and_is_part_of_the_networks_id() {
 
 #[test]
 fn an_order_that_waits_past_its_admit_by_time_is_still_barred_by_its_cancel() {
-    let mut s = script_under();
+    let mut s = script();
     let old = s.rest(0, sell(100, 1));
     let requote = vec![Action::Cancel { order: old }, Action::Place(Order::new(sell(99, 1), Gtc))];
     let admit_by = (s.now + 2_000).next_multiple_of(1_024) - 1;
@@ -126,7 +122,7 @@ fn an_order_that_waits_past_its_admit_by_time_is_still_barred_by_its_cancel() {
 
 #[test]
 fn a_delayed_cancel_all_counts_the_iocs_that_it_ends() {
-    let mut s = script_under();
+    let mut s = script();
     s.rest(1, buy(1, 1));
     s.cut.insert(BASE);
     let iocs = [(); 3].map(|()| s.place(1, buy(100, 1), Ioc));
@@ -142,7 +138,7 @@ fn a_delayed_cancel_all_counts_the_iocs_that_it_ends() {
 
 #[test]
 fn a_delayed_cancel_all_is_answered_in_a_silent_group() {
-    let mut s = script_under();
+    let mut s = script();
     s.conditions.repeats = 0.0;
     s.rest(0, on(1, sell(100, 1)));
     s.run_for(2_000);
@@ -155,7 +151,7 @@ fn a_delayed_cancel_all_is_answered_in_a_silent_group() {
 #[test]
 fn a_maker_cannot_skip_the_delay_by_trading_with_itself_alone() {
     for way in 0..3 {
-        let mut s = script_under();
+        let mut s = script();
         let offer = s.rest(0, sell(100, 2));
         let pull = match way {
             0 => s.take(0, buy(100, 1), offer),
@@ -219,8 +215,7 @@ fn an_order_waits_out_the_delay_once_however_many_own_offers_it_meets() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel passed an ioc")]
-fn known_issue_a_cancel_passes_an_order_behind_a_thousand_own_offers() {
+fn nor_one_behind_a_thousand_own_offers() {
     cancel_behind_own_offers(1_024, 5);
 }
 
@@ -236,41 +231,40 @@ fn pull_by_trading_with_another(tif: TimeInForce) {
 }
 
 #[test]
-#[should_panic(expected = "was pulled before its delay")]
-fn known_issue_an_ioc_that_trades_with_another_ends_its_owners_offer_at_once() {
+fn an_ioc_that_trades_with_another_leaves_its_owners_offer_for_the_delay() {
     pull_by_trading_with_another(Ioc);
 }
 
 #[test]
-#[should_panic(expected = "was pulled before its delay")]
-fn known_issue_a_fok_that_trades_with_another_ends_its_owners_offer_at_once() {
+fn a_fok_that_trades_with_another_leaves_its_owners_offer_for_the_delay() {
     pull_by_trading_with_another(Fok);
 }
 
 #[test]
-#[should_panic(expected = "was pulled before its delay")]
-fn known_issue_a_gtc_that_trades_with_another_ends_its_owners_offer_at_once() {
+fn a_gtc_that_trades_with_another_leaves_its_owners_offer_for_the_delay() {
     pull_by_trading_with_another(Gtc);
 }
 
 #[test]
 fn no_later_claim_passes_one_that_meets_its_owners_offer() {
     for tif in [Ioc, Fok, Gtc] {
-        let mut s = script_under();
+        let mut s = script();
         s.rest(1, sell(100, 1));
         s.rest(0, sell(101, 1));
         s.rest(1, sell(102, 1));
         let first = s.place(0, buy(102, 2), tif);
         s.run_for(DELAY / 2);
         let later = s.place(2, buy(102, 1), Ioc);
-        assert_eq!([s.outcome(first), s.outcome(later)], [Ok(2), Ok(0)], "{tif:?}");
+        // All that is left for it is the offer that gave way.
+        assert_eq!([s.outcome(first), s.outcome(later)], [Ok(2), Ok(1)], "{tif:?}");
+        assert_eq!(s.settled(QUOTE).iter().map(|it| it.price).collect::<Vec<_>>(), [100, 102, 101]);
     }
 }
 
 /// Has `sender` cancel more of trader 0's offers within one delay than a group lets wait for funds.
 /// Gives how many were refused as overloaded, and what trader 1's cancel and post-only order then get.
 fn behind_a_flood(sender: u64) -> (usize, [Result<Lots, Reason>; 2]) {
-    let mut s = script_under();
+    let mut s = script();
     (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
     s.flood(0, Order::new(sell(100, 1), Gtc), 20_480);
     let cancel = |record: &Record| match record {
@@ -334,7 +328,7 @@ fn an_account_that_has_used_up_its_own_room_to_wait_holds_up_nobody() {
 /// Sends a replacement by a trading key, and `withdraw`s it just before its delay is over. Says
 /// whether the old offer then still rests.
 fn withdrawn(withdraw: fn(ActionId) -> Action) -> bool {
-    let mut s = script_under();
+    let mut s = script();
     s.act(0, BASE, Action::GrantKey { key: account(1) });
     let old = s.rest(0, sell(100, 2));
     let request = s.request(0, BASE, vec![ways_back(old)[1].clone()]);
@@ -421,7 +415,7 @@ fn a_post_only_order_waits_for_the_self_trade_that_clears_its_way() {
         .into_iter()
         .flat_map(|tif| [(tif, true, false), (tif, false, false), (tif, true, true)])
     {
-        let mut s = script_under();
+        let mut s = script();
         let order = s.rest(0, buy(50, 1));
         let cancel = is_held_up.then_some(Action::Cancel { order });
         let taker = Action::Place(Order::new(buy(100, 1), tif));

@@ -242,3 +242,75 @@ fn with_no_delay_an_end_still_waits_for_the_next_commits_claims() {
         s.finish();
     }
 }
+
+#[test]
+fn an_offer_that_gives_way_stays_for_the_delay_however_many_do() {
+    for tif in [Ioc, Gtc] {
+        let mut s = Script::delaying((2, 3), 1_000);
+        (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
+        s.flood(0, Order::new(sell(100, 1), Gtc), 3_000);
+        s.rest(1, sell(101, 1));
+        let pull = s.place(0, buy(101, 1), tif);
+        assert_eq!(s.outcome(pull), Ok(1));
+        let ioc = s.place(2, buy(100, 2_000), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(2_000));
+        s.finish();
+        assert_eq!(s.holds(0, BASE), (10 - 20_000, 0));
+    }
+}
+
+#[test]
+fn an_offer_that_gives_way_is_not_shown_and_holds_up_no_claim() {
+    let mut s = Script::delaying((2, 3), 1_000);
+    let own = s.rest(0, sell(100, 5));
+    s.rest(0, buy(100, 1));
+    let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 10 });
+    assert!(matches!(&book, Reading::Book { levels, .. } if levels.is_empty()), "{book:?}");
+    let (began, ioc) = (s.now, s.place(2, buy(100, 2), Ioc));
+    assert_eq!((s.outcome(ioc), s.now - began), (Ok(2), 15));
+    s.finish();
+    assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 2, 3)));
+}
+
+#[test]
+fn the_older_of_an_owners_offers_that_cross_stays_for_the_delay_in_either_group() {
+    for (older, newer) in [(sell(100, 2), buy(100, 1)), (buy(100, 2), sell(100, 1))] {
+        let mut s = Script::delaying((2, 2), DELAY);
+        let old = s.place(0, older, Gtc);
+        s.run_for(2);
+        let new = s.place(0, newer, Gtc);
+        s.run_for(DELAY / 2);
+        let ioc = s.place(1, newer, Ioc);
+        assert_eq!(s.outcome(ioc), Ok(1));
+        s.finish();
+        assert_eq!([old, new].map(|it| s.closed(it)), [Some((CloseCause::SelfTrade, 1, 1)), None]);
+    }
+}
+
+#[test]
+fn an_offer_comes_back_if_the_fill_that_it_gave_way_to_is_aborted() {
+    let mut s = Script::delaying((3, 2), DELAY);
+    let own = s.rest(0, sell(100, 1));
+    s.rest(1, sell(101, 1));
+    let sweep = s.sweep(0, &[(buy(101, 1), &[]), (on(2, sell(1, 1)), &[])]);
+    assert_eq!(s.outcome(sweep), Err(Reason::NotEnoughOffered));
+    s.run_for(2 * DELAY);
+    let bid = s.place(1, buy(100, 1), Gtc);
+    assert_eq!((s.outcome(bid), s.closed(own)), (Ok(1), None));
+    s.finish();
+}
+
+#[test]
+fn a_switch_that_is_shorter_than_the_delay_does_not_fire_while_it_is_renewed() {
+    let mut s = Script::delaying((2, 1), DELAY);
+    let offer = s.rest(0, sell(100, 1));
+    for _ in 0..20 {
+        s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(50) });
+        s.run_for(30);
+    }
+    s.run_for(DELAY - 30);
+    assert_eq!(s.closed(offer), None);
+    s.run_for(10);
+    assert_eq!(s.closed(offer), Some((CloseCause::DeadMansSwitch, 0, 1)));
+    s.finish();
+}
