@@ -28,6 +28,8 @@ The auditor's new check failed 26 ledger tests at first. It had ignored the refu
 Waiting must not open an account, since anyone can make an order wait for nothing (O13). So a request whose owner has no account yet is kept, and repeated with its first change. That is a new trader who sells what it has just bought.
 A stranger's request makes no change, or anyone could lengthen another's history.
 
+A change also states the balance, which holds any small payments that the history has yet to show (O15). The first try forgot those, and an audit after a flood of dust failed. An owner's request now shows its pool.
+
 ## Cost
 
 On a private network an offer's records grow from 380 to 383 bytes, and a cancel's from 464 to 470 with no delay. No commit or message is added between groups. A subscriber gets one more update for a request that waits.

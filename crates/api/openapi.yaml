@@ -403,7 +403,7 @@ paths:
     get:
       operationId: candles
       summary: A market's candles, newest first. An interval with no trade has none.
-      description: It reads the same chain as `trades`, with the same bounds. If those cut an interval short, its candle has `partial`, and the next page starts with the rest of it.
+      description: A trade counts at the time when it was published, which is a moment after its own. It reads the same chain as `trades`, with the same bounds. If those cut an interval short, its candle has `partial`, and the next page starts with the rest of it.
       parameters:
         - $ref: "#/components/parameters/Market"
         - {name: interval_ms, in: query, schema: {type: integer, minimum: 1000, maximum: 86400000, default: 60000}}
@@ -1185,9 +1185,9 @@ components:
         |---|---|---|
         | admitted | owner, signer, admit_by, actions (each an Action with `id`), and `skipped` if the actions at those positions did not run | What the owner signed. |
         | escrowed | id, owner, amount, offer (a Limit or null), claiming | The escrow receipt. It is the answer unless `claiming`. |
-        | completed | id, owner, receipt, fills (places), filled_lots, resting_lots, reason (or null) | An arriving order has taken all that it will. `reason` says why size was released that might have traded. |
+        | completed | id, owner, receipt, fills (places), filled_lots, resting_lots, and maybe reason | An arriving order has taken all that it will. `reason` says why size was released that might have traded. |
         | refused | id, owner, reason, message | The action is over and changed nothing. |
-        | closed | order, owner, cause, cancel (id or null), filled_lots, released_lots | The order left the book; nothing fills after this. It answers a cancel. |
+        | closed | order, owner, cause, cancel (id or null), filled_lots, released_lots, claims (how many it had; null before format 5) | The order left the book; nothing fills after this. It answers a cancel. |
         | closing | order, owner, cause, cancel, released_lots | It left the book, but fills hold some of its size. |
         | nothing_to_cancel | id, owner, order, fate | The cancel found nothing open. |
         | transferred | id, from, to, amount | Past 256 tiny ones in a day, the payee's history has it only in a `pooled`. |

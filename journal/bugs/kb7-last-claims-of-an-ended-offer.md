@@ -22,7 +22,7 @@ Four more fetches for the claims on an ended offer. `verify` waits up to 3 s lon
 
 ## Test
 
-`a_last_claim_that_one_broker_leaves_out_is_in_the_proof` in `crates/client/tests/liars.rs`, and `verify_asks_the_network_for_a_last_claim_that_a_proof_leaves_out` in `crates/cli/tests/trading.rs`.
+`a_last_claim_that_one_broker_leaves_out_is_in_the_proof` in `crates/client/tests/liars.rs`, and `verify_finds_offline_that_a_proof_leaves_out_a_last_claim` in `crates/cli/tests/trading.rs`.
 
 ## The rest
 

@@ -549,7 +549,7 @@ fn limits_claims_and_cancels_are_proved_after_the_fact_and_checked_offline() {
 }
 
 #[test]
-fn verify_asks_the_network_for_a_last_claim_that_a_proof_leaves_out() {
+fn verify_finds_offline_that_a_proof_leaves_out_a_last_claim() {
     use base64::prelude::*;
     use harbourline_types::{Claimed, Extract, Record, codec};
     let dev = Dev::start();
@@ -562,7 +562,7 @@ fn verify_asks_the_network_for_a_last_claim_that_a_proof_leaves_out() {
     for (file, option) in [("own", ""), ("public", " --public")] {
         let made = dev.json("alice", &format!("prove claims {offer} --save {file}{option}"));
         assert_eq!(calling::column(&made["claims"], "place"), json!(["1", "2"]));
-        dev.text("nobody", &format!("verify {file}"));
+        assert!(!dev.text("nobody", &format!("verify {file} --offline")).contains("any claims"));
         dev.edit(file, "thin", |text| {
             let mut proof: Value = serde_json::from_str(&text).unwrap();
             proof["records"].as_array_mut().unwrap().retain(|text| {
@@ -571,8 +571,7 @@ fn verify_asks_the_network_for_a_last_claim_that_a_proof_leaves_out() {
             });
             proof.to_string()
         });
-        assert!(dev.text("nobody", "verify thin --offline").contains("not shown: any claims"));
-        dev.fails("nobody", "verify thin", "it leaves out a claim");
+        dev.fails("nobody", "verify thin --offline", "leave out a claim");
     }
 }
 

@@ -154,7 +154,11 @@ async fn a_last_claim_that_one_broker_leaves_out_is_in_the_proof() {
     let proof = client.prove(Question { kind: Kind::Claims, order: offer, claimant: None }).await;
     let finding = proof.unwrap().verify(client.genesis()).unwrap();
     assert!(matches!(&finding.detail, Detail::Claims(claims) if claims.len() == 1));
-    assert!(finding.may_lack_claims());
+    assert!(finding.may_lack_claims(), "the offer ended as before format 5");
+    let mut thinned = finding.clone();
+    thinned.detail = Detail::Claims(Vec::new());
+    assert!(client.claim_left_out(&thinned).await.is_some());
+    assert_eq!(client.claim_left_out(&finding).await, None);
 }
 
 #[test]

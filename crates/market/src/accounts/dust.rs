@@ -87,16 +87,20 @@ impl Accounts {
 
     /// Shows the pool of each account whose balance this commit may state, and those of past days.
     pub fn show_pools(&mut self, cx: &Context, out: &mut Output) {
-        let dust = &mut self.dust;
-        dust.listed.forget_before(cx.now);
-        if dust.pools.next_end().is_none() {
+        self.dust.listed.forget_before(cx.now);
+        if self.dust.pools.next_end().is_none() {
             return;
         }
-        let mut due = Vec::new();
+        // A request that waits changes its account with no other record (O1).
+        let requests = out.records().iter().filter_map(Record::request).map(|it| &it.request);
+        let signers: Vec<_> =
+            requests.filter(|it| self.has_signed(it)).map(|it| it.owner).collect();
+        let (dust, mut due) = (&mut self.dust, Vec::new());
         let mut note = |account: &Account| {
             due.extend(dust.pools.search(account).filter(|it| it.transfers > 0).map(|it| it.payee));
         };
         out.records().iter().for_each(|record| record.for_each_account(&mut note));
+        signers.iter().for_each(&mut note);
         for (_, _, read) in cx.waits.waiters(ForFills) {
             if let Query::Balances(accounts) | Query::Holdings(accounts) = &read.query {
                 accounts.iter().for_each(&mut note);

@@ -54,7 +54,7 @@ impl Accounts {
     }
 
     /// Whether the key is the owner's or one that it has granted. No stranger's request changes an account.
-    fn has_signed(&self, request: &Request) -> bool {
+    pub(super) fn has_signed(&self, request: &Request) -> bool {
         let key = request.signing_key();
         key == request.owner
             || self.settings_of(&request.owner).is_some_and(|it| it.has_granted(&key))

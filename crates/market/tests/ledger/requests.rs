@@ -1,6 +1,7 @@
 //! O1: an account's changes name the request of each action that has a record in its history.
 
 use crate::script::*;
+use harbourline_market::bounds::Room;
 use harbourline_types::*;
 
 /// The actions of the requests that a trader's changes in `BASE` name.
@@ -53,4 +54,19 @@ fn neither_a_strangers_request_nor_a_refused_one_changes_an_account() {
     );
     s.finish();
     assert_eq!(s.groups[0].exchange.balance(&account(0)).sequence, 1);
+}
+
+#[test]
+fn a_change_for_a_request_that_waits_shows_the_small_payments_in_its_balance() {
+    let mut s = Script::delaying((2, 2), 50);
+    let room = Room { listed_dust: 1, ..Room::STANDARD };
+    s.set_room(room);
+    let offer = s.rest(0, sell(100, 1));
+    (0..9).for_each(|_| _ = s.act(1, BASE, Action::Transfer { to: account(0), amount: 1 }));
+    s.run_for(20);
+    s.act(1, BASE, Action::Transfer { to: account(0), amount: 1 });
+    s.run_for(20);
+    assert!(s.records(BASE).any(|it| matches!(it, Record::Trickled { .. })));
+    s.cancel(0, offer);
+    s.finish();
 }
