@@ -44,6 +44,9 @@ fn every_described_call_tells_the_story_of_a_trade() {
         (items(&trades).len() == 2).then_some(trades)
     });
     assert_eq!(column(&trades, "price"), json!(["60100", "60000"]));
+    let watermark = api.get(&format!("/v1/watermark?market=BTC/EUR&{NONCE}"));
+    let time = api.get("/v1/trades?market=BTC/EUR")["trades"][0]["time"].as_u64();
+    assert!(time.is_some() && time <= watermark["before"].as_u64());
     let candle = api.get(&format!("/v1/candles?market=BTC/EUR&interval_ms=1000&{NONCE}"));
     let figures = ["open", "high", "low", "close", "volume"].map(|f| &candle["candles"][0][f]);
     assert_eq!(json!(figures), json!(["60000", "60100", "60000", "60100", "0.750"]));
