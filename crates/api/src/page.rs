@@ -23,7 +23,7 @@ const FILES: &[(&str, &str, &str)] = &[
     site_file!("broker.js", SCRIPT),
     site_file!("bytes.js", SCRIPT),
     site_file!("chart.js", SCRIPT),
-    site_file!("ciphers.js", SCRIPT),
+    site_file!("noble.js", SCRIPT),
     site_file!("dom.js", SCRIPT),
     site_file!("fill.js", SCRIPT),
     site_file!("groups.js", SCRIPT),

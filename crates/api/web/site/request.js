@@ -3,7 +3,7 @@
 /** @import { Bytes } from "./bytes.js" */
 /** @import { NewOrder } from "./types.js" */
 import { fromHex, fromLittleEndian, hex, join, littleEndian, random, sized, utf8, varint } from "./bytes.js";
-import { blake3 } from "./ciphers.js";
+import { blake3 } from "./noble.js";
 
 const MARK = [1, 5];
 const [NONE, PLACE] = [0, 0];
@@ -58,6 +58,6 @@ export function request(account, action, { group, height, time, admitBy }) {
   const [stamp, extras] = [join(varint(time), varint(session), varint(0)), varint(0)];
   const seen = join(varint(1), varint(group), varint(height));
   const encoded = join(MARK, sized(owner), [NONE], varint(group), varint(admitBy), actions, stamp, extras, seen);
-  const tag = blake3(join(owner.subarray(0, 16), littleEndian(number, 8), action), ID_KEY).subarray(0, 16);
+  const tag = blake3(join(owner.subarray(0, 16), littleEndian(number, 8), action), { key: ID_KEY }).subarray(0, 16);
   return { encoded, id: { group, admitBy, tag: hex(tag) } };
 }
