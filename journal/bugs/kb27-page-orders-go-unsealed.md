@@ -10,7 +10,7 @@
 
 - The API's own client seals a request with a gtc order in it, as the FIX gateway's does. `?quote=true` is the mark that the libraries already have, and Python gives it with what it has chosen not to seal.
 - The page encodes each order itself, and wraps it in a seal with a sealer's key of its own. It reads the locks and seals anew for each later try, so an order outlasts a handover. Cancels go plain, as in every client.
-  WebCrypto gives Ed25519, X25519, SHA-512 and HKDF. `ciphers.js` has the rest: BLAKE3 of one chunk, ChaCha20-Poly1305, and a lock's Montgomery form.
+  WebCrypto gives Ed25519, X25519, SHA-512 and HKDF. [A library](../263-the-pages-ciphers.md) gives the rest: BLAKE3, ChaCha20-Poly1305, and a lock's Montgomery form.
 
 **Cost.** A gtc order that is posted plain takes a sealed order's time, and a slot for each 8 of them, so one address can post about 8,000 a second. Makers who post plain quotes, as Python's `quotes=True` did in format 3, pay that until they add the mark.
 An order from the page takes four reads at once in place of `/v1/prepare`, and a browser with X25519.
@@ -18,6 +18,5 @@ An order from the page takes four reads at once in place of `/v1/prepare`, and a
 **Test.** `a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote` in `crates/cli/tests/http_calls.rs`. In `crates/api/web/test`, `no call shows an order before its group has opened it` and the three tests after it,
 and `sealing.test.js`, which holds a seal against the shared vector.
 
-**Still open.** A broker that only reads what it is sent learns nothing, but one that serves locks of its own, or other code, can open the page's orders. `expected to fail: the page seals to no locks but its group's` shows the first.
-No code in the page can close this. The command line checks the locks against a genesis file, with a program that the trader got elsewhere. The page has both from the broker, which could remove any check.
-It would need to be served by someone else. It trades only on a test network, with keys that the broker itself hands out.
+**A broker that lied.** The page still had its code and its locks from its broker, which could falsify either and open its orders. Now only [the trader's own program](../262-who-serves-the-trading-page.md) serves the half that trades.
+The tests are in `own.test.js`.

@@ -62,9 +62,9 @@ pub fn wall_clock() -> Millis {
 
 impl App {
     pub fn new(setup: &Setup, unsent_kib: Arc<Semaphore>, slow_lane: Handle) -> Arc<App> {
-        let Setup { genesis, opening_file, roster_file, peer, member, status, limits, .. } = setup;
+        let Setup { genesis, opening_file, roster_file, peer, host, status, limits, .. } = setup;
         let gateway = |brokers| {
-            Gateway::new(genesis.clone(), brokers, (*peer, member.clone()), roster_file.clone())
+            Gateway::new(genesis.clone(), brokers, (*peer, host.clone()), roster_file.clone())
         };
         Arc::new(App {
             gateway: gateway(vec![*peer]),
@@ -158,7 +158,7 @@ mod tests {
             listener: None,
             admin_listener: None,
             proxies: Vec::new(),
-            member: genesis.assets[0].members[0].clone(),
+            host: crate::Host::Peer(genesis.assets[0].members[0].clone()),
             genesis,
             opening_file: Default::default(),
             peer: PeerId(0),

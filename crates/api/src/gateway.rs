@@ -1,5 +1,6 @@
 //! A lane's client of the broker's own peer.
 
+use crate::Host;
 use crate::error::{Code, Error, Result};
 use crate::room::Place;
 use harbourline_client::chain::{Delta, End, Link, Width, end_of};
@@ -9,9 +10,8 @@ use harbourline_client::{
     Proven, Reply, Sent, Vigilance,
 };
 use harbourline_types::{
-    Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis, Pass,
-    PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal, Tag,
-    Topic,
+    Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Millis, Pass, PeerId,
+    Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal, Tag, Topic,
 };
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -153,19 +153,23 @@ fn with_tag(nonce: Option<Tag>) -> (Tag, Options) {
 }
 
 impl Gateway {
-    /// `local` is how the broker's own peer is reached. Nobody is dialled until something is asked.
+    /// Nobody is dialled until something is asked.
     pub fn new(
         genesis: Arc<Genesis>,
         brokers: Vec<PeerId>,
-        local: (PeerId, Member),
+        (peer, host): (PeerId, Host),
         roster_file: Option<PathBuf>,
     ) -> Gateway {
-        let local = Some(local);
+        let (local, seeds) = match host {
+            Host::Peer(member) => (Some((peer, member)), Vec::new()),
+            Host::Trader { seeds } => (None, seeds),
+        };
         let config = Config {
             brokers,
+            roam: local.is_none(),
             local,
+            seeds,
             roster_file,
-            roam: false,
             max_pending: MOST_PENDING,
             ..Config::default()
         };

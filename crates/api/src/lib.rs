@@ -16,6 +16,7 @@ mod gateway;
 mod lanes;
 mod limits;
 mod metrics;
+mod own;
 mod page;
 mod render;
 mod room;
@@ -28,6 +29,7 @@ pub use draft::Draft;
 pub use error::Error;
 pub use lanes::contains_panics;
 pub use limits::Limits;
+pub use own::spawn_page;
 
 #[cfg(panic = "abort")]
 compile_error!("a panic in the API must unwind, or it would end the member");
@@ -53,10 +55,18 @@ pub struct Setup {
     /// Where its clients of the peer share their lease on the roster (T3).
     pub roster_file: Option<PathBuf>,
     pub peer: PeerId,
-    /// The peer's key, and an address at which this machine reaches it.
-    pub member: Member,
+    pub host: Host,
     pub status: AskStatus,
     pub limits: Limits,
+}
+
+/// Who runs the API.
+#[derive(Clone)]
+pub enum Host {
+    /// The peer itself, with its key and an address at which this machine reaches it.
+    Peer(Member),
+    /// A trader, who turns to other brokers if the peer fails. `seeds` are as in the client's config.
+    Trader { seeds: Vec<String> },
 }
 
 /// The running API.
@@ -71,15 +81,21 @@ pub fn spawn(setup: Setup) -> io::Result<Serving> {
         (setup.admin_listener, Addresses::new(admin_limits, &[]), routes::admin_router(&lanes)),
     ];
     for (listener, addresses, router) in doors {
-        let (Some(listener), _inside) = (listener, lanes.orders.runtime.enter()) else { continue };
-        listener.set_nonblocking(true)?;
-        tokio::spawn(server::serve(
-            tokio::net::TcpListener::from_std(listener)?,
-            addresses,
-            router,
-        ));
+        listener.map(|listener| open_door(&lanes, listener, addresses, router)).transpose()?;
     }
     Ok(Serving(lanes))
+}
+
+fn open_door(
+    lanes: &lanes::Lanes,
+    listener: TcpListener,
+    addresses: Arc<Addresses>,
+    router: axum::Router,
+) -> io::Result<()> {
+    let _inside = lanes.orders.runtime.enter();
+    listener.set_nonblocking(true)?;
+    tokio::spawn(server::serve(tokio::net::TcpListener::from_std(listener)?, addresses, router));
+    Ok(())
 }
 
 impl Serving {

@@ -90,12 +90,21 @@ fn enclose(router: Router) -> Router {
 }
 
 pub fn router(lanes: &Lanes) -> Router {
+    with_page(lanes, page::WATCHING, probes())
+}
+
+/// For the trader's own program, which has no peer to probe.
+pub fn own_router(lanes: &Lanes) -> Router {
+    with_page(lanes, page::TRADING, Vec::new())
+}
+
+fn with_page(lanes: &Lanes, half: &[page::File], probes: Routes) -> Router {
     let elsewhere = |lane: &Lane, routes| {
         serve(lane, routes)
             .layer(middleware::from_fn_with_state(lane.runtime.clone(), lanes::cross))
     };
-    let files = page::routes().map(|(path, methods)| (path, methods, &[][..]));
-    let router = serve(&lanes.orders, order_calls().into_iter().chain(probes()).chain(files))
+    let files = page::routes(half).map(|(path, methods)| (path, methods, &[][..]));
+    let router = serve(&lanes.orders, order_calls().into_iter().chain(probes).chain(files))
         .merge(elsewhere(&lanes.reads, read_calls()))
         .merge(elsewhere(&lanes.history, history_calls()));
     enclose(router)

@@ -1,6 +1,6 @@
 //! The server's own limits, beside a peer that accepts connections and never speaks.
 
-use harbourline_api::{Limits, Setup};
+use harbourline_api::{Host, Limits, Setup};
 use harbourline_types::{Genesis, PeerId, fixture};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -46,7 +46,7 @@ impl Server {
             genesis,
             opening_file,
             peer: PeerId(0),
-            member,
+            host: Host::Peer(member),
             status,
             limits,
         };

@@ -2,7 +2,7 @@
 
 use crate::{Node, admin::Status};
 use anyhow::{Context, Result};
-use harbourline_api::Serving;
+use harbourline_api::{Host, Serving};
 use harbourline_types::{Member, OPENING_FILE, PublicKey};
 use serde_json::{Value, json};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -49,7 +49,7 @@ pub fn serve(node: &Node, key: PublicKey) -> Result<Option<Serving>> {
         opening_file: node.config.genesis.with_file_name(OPENING_FILE),
         roster_file: Some(harbourline_link::roster_file::beside(&node.config.genesis)),
         peer: node.id,
-        member: Member { firm: String::new(), key, address: local.to_string() },
+        host: Host::Peer(Member { firm: String::new(), key, address: local.to_string() }),
         status: Arc::new(move || handle.status().ok().map(flatten)),
         limits: node.config.http_limits,
     })?))

@@ -1,6 +1,6 @@
 //! Which panics end a peer. The test runs itself again, as the process that panics.
 
-use harbourline_api::{Limits, Setup};
+use harbourline_api::{Host, Limits, Setup};
 use harbourline_types::{PeerId, fixture};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -21,7 +21,7 @@ fn panic_in_the_api_and_then_outside() {
         listener: Some(listener),
         admin_listener: None,
         proxies: Vec::new(),
-        member: genesis.assets[0].members[0].clone(),
+        host: Host::Peer(genesis.assets[0].members[0].clone()),
         genesis,
         opening_file: Default::default(),
         peer: PeerId(0),

@@ -79,6 +79,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     network.wait_until_ready(PATIENCE)?;
     let fix = start_fix_gateway(&dir)?;
+    let page_port = ports::reserve(LOOPBACK, 1, 1)?;
+    let founding = (genesis.clone(), &*dir.join(GENESIS_FILE));
+    let page = harbourline_api::spawn_page(founding, Default::default(), page_port[0].number)?;
     network::publish_urls(&dir, &urls)?;
     let symbols: Vec<&str> = setup.assets.iter().map(|asset| &*asset.symbol).collect();
     println!("{} peers are running, four for each of {}.\n", setup.peers(), symbols.join(", "));
@@ -86,7 +89,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.demo {
         demonstrate(&genesis, args.dir.map(|_| dir.join("setup/fill.json")))?;
     } else {
-        explain(&dir, &genesis, ports[0].number, fix);
+        explain(&dir, &genesis, ports[0].number, (page, fix));
         runtime.block_on(async {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
         });
@@ -122,11 +125,12 @@ fn name(account: Account) -> anyhow::Result<&'static str> {
     Ok((0..).zip(TRADERS).find(owns).context("a stranger took part in the trade")?.1)
 }
 
-fn explain(dir: &Path, genesis: &Genesis, http_port: u16, fix: SocketAddr) {
+fn explain(dir: &Path, genesis: &Genesis, http_port: u16, (page, fix): (SocketAddr, SocketAddr)) {
     let markets: Vec<&str> = genesis.markets.iter().map(|market| &*market.name).collect();
     let program = std::env::args().next().unwrap_or_default();
     let [alice, bob] = [TRADERS[0], TRADERS[1]].map(|name| key_file(dir, name));
-    println!("Web page and API  http://{LOOPBACK}:{http_port}");
+    println!("Trading page      http://{page}");
+    println!("A broker's API    http://{LOOPBACK}:{http_port}");
     println!("Every peer's API  listed in {}", dir.join(URLS_FILE).display());
     println!("FIX 4.4 gateway   {fix}, as HARBOURLINE, for alice and bob");
     println!("First broker      {}", genesis.assets[0].members[0].address);

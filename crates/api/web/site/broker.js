@@ -1,4 +1,4 @@
-// Calls and streams, on the broker that served the page.
+// Calls and streams, on whatever served the page: a broker, or the trader's own program.
 
 /** @import { StreamMessage } from "./types.js" */
 
@@ -29,6 +29,19 @@ export async function call(path, parameters = {}, body, pass) {
     .catch(() => ({ error: { message: NO_ANSWER } }));
   if (answer.error) throw new Error(answer.error.message, { cause: answer.error.code });
   return answer;
+}
+
+/**
+ * Calls until it gets an answer.
+ * @param {string} path
+ * @param {(why: string) => void} onFailure
+ */
+export async function insist(path, onFailure) {
+  for (;;) {
+    const answer = await call(path).catch((error) => void onFailure(error.message));
+    if (answer) return answer;
+    await sleep(RETRY_MS);
+  }
 }
 
 /**

@@ -58,6 +58,34 @@ export function onPress(button, work) {
   button.onkeydown = (event) => !(event.repeat && event.key === "Enter");
 }
 
+/**
+ * Runs `show` now and whenever one of these fields changes, ending the run before.
+ * @param {string[]} ids
+ * @param {(until: AbortSignal) => void} show
+ */
+export function follow(ids, show) {
+  let run = new AbortController();
+  show(run.signal);
+  for (const id of ids) {
+    byId(id).addEventListener("change", () => {
+      run.abort();
+      run = new AbortController();
+      show(run.signal);
+    });
+  }
+}
+
+/**
+ * Gives a list the choice that it had before this tab was reloaded or left.
+ * @param {string} id
+ */
+export function remember(id) {
+  const list = /** @type {HTMLSelectElement} */ (byId(id));
+  const chosen = [...list.options].find((option) => option.value === sessionStorage.getItem(id));
+  if (chosen) chosen.selected = true;
+  list.addEventListener("change", () => sessionStorage.setItem(id, list.value));
+}
+
 /** @param {string} text */
 export const empty = (text) => el("p", "empty", text);
 

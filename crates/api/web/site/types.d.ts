@@ -1,5 +1,10 @@
 // The parts of openapi.yaml that the page reads.
 
+import type { Streams } from "./broker.js";
+
+/** What the trading half shares with the rest of the page. `market` gives the one that is chosen. */
+export interface Stage { network: Network; streams: Streams; market: () => Market | undefined }
+
 export type Side = "buy" | "sell";
 export interface Market { id: number; name: string; base: string; quote: string; size_step: string; price_step: string }
 export interface Network { id: string; name: string; test_network: boolean; broker: number; markets: Market[] }

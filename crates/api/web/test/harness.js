@@ -14,7 +14,8 @@ import { chromium } from "playwright-core";
 /** @import { Page } from "playwright-core" */
 
 export const dir = mkdtempSync(join(tmpdir(), "harbourline-page-"));
-export let url = "";
+/** The trading page, and the first broker's own. */
+export let [url, brokerUrl] = ["", ""];
 let dev;
 let browser;
 
@@ -27,6 +28,7 @@ export async function found() {
     if (url) break;
   }
   assert.ok(url, "dev prints its URL");
+  brokerUrl = readFileSync(join(dir, "net/http.txt"), "utf8").split("\n")[0];
 }
 
 async function stop() {
@@ -46,7 +48,7 @@ after(async () => {
 
 /** @type {(path: string, body?: object) => Promise<any>} */
 export const call = async (path, body) =>
-  (await fetch(new URL(`v1/${path}`, url), body && { method: "POST", body: JSON.stringify(body) })).json();
+  (await fetch(new URL(`v1/${path}`, brokerUrl), body && { method: "POST", body: JSON.stringify(body) })).json();
 
 /**
  * Runs actions for a demo trader, as another program would.

@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { act, call, dir, found, freeze, open, place, shows, textOf, url } from "./harness.js";
+import { act, brokerUrl, call, dir, found, freeze, open, place, shows, textOf, url } from "./harness.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -127,7 +127,7 @@ test("a private fill asks for a pass, and opens with it", async (context) => {
 });
 
 test("a frozen broker is not shown as live", async (context) => {
-  const page = await open(context);
+  const page = await open(context, undefined, { origin: brokerUrl });
   await shows(page, ".group", "Healthy");
   const broker = Number((await textOf(page, "#network")).match(/broker (\d+)/)[1]);
   const thaw = freeze(context, [broker]);
@@ -370,20 +370,6 @@ test("sealed orders that the ledger has forgotten still get their outcomes", asy
   await shows(page, "#outbox", /at 100, .* it placed, filled and moved nothing/);
 });
 
-test("expected to fail: the page seals to no locks but its group's", async (context) => {
-  const page = await open(context);
-  const keys = Array(4).fill((await call("demo-traders")).traders[0].account);
-  await page.route(/v1\/locks/, (route) => route.fulfill({ json: { epoch: 0, keys } }));
-  let isPosted = false;
-  await page.route(/v1\/requests/, (route) => {
-    isPosted = true;
-    return route.abort();
-  });
-  await place(page, 1, "buy", "0.1", "100");
-  // A known issue: the page has nothing to check its broker against, so this is expected to fail.
-  assert.throws(() => assert.ok(!isPosted, "the broker can open it"), /the broker can open it/);
-});
-
 test("an order is taken as it is typed, or not at all", async (context) => {
   await clearBooks();
   const page = await open(context);
@@ -533,10 +519,10 @@ test("a page that loads while its broker is paused starts when that is back", as
     thaw = freeze(context, [0]);
     return route.continue();
   };
-  const page = await open(context, (page) => page.route(/v1\/network/, pauseFirst, { times: 1 }), { state: "Waiting: the broker does not answer" });
+  const page = await open(context, (page) => page.route(/v1\/network/, pauseFirst, { times: 1 }), { origin: brokerUrl, state: "Waiting: the broker does not answer" });
   thaw();
   await shows(page, "#connection", "Live");
-  await shows(page, "#balances", "BTC");
+  await shows(page, "#market", "BTC/EUR");
 });
 
 test("when dev starts anew, the page signs nothing until it shows the new network", async (context) => {

@@ -10,7 +10,7 @@ const { network, seal: vector } = JSON.parse(readFileSync(new URL("../../../../d
 
 test("a seal is that of the vectors", async () => {
   const whole = fromHex(vector.signed_request);
-  const id = { group: 1, admitBy: 1_800_000_000_000, tag: "bb3fcb4b1d31e7d8277d5ef9ccc53105" };
+  const id = { group: 1, admitBy: 1_800_000_000_000, tag: "58e0f680716557aec0a03be180eec96a" };
   const signed = { request: base64(whole.subarray(0, -65)), signature: hex(whole.subarray(-64)), id };
   const sealed = await seal(network, signed, vector.locks, { seed: fromHex(vector.sealer_seed), nonce: fromHex(vector.nonce) });
   assert.deepEqual([hex(fromBase64(sealed.seal)), sealed.signature], [vector.encoded, vector.signature]);

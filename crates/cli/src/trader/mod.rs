@@ -5,6 +5,7 @@ mod files;
 mod keys;
 mod look;
 mod options;
+mod page;
 mod pass;
 mod prepare;
 mod prove;
@@ -52,6 +53,8 @@ pub enum Command {
     Prepare(prepare::Prepare),
     /// Print a pass, with which one broker's HTTP API serves you what your key may read
     Pass(pass::Pass),
+    /// Serve the trading page on this machine, with all that brokers say verified
+    Page(page::Page),
     /// Show an account's certified balances
     Balances(look::Holdings),
     /// Show an account's open orders
@@ -121,6 +124,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Withdraw(args) => args.run().await,
         Command::Prepare(args) => args.run().await,
         Command::Pass(args) => args.run().await,
+        Command::Page(args) => args.run().await,
         Command::Balances(args) => args.balances().await,
         Command::Orders(args) => args.orders().await,
         Command::Trades(args) => args.run().await,

@@ -7,7 +7,7 @@ use clap::Args;
 use harbourline_client::{Client, Config, PerGroup, Trader};
 use harbourline_link::{keyfile, roster_file, verified_list};
 use harbourline_types::{Account, Genesis, GroupId, Millis};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,18 +70,34 @@ impl Offline {
     }
 }
 
+/// The way to the network.
 #[derive(Args)]
-pub struct Online {
-    #[command(flatten)]
-    pub offline: Offline,
-    #[command(flatten)]
-    pub signer: Signer,
+pub struct Route {
     /// The broker to use first, such as BTC/0; others take over if it fails [default: any]
     #[arg(long, value_name = "ASSET/SEAT", env = "HARBOURLINE_BROKER", value_delimiter = ',', help_heading = HEADING)]
     broker: Vec<String>,
     /// Any running peer, to learn from it where the members are now
     #[arg(long, value_name = "HOST:PORT", env = "HARBOURLINE_PEER", value_delimiter = ',', help_heading = HEADING)]
     peer: Vec<String>,
+}
+
+impl Route {
+    pub fn config(&self, genesis: &Genesis, genesis_file: &Path) -> Result<Config> {
+        let broker = |name: &String| harbourline_node::parse_seat(genesis, name);
+        let brokers = self.broker.iter().map(broker).collect::<Result<_>>()?;
+        let (seeds, roster_file) = (self.peer.clone(), Some(roster_file::beside(genesis_file)));
+        Ok(Config { brokers, seeds, roster_file, ..Config::default() })
+    }
+}
+
+#[derive(Args)]
+pub struct Online {
+    #[command(flatten)]
+    pub offline: Offline,
+    #[command(flatten)]
+    pub signer: Signer,
+    #[command(flatten)]
+    route: Route,
     /// How long to wait for each answer [default: 10s for a read, 30s for an action, or 9s if a group is cut off]
     #[arg(long, value_name = "DURATION", value_parser = duration, help_heading = HEADING)]
     timeout: Option<Duration>,
@@ -90,10 +106,7 @@ pub struct Online {
 impl Online {
     pub fn connect(&self) -> Result<(Client, Arc<Genesis>)> {
         let genesis = self.offline.genesis()?;
-        let broker = |name: &String| harbourline_node::parse_seat(&genesis, name);
-        let brokers = self.broker.iter().map(broker).collect::<Result<_>>()?;
-        let (seeds, roster_file) = (self.peer.clone(), Some(self.offline.roster_file()));
-        let config = Config { brokers, seeds, roster_file, ..Config::default() };
+        let config = self.route.config(&genesis, &self.offline.genesis)?;
         let client = Client::connect(genesis.clone(), config)?;
         let reader = self.signer.reader(&genesis)?;
         let client = reader.map_or(client.clone(), |reader| client.reading_as(&reader));

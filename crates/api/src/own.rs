@@ -1,0 +1,36 @@
+//! The trading page, served by the trader's own program.
+//!
+//! The API believes only what it has verified, so here the page gets true locks and true answers
+//! whatever the brokers say. Its code comes from this program too.
+
+use crate::addresses::Addresses;
+use crate::{Host, Limits, Setup, lanes::Lanes, open_door, routes};
+use harbourline_client::Config;
+use harbourline_types::{Genesis, OPENING_FILE, PeerId};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::{io, path::Path, sync::Arc};
+
+/// Serves it on loopback until the process ends, and gives the address. Port 0 takes any that is free.
+pub fn spawn_page(
+    (genesis, genesis_file): (Arc<Genesis>, &Path),
+    client: Config,
+    port: u16,
+) -> io::Result<SocketAddr> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
+    let address = listener.local_addr()?;
+    let setup = Setup {
+        listener: None,
+        admin_listener: None,
+        proxies: Vec::new(),
+        genesis,
+        opening_file: genesis_file.with_file_name(OPENING_FILE),
+        roster_file: client.roster_file,
+        peer: client.brokers.first().copied().unwrap_or(PeerId(0)),
+        host: Host::Trader { seeds: client.seeds },
+        status: Arc::new(|| None),
+        limits: Limits::default(),
+    };
+    let lanes = Lanes::start(&setup)?;
+    open_door(&lanes, listener, Addresses::new(setup.limits, &[]), routes::own_router(&lanes))?;
+    Ok(address)
+}
