@@ -28,7 +28,7 @@ pub(crate) fn judge(verifier: &mut Verifier, pins: &Roster, witness: &Extract) -
         return Worth::Forged;
     }
     match pins.warrant(verifier.genesis(), &whole.header) {
-        Warrant::Present => Worth::Genuine,
+        Warrant::Present | Warrant::Outgoing => Worth::Genuine,
         Warrant::Retired => Worth::Unknown,
         Warrant::Rival => Worth::Forged,
     }

@@ -191,8 +191,7 @@ impl OwnPeer {
             self.candidates_wait_ms = report.status.candidates_wait_ms;
             self.is_unheard = report.status.handover_is_unheard;
         }
-        // The member that offers what nothing proves may be the liar that is to be replaced.
-        Ok(report.status.ready || report.status.working && report.status.history.unproven.is_some())
+        Ok(report.status.ready)
     }
 
     /// The seconds for which `member` must still wait, since another seat got a new key (T5).

@@ -5,16 +5,13 @@
 use crate::peer::Peer;
 use harbourline_replica::Urgency;
 use harbourline_types::{
-    Approval, Disclosure, Extract, Fetch, Height, Input, Kinship, Membership, Micros, SecretKey,
-    Select, group_of,
+    Approval, Disclosure, Height, Input, Kinship, Membership, Micros, SecretKey, group_of,
 };
 use std::collections::btree_map::{BTreeMap, Entry};
 
 /// How soon a member says again what its ledger still waits for. It also waits no longer than this
 /// for a moment at which the ledger is not at work.
 const AGAIN: Micros = 1_000_000;
-/// Marks the token of a look into this member's own history. The rest is the height.
-pub const OWN_SEARCH: u64 = 1 << 63;
 
 pub struct Duties {
     pub key: SecretKey,
@@ -115,9 +112,9 @@ impl Peer {
         }
     }
 
-    /// These searches take their turn among the fetches of other peers. Returns whether any is due.
+    /// Looks up the headers that the ledger asks about. Returns whether there are any.
     fn search_headers(&mut self) -> bool {
-        let (now, group) = (self.cx.now.monotonic, self.cx.id.group());
+        let now = self.cx.now.monotonic;
         let heights: Vec<_> =
             self.member.replica.machine().members().to_vouch(self.cx.id.seat()).collect();
         self.duties.searched.retain(|height, at| now < *at + AGAIN && heights.contains(height));
@@ -126,34 +123,16 @@ impl Peer {
                 self.order_own(Input::Membership(Membership::Vouch { height, header: None }));
             } else if let Entry::Vacant(unsearched) = self.duties.searched.entry(height) {
                 unsearched.insert(now);
-                let fetch = Fetch { group, height, select: Select::Public { claims_on: None } };
-                let (me, token, member) = (self.cx.id, OWN_SEARCH | height, &mut self.member);
-                member.searches.serve(
-                    &mut self.cx,
-                    &mut self.shared.admission,
-                    &member.cache,
-                    (me, token),
-                    fetch,
-                    harbourline_types::Sight::whole(),
-                );
+                self.member.repair.look_up(height, &mut self.cx);
             }
         }
         !heights.is_empty()
     }
 
-    /// Vouches for what the others' headers have proved.
-    pub(crate) fn vouch_for_ancestors(&mut self) {
-        for (height, header) in std::mem::take(&mut self.member.repair.ancestry.found) {
+    /// Vouches for what its chronicle has.
+    pub(crate) fn vouch_for_headers(&mut self) {
+        for (height, header) in std::mem::take(&mut self.member.repair.found) {
             self.order_own(Input::Membership(Membership::Vouch { height, header }));
         }
-    }
-
-    /// Vouches for what a search of this member's own history has found, or else turns to the others'.
-    pub(crate) fn header_found(&mut self, token: u64, found: &[Extract]) {
-        let (height, first) = (token & !OWN_SEARCH, found.first());
-        let header = first.map(|extract| extract.header.header).filter(|h| h.height == height);
-        let Some(header) = header else { return self.member.repair.ancestry.want(height) };
-        let header = Some(header.digest(self.cx.genesis.id()));
-        self.order_own(Input::Membership(Membership::Vouch { height, header }));
     }
 }

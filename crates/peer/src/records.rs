@@ -19,7 +19,7 @@ impl Peer {
     pub(crate) fn certified(&mut self, Certified { commit, records, inputs }: Certified) {
         let (now, header) = (self.cx.now.monotonic, &commit.stored.header);
         self.learn_lineage(&header.lineage);
-        self.member.repair.pass.appended(header.header.height);
+        self.member.repair.appended(header.header.height);
         self.commits.count(Cause::of_commit(&records));
         let (time, height) = (header.header.time, header.header.height);
         let fingerprints = fingerprints(header.header.group, &records);

@@ -2,8 +2,8 @@
 
 use harbourline_types::codec::{DecodeError, Frame};
 use harbourline_types::{
-    ActionId, Bytes, Credentials, Extract, Fetch, GroupId, Handover, Header, Height, Input, Micros,
-    Pass, PeerId, Read, Reason, SEATS, Topic,
+    ActionId, Bytes, Credentials, Extract, Fetch, GroupId, Handover, Height, Input, Micros, Pass,
+    PeerId, Read, Reason, SEATS, Topic,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -67,6 +67,8 @@ pub enum PeerMessage {
     },
     /// History that a member of the same group lacks (K5).
     Repair(RepairMessage),
+    /// The same for the chronicle, whose commits are bare headers (K11).
+    Chronicle(RepairMessage),
     /// To the sender's own group: how its disk is doing (K6).
     Disk(DiskReport),
     /// Answered at once with the receiver's wall clock (G5).
@@ -141,16 +143,6 @@ pub enum RepairMessage {
         next_end: Height,
         /// Whether it has the commit, but cannot read it now.
         is_unread: bool,
-    },
-    /// Asks for a page of headers from `top` down (T4).
-    WantHeaders {
-        token: u64,
-        top: Height,
-    },
-    /// Empty if the sender lacks the top one.
-    Headers {
-        token: u64,
-        headers: Vec<Header>,
     },
 }
 

@@ -9,6 +9,7 @@
 //! | `checkpoints/` | The last two states of the ledger. |
 //! | `evidence/` | Proof that members lied. |
 //! | `history/` | Every certified commit, compressed, and a link to the archive. |
+//! | `chronicle/` | Every certified header, for good. |
 //! | `index/` | Which commits mention each order. It is made again if it is deleted. |
 //! | `upgrade/` | A staged program, and what one format hands to the next. See [`Upgrade`]. |
 //! | `unread-*/` | The log and checkpoints as they were when a start could not read one of their files. |
@@ -17,6 +18,7 @@
 //! without a running peer.
 
 mod checkpoint;
+mod chronicle;
 mod direct;
 mod directory;
 mod doubt;

@@ -1,5 +1,6 @@
 //! A disk in memory, which loses at a crash what was not synced.
 
+use crate::chronicle;
 use harbourline_types::{
     Bytes, Height, for_each_mention_in,
     io::{DiskOp, DiskReply, Holdings, Recovered, SavedCheckpoint, up_to},
@@ -18,6 +19,7 @@ pub struct MemoryDisk {
     /// Chunks of a checkpoint to come, each with its id.
     staged: Vec<(u64, Bytes)>,
     pub history: BTreeMap<Height, Bytes>,
+    pub chronicle: BTreeMap<Height, Bytes>,
     /// History above this height may not have reached the disk.
     history_synced: Height,
     /// History below this height was deleted on purpose.
@@ -72,6 +74,7 @@ impl MemoryDisk {
                 return Some(DiskReply::Chunk { token, chunk });
             }
             DiskOp::AppendHistory { height, commit } if height > self.height() => {
+                self.chronicle.extend(chronicle::entry_of(&commit).map(|entry| (height, entry)));
                 self.history.insert(height, commit);
             }
             DiskOp::AppendHistory { .. } | DiskOp::IndexHistory { .. } => {}
@@ -91,20 +94,16 @@ impl MemoryDisk {
                 });
                 return Some(DiskReply::History { token, commits: up_to(bytes, found.cloned()) });
             }
-            DiskOp::ReadHistoryDown { token, heights, bytes } => {
-                let below = self.history.range(..heights.end.saturating_sub(1)).next_back();
-                let next_end = below.map_or(0, |(height, _)| height + 1);
-                let found = heights.rev().map_while(|at| self.history.get(&at).cloned());
-                let commits = up_to(bytes, found);
-                return Some(DiskReply::HistoryDown { token, commits, next_end, is_unread: false });
+            DiskOp::ReadHistoryDown { .. } => return Some(read_down(&self.history, op)),
+            DiskOp::MendHistory { .. } | DiskOp::FindGaps { .. } => {
+                return Some(mend(&mut self.history, self.trimmed_below.max(1), op));
             }
-            DiskOp::MendHistory { first, commits } => {
-                self.history.extend((first..).zip(commits));
-                return Some(DiskReply::Mended { has_room: true });
+            DiskOp::Chronicle(op) if matches!(*op, DiskOp::ReadHistoryDown { .. }) => {
+                let both = (&self.chronicle, &self.history);
+                return Some(chronicle::read_down(both, |it| read_down(it, *op.clone())));
             }
-            DiskOp::FindGaps { end } => {
-                let held = self.history.keys().map(|&height| height..height + 1);
-                return Some(DiskReply::Gaps(Holdings::new(held, self.trimmed_below.max(1)..end)));
+            DiskOp::Chronicle(op) => {
+                return Some(DiskReply::Chronicle(mend(&mut self.chronicle, 1, *op).into()));
             }
         }
         None
@@ -141,6 +140,7 @@ impl MemoryDisk {
         }
         let kept = self.height() - lose(self.height().saturating_sub(self.history_synced));
         self.history.split_off(&(kept + 1));
+        self.chronicle.split_off(&(kept + 1));
         (self.unsynced, self.history_synced) = (0, self.height());
     }
 
@@ -155,6 +155,9 @@ impl MemoryDisk {
             entries.retain(|_| !rng.random_bool(share));
         }
         self.history.retain(|_, _| !rng.random_bool(share));
+        self.chronicle.retain(|height, _| {
+            *height < self.trimmed_below || self.history.contains_key(height) || height % 2 == 0
+        });
     }
 
     pub fn recover(&self) -> Recovered {
@@ -166,5 +169,27 @@ impl MemoryDisk {
             evidence: self.evidence.values().cloned().collect(),
             last_commit: self.history.values().next_back().cloned(),
         }
+    }
+}
+
+fn read_down(kept: &BTreeMap<Height, Bytes>, op: DiskOp) -> DiskReply {
+    let DiskOp::ReadHistoryDown { token, heights, bytes } = op else { unreachable!("{op:?}") };
+    let below = kept.range(..heights.end.saturating_sub(1)).next_back();
+    let next_end = below.map_or(0, |(height, _)| height + 1);
+    let commits = up_to(bytes, heights.rev().map_while(|at| kept.get(&at).cloned()));
+    DiskReply::HistoryDown { token, commits, next_end, is_unread: false }
+}
+
+fn mend(kept: &mut BTreeMap<Height, Bytes>, wanted_from: Height, op: DiskOp) -> DiskReply {
+    match op {
+        DiskOp::MendHistory { first, commits } => {
+            kept.extend((first..).zip(commits));
+            DiskReply::Mended { has_room: true }
+        }
+        DiskOp::FindGaps { end } => {
+            let held = kept.keys().map(|&height| height..height + 1);
+            DiskReply::Gaps(Holdings::new(held, wanted_from..end))
+        }
+        _ => unreachable!("{op:?}"),
     }
 }

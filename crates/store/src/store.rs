@@ -9,7 +9,9 @@ use crate::log::{self, Log, Reading, SharedLog};
 use crate::priority::Background;
 use crate::upgrade::Upgrade;
 use crate::worker::{Notify, QUEUE, Worker};
-use crate::{History, Index, StoreError, directory, doubt, evidence, files, lock, unread};
+use crate::{
+    History, Index, StoreError, chronicle, directory, doubt, evidence, files, lock, unread,
+};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{Height, NetworkId, PeerId, PublicKey, Rules};
 use std::path::{Path, PathBuf};
@@ -251,32 +253,59 @@ fn spawn_history(
         Ok(())
     })?;
     let (mut lookup, history) = (history.lookup(), Arc::new(Mutex::new(history)));
+    let chronicle = chronicle::open(&options.directory)?;
+    let (mut headers, chronicle) = (chronicle.lookup(), Arc::new(Mutex::new(chronicle)));
     let reader = Worker::spawn("history-reader", notify, move |ops, notify| {
-        ops.into_iter().for_each(|op| notify(Ok(look_up(&mut lookup, op))));
+        for op in ops {
+            notify(Ok(match op {
+                DiskOp::Chronicle(op) => {
+                    chronicle::read_down((&mut headers, &mut lookup), |it| look_up(it, *op.clone()))
+                }
+                op => look_up(&mut lookup, op),
+            }));
+        }
         Ok(())
     })?;
-    let (tell, archive) = (notify.clone(), options.history_archive.as_ref());
-    let on_loss = Box::new(move || tell(Ok(DiskReply::HistoryLost)));
-    let (scrubber, stop) =
-        Scrubber::new(history.clone(), options.is_genuine.clone(), archive, on_loss);
+    let (is_genuine, archive) = (options.is_genuine.clone(), options.history_archive.as_ref());
+    let headers_lost = DiskReply::Chronicle(DiskReply::HistoryLost.into());
+    let scrubbers = [
+        spawn_scrubber(&history, (is_genuine, archive), DiskReply::HistoryLost, notify)?,
+        spawn_scrubber(&chronicle, (Arc::new(chronicle::fits), None), headers_lost, notify)?,
+    ];
+    Worker::spawn("history", notify, move |ops, notify| {
+        Background::Soon.enter();
+        let kept = [&*history, &*chronicle];
+        let ended = run_history(kept, ops, [&reader, &index, &checkpoints], notify);
+        scrubbers.into_iter().for_each(|stop| stop());
+        [reader, index, checkpoints].into_iter().for_each(Worker::finish);
+        ended.and_then(|()| kept.into_iter().try_for_each(|it| lock(it).close()))
+    })
+}
+
+/// Gives what stops it.
+fn spawn_scrubber(
+    history: &Arc<Mutex<History>>,
+    (is_genuine, archive): (IsGenuine, Option<&Archive>),
+    loss: DiskReply,
+    notify: &Notify,
+) -> Result<impl FnOnce() + Send + use<>> {
+    let tell = notify.clone();
+    let on_loss = Box::new(move || tell(Ok(loss.clone())));
+    let (scrubber, stop) = Scrubber::new(history.clone(), is_genuine, archive, on_loss);
     let scrubbing = Worker::<()>::spawn("scrubber", notify, |_, _| {
         Background::Later.enter();
         scrubber.run()
     })?;
-    Worker::spawn("history", notify, move |ops, notify| {
-        Background::Soon.enter();
-        let ended = run_history(&history, ops, [&reader, &index, &checkpoints], notify);
+    Ok(move || {
         stop();
         scrubbing.finish_within(SCRUBBER_STOPS_WITHIN);
-        [reader, index, checkpoints].into_iter().for_each(Worker::finish);
-        ended.and_then(|()| lock(&history).close())
     })
 }
 
 /// Reads pass through here, so that they see all that came before. So do checkpoint operations, so
 /// that history is durable before its checkpoint.
 fn run_history(
-    history: &Mutex<History>,
+    [history, chronicle]: [&Mutex<History>; 2],
     inbox: Receiver<Option<DiskOp>>,
     [reader, index, checkpoints]: [&Worker<DiskOp>; 3],
     notify: &Notify,
@@ -300,11 +329,21 @@ fn run_history(
         let mut history = lock(history);
         for op in first.into_iter().chain(inbox.try_iter().flatten()) {
             match op {
-                DiskOp::AppendHistory { height, commit } => history.append(height, commit)?,
-                DiskOp::MendHistory { first, commits } => {
-                    notify(Ok(DiskReply::Mended { has_room: history.mend(first, commits)? }))
+                DiskOp::AppendHistory { height, commit } => {
+                    if let Some(entry) = chronicle::entry_of(&commit) {
+                        lock(chronicle).append(height, entry)?;
+                    }
+                    history.append(height, commit)?
                 }
-                DiskOp::FindGaps { end } => notify(Ok(DiskReply::Gaps(history.holdings(end)?))),
+                DiskOp::Chronicle(op) if matches!(*op, DiskOp::ReadHistoryDown { .. }) => {
+                    reader.send(DiskOp::Chronicle(op))
+                }
+                DiskOp::Chronicle(op) => {
+                    notify(Ok(DiskReply::Chronicle(mend(&mut lock(chronicle), *op)?.into())))
+                }
+                DiskOp::MendHistory { .. } | DiskOp::FindGaps { .. } => {
+                    notify(Ok(mend(&mut history, op)?))
+                }
                 DiskOp::ReadHistory { .. } | DiskOp::ReadHistoryDown { .. } => reader.send(op),
                 DiskOp::IndexHistory { .. } => _ = index.offer(op),
                 DiskOp::ReadMentions { token, .. } => {
@@ -314,6 +353,7 @@ fn run_history(
                     index.wake();
                 }
                 DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } | DiskOp::SaveExport(_) => {
+                    lock(chronicle).sync()?;
                     history.sync().map(|()| checkpoints.send(op))?
                 }
                 _ => checkpoints.send(op),
@@ -324,6 +364,16 @@ fn run_history(
             flushed = Instant::now();
         }
     }
+}
+
+fn mend(history: &mut History, op: DiskOp) -> Result<DiskReply> {
+    Ok(match op {
+        DiskOp::MendHistory { first, commits } => {
+            DiskReply::Mended { has_room: history.mend(first, commits)? }
+        }
+        DiskOp::FindGaps { end } => DiskReply::Gaps(history.holdings(end)?),
+        _ => unreachable!("only repairs are sent here"),
+    })
 }
 
 fn look_up(lookup: &mut Lookup, op: DiskOp) -> DiskReply {

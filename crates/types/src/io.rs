@@ -120,6 +120,10 @@ pub enum DiskOp {
     MendHistory { first: Height, commits: Vec<Bytes> },
     /// Makes what was mended durable, and looks for gaps below `end`; then [`DiskReply::Gaps`].
     FindGaps { end: Height },
+    /// A `ReadHistoryDown`, `MendHistory` or `FindGaps` for the chronicle, whose entries are the
+    /// encoded headers of all commits (K11); then [`DiskReply::Chronicle`]. A read that finds nothing
+    /// there takes the headers from history.
+    Chronicle(Box<DiskOp>),
     /// Durably keeps proof that a member lied, under a file's name (K7).
     KeepEvidence { name: String, contents: Bytes },
     /// Marks the disk as lacking something that the peer signed, or clears the mark (K2). This is
@@ -173,6 +177,8 @@ pub enum DiskReply {
         has_room: bool,
     },
     Gaps(Holdings),
+    /// A reply or a loss that concerns the chronicle.
+    Chronicle(Box<DiskReply>),
     /// Comes unasked, when some history has been found damaged or gone.
     HistoryLost,
     /// Comes unasked, now and then.

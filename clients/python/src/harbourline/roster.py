@@ -21,13 +21,12 @@ from .postcard import encode
 from .wire import Extract, Handover, Header, Member, Replacement
 
 Lineage = tuple[Handover, ...]
-_PRESENT_SIGNERS = 2
 
 
 class Warrant(Enum):
     """What a header with valid signatures is worth (T2)."""
 
-    # Two of its signers still hold their seats, so an honest member stands behind it.
+    # All of its signers still hold their seats.
     PRESENT = auto()
     # It may be true history, or made up since.
     RETIRED = auto()
@@ -83,11 +82,11 @@ class Roster:
         if len(lineage) >= len(known):
             return Warrant.PRESENT
         now, then = (self._verifier.members(group, steps) for steps in (known, lineage))
-        present = sum(now[seat] == then[seat] for seat, _ in extract.signatures)
-        return Warrant.PRESENT if present >= _PRESENT_SIGNERS else Warrant.RETIRED
+        is_present = all(now[seat] == then[seat] for seat, _ in extract.signatures)
+        return Warrant.PRESENT if is_present else Warrant.RETIRED
 
     def retired(self, extracts: Iterable[Extract]) -> set[Header]:
-        """The headers that only retired keys stand behind. Raises `Forged` for a rival's."""
+        """The headers that a retired key has signed. Raises `Forged` for a rival's."""
         warrants = [(extract.header, self.warrant(extract)) for extract in extracts]
         if any(warrant is Warrant.RIVAL for _, warrant in warrants):
             raise Forged("it is signed by keys that were never the group's members")

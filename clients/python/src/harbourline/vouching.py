@@ -1,4 +1,4 @@
-"""History that only retired keys have signed counts once the present members vouch for it (T4)."""
+"""History that a retired key has signed counts once the present members vouch for it (T4)."""
 
 import asyncio
 from collections import Counter, defaultdict

@@ -1,4 +1,4 @@
-//! Holds back fetched history that only retired keys have signed, until the present members have
+//! Holds back fetched history that a retired key has signed, until the present members have
 //! vouched for it (T4).
 
 use super::Core;
@@ -79,12 +79,14 @@ impl Core {
                 next.is_some_and(|next| (next.group, next.previous) == (place.0, digest));
             match self.roster.warrant(&self.genesis, &proven.extract().header) {
                 Warrant::Rival => return Verdict::False,
-                Warrant::Retired if !is_named => match self.vouching.headers.get(&place) {
-                    Some(real) if *real != digest => return Verdict::False,
-                    Some(_) => {}
-                    None => unknown.push(place),
-                },
-                Warrant::Retired | Warrant::Present => {}
+                Warrant::Outgoing | Warrant::Retired if !is_named => {
+                    match self.vouching.headers.get(&place) {
+                        Some(real) if *real != digest => return Verdict::False,
+                        Some(_) => {}
+                        None => unknown.push(place),
+                    }
+                }
+                Warrant::Outgoing | Warrant::Retired | Warrant::Present => {}
             }
         }
         if unknown.is_empty() { Verdict::True } else { Verdict::Unknown(unknown) }

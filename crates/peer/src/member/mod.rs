@@ -9,9 +9,8 @@ mod throttle;
 
 use crate::admission::quota::weight;
 use crate::context::Context;
-use crate::duties::OWN_SEARCH;
 use crate::history::record_cache::RecordCache;
-use crate::history::repair::{Checked, Repair};
+use crate::history::repair::{Checked, Repair, Shelf};
 use crate::history::search::{Fruitless, Searched, Searches};
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
@@ -133,9 +132,9 @@ impl Member {
     }
 
     pub fn handle_job(&mut self, cx: &mut Context, result: JobResult) {
-        match result.downcast::<Searched>().map_err(|other| other.downcast::<Checked>()) {
+        match result.downcast::<Searched>().map_err(|other| other.downcast::<(Shelf, Checked)>()) {
             Ok(searched) => self.searches.history_searched(cx, *searched),
-            Err(Ok(checked)) => self.repair.pass.checked(*checked, cx),
+            Err(Ok(checked)) => self.repair.checked(*checked, cx),
             Err(Err(result)) => self.replica.handle_job(result, cx.now),
         }
     }
@@ -143,7 +142,7 @@ impl Member {
     /// Each end of a new link to a `mate` takes the other to have a sound disk, until it says otherwise.
     pub fn link_up(&mut self, cx: &mut Context, mate: PeerId) {
         self.replica.handle_link_up(mate.seat(), cx.now);
-        self.repair.pass.link_up(mate.seat(), cx.now.monotonic);
+        self.repair.link_up(mate.seat(), cx.now.monotonic);
         self.disk.reports[mate.seat().index()] = DiskReport::default();
         let report = self.disk.reports[self.me.index()];
         if report != DiskReport::default() {
@@ -320,7 +319,7 @@ impl Member {
             };
             let keepers =
                 self.disk.reports.map(|it| !lacking.is_empty() && it.keeps_from < lacking.end);
-            let denial = match keepers.contains(&true) && token < OWN_SEARCH {
+            let denial = match keepers.contains(&true) {
                 true => PeerMessage::Elsewhere { token, keepers },
                 false => PeerMessage::Fetched { token, extracts: Vec::new() },
             };

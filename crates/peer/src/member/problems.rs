@@ -43,30 +43,26 @@ impl Member {
             conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
         let slow = (sync >= SLOW && !self.disk.is_stuck(now))
             .then(|| format!("its disk takes {} ms to sync", sync / 1000));
-        let history = self.history_problem(cx).filter(|_| self.replica.is_caught_up());
+        let history = self.history_problem().filter(|_| self.replica.is_caught_up());
         phase_problem(cx, replica).into_iter().chain(slow).chain(present).chain(history).collect()
     }
 
-    fn history_problem(&self, cx: &Context) -> Option<String> {
-        let history = self.repair.pass.status();
+    fn history_problem(&self) -> Option<String> {
+        let history = self.repair.status();
         let (count, gaps) = (history.missing_commits, history.missing.iter().rev());
         let heights = Vec::from_iter(gaps.map(|(first, last)| format!("{first} to {last}")));
         let lacks = format!("lacks {count} commits of history ({})", heights.join(", "));
         match (count, history.repairing) {
             (0, false) => None,
+            (0, true) if history.missing_headers > 0 => Some(format!(
+                "it lacks {} old headers, and is fetching them; wipe no other member yet",
+                history.missing_headers
+            )),
             (0, true) => Some("it is looking for gaps in its history".into()),
             (_, true) => {
                 Some(format!("it {lacks}, and is fetching them; wipe no other member yet"))
             }
-            (_, false) => Some(match history.unproven {
-                Some((seat, height)) => format!(
-                    "it {lacks}; {} alone offers some, up to {height}, but they lie below a hole, so \
-                     nothing proves them; do not wipe that member, and, if you trust it, stop this \
-                     peer and copy those files into its `history`",
-                    member_name(cx, &Seat(seat))
-                ),
-                None => format!("it {lacks}, and so does every member that answers"),
-            }),
+            (_, false) => Some(format!("it {lacks}, and no member that answers can prove any")),
         }
     }
 }

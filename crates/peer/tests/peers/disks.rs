@@ -52,7 +52,10 @@ fn replace_after(net: &mut Net, earlier: &[PeerId], peer: PeerId) {
         let session = net.connect(by);
         net.say(by, session, &[ClientMessage::Approve(consent)]);
     }
-    assert!(net.run_until(30_000, |net| status(net, MEMBERS[0]).epoch == epoch));
+    assert!(
+        net.run_until(30_000, |net| status(net, MEMBERS[usize::from(peer == MEMBERS[0])]).epoch
+            == epoch)
+    );
     start_empty(net, Setup { key, ..net.setup(peer, &frequent_checkpoints()) });
 }
 
@@ -121,7 +124,7 @@ fn history_that_no_member_gives_is_shown_and_is_fetched_once_its_holder_is_back(
     await_ready(&mut net, MEMBER);
     let found = status(&net, MEMBER);
     assert_eq!((found.history.missing, found.history.repairing), (vec![(30, 39)], false));
-    assert!(found.problems[0].contains("so does every member that answers"));
+    assert!(found.problems[0].contains("no member that answers can prove any"));
 
     net.silent.clear();
     net.tell(MEMBER, Event::LinkUp(MEMBERS[3]));
@@ -147,39 +150,37 @@ fn with_a_newcomer_above_a_hole(retired: &[PeerId], ail: impl FnOnce(&mut Net)) 
 
 #[test]
 fn below_a_hole_one_keeper_passes_on_what_present_members_signed() {
-    let net = with_a_newcomer_above_a_hole(&[], |net| prune(net, &MEMBERS[1..2], 100));
+    let net = with_a_newcomer_above_a_hole(&[], |net| {
+        prune(net, &MEMBERS[1..2], 100);
+        forget_hole(net);
+    });
     let found = status(&net, MEMBERS[3]);
     assert!(found.ready && found.history.missing == [(40, 49)], "{found:?}");
 }
 
 #[test]
-fn below_a_hole_two_present_signers_prove_all_but_the_top_commit() {
-    let mut net =
-        with_a_newcomer_above_a_hole(&MEMBERS[2..3], |net| prune(net, &MEMBERS[1..2], 100));
-    for _pass in 0..3 {
+fn below_a_hole_the_chronicle_proves_what_one_keeper_passes_on_whoever_signed_it() {
+    for retired in [&MEMBERS[2..3], &MEMBERS[1..3]] {
+        let net = with_a_newcomer_above_a_hole(retired, |net| prune(net, &MEMBERS[1..2], 100));
         let found = status(&net, MEMBERS[3]);
-        assert_eq!(
-            (found.history.missing, found.history.unproven),
-            (vec![(39, 49)], Some((0, 39)))
-        );
-        assert!(!net.run_until(25_000, |net| status(net, MEMBERS[3]).ready));
-        assert!(net.run_until(5_000, |net| !status(net, MEMBERS[3]).history.repairing));
+        assert!(found.ready && found.history.missing == [(40, 49)], "{found:?}");
     }
 }
 
-#[test]
-fn a_newcomer_is_not_ready_while_one_member_alone_offers_history_that_nothing_proves() {
-    let mut net =
-        with_a_newcomer_above_a_hole(&MEMBERS[1..3], |net| prune(net, &MEMBERS[1..2], 100));
-    assert!(!net.run_until(50_000, |net| status(net, MEMBERS[3]).ready));
-    let found = status(&net, MEMBERS[3]);
-    assert!(found.working && found.history.unproven == Some((0, 39)), "{found:?}");
-    assert_eq!(found.history.missing, [(1, 49)]);
-    assert!(found.problems[0].contains("/0 alone offers some, up to 39"), "{found:?}");
+/// The hole is from before chronicles were kept.
+fn forget_hole(net: &mut Net) {
+    net.disks.iter_mut().for_each(|it| it.chronicle.retain(|height, _| *height >= 100));
+}
 
-    let copied = net.disks[0].history.clone();
-    net.disks[3].history.extend(copied);
-    await_ready(&mut net, MEMBERS[3]);
+#[test]
+fn what_one_member_alone_offers_and_nothing_proves_is_not_taken_and_holds_nobody_up() {
+    let net = with_a_newcomer_above_a_hole(&MEMBERS[1..3], |net| {
+        prune(net, &MEMBERS[1..2], 100);
+        forget_hole(net);
+    });
+    let found = status(&net, MEMBERS[3]);
+    assert!(found.ready && found.history.missing == [(1, 49)], "{found:?}");
+    assert_eq!(found.history.missing_headers, 49);
 }
 
 #[test]
@@ -187,6 +188,7 @@ fn below_a_hole_a_newcomer_takes_all_that_either_of_two_members_has() {
     for shorter in [MEMBERS[0], MEMBERS[1]] {
         let net = with_a_newcomer_above_a_hole(&MEMBERS[1..3], |net| {
             prune(net, &[shorter], 39);
+            forget_hole(net);
             net.disks[1].history.retain(|height, _| !(40..50).contains(height));
         });
         let found = status(&net, MEMBERS[3]);
@@ -492,14 +494,34 @@ fn a_search_is_not_ended_while_the_member_that_keeps_most_cannot_tell() {
     assert_eq!(answer, Some(Unserved::Away));
 }
 
-/// The group's word on the header at `height`, and the true digest.
+/// The group's word on the header at `height`, and the true digest. The first member alone keeps that
+/// commit, which is from before chronicles were kept.
 fn vouched(height: u64, ail: impl FnOnce(&mut Net)) -> (Reading, Option<Digest>) {
     let mut net = with_a_past();
     let commit: StoredCommit = codec::decode(&net.disks[0].history[&height]).unwrap();
     let digest = commit.header.header.digest(net.genesis.id());
     prune(&mut net, &MEMBERS[1..], 100);
     ail(&mut net);
+    net.disks.iter_mut().for_each(|disk| disk.chronicle.clear());
+    for peer in MEMBERS {
+        net.tell(peer, Event::Disk(DiskReply::Chronicle(DiskReply::HistoryLost.into())));
+    }
+    net.run(15_000);
     (read(&mut net, BASE, Query::Header(height)), Some(digest))
+}
+
+#[test]
+fn members_vouch_for_a_pruned_commit_after_each_of_them_has_been_replaced() {
+    let mut net = with_a_past();
+    let commit: StoredCommit = codec::decode(&net.disks[0].history[&7]).unwrap();
+    prune(&mut net, &MEMBERS, 100);
+    for (count, peer) in MEMBERS.into_iter().enumerate().rev() {
+        replace_after(&mut net, &MEMBERS[count + 1..], peer);
+        await_ready(&mut net, peer);
+    }
+    assert!(net.disks[..4].iter().all(|disk| !disk.history.contains_key(&7)));
+    let digest = commit.header.header.digest(net.genesis.id());
+    assert_eq!(read(&mut net, BASE, Query::Header(7)), Reading::Header(Some(digest)));
 }
 
 #[test]
@@ -520,7 +542,6 @@ fn nobody_vouches_for_a_header_that_the_one_keeper_has_made_up() {
         std::sync::Arc::make_mut(&mut commit.header).header.time += 1;
         *bytes = codec::encode(&commit).into();
     };
-    let (word, digest) = vouched(50, forge);
-    assert_eq!(word, Reading::Header(digest), "the next header names the true one");
+    assert_eq!(vouched(50, forge).0, Reading::Header(None));
     assert_eq!(vouched(49, forge).0, Reading::Header(None));
 }

@@ -41,9 +41,8 @@ fn a_broker_turns_from_a_member_that_sends_another_part_of_the_commit() {
     }
 }
 
-/// Once two signers of a saved file are replaced, a stranger needs this word to believe it.
+/// Once a signer of a saved file is replaced, a stranger needs this word to believe it.
 #[test]
-#[should_panic(expected = "nobody vouches for a pruned commit")]
 fn members_vouch_for_a_commit_that_they_have_pruned() {
     let mut net = network();
     let (answer, _) = act(&mut net, 0, order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc));

@@ -74,7 +74,10 @@ impl History {
     /// Opens the history in the data directory `data`. Past `retention` bytes, the oldest goes.
     /// Of the files, it reads only those that were left open.
     pub fn open(data: &Path, retention: Option<u64>) -> Result<History> {
-        let directory = data.join(DIRECTORY);
+        History::open_at(data.join(DIRECTORY), retention)
+    }
+
+    pub(crate) fn open_at(directory: PathBuf, retention: Option<u64>) -> Result<History> {
         files::make_directory(&directory)?;
         let (mut catalog, mut left_open) = (Catalog::default(), Vec::new());
         for (name, path) in list(&directory)? {

@@ -1,13 +1,11 @@
 //! What someone knows of every group's handovers, and what a signed header is worth in that light.
 
 use crate::{
-    Digest, Genesis, GroupId, Handover, Member, PeerId, Replacement, SignedHeader, Verifier, codec,
+    Digest, Genesis, GroupId, Handover, Member, PeerId, QUORUM, Replacement, SignedHeader,
+    Verifier, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// Signers of a header who must still hold their seats for one of them to be honest.
-const PRESENT_SIGNERS: usize = 2;
 
 /// The lineage of each group that has left its first epoch. It is only ever extended (T1).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,9 +24,12 @@ pub enum Kinship {
 /// What a header with valid signatures is worth (T2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Warrant {
-    /// Two of its signers still hold their seats, so an honest member stands behind it.
+    /// All of its signers still hold their seats.
     Present,
-    /// Two of its signers have been replaced. It may be true history, or made up since.
+    /// One has been replaced. It is true unless that key and a liar have led a member astray that had
+    /// not heard of the handover, or have completed a wrong guess of formats 2 to 4.
+    Outgoing,
+    /// Two or three have been replaced. It may be true history, or made up since.
     Retired,
     /// Its signers were never the group's members.
     Rival,
@@ -115,7 +116,11 @@ impl Roster {
                     |lineage, seat| Some(holder(genesis, lineage, PeerId::new(group, seat))?.key);
                 let seats = signed.signatures.iter().map(|(seat, _)| *seat);
                 let present = seats.filter(|seat| key(known, *seat) == key(&signed.lineage, *seat));
-                if present.count() >= PRESENT_SIGNERS { Warrant::Present } else { Warrant::Retired }
+                match QUORUM - present.count() {
+                    0 => Warrant::Present,
+                    1 => Warrant::Outgoing,
+                    _ => Warrant::Retired,
+                }
             }
         }
     }
@@ -130,7 +135,7 @@ mod tests {
     const GROUP: GroupId = GroupId(0);
 
     #[test]
-    fn a_header_loses_its_warrant_once_two_of_its_signers_are_replaced() {
+    fn a_header_loses_its_warrant_once_one_of_its_signers_is_replaced() {
         let genesis = fixture::small_network(2, 1, 1).0;
         let (mut verifier, mut roster) = (Verifier::new(genesis.clone()), Roster::default());
         let mut group = Succession::new(&genesis, GROUP);
@@ -140,7 +145,7 @@ mod tests {
             assert_eq!(roster.learn(&mut verifier, group.lineage()), Some(Kinship::Later));
             roster.warrant(&genesis, &by_first_three.stored.header)
         });
-        assert_eq!(warrants, [Warrant::Present, Warrant::Present, Warrant::Retired]);
+        assert_eq!(warrants, [Warrant::Present, Warrant::Outgoing, Warrant::Retired]);
     }
 
     #[test]

@@ -1,39 +1,15 @@
 //! Gives another member the history that it lacks (K5), at a pace that leaves room for trading.
 
 use super::pace::LARGEST_PAGE;
-use super::{RepairMessage, send};
+use super::{RepairMessage, Shelf};
 use crate::context::Context;
-use harbourline_types::codec::Frame;
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Bytes, Header, Height, Micros, SEATS, Seat};
+use harbourline_types::{Bytes, Height, Micros, SEATS, Seat};
 use std::ops::Range;
 
 /// Each member is given at most 20 MB a second, and half of the disk's time.
 const BYTES_PER_MICRO: u64 = 20;
 const LEAST_GAP: Micros = 2_000;
-
-/// Who asks, and for what. Each has one request at a time.
-#[derive(Clone, Copy)]
-pub enum Line {
-    Commits(Seat),
-    Headers(Seat),
-}
-
-impl Line {
-    const COUNT: usize = 2 * SEATS;
-
-    pub fn numbered(number: usize) -> Line {
-        let seat = Seat::wrapping(number);
-        if number < SEATS { Line::Commits(seat) } else { Line::Headers(seat) }
-    }
-
-    pub fn number(self) -> usize {
-        match self {
-            Line::Commits(seat) => seat.index(),
-            Line::Headers(seat) => SEATS + seat.index(),
-        }
-    }
-}
 
 pub struct Wanted {
     pub token: u64,
@@ -52,16 +28,21 @@ struct Served {
     free_at: Micros,
 }
 
-#[derive(Default)]
 pub struct Donor {
-    lines: [Served; Line::COUNT],
+    shelf: Shelf,
+    /// By seat. Each has one request at a time.
+    lines: [Served; SEATS],
     /// A request for more than this waits until this member has come as far.
     end: Height,
 }
 
 impl Donor {
-    pub fn asked(&mut self, line: Line, wanted: Wanted) {
-        self.lines[line.number()].waiting =
+    pub fn new(shelf: Shelf) -> Donor {
+        Donor { shelf, lines: Default::default(), end: 0 }
+    }
+
+    pub fn asked(&mut self, by: Seat, wanted: Wanted) {
+        self.lines[by.index()].waiting =
             Some(Wanted { bytes: wanted.bytes.min(LARGEST_PAGE), ..wanted });
     }
 
@@ -76,14 +57,15 @@ impl Donor {
     /// A read's token is the number of its line.
     pub fn poll(&mut self, certified: Height, cx: &mut Context) {
         self.end = certified + 1;
-        for number in 0..Line::COUNT {
+        for number in 0..SEATS {
             let is_due = self.can_start(&self.lines[number]);
             let line = &mut self.lines[number];
             if let Some(wanted) =
                 line.waiting.take_if(|_| is_due && line.free_at <= cx.now.monotonic)
             {
                 let (token, heights) = (number as u64, wanted.heights.clone());
-                cx.disk(DiskOp::ReadHistoryDown { token, heights, bytes: wanted.bytes });
+                self.shelf
+                    .disk(cx, DiskOp::ReadHistoryDown { token, heights, bytes: wanted.bytes });
                 line.reading = Some((wanted, cx.now.monotonic));
             }
         }
@@ -91,12 +73,12 @@ impl Donor {
 
     pub fn read(
         &mut self,
-        to: Line,
+        to: Seat,
         mut commits: Vec<Bytes>,
         (next_end, is_unread): (Height, bool),
         cx: &mut Context,
     ) {
-        let line = &mut self.lines[to.number()];
+        let line = &mut self.lines[to.index()];
         let Some((Wanted { token, offset, bytes, .. }, since)) = line.reading.take() else {
             return;
         };
@@ -105,14 +87,6 @@ impl Donor {
             commits.iter().map(Bytes::len).sum::<usize>().min(2 * LARGEST_PAGE as usize) as u64;
         line.free_at = cx.now.monotonic
             + (sent / BYTES_PER_MICRO).max(cx.now.monotonic - since).max(LEAST_GAP);
-        let to = match to {
-            Line::Commits(to) => to,
-            Line::Headers(to) => {
-                // A commit begins with its header.
-                let headers = commits.iter().map_while(|it| Frame::new(it).take::<Header>().ok());
-                return send(cx, to, RepairMessage::Headers { token, headers: headers.collect() });
-            }
-        };
         let answer = match commits.first() {
             None => RepairMessage::Lacks { token, next_end, is_unread },
             Some(large) if large.len() > page => {
@@ -125,6 +99,6 @@ impl Donor {
                 RepairMessage::Commits { token, commits }
             }
         };
-        send(cx, to, answer);
+        self.shelf.send(cx, to, answer);
     }
 }

@@ -1,6 +1,5 @@
-//! Members make up each other's gaps in history (K5), and prove old headers to each other (T4).
+//! Members make up each other's gaps in history (K5), and in the chronicle of its headers (K11).
 
-mod ancestry;
 mod donor;
 mod pace;
 mod page;
@@ -13,84 +12,154 @@ use crate::context::Context;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
 use crate::wire::RepairMessage;
-use ancestry::Ancestry;
-use donor::{Donor, Line, Wanted};
+use donor::{Donor, Wanted};
 use harbourline_market::Exchange;
 use harbourline_replica::Replica;
-use harbourline_types::io::DiskReply;
-use harbourline_types::{Micros, PeerId, Seat};
-use pace::LARGEST_PAGE;
+use harbourline_types::io::{DiskOp, DiskReply};
+use harbourline_types::{Bytes, Digest, Header, Height, Micros, PeerId, SEATS, Seat, codec};
 use pass::Pass;
+
+/// The token of a read for another member is its seat. Those for the two passes' anchors come next,
+/// and those for the ledger's questions add the height to this.
+const ANCHOR: u64 = SEATS as u64;
+const QUESTION: u64 = ANCHOR + 2;
+
+/// What is being repaired.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shelf {
+    History,
+    Chronicle,
+}
+
+impl Shelf {
+    fn send(self, cx: &mut Context, to: Seat, message: RepairMessage) {
+        let message = match self {
+            Shelf::History => PeerMessage::Repair(message),
+            Shelf::Chronicle => PeerMessage::Chronicle(message),
+        };
+        cx.send(PeerId::new(cx.group(), to), Priority::Lazy, &message);
+    }
+
+    fn disk(self, cx: &mut Context, op: DiskOp) {
+        cx.disk(if self == Shelf::Chronicle { DiskOp::Chronicle(op.into()) } else { op });
+    }
+}
+
+fn read_header(cx: &mut Context, token: u64, height: Height) {
+    let heights = height..height + 1;
+    Shelf::Chronicle.disk(cx, DiskOp::ReadHistoryDown { token, heights, bytes: 0 });
+}
+
+fn first_header(entries: &[Bytes]) -> Option<Header> {
+    codec::decode(entries.first()?).ok()
+}
 
 impl RepairMessage {
     fn token(&self) -> u64 {
         use RepairMessage::*;
-        let (Want { token, .. }
-        | Commits { token, .. }
-        | Part { token, .. }
-        | Lacks { token, .. }
-        | WantHeaders { token, .. }
-        | Headers { token, .. }) = self;
+        let (Want { token, .. } | Commits { token, .. } | Part { token, .. } | Lacks { token, .. }) =
+            self;
         *token
     }
 }
 
-fn send(cx: &mut Context, to: Seat, message: RepairMessage) {
-    cx.send(PeerId::new(cx.group(), to), Priority::Lazy, &PeerMessage::Repair(message));
-}
-
 pub struct Repair {
-    /// What this member takes.
+    /// The commits that this member takes, and the headers.
     pub pass: Pass,
-    pub ancestry: Ancestry,
-    /// What it gives.
-    donor: Donor,
+    headers: Pass,
+    /// What it gives, by shelf.
+    donors: [Donor; 2],
+    /// What its chronicle has at the heights that were looked up (T4).
+    pub found: Vec<(Height, Option<Digest>)>,
 }
 
 impl Repair {
     pub fn new(me: Seat) -> Repair {
-        Repair { pass: Pass::new(me), ancestry: Ancestry::default(), donor: Donor::default() }
+        let shelves = [Shelf::History, Shelf::Chronicle];
+        let [pass, headers] = shelves.map(|shelf| Pass::new(me, shelf));
+        Repair { pass, headers, donors: shelves.map(Donor::new), found: Vec::new() }
     }
 
-    pub fn handle_message(
+    fn pass_of(&mut self, shelf: Shelf) -> &mut Pass {
+        if shelf == Shelf::History { &mut self.pass } else { &mut self.headers }
+    }
+
+    /// Whether no member that answers has more that this one wants, so that any may be wiped.
+    pub fn is_complete(&self) -> bool {
+        self.pass.is_settled() && self.headers.is_settled()
+    }
+
+    pub fn status(&self) -> HistoryStatus {
+        let missing_headers = self.headers.status().missing_commits;
+        HistoryStatus { missing_headers, repairing: !self.is_complete(), ..self.pass.status() }
+    }
+
+    /// The commit at `height` has gone to the disk.
+    pub fn appended(&mut self, height: Height) {
+        [&mut self.pass, &mut self.headers].into_iter().for_each(|pass| pass.appended(height));
+    }
+
+    pub fn link_up(&mut self, seat: Seat, now: Micros) {
+        [&mut self.pass, &mut self.headers].into_iter().for_each(|pass| pass.link_up(seat, now));
+    }
+
+    /// Its result comes in [`Self::found`].
+    pub fn look_up(&self, height: Height, cx: &mut Context) {
+        read_header(cx, QUESTION + height, height);
+    }
+
+    pub fn take(
         &mut self,
         cx: &mut Context,
         replica: &Replica<Exchange>,
-        from: Seat,
+        (shelf, from): (Shelf, PeerId),
         message: RepairMessage,
     ) {
         match message {
             RepairMessage::Want { token, heights, offset, bytes } => {
-                self.donor.asked(Line::Commits(from), Wanted { token, heights, offset, bytes })
+                let wanted = Wanted { token, heights, offset, bytes };
+                self.donors[shelf as usize].asked(from.seat(), wanted)
             }
-            RepairMessage::WantHeaders { token, top } => {
-                let (heights, bytes) = (1..top.saturating_add(1), LARGEST_PAGE);
-                self.donor.asked(Line::Headers(from), Wanted { token, heights, offset: 0, bytes })
-            }
-            RepairMessage::Headers { token, headers } => {
-                self.ancestry.handle_headers(from, token, headers, cx)
-            }
-            answer => self.pass.answered(from, answer, replica, cx),
+            answer => self.pass_of(shelf).answered(from.seat(), answer, replica, cx),
         }
     }
 
-    /// Gives back a reply that is not about repair. A read's token is the [`Line`] that it is for.
+    pub fn checked(&mut self, (shelf, checked): (Shelf, Checked), cx: &mut Context) {
+        self.pass_of(shelf).checked(checked, cx);
+    }
+
+    /// Gives back a reply that is not about repair.
     pub fn handle_disk(&mut self, cx: &mut Context, reply: DiskReply) -> Option<DiskReply> {
+        let (shelf, reply) = match reply {
+            DiskReply::Chronicle(reply) => (Shelf::Chronicle, *reply),
+            reply => (Shelf::History, reply),
+        };
         match reply {
+            DiskReply::HistoryDown { token: token @ QUESTION.., commits, .. } => {
+                let digest = first_header(&commits).map(|header| header.digest(cx.genesis.id()));
+                self.found.push((token - QUESTION, digest));
+            }
+            DiskReply::HistoryDown { token: token @ ANCHOR.., commits, .. } => {
+                let pass = if token == ANCHOR { &mut self.pass } else { &mut self.headers };
+                pass.anchored(first_header(&commits), cx.now.monotonic);
+            }
             DiskReply::HistoryDown { token, commits, next_end, is_unread } => {
-                match Line::numbered(token as usize) {
-                    Line::Commits(me) if me == cx.id.seat() => {
-                        self.pass.anchored(commits, cx.now.monotonic)
-                    }
-                    other => self.donor.read(other, commits, (next_end, is_unread), cx),
+                let to = Seat::wrapping(token as usize);
+                self.donors[shelf as usize].read(to, commits, (next_end, is_unread), cx)
+            }
+            DiskReply::Mended { has_room } => self.pass_of(shelf).mended(has_room, cx),
+            DiskReply::Gaps(holdings) => {
+                let was_settled = self.headers.is_settled();
+                self.pass_of(shelf).surveyed(holdings, cx);
+                if !was_settled && self.headers.is_settled() {
+                    self.pass.try_again();
                 }
             }
-            DiskReply::Mended { has_room } => self.pass.mended(has_room, cx),
-            DiskReply::Gaps(holdings) => self.pass.surveyed(holdings, cx),
-            DiskReply::HistoryLost => self.pass.lost(),
+            DiskReply::HistoryLost => self.pass_of(shelf).lost(),
             DiskReply::HistoryTrimmed { first } => self.pass.trimmed(first),
             DiskReply::Space(space) => {
                 self.pass.measured(&space);
+                self.headers.measured(&space);
                 return Some(reply);
             }
             other => return Some(other),
@@ -100,15 +169,13 @@ impl Repair {
 
     /// The replica's commits so far must have been given to the disk.
     pub fn poll(&mut self, cx: &mut Context, replica: &Replica<Exchange>) {
+        self.headers.poll(replica, cx);
         self.pass.poll(replica, cx);
-        self.ancestry.poll(|height| self.pass.held_from(height), cx);
-        self.donor.poll(replica.certified_height(), cx);
+        self.donors.iter_mut().for_each(|donor| donor.poll(replica.certified_height(), cx));
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        [self.pass.next_wake(), self.ancestry.next_wake(), self.donor.next_wake()]
-            .into_iter()
-            .flatten()
-            .min()
+        let passes = [self.pass.next_wake(), self.headers.next_wake()];
+        passes.into_iter().chain(self.donors.iter().map(Donor::next_wake)).flatten().min()
     }
 }

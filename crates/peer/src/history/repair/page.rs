@@ -1,22 +1,26 @@
 //! Checks the commits that another member has sent for a gap (K5).
 
+use super::Shelf;
 use harbourline_types::codec::{self, Frame};
 use harbourline_types::{
-    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, PeerId, QUORUM, Roster,
-    SignedHeader, StoredCommit, Verifier,
+    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, Roster, StoredCommit, Verifier,
+    Warrant,
 };
 use std::ops::Range;
 use std::sync::Arc;
 
 /// Commits from the top of `heights` down, as they came.
 pub struct Page {
+    pub shelf: Shelf,
     pub genesis: Arc<Genesis>,
     pub group: GroupId,
     /// The group's handovers so far.
     pub lineage: Vec<Handover>,
     pub heights: Range<Height>,
-    /// The digest of the top header. It is unknown only below history that no member has.
+    /// The digest of the top header. It is unknown only below headers that no member has.
     pub top: Option<Digest>,
+    /// Whether they are from this member's own disk.
+    pub is_own: bool,
     pub commits: Vec<Bytes>,
 }
 
@@ -24,62 +28,73 @@ pub struct Page {
 pub enum Checked {
     /// The lowest header, and the commits from there up.
     Genuine(Header, Vec<Bytes>),
-    /// Retired keys are among the top header's signers, so a second member must send the same.
-    Unanchored {
-        /// Its height and digest.
-        top: (Height, Digest),
-        /// The digest of the header below, if two present members signed. One is honest, and though it
-        /// may have signed a wrong guess in formats 2 to 4, a guess follows a decided header.
-        below: Option<Digest>,
-    },
+    /// Nothing proves the top header, so a second member must send the same height and digest.
+    Unanchored((Height, Digest)),
     Forged,
+}
+
+/// What a page holds, from the top down.
+struct Decoded {
+    headers: Vec<Header>,
+    entries: Vec<Bytes>,
+    /// Whether the top header's signers all still hold their seats.
+    is_warranted: bool,
 }
 
 impl Page {
     pub fn check(self) -> Checked {
-        let Some((signed, commits)) = self.genuine() else { return Checked::Forged };
-        let (Some(top), Some(lowest)) = (signed.first(), signed.last()) else {
+        let decoded = if self.shelf == Shelf::History { self.commits() } else { self.headers() };
+        let Some(Decoded { headers, mut entries, is_warranted }) = decoded else {
             return Checked::Forged;
         };
-        let (present, header) = (self.present_signers(top), top.header);
-        if self.top.is_some() || present == QUORUM {
-            return Checked::Genuine(lowest.header, commits);
+        let (true, Some(top), Some(lowest)) =
+            (self.chain(&headers), headers.first(), headers.last())
+        else {
+            return Checked::Forged;
+        };
+        if !(self.top.is_some() || self.is_own || is_warranted) {
+            return Checked::Unanchored((top.height, top.digest(self.genesis.id())));
         }
-        Checked::Unanchored {
-            top: (header.height, header.digest(self.genesis.id())),
-            below: (present == QUORUM - 1).then_some(header.previous),
-        }
+        entries.reverse();
+        Checked::Genuine(*lowest, entries)
     }
 
-    /// How many of a valid header's signers still hold their seats.
-    fn present_signers(&self, signed: &SignedHeader) -> usize {
-        let [then, now] = [&signed.lineage[..], &self.lineage].map(|lineage| {
-            let mut roster = Roster::default();
-            roster.set(lineage);
-            let key = |seat| Some(roster.member(&self.genesis, PeerId::new(self.group, seat))?.key);
-            signed.signatures.map(|(seat, _)| key(seat))
-        });
-        then.iter().zip(&now).filter(|(then, now)| then == now).count()
+    /// Whether each header is the one that the one above points back to.
+    fn chain(&self, headers: &[Header]) -> bool {
+        let (mut heights, mut expected) = (self.heights.clone(), self.top);
+        headers.iter().all(|header| {
+            let named = expected.replace(header.previous);
+            (header.group, Some(header.height)) == (self.group, heights.next_back())
+                && named.is_none_or(|digest| digest == header.digest(self.genesis.id()))
+        })
+    }
+
+    fn headers(&self) -> Option<Decoded> {
+        let headers = self.commits.iter().map(|bytes| Frame::new(bytes).only().ok());
+        let headers: Vec<Header> = headers.collect::<Option<_>>()?;
+        let entries = headers.iter().map(|header| codec::encode(header).into()).collect();
+        Some(Decoded { headers, entries, is_warranted: false })
     }
 
     /// The chain shows that the records are the group's. The signatures are checked too, since clients
     /// will be given them.
-    fn genuine(&self) -> Option<(Vec<Arc<SignedHeader>>, Vec<Bytes>)> {
-        let (mut signed, mut encoded) = (Vec::new(), Vec::new());
-        let (mut heights, mut expected) = (self.heights.clone(), self.top);
+    fn commits(&self) -> Option<Decoded> {
+        let (mut signed, mut entries) = (Vec::new(), Vec::new());
         for bytes in &self.commits {
             let commit: StoredCommit = Frame::new(bytes).only().ok()?;
-            let header = commit.header.header;
-            let follows = (header.group, header.height) == (self.group, heights.next_back()?)
-                && expected.is_none_or(|digest| digest == header.digest(self.genesis.id()))
-                && self.lineage.starts_with(&commit.header.lineage);
-            expected = Some(follows.then_some(header.previous)?);
-            encoded.push(codec::encode(&commit).into());
-            commit.is_true().then_some(())?;
+            (self.lineage.starts_with(&commit.header.lineage) && commit.is_true()).then_some(())?;
+            entries.push(codec::encode(&commit).into());
             signed.push(commit.header);
         }
-        encoded.reverse();
-        Verifier::new(self.genesis.clone()).all_valid(&signed).then_some((signed, encoded))
+        Verifier::new(self.genesis.clone()).all_valid(&signed).then_some(())?;
+        let mut roster = Roster::default();
+        roster.set(&self.lineage);
+        let is_warranted = roster.warrant(&self.genesis, signed.first()?) == Warrant::Present;
+        Some(Decoded {
+            headers: signed.iter().map(|it| it.header).collect(),
+            entries,
+            is_warranted,
+        })
     }
 }
 
@@ -101,7 +116,8 @@ mod tests {
         let passes = |commits: &[&StoredCommit]| {
             let commits = commits.iter().map(|commit| codec::encode(commit).into()).collect();
             let (genesis, lineage, top) = (genesis.clone(), Vec::new(), Some(digest(&second)));
-            let page = Page { genesis, group, lineage, heights: 1..3, top, commits };
+            let (shelf, is_own) = (Shelf::History, false);
+            let page = Page { shelf, is_own, genesis, group, lineage, heights: 1..3, top, commits };
             matches!(page.check(), Checked::Genuine(..))
         };
         assert!(passes(&[&second, &first]) && passes(&[&second]));
@@ -116,16 +132,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "its one keeper cannot pass it on")]
-    fn known_issue_history_below_a_hole_is_not_taken_from_one_keeper_once_its_signers_are_replaced()
-    {
+    fn bare_headers_pass_only_by_the_chain_from_an_anchor() {
         let (genesis, group) = (fixture::small_network(2, 1, 1).0, GroupId(1));
-        let mut members = fixture::Succession::new(&genesis, group);
-        let first = members.certify((1, 5), Digest::ZERO, &[Record::Gone(Vec::new())]).stored;
-        [0, 1].into_iter().for_each(|seat| members.replace(harbourline_types::Seat(seat), 1));
-        let (lineage, commits) = (members.lineage().to_vec(), vec![codec::encode(&first).into()]);
-        let checked = Page { genesis, group, lineage, heights: 1..2, top: None, commits }.check();
-        assert!(!matches!(checked, Checked::Forged));
-        assert!(matches!(checked, Checked::Genuine(..)), "its one keeper cannot pass it on");
+        let (root, network) = (Digest::ZERO, *genesis.id());
+        let first =
+            Header { group, epoch: 0, height: 1, time: 5, records: 1, root, previous: root };
+        let second = Header { height: 2, previous: first.digest(&network), ..first };
+        let check = |top, headers: [Header; 2]| {
+            let commits = headers.iter().map(|header| codec::encode(header).into()).collect();
+            let (shelf, genesis, lineage) = (Shelf::Chronicle, genesis.clone(), Vec::new());
+            Page { shelf, genesis, group, lineage, heights: 1..3, top, is_own: false, commits }
+                .check()
+        };
+        let top = Some(second.digest(&network));
+        assert!(
+            matches!(check(top, [second, first]), Checked::Genuine(lowest, _) if lowest == first)
+        );
+        assert!(matches!(check(top, [second, Header { time: 4, ..first }]), Checked::Forged));
+        assert!(matches!(check(top, [Header { time: 6, ..second }, first]), Checked::Forged));
+        assert!(matches!(check(None, [second, first]), Checked::Unanchored((2, _))));
     }
 }

@@ -1,17 +1,16 @@
-//! Fills the gaps in this member's history from the other members (K5).
+//! Fills the gaps in this member's history, or in its chronicle, from the other members (K5, K11).
 //!
 //! It works down from the top of each gap, a page at a time. So every commit that it takes is the one
-//! that a commit of its own points back to, whoever holds the keys of that time.
+//! that a header of its own points back to, whoever holds the keys of that time.
 
-use super::donor::Line;
 use super::pace::{Pace, TIMEOUT};
 use super::page::{Checked, Page};
-use super::{RepairMessage, send};
+use super::{ANCHOR, RepairMessage, Shelf, read_header};
 use crate::context::Context;
 use harbourline_market::Exchange;
 use harbourline_replica::Replica;
 use harbourline_types::io::{DiskOp, Effect, Holdings, Space};
-use harbourline_types::{Bytes, Digest, Height, Micros, SEATS, Seat, StoredCommit, codec};
+use harbourline_types::{Bytes, Digest, Header, Height, Micros, SEATS, Seat};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -41,9 +40,9 @@ pub struct HistoryStatus {
     pub missing: Vec<(Height, Height)>,
     /// Whether it is still looking. If not, no member that answers has what is missing.
     pub repairing: bool,
-    /// A seat that alone offers missing commits, up to this height, which nothing proves.
+    /// Commits of which it lacks even the header (K11).
     #[serde(default)]
-    pub unproven: Option<(u8, Height)>,
+    pub missing_headers: u64,
     /// Commits fetched, and files found damaged or gone, since the peer started.
     pub repaired_commits: u64,
     pub damaged_files: u64,
@@ -57,7 +56,7 @@ enum Step {
     Surveying {
         is_last: bool,
     },
-    /// The disk is reading the commit above the gap.
+    /// The disk is reading the header above the gap.
     Anchoring,
     Choosing,
     /// `since` is when the member's turn began, and `at` when it was last asked.
@@ -78,10 +77,6 @@ struct Source {
     lacks_from: Option<Height>,
     /// The height and digest of a header that it sent where there was no anchor.
     sent: Option<(Height, Digest)>,
-    /// The header below that, if its signers prove it.
-    proved: Option<(Height, Digest)>,
-    /// The heights of such commits that were passed over to take what lay below.
-    passed_over: Vec<Height>,
     /// What it has sent of a large commit at the top of the gap.
     parts: Vec<u8>,
     /// When it first said that it cannot read a commit, since it last gave one.
@@ -94,12 +89,11 @@ struct Source {
 
 pub struct Pass {
     me: Seat,
+    shelf: Shelf,
     step: Step,
     /// The gaps that this pass has yet to fill. It works at the top of the last.
     holdings: Holdings,
     given_up: Vec<Range<Height>>,
-    /// As [`HistoryStatus::unproven`], by the last whole pass.
-    unproven: Option<(u8, Height)>,
     /// A height and the digest of its header, if known: at the top of the gap, and when the pass began.
     anchor: Option<(Height, Digest)>,
     head: (Height, Digest),
@@ -126,13 +120,13 @@ pub struct Pass {
 }
 
 impl Pass {
-    pub fn new(me: Seat) -> Pass {
+    pub fn new(me: Seat, shelf: Shelf) -> Pass {
         Pass {
             me,
+            shelf,
             step: Step::Idle,
             holdings: Holdings::default(),
             given_up: Vec::new(),
-            unproven: None,
             anchor: None,
             head: (0, Digest::ZERO),
             sources: Default::default(),
@@ -155,11 +149,6 @@ impl Pass {
     /// Whether this member has all the history that it has room for and can get.
     pub fn is_settled(&self) -> bool {
         self.is_settled && !self.is_stale
-    }
-
-    /// Whether no member that answers has more that this one wants, so that any may be wiped.
-    pub fn is_complete(&self) -> bool {
-        self.is_settled() && self.unproven.is_none()
     }
 
     fn first(&self) -> Height {
@@ -195,7 +184,7 @@ impl Pass {
             missing_commits: gaps().map(|gap| gap.end - gap.start).sum(),
             missing: gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
             repairing: !self.is_settled(),
-            unproven: self.unproven,
+            missing_headers: 0,
             repaired_commits: self.repaired_commits,
             damaged_files: self.damaged_files,
         }
@@ -217,6 +206,11 @@ impl Pass {
 
     pub fn lost(&mut self) {
         (self.is_stale, self.damaged_files) = (true, self.damaged_files + 1);
+    }
+
+    /// More headers have come, which may prove what it has given up.
+    pub fn try_again(&mut self) {
+        self.is_stale |= self.holdings.gaps.len() + self.given_up.len() > 0;
     }
 
     pub fn trimmed(&mut self, first: Height) {
@@ -275,7 +269,7 @@ impl Pass {
 
     fn survey(&mut self, is_last: bool, cx: &mut Context) {
         self.step = Step::Surveying { is_last };
-        cx.disk(DiskOp::FindGaps { end: self.head.0 + 1 });
+        self.shelf.disk(cx, DiskOp::FindGaps { end: self.head.0 + 1 });
     }
 
     pub fn surveyed(&mut self, holdings: Holdings, cx: &mut Context) {
@@ -284,9 +278,8 @@ impl Pass {
         let written = std::mem::take(&mut self.unsurveyed);
         self.room = self.room.map(|room| room.saturating_sub(written));
         if is_last || self.holdings.gaps.is_empty() {
-            self.unproven = self.highest_unproven();
             let HistoryStatus { missing_commits, missing, .. } = self.status();
-            if missing_commits > 0 && !self.is_settled {
+            if missing_commits > 0 && !self.is_settled && self.shelf == Shelf::History {
                 tracing::warn!(?missing, "some of the group's history could not be fetched");
             }
             (self.step, self.is_settled) = (Step::Idle, true);
@@ -297,40 +290,31 @@ impl Pass {
         }
     }
 
-    fn highest_unproven(&self) -> Option<(u8, Height)> {
-        let sent = self.others().flat_map(|(seat, source)| {
-            let heights = source.passed_over.iter().copied().chain(source.sent.map(|top| top.0));
-            heights.map(move |height| (seat.0, height))
-        });
-        sent.filter(|(_, height)| self.holdings.gaps.iter().any(|gap| gap.contains(height)))
-            .max_by_key(|(_, height)| *height)
-    }
-
     fn start_gap(&mut self, cx: &mut Context) {
         let Some(gap) = self.holdings.gaps.last() else { return self.survey(true, cx) };
         if gap.end > self.head.0 {
             (self.anchor, self.step) = (Some(self.head), Step::Choosing);
         } else {
-            let (token, heights) = (Line::Commits(self.me).number() as u64, gap.end..gap.end + 1);
-            cx.disk(DiskOp::ReadHistoryDown { token, heights, bytes: 0 });
+            read_header(cx, ANCHOR + self.shelf as u64, gap.end);
             self.step = Step::Anchoring;
         }
     }
 
-    /// Takes the commit above the gap. If that is damaged too, the disk will say so.
-    pub fn anchored(&mut self, commits: Vec<Bytes>, now: Micros) {
-        let above = commits.first().and_then(|bytes| codec::decode::<StoredCommit>(bytes).ok());
-        match above.map(|commit| commit.header.header) {
-            Some(header) => {
-                self.anchor = Some((header.height.saturating_sub(1), header.previous));
-                self.step = Step::Choosing;
-            }
-            None => (self.step, self.retry_at) = (Step::Idle, Some(now + TIMEOUT)),
+    /// Takes the header above the gap. If that is damaged too, the disk will say so.
+    pub fn anchored(&mut self, above: Option<Header>, now: Micros) {
+        let is_below_hole = self.given_up.last().map(|hole| hole.start)
+            == self.holdings.gaps.last().map(|gap| gap.end);
+        if above.is_none() && !is_below_hole {
+            return (self.step, self.retry_at) = (Step::Idle, Some(now + TIMEOUT));
         }
+        self.anchor = above.map(|header| (header.height.saturating_sub(1), header.previous));
+        self.step = Step::Choosing;
     }
 
+    /// Headers may also come from this member's own history.
     fn others(&self) -> impl Iterator<Item = (Seat, &Source)> {
-        Seat::ALL.into_iter().zip(&self.sources).filter(|(seat, _)| *seat != self.me)
+        let is_source = |seat: Seat| seat != self.me || self.shelf == Shelf::Chronicle;
+        Seat::ALL.into_iter().zip(&self.sources).filter(move |(seat, _)| is_source(*seat))
     }
 
     /// Those that may have the top of the gap.
@@ -339,9 +323,11 @@ impl Pass {
         self.others().filter(move |(_, source)| source.lacks_from.is_none_or(|from| from >= end))
     }
 
-    /// Of equals the spare comes first, since it has least to do.
+    /// Of equals its own disk comes first, and then the spare, which has least to do.
     fn best_source(&self) -> Option<Seat> {
-        let order = |(seat, source): &(Seat, &Source)| (source.free_at, std::cmp::Reverse(*seat));
+        let order = |(seat, source): &(Seat, &Source)| {
+            (source.free_at, *seat != self.me, std::cmp::Reverse(*seat))
+        };
         self.candidates().min_by_key(order).map(|(seat, _)| seat)
     }
 
@@ -372,14 +358,7 @@ impl Pass {
     fn give_up_top(&mut self, cx: &mut Context) {
         let Some(Range { start, end }) = self.holdings.gaps.last().cloned() else { return };
         let claims = self.others().filter_map(|(_, source)| source.lacks_from);
-        let mut from = claims.filter(|from| *from < end).fold(start, Height::max);
-        // No second member has the top commit, but its one keeper may pass on those below.
-        for source in &mut self.sources {
-            if let Some(anchor) = source.proved.take_if(|(height, _)| *height + 2 == end) {
-                (self.anchor, source.lacks_from, from) = (Some(anchor), None, end - 1);
-                source.passed_over.push(from);
-            }
-        }
+        let from = claims.filter(|from| *from < end).fold(start, Height::max);
         self.given_up.push(from..end);
         self.lower_top(from, cx);
     }
@@ -388,8 +367,10 @@ impl Pass {
         self.holdings.gaps.last_mut().into_iter().for_each(|gap| gap.end = end);
         self.sources.iter_mut().for_each(|source| source.parts = Vec::new());
         match self.holdings.gaps.pop_if(|gap| gap.is_empty()) {
-            Some(_) => self.start_gap(cx),
-            None => self.step = Step::Choosing,
+            None if self.anchor.is_some_and(|(top, _)| top + 1 == end) => {
+                self.step = Step::Choosing
+            }
+            _ => self.start_gap(cx),
         }
     }
 
@@ -398,7 +379,7 @@ impl Pass {
         self.token += 1;
         let (source, pace) = (&self.sources[seat.index()], self.paces[seat.index()]);
         let (offset, at) = (source.parts.len() as u32, cx.now.monotonic);
-        send(
+        self.shelf.send(
             cx,
             seat,
             RepairMessage::Want { token: self.token, heights, offset, bytes: pace.page },
@@ -462,6 +443,8 @@ impl Pass {
             _ => return source.lacks_from = Some(0),
         };
         let page = Page {
+            shelf: self.shelf,
+            is_own: from == self.me,
             genesis: cx.genesis.clone(),
             group: cx.group(),
             lineage: replica.committee().lineage().to_vec(),
@@ -469,7 +452,7 @@ impl Pass {
             heights: gap,
             commits,
         };
-        cx.effects.push(Effect::Job(Box::new(move || Box::new(page.check()))));
+        cx.effects.push(Effect::Job(Box::new(move || Box::new((page.shelf, page.check())))));
         self.step = Step::Checking(from);
     }
 
@@ -497,9 +480,9 @@ impl Pass {
                 self.unsurveyed += commits.iter().map(Bytes::len).sum::<usize>() as u64;
                 self.anchor = Some((lowest.height - 1, lowest.previous));
                 (self.step, self.is_settled) = (Step::Mending, false);
-                cx.disk(DiskOp::MendHistory { first: lowest.height, commits });
+                self.shelf.disk(cx, DiskOp::MendHistory { first: lowest.height, commits });
             }
-            Checked::Unanchored { top, .. }
+            Checked::Unanchored(top)
                 if self.sources.iter().any(|other| other.sent == Some(top)) =>
             {
                 self.anchor = Some(top);
@@ -507,10 +490,9 @@ impl Pass {
                 let first = self.sources.iter_mut().filter(|other| other.sent == Some(top));
                 first.for_each(|source| source.lacks_from = None);
             }
-            Checked::Unanchored { top, below } => {
+            Checked::Unanchored(top) => {
                 let source = &mut self.sources[seat.index()];
                 (source.sent, source.lacks_from) = (Some(top), Some(0));
-                source.proved = below.map(|digest| (top.0 - 1, digest));
             }
             Checked::Forged => {
                 tracing::warn!(%seat, "a member sent history that is not the group's");
