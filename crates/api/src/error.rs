@@ -144,7 +144,9 @@ impl From<harbourline_client::Error> for Error {
             ),
             HalfShown(_) => Code::Unavailable.because(error),
             Unresolved(_) => Code::Timeout.because(error),
-            Delayed { delay: Delay::NoBroker, .. } => Code::Unavailable.because(error),
+            Delayed { delay: Delay::NoBroker | Delay::Unconfirmed, .. } => {
+                Code::Unavailable.because(error)
+            }
             Delayed { delay: Delay::Pruned, .. } => Code::NotFound.because(error),
             Delayed { delay: Delay::Private, .. } => Code::Private.because(error),
             Delayed { delay: Delay::InDoubt, .. } => Code::InDoubt.because(error),

@@ -215,6 +215,8 @@ pub enum Delay {
     NoBroker,
     /// Brokers answer, but have brought nothing new from its group for seconds.
     GroupUnreachable,
+    /// Too few groups answer to confirm who the members are, so no answer can be believed (T3).
+    Unconfirmed,
     /// Certified: it was admitted, and its group cannot learn how its fill ended (P1).
     InDoubt,
     /// Certified: it has run. Part of the proof is with a group that is out of reach.

@@ -164,7 +164,10 @@ impl Line {
             Ok(read) if read.in_doubt().is_empty() => Ok(read.value.sequence),
             Ok(_) => Err("one of the account's fills is in doubt".into()),
             Err(error) if error.is_private() => Err(self.denial(asset)),
-            Err(_) => Err(format!("{} is out of reach", self.symbol(asset))),
+            Err(_) => Err(format!(
+                "{} is out of reach or its members are unconfirmed",
+                self.symbol(asset)
+            )),
         };
         self.tell(News::Head(asset, head)).await;
     }

@@ -18,8 +18,12 @@ impl Core {
             now.monotonic >= since + OUT_OF_REACH
         };
         let is_out_of_reach = |job| {
-            let delay = if self.has_broker() { Delay::GroupUnreachable } else { Delay::NoBroker };
-            is_silent(self.jobs.table.get(&job)?).then_some(delay)
+            let job = self.jobs.table.get(&job)?;
+            is_silent(job).then(|| match self.has_broker() {
+                true if self.is_surveying() && self.has_heard(job.group) => Delay::Unconfirmed,
+                true => Delay::GroupUnreachable,
+                false => Delay::NoBroker,
+            })
         };
         let Some(pending) = self.actions.get(&id) else {
             return self.jobs.seals_listing(id).next().and_then(is_out_of_reach);

@@ -127,6 +127,9 @@ impl Core {
         if round.visit_at.is_none_or(|at| at > now) {
             return;
         }
+        if is_waiting && round.visits == VISITS && !round.heard.is_empty() {
+            tracing::warn!("members unconfirmed: no more than half of the groups answer");
+        }
         let silent = round.asking.len().max(1);
         if let Some(group) = round.asking.keys().nth(round.visits % silent) {
             self.pool.visit(PeerId::new(*group, Seat::wrapping(round.visits / silent)), now);

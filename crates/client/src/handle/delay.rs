@@ -19,6 +19,10 @@ pub(super) fn describe(id: ActionId, delay: Delay) -> String {
     match delay {
         Delay::NoBroker => format!("no broker is in reach for {id}; {}", may_run()),
         Delay::GroupUnreachable => format!("no broker reaches the group of {id}; {}", may_run()),
+        Delay::Unconfirmed => format!(
+            "members unconfirmed: no more than half of the groups answer, so no answer to {id} can be believed; {}",
+            may_run()
+        ),
         Delay::InDoubt => format!(
             "{id} was admitted, but its group is cut off from the others in its fill; its funds stay \
              locked until it reaches them or a quorum of all groups, so do not sign anew"

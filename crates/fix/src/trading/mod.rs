@@ -191,7 +191,9 @@ impl Trading {
             let asset = &self.genesis.assets[group.index()].symbol;
             let why = match self.is_moving(group, now) {
                 true => "has too many of the session's orders before it",
-                false => "is out of reach, or an earlier request is held up",
+                false => {
+                    "is out of reach or its members are unconfirmed, or an earlier request is held up"
+                }
             };
             Cause::Stale.because(format!("it was not sent in time: {asset} {why}"))
         };

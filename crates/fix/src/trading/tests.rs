@@ -815,7 +815,7 @@ fn a_session_that_is_a_second_behind_its_cancels_places_its_newest_order_next() 
 fn an_order_that_is_too_late_blames_its_group_only_if_that_has_stopped_taking_orders() {
     for (is_moving, why) in [
         (true, "has too many of the session's orders before it"),
-        (false, "is out of reach, or an earlier request is held up"),
+        (false, "is out of reach or its members are unconfirmed, or an earlier request is held up"),
     ] {
         let mut rig = Rig::new();
         let [_] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);

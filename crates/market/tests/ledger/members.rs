@@ -244,6 +244,43 @@ fn known_issue_a_group_that_is_cut_off_cannot_replace_a_second_member() {
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2), "no second handover");
 }
 
+/// Whether the ledger acknowledges a message from `signers`, once it has pinned the `real` handovers.
+fn takes_stream(ledger: &mut Ledger, signers: &Succession, real: &[Handover]) -> bool {
+    if !real.is_empty() {
+        ledger.say(0, Membership::Lineage(real.to_vec()));
+    }
+    let sent = Record::Sent(Envelope { to: OURS, sequence: 1, ack: 0, message: Message::Ack });
+    let stream = signers.certify((1, 1), Digest::ZERO, &[sent]).extract(&[0]);
+    let mut records = ledger.commit(&[(0, Input::Stream(stream))]);
+    ledger.now += 5_000;
+    records.extend(ledger.commit(&[]));
+    records.iter().any(|it| matches!(it, Record::Sent(Envelope { to: OTHER, ack: 1, .. })))
+}
+
+/// That key and a liar could have led astray a member that had not heard of the handover.
+#[test]
+fn a_stream_counts_only_while_all_three_of_its_signers_hold_their_seats() {
+    let taken = [3, 0].map(|seat| {
+        let mut ledger = Ledger::new();
+        let signers = Succession::new(&ledger.origin.genesis, OTHER);
+        let mut real = signers.clone();
+        real.replace(Seat(seat), 1);
+        takes_stream(&mut ledger, &signers, real.lineage())
+    });
+    assert_eq!(taken, [true, false]);
+}
+
+/// It may have missed two handovers, and a ledger has no lease (journal/bugs/ledger-has-no-lease.md).
+#[test]
+#[should_panic(expected = "keys that may be retired pass")]
+fn known_issue_a_group_that_has_long_heard_no_other_takes_a_stream_under_its_old_pins() {
+    let mut ledger = Ledger::new();
+    let first_keys = Succession::new(&ledger.origin.genesis, OTHER);
+    ledger.commit(&[]);
+    ledger.now += 2 * USUAL_HANDOVER_GAP;
+    assert!(!takes_stream(&mut ledger, &first_keys, &[]), "keys that may be retired pass");
+}
+
 #[test]
 fn a_group_pins_a_streams_handovers_before_it_acknowledges_them() {
     let mut ledger = Ledger::new();

@@ -197,6 +197,8 @@ fn a_stranger_at_the_owners_broker_gets_nothing_and_moves_no_route() {
     let id = net.submit(0, Action::Cancel { order: offer }, Options::default());
     net.say(BROKER, stranger, &[ClientMessage::Read(Read { id, query: Query::Health })]);
     net.outcome(id).unwrap();
+    // The update of that cancel may follow its answer.
+    net.run(300);
 
     assert_eq!(updates_from_a_payment(&mut net), 1, "the owner's stream flows");
     assert!(!names_a_trader(&codec::encode(&net.heard[&stranger])));
