@@ -888,7 +888,7 @@ components:
       required: [type]
       properties:
         client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order (a minute, if it gives `first_tried` in a crowded group), for good after a transfer, and otherwise for a minute."}
-        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond. A named transfer with none is dated seven days back."}
+        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond. A network that was upgraded from format 2 refuses a named transfer with none."}
       oneOf:
         - title: place
           allOf: [$ref: "#/components/schemas/Limit"]

@@ -230,7 +230,7 @@ fn bad_calls_get_stable_codes() {
         assert_eq!((got, text(&answer["error"]["code"])), (status, code), "{path}: {answer}");
     }
 
-    // An id that was used for one action cannot be given another's answer.
+    // No action is given another's answer, under its client id or under its number.
     let admit_by = api.get("/v1/network")["time"].as_u64().unwrap() + 60_000;
     let [first, second] = ["1", "2"].map(|size| {
         let actions = [order("sell", size, "60000", json!({ "client_id": "5" }))];
@@ -245,12 +245,9 @@ fn bad_calls_get_stable_codes() {
     second.actions[0].0 = first.actions[0].0;
     let signed = second.sign(api.genesis.id(), &fixture::trader_key(0));
     let request = BASE64_STANDARD.encode(codec::encode(&signed.request));
-    let conflict = json!({ "request": request, "signature": signed.signature });
-    let conflict = api.submit(0, &conflict)[0].take();
-    assert_eq!(
-        [&conflict["error"]["code"], &conflict["might_run"]],
-        [&json!("conflict"), &json!(false)]
-    );
+    let other = api.submit(0, &json!({ "request": request, "signature": signed.signature }));
+    assert_eq!(other[0]["result"]["status"], "duplicate");
+    assert_ne!(text(&other[0]["id"]), first.id_at(0).to_string());
 }
 
 #[test]

@@ -325,7 +325,7 @@ fn a_retry_with_a_pass_for_another_broker_gets_the_first_answer() {
 }
 
 #[test]
-fn an_action_under_a_used_id_is_not_given_the_first_ones_answer() {
+fn an_action_under_a_used_number_is_not_given_the_first_ones_answer() {
     use harbourline_types::{Action, Genesis, Request, codec};
     let (network, _) = traded(17478, |_, _| String::new());
     let key = harbourline_link::keyfile::load(&network.path("buyer")).unwrap();
@@ -355,7 +355,9 @@ fn an_action_under_a_used_id_is_not_given_the_first_ones_answer() {
             other => *other = Action::RevokeKey { key: *other.changed_key().unwrap() },
         }
         let said = send(&request);
-        assert_eq!(said["error"]["code"], "conflict", "{said}");
+        assert_eq!(said["status"], "answered", "{said}");
+        assert_eq!(said["id"], request.id_at(0).to_string());
+        assert_ne!(said["id"], prepared["ids"][0]);
     }
 }
 
