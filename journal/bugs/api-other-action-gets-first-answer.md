@@ -43,4 +43,8 @@ A program that gives two actions one number and one admit-by time can still get 
 
 A fetch for every answer would close the first case, at the cost of a round trip for every action over HTTP and FIX. It would not close the second. An answer names only the id, and a liar can leave a record out of any search.
 That takes an id which covers its action, and every released client works ids out without it.
-`an_action_under_the_number_of_another_is_not_given_that_ones_answer` in `crates/verify/tests/belonging/known.rs` shows it, and is expected to fail.
+
+## Format 5
+
+An id covers its action ([entry 231](../231-an-id-covers-its-action.md)), which ends all five cases. The fetch and the derived numbers are gone, with their tests.
+The tests are `an_action_under_the_number_of_another_is_not_given_that_ones_answer` in `verify`, and `admission::another_action_under_a_used_number_has_its_own_id_and_answer` in `market`.

@@ -1,6 +1,6 @@
 # A stop does not end an order from a fast clock
 
-**It is fixed for requests that cite a height, and open for those that cite none.**
+**It is fixed in format 5.** The last section says how. The rest is format 4's account.
 
 **Found by** an independent test of the core (`core-stop-forgets-order-of-fast-clock`).
 
@@ -22,4 +22,8 @@ Remembering requests that came too early does not help, since a broker can hold 
 Nor does it help to remember a session's own stops for good. A stop from the same fast clock is admitted as late as its order, so the case needs two signers.
 Any longer memory only moves the line: a clock that is fast by more gets through, and signers that cite nothing are barred for that much longer. So no rule of the ledger can fix it. The signer must take its time from the network.
 
-**Test.** `market` `clocks::a_request_from_a_fast_clock_that_cites_a_height_outlives_no_stop_or_revocation`. Requests that cite none are in `known_issue_an_order_from_a_fast_clock_outlives_a_stop` and `known_issue_a_grant_from_a_fast_clock_outlives_a_revocation`, which are expected to fail.
+## Format 5
+
+The ledger takes neither: an order must cite a recent commit, and a grant must cite one ([entry 230](../230-citations-in-place-of-clocks.md)). A signer that cites nothing is refused from its first day, and `prepare` says what to add. `OldStops` is gone, and the audit checks stops of any age.
+
+**Test.** In `market`, `clocks::a_request_from_a_fast_clock_that_cites_a_height_outlives_no_stop_or_revocation`, `an_account_with_no_funds_is_guarded_as_well`, `what_could_undo_a_safeguard_must_cite_a_commit_from_the_first_day` and `no_request_outlives_a_safeguard_across_an_upgrade`.

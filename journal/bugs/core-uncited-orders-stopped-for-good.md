@@ -10,4 +10,4 @@
 
 **Cost.** The older bug is open again. It takes a clock that is minutes wrong and bytes that are held back, where this took plain use.
 
-**Test.** `market` `clocks::an_old_stop_or_revocation_bars_no_signer_that_cites_nothing`.
+**Since format 5** such a signer is refused from its first day, and told what to add ([entry 230](../230-citations-in-place-of-clocks.md)). Its test went with that.

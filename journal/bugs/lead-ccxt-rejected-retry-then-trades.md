@@ -1,6 +1,6 @@
 # An order traded after its retry was refused
 
-**It is fixed, unless another signer made the first try on a fast clock.**
+**It is fixed.** Format 4 left the case of a fast clock, which the last section ends.
 
 **Found by** an independent test of the clients (`lead-ccxt-rejected-retry-then-trades`).
 
@@ -32,4 +32,9 @@ A broker's refusal and `never_ran` still speak only of the one try, since no led
 The first two need no fault, so it was reverted.
 
 **Test.** `clients/python/tests/test_refused_retry.py`, and in Rust `a_retry_is_not_called_refused_while_its_first_try_may_run`. In `market`, `client_ids::a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused` and the four after it.
-`client_ids::known_issue_a_try_from_a_fast_clock_runs_after_another_signers_retry_was_refused` is expected to fail.
+
+## Format 5
+
+With a clock 5 s fast, an invoice of 100 was paid 200 on real peers. No stamp orders tries now: one runs only if it cites the last refusal under its id ([entry 232](../232-what-a-barred-try-is-told.md)).
+
+**Test.** `client_ids::a_try_from_a_fast_clock_does_not_run_after_another_signers_retry_was_refused`.

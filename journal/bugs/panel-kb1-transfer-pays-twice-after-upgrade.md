@@ -30,3 +30,10 @@ For seven days after an upgrade from format 2, a new named transfer needs `first
 
 Format 2 held an id for seven days, and an id that is older than that is still not held. Dating from the beginning of time would have every named transfer of an upgraded network search all history, and be refused for good once any is pruned.
 A program that builds its own bytes must give the date itself.
+
+## Format 5
+
+That cost is now paid, since the other is a second payment. A ledger that has lost ids takes a transfer with no date for one of any age, and refuses it, whoever built the bytes. Clients no longer date a transfer, and their search goes back to the account's beginning.
+Only networks that were upgraded from format 2 are touched, and a true `first_tried` spares the search. The search knows a transfer by the number that format 2's clients gave it. The importer carries the time from which ids are known.
+
+The test is `client_ids::a_transfer_that_may_be_older_than_the_ledgers_ids_is_refused_however_late_it_comes`.

@@ -1,6 +1,6 @@
 # A sound order is refused as `superseded` just after another program's refusal
 
-**It is open.** Nothing runs and the answer says so. Signing again under the same id is enough.
+**The wrong answer is fixed in format 5.** The last section says how.
 
 **Found by** an independent test of the fixes to the clients (`sound-order-superseded-after-refusal`). It came with [the fix](lead-ccxt-rejected-retry-then-trades.md) that was being tested.
 
@@ -17,4 +17,9 @@ With `prepare --time`, no `--seen` and a clock 5 s slow, every try is refused fo
 
 Only the program knows whether it still wants the action, so [the manual](../../docs/trading.md#running-a-command-again) leaves the retry to it.
 
-**Test.** `test_refused_retry.py` `test_an_order_that_is_signed_just_after_another_programs_refusal_runs` is expected to fail.
+## Format 5
+
+A try that cites the refusal runs, whatever its clock, and `prepare --time` demands a height. A library whose stamp is later than the refusal signs again by itself.
+Within one return trip no rule can tell the two tries apart, for the reason above. Such a try is told `refused_meanwhile`, which is true of both ([entry 232](../232-what-a-barred-try-is-told.md)).
+
+**Test.** In `test_refused_retry.py`, `test_an_order_that_is_surely_later_than_another_programs_refusal_runs` and the one before it.
