@@ -8,8 +8,8 @@ use crate::feeds::ladder;
 use crate::feeds::tops::Cross;
 use crate::waits::Timer;
 use harbourline_types::{
-    ActionId, FillKind, Leg, MarketId, Match, Millis, Output, Query, Reading, Reason, Record, Side,
-    limits,
+    ActionId, FillKind, Leg, MarketId, Match, Millis, Open, Output, Query, Reading, Reason, Record,
+    Side, limits,
 };
 
 /// The least time between a match that failed and one that a hint opens.
@@ -85,6 +85,16 @@ impl Desk<'_> {
     pub fn let_resting_go_first(&mut self, market: MarketId, out: &mut Output) {
         if self.claims.lines.get(market).is_none() {
             self.match_if_due(market, out);
+        }
+    }
+
+    /// Sends what must go before a taker's claim, in each market where this group pays for it.
+    pub fn go_ahead_of(&mut self, open: &Open, out: &mut Output) {
+        for leg in &open.legs {
+            if self.cx.payer_of(&leg.limit) == self.cx.group {
+                self.let_resting_go_first(leg.limit.market, out);
+                self.tell_ladder(leg.limit.market, None, out);
+            }
         }
     }
 

@@ -80,6 +80,7 @@ impl Exchange {
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);
+        self.desk().go_ahead_of(&open, out);
         self.claims.hold_funds(fill, open);
         self.cx.engine.fund(fill, out);
         Ok(())

@@ -67,12 +67,7 @@ impl Exchange {
         } else if !self.desk().has_turn(order, &open) {
             return;
         }
-        for leg in &open.legs {
-            if self.cx.payer_of(&leg.limit) == self.cx.group {
-                self.desk().let_resting_go_first(leg.limit.market, out);
-                self.desk().tell_ladder(leg.limit.market, None, out);
-            }
-        }
+        self.desk().go_ahead_of(&open, out);
         match self.cx.engine.open(open.clone(), out) {
             Ok(fill) => {
                 self.claims.hold_funds(fill, open);

@@ -22,6 +22,7 @@ mod members;
 mod odd;
 mod orders;
 mod partner;
+mod passing;
 mod priority;
 mod random;
 mod reads;

@@ -158,6 +158,7 @@ fn run(seed: u64) -> Script {
     assert!(run.s.trades > 0 && run.sent.iter().all(|id| run.s.answers.contains_key(id)));
     run.check_markets();
     run.check_offers();
+    assert!(crate::passing::assert_none_passed(&run.s) > 0);
     run.check_escrow();
     run.s
 }

@@ -1,0 +1,237 @@
+//! Judges price-time priority from the groups' records alone (O3, M6, M7). It takes it that all
+//! clocks agree, and that no order needs a second fill.
+
+use crate::harness::Net;
+use harbourline_types::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+struct Offer {
+    party: Party,
+    limit: Limit,
+    receipt: RecordRef,
+    /// Where it began to close.
+    closed: Option<RecordRef>,
+    claims: Vec<(RecordRef, ClaimResult)>,
+}
+
+#[derive(Default)]
+struct Fill {
+    open: Option<(RecordRef, Arc<Open>)>,
+    /// Each maker group's answer, with no trades if it refused.
+    answers: BTreeMap<GroupId, (RecordRef, Arc<[Trade]>)>,
+    /// Where each group settled it.
+    settled: BTreeMap<GroupId, RecordRef>,
+    has_queued: bool,
+}
+
+struct Story<'a> {
+    net: &'a Net,
+    offers: BTreeMap<ActionId, Offer>,
+    fills: BTreeMap<FillId, Fill>,
+    /// The claims for which their own home has said that it waits (M7).
+    awaited: BTreeSet<FillId>,
+}
+
+/// One leg of a claim, as its maker group answered it.
+struct Served<'a> {
+    id: FillId,
+    fill: &'a Fill,
+    leg: &'a Leg,
+    opened: RecordRef,
+    answered: RecordRef,
+    trades: Vec<&'a Trade>,
+}
+
+fn priority(offer: &Offer) -> (u64, RecordRef) {
+    let Limit { side, price, .. } = offer.limit;
+    (if side == Side::Buy { !price } else { price }, offer.receipt)
+}
+
+impl<'a> Story<'a> {
+    fn of(net: &'a Net) -> Story<'a> {
+        let (offers, fills, awaited) = Default::default();
+        let mut story = Story { net, offers, fills, awaited };
+        let records = net.groups.iter().flat_map(|group| &group.records);
+        records.for_each(|(at, record)| story.read(*at, record));
+        story
+    }
+
+    fn read(&mut self, at: RecordRef, record: &Record) {
+        match record {
+            &Record::Escrowed(Escrowed { id, owner, offer: Some(limit), .. }) => {
+                let (party, claims) = (Party { order: id, owner }, Vec::new());
+                self.offers.insert(id, Offer { party, limit, receipt: at, closed: None, claims });
+            }
+            Record::Closing { order, .. } | Record::Closed(Closed { order, .. }) => {
+                self.offers.entry(*order).and_modify(|it| _ = it.closed.get_or_insert(at));
+            }
+            Record::Claimed(it) => {
+                self.fills.entry(it.fill).or_default().has_queued |=
+                    it.result == ClaimResult::Queued;
+                self.offers.entry(it.offer).and_modify(|offer| offer.claims.push((at, it.result)));
+            }
+            Record::Filled(it) if it.stage != FillStage::Certified => {
+                self.fills.entry(it.terms.fill).or_default().settled.insert(at.group, at);
+            }
+            Record::Sent(Envelope { message: Message::Fill(fill, step), .. }) => {
+                let fill = self.fills.entry(*fill).or_default();
+                let trades = match step {
+                    Step::Open(open) => {
+                        return fill.open = fill.open.take().or(Some((at, open.clone())));
+                    }
+                    Step::Granted(trades) => trades.clone(),
+                    Step::Refused(Reason::NotEnoughOffered) => Arc::from([]),
+                    _ => return,
+                };
+                fill.answers.entry(at.group).or_insert((at, trades));
+            }
+            Record::Sent(Envelope { message: Message::Note(fill, _), .. }) => {
+                self.awaited.extend((fill.home == at.group).then_some(*fill));
+            }
+            _ => {}
+        }
+    }
+
+    fn time(&self, at: RecordRef) -> Millis {
+        self.net.groups[at.group.index()].history[at.height as usize - 1].header.header.time
+    }
+
+    fn group_of(&self, market: MarketId, side: Side) -> GroupId {
+        self.net.genesis.markets[market.index()].paying_group(side)
+    }
+
+    /// The legs of all claims but matches, and those that chose their offers when they queued.
+    fn served(&self) -> impl Iterator<Item = Served<'_>> {
+        let fills =
+            self.fills.iter().filter_map(|(id, fill)| Some((*id, fill, fill.open.as_ref()?)));
+        let fills =
+            fills.filter(|(_, it, (_, open))| open.kind != FillKind::Match && !it.has_queued);
+        fills.flat_map(move |(id, fill, (opened, open))| {
+            (0..).zip(&open.legs).filter_map(move |(number, leg)| {
+                let maker = self.group_of(leg.limit.market, leg.limit.side.opposite());
+                let (answered, all) = fill.answers.get(&maker)?;
+                let trades = all.iter().filter(|trade| trade.leg == number).collect();
+                Some(Served { id, fill, leg, opened: *opened, answered: *answered, trades })
+            })
+        })
+    }
+
+    /// An offer's own claims, each with what it traded.
+    fn own_claims(&self, order: ActionId) -> impl Iterator<Item = (FillId, &Fill, Lots)> {
+        self.fills.iter().filter_map(move |(id, fill)| {
+            let (_, open) = fill.open.as_ref()?;
+            open.legs.iter().find(|leg| leg.claimant.order == order)?;
+            let trades = fill.answers.values().flat_map(|(_, trades)| trades.iter());
+            let own = trades.filter(|it| it.claimant.order == order && !fill.settled.is_empty());
+            Some((*id, fill, own.map(|trade| trade.lots).sum()))
+        })
+    }
+
+    /// Whether `offer` surely has size left at `at`, after those of its own claims that `count`.
+    fn has_rest(&self, offer: &Offer, at: RecordRef, count: impl Fn(&Fill) -> bool) -> bool {
+        let lots = |(_, result): &(_, ClaimResult)| match *result {
+            ClaimResult::Reserved(lots) => lots,
+            ClaimResult::Queued => offer.limit.lots,
+            ClaimResult::Refused(_) => 0,
+        };
+        let claimed: Lots = offer.claims.iter().filter(|(place, _)| *place < at).map(lots).sum();
+        let own = self.own_claims(offer.party.order).filter(|(_, fill, _)| count(fill));
+        let is_closed = offer.closed.is_some_and(|closed| closed.height <= at.height);
+        !is_closed && claimed + own.map(|(.., lots)| lots).sum::<Lots>() < offer.limit.lots
+    }
+
+    fn half(&self, market: MarketId, side: Side) -> impl Iterator<Item = &Offer> {
+        self.offers.values().filter(move |it| (it.limit.market, it.limit.side) == (market, side))
+    }
+
+    /// M6: an older order of the claim's side, which could have had an offer that the claim took.
+    fn older_rival(&self, it: &Served) -> Option<&Offer> {
+        let Limit { market, side, .. } = it.leg.limit;
+        let settled = *it.fill.settled.get(&self.group_of(market, side))?;
+        let is_earlier = |fill: &Fill| fill.answers.values().any(|(at, _)| *at < it.answered);
+        self.half(market, side).find(|offer| {
+            let is_older = match offer.receipt.group == it.opened.group {
+                true => offer.receipt < it.opened,
+                false => self.time(offer.receipt) < self.time(it.opened),
+            };
+            is_older
+                && offer.party != it.leg.claimant
+                && it.trades.iter().any(|trade| side.accepts(offer.limit.price, trade.price))
+                && self.has_rest(offer, settled, is_earlier)
+        })
+    }
+
+    /// M7: an older offer that is better than what a book claim got.
+    fn better_offer(&self, it: &Served) -> Option<&Offer> {
+        let Limit { market, side, price, lots } = it.leg.limit;
+        let is_short = it.trades.iter().map(|trade| trade.lots).sum::<Lots>() < lots;
+        let is_one_leg = it.fill.open.as_ref()?.1.legs.len() == 1;
+        let worst = it.trades.last().map(|trade| priority(&self.offers[&trade.offer.order]));
+        let is_earlier = |fill: &Fill| fill.open.as_ref().is_some_and(|(at, _)| *at < it.answered);
+        self.half(market, side.opposite()).filter(|_| it.leg.offers.is_empty()).find(|offer| {
+            let is_partial =
+                || it.fill.open.as_ref().is_some_and(|it| it.1.kind == FillKind::Partial);
+            self.time(offer.receipt) < self.time(it.opened)
+                && side.accepts(price, offer.limit.price)
+                && offer.party.owner != it.leg.claimant.owner
+                && (if is_short {
+                    is_partial()
+                } else {
+                    is_one_leg && Some(priority(offer)) < worst
+                })
+                && it.trades.iter().all(|trade| trade.offer != offer.party)
+                && self.has_rest(offer, it.answered, is_earlier)
+                && !self.is_excused(offer, it)
+        })
+    }
+
+    /// What an offer's own group had settled of it before `time`.
+    fn sold_before(&self, offer: &Offer, time: Millis) -> Lots {
+        let has_settled = |fill: &&Fill| {
+            fill.settled.get(&offer.receipt.group).is_some_and(|at| self.time(*at) < time)
+        };
+        let answers = self.fills.values().filter(has_settled).flat_map(|it| it.answers.values());
+        let trades = answers.flat_map(|(_, trades)| trades.iter());
+        trades.filter(|it| [it.offer, it.claimant].contains(&offer.party)).map(|it| it.lots).sum()
+    }
+
+    /// An order that was still arriving may be passed if the other half had enough to fill it, or if
+    /// the market's home was waiting for an order of its own.
+    fn is_excused(&self, offer: &Offer, it: &Served) -> bool {
+        let Limit { market, side, price, lots } = offer.limit;
+        let answer = self.net.answers.get(&offer.party.order);
+        if answer.is_some_and(|(time, _)| *time < self.time(it.answered)) {
+            return false;
+        }
+        let (from, to) = (self.time(it.opened), self.time(it.answered));
+        let was_there = |other: &&Offer| {
+            side.accepts(price, other.limit.price)
+                && self.time(other.receipt) <= to
+                && other.closed.is_none_or(|closed| self.time(closed) >= from)
+                && self.sold_before(other, from) < other.limit.lots
+        };
+        let there = self.half(market, side.opposite()).filter(was_there);
+        let is_open = |fill: &FillId| {
+            let answer = self.fills[fill].answers.get(&it.answered.group);
+            fill.home == it.id.home
+                && fill >= &it.id
+                && answer.is_none_or(|(at, _)| *at >= it.answered)
+        };
+        there.map(|other| other.limit.lots).sum::<Lots>() >= lots
+            || self.awaited.iter().any(is_open)
+    }
+}
+
+/// Gives the number of legs that it has judged.
+pub fn assert_none_passed(net: &Net) -> usize {
+    let story = Story::of(net);
+    let judge = |it: &Served| {
+        for (side, offer) in [("own", story.older_rival(it)), ("other", story.better_offer(it))] {
+            let passed = offer.map(|offer| (offer.receipt, offer.limit));
+            let (id, at, limit) = (it.id, it.answered, it.leg.limit);
+            assert_eq!(passed, None, "{id} for {limit:?} passed on its {side} side, at {at}");
+        }
+    };
+    story.served().inspect(judge).count()
+}
