@@ -68,7 +68,9 @@ impl Desk<'_> {
             && !hold.needs_note_heard()
             && held_ms < self.cx.genesis.timings.fill_deadline_ms;
         if let Some(best) = lost.into_iter().chain(hold.gives_back).min() {
-            self.tops.unheard(market).release((fill, hold.gives_back), best, has_ended_there);
+            let unheard = self.tops.unheard(market);
+            hold.gives_back.into_iter().for_each(|rank| unheard.release(fill, rank));
+            unheard.give_back(best, has_ended_there);
             self.offers.touch(market);
         }
         let turns = self.claims.lines.get_mut(market).map(|line| line.turns.iter_mut());

@@ -109,9 +109,14 @@ impl Lines {
         self.each.entry(market).or_insert(Line { turns: VecDeque::new(), wait, wake_at: 0 })
     }
 
-    /// Puts `turn` last. If it is also the first, the line waits for `wait`.
+    /// Puts `turn` behind all that came no later. If there are none, the line waits for `wait`.
     pub fn join(&mut self, market: MarketId, turn: Turn, wait: Wait) {
-        self.enter(market, wait).turns.push_back(turn);
+        let line = self.enter(market, wait);
+        let before = line.turns.iter().rposition(|it| it.since <= turn.since || it.is_cut_short());
+        line.turns.insert(before.map_or(0, |at| at + 1), turn);
+        if before.is_none() {
+            line.wait = wait;
+        }
     }
 
     /// Keeps the first place for the next claim of an order that `fill` has left short (C11).

@@ -54,9 +54,7 @@ impl Desk<'_> {
             }
         };
         let open = Arc::new(Open::new(kind, slots.iter().map(leg).collect()));
-        if open.kind == FillKind::Partial {
-            self.tell_ladder(open.legs[0].limit.market, Some(open.legs[0].claimant.order), out);
-        }
+        self.tell_ladder(open.legs[0].limit.market, Some(open.legs[0].claimant.order), out);
         let fill = self.cx.engine.open(open.clone(), out)?;
         self.claims.hold(fill, open);
         self.claims.note_own(fill, true);

@@ -21,11 +21,10 @@ pub enum Judged {
 impl Desk<'_> {
     /// Notes that `fill` claims this group's offers, and has no answer yet.
     pub fn await_grant(&mut self, fill: FillId, open: Arc<Open>, out: &Output) {
-        let (order, market) = (open.legs[0].claimant.order, open.legs[0].limit.market);
-        let is_of_offers = match open.kind {
-            FillKind::Partial => self.tops.is_arriving(market, order),
-            _ => open.kind == FillKind::Match,
-        };
+        let mut is_of_offers = open.kind == FillKind::Match;
+        for leg in self.cx.made_here(&open).take(if is_of_offers { 1 } else { usize::MAX }) {
+            is_of_offers |= self.tops.take_claim(leg.limit.market, leg.claimant.order);
+        }
         let came = Came { time: self.cx.now, mark: Mark::next(out), tops: self.tops.heard() };
         let hold = self.claims.hold(fill, open);
         (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);

@@ -91,7 +91,8 @@ impl Desk<'_> {
         }
     }
 
-    /// Makes a new claim wait if it is short, and ties lie within its limit. Says whether it waits.
+    /// Makes a new claim wait if it is short and ties lie within its limit, or if it would take what
+    /// an earlier waiter could. Says whether it waits.
     pub(super) fn wait_for_ties(&mut self, fill: FillId, decision: Decision, plan: &Plan) -> bool {
         let hold = &self.claims.holds[&fill];
         let is_tied = |leg: &&Leg| {
@@ -108,9 +109,12 @@ impl Desk<'_> {
                 found < wanted.fold(0, Lots::saturating_add)
             }
         };
-        let tied = (is_short() && !self.cx.is_spanning(&hold.open))
-            .then(|| self.cx.made_here(&hold.open).find(is_tied));
-        let Some(market) = tied.flatten().map(|leg| leg.limit.market) else { return false };
+        if self.cx.is_spanning(&hold.open) {
+            return false;
+        }
+        let tied = is_short().then(|| self.cx.made_here(&hold.open).find(is_tied)).flatten();
+        let behind = || self.takes_from_waiters(plan).map(|offer| offer.market);
+        let Some(market) = tied.map(|leg| leg.limit.market).or_else(behind) else { return false };
         let Some(until) = self.end_of_shelter(fill, market) else { return false };
         self.cx.waits.set_timer(until, Timer::Market(market));
         let turn = self.claims.shelter_mut(market).next_turn();
@@ -156,6 +160,12 @@ impl Desk<'_> {
                 self.claims.work.waiters_limit.insert(market, limit);
             }
         }
+    }
+
+    /// An offer in `plan` that a claim which waits for ties could take.
+    fn takes_from_waiters(&self, plan: &Plan) -> Option<&Offer> {
+        let mut offers = plan.offers.iter().map(|(slot, _)| &self.offers[*slot]);
+        offers.find(|offer| self.cx.waits.has(ForTies(offer.market)) && self.is_awaited(offer))
     }
 
     /// Whether a new claim would tie offers that waiters are to have first.

@@ -31,8 +31,9 @@ pub struct TopQuestion {
 pub struct Cross {
     their_top: Option<Ticks>,
     their_ladder: Rungs,
-    /// The order of theirs that is about to claim, if it is one that rests.
+    /// The offer of theirs that it last said was about to claim, and whether that has yet to come.
     arriving: Option<ActionId>,
+    is_due: bool,
     /// While claims wait: each earlier price that is worse than all since, as a rank, with the
     /// number of the word that replaced it.
     worst: VecDeque<(u64, u64)>,
@@ -55,6 +56,13 @@ const NONE: u64 = u64::MAX;
 impl Cross {
     fn their_rank(&self, theirs: Side) -> u64 {
         self.their_top.map_or(NONE, |price| rank(theirs, price))
+    }
+
+    /// The claim that was due has ended before the ledger saw it, so its offers come back.
+    fn note_lapse(&mut self) {
+        if std::mem::take(&mut self.is_due) {
+            self.unheard.give_back(ANY_PRICE, false);
+        }
     }
 
     /// Offers as good as `back` have come back there. They are older than the claims that wait.
@@ -167,12 +175,17 @@ impl Tops {
     pub fn take_ladder(&mut self, Ladder { market, mut rungs, arriving }: Ladder) {
         rungs.truncate(MAX_RUNGS);
         let cross = self.cross_mut(market);
-        (cross.their_ladder, cross.arriving) = (rungs, arriving);
+        cross.note_lapse();
+        (cross.their_ladder, cross.arriving, cross.is_due) = (rungs, arriving, arriving.is_some());
     }
 
-    /// Whether the other group has said that the claim of `order` is that of an order which rests.
-    pub fn is_arriving(&self, market: MarketId, order: ActionId) -> bool {
-        self.cross(market).is_some_and(|cross| cross.arriving == Some(order))
+    /// Notes that the claim of `order` has come, and says whether it was announced as an offer's.
+    pub fn take_claim(&mut self, market: MarketId, order: ActionId) -> bool {
+        let cross = self.cross_mut(market);
+        let is_announced = cross.arriving == Some(order);
+        cross.is_due &= !is_announced;
+        cross.note_lapse();
+        is_announced
     }
 
     /// Asks for the other half's best price, once in a commit.
@@ -192,6 +205,7 @@ impl Tops {
     /// Says whether this commit has ended a fill about whose offers the other group must be asked.
     pub fn close_ends(&mut self, cx: &Context, market: MarketId, height: Height) -> bool {
         let Some(cross) = self.crosses.get_mut(&market) else { return false };
+        cross.note_lapse();
         let (back, must_ask) = cross.unheard.close_ends(height);
         cross.count_back(cx.half(market).0.opposite(), back);
         must_ask

@@ -40,9 +40,13 @@ impl Unheard {
         self.held.insert((rank, fill));
     }
 
-    /// A fill, which was noted at the price `held`, has ended and given back offers at `rank`.
-    pub fn release(&mut self, (fill, held): (FillId, Option<u64>), rank: u64, is_due: bool) {
-        held.into_iter().for_each(|held| _ = self.held.remove(&(held, fill)));
+    pub fn release(&mut self, fill: FillId, rank: u64) {
+        self.held.remove(&(rank, fill));
+    }
+
+    /// A fill has ended, and gives back offers at `rank`. The other group's word on them `is_due` if
+    /// the fill has ended there first.
+    pub fn give_back(&mut self, rank: u64, is_due: bool) {
         let ended = if is_due { &mut self.due } else { &mut self.unasked };
         *ended = best(*ended, Some(rank));
     }

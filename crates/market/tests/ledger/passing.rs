@@ -23,6 +23,7 @@ struct Fill {
     /// Where each group settled it.
     settled: BTreeMap<GroupId, RecordRef>,
     has_queued: bool,
+    has_waited: bool,
 }
 
 struct Story<'a> {
@@ -86,7 +87,8 @@ impl<'a> Story<'a> {
                 };
                 fill.answers.entry(at.group).or_insert((at, trades));
             }
-            Record::Sent(Envelope { message: Message::Note(fill, _), .. }) => {
+            Record::Sent(Envelope { message: Message::Note(fill, note), .. }) => {
+                self.fills.entry(*fill).or_default().has_waited |= *note == Note::default();
                 self.awaited.extend((fill.home == at.group).then_some(*fill));
             }
             _ => {}
@@ -159,7 +161,21 @@ impl<'a> Story<'a> {
                 && offer.party != it.leg.claimant
                 && it.trades.iter().any(|trade| side.accepts(offer.limit.price, trade.price))
                 && self.has_rest(offer, settled, is_earlier)
+                && !self.may_pass_sheltered(offer, it)
         })
+    }
+
+    /// C7: a sweep that several groups grant does not wait behind a claim that waits for ties. The
+    /// maker group tells that claim's home that it waits.
+    fn may_pass_sheltered(&self, offer: &Offer, it: &Served) -> bool {
+        let legs = it.fill.open.iter().flat_map(|(_, open)| &open.legs);
+        let mut makers = legs.map(|leg| self.group_of(leg.limit.market, leg.limit.side.opposite()));
+        let waits = |fill: &Fill| {
+            let answer = fill.answers.get(&it.answered.group);
+            fill.has_waited && answer.is_none_or(|(at, _)| *at > it.answered)
+        };
+        makers.any(|maker| maker != it.answered.group)
+            && self.own_claims(offer.party.order).any(|(_, fill, _)| waits(fill))
     }
 
     /// M7: an older offer that is better than what a book claim got.
