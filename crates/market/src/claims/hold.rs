@@ -39,9 +39,11 @@ pub struct Hold {
     pub gives_back: Option<u64>,
 }
 
-/// A moment, by the time, by this group's records, and by the best prices that it has been told.
+/// A moment, by the order of claims, by the time, by this group's records, and by the best prices
+/// that it has been told.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Came {
+    pub number: u64,
     pub time: Millis,
     pub mark: Mark,
     pub tops: u64,
@@ -49,7 +51,7 @@ pub struct Came {
 
 impl Default for Came {
     fn default() -> Came {
-        Came { time: 0, mark: Mark::FIRST, tops: 0 }
+        Came { number: 0, time: 0, mark: Mark::FIRST, tops: 0 }
     }
 }
 

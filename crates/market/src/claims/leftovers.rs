@@ -41,8 +41,8 @@ impl Desk<'_> {
     pub(super) fn keep_its_place(&mut self, fill: FillId) {
         let hold = &self.claims.holds[&fill];
         if hold.open.kind == FillKind::Partial {
-            let (leg, since) = (hold.first_leg(), hold.came.time);
-            self.claims.lines.keep_first(leg.limit.market, (leg.claimant.order, fill), since);
+            let leg = hold.first_leg();
+            self.claims.lines.keep_first(leg.limit.market, (leg.claimant.order, fill), hold.came);
         }
     }
 

@@ -2,6 +2,7 @@
 //! are kept for claims to come (C1). A match never stands in it.
 
 use crate::claims::Claims;
+use crate::claims::hold::Came;
 use harbourline_types::{ActionId, FillId, Height, MarketId, Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -39,7 +40,8 @@ pub enum Holder {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Turn {
     pub holder: Holder,
-    /// When its order first came here.
+    /// Its order among all turns, and when its order first came here.
+    pub number: u64,
     pub since: Millis,
     /// When a claim is refused, or a place is given up.
     pub until: Millis,
@@ -57,6 +59,7 @@ pub struct Line {
 pub struct Lines {
     /// No line is empty.
     each: BTreeMap<MarketId, Line>,
+    numbers: u64,
     /// The markets in which the first may now go on.
     #[serde(skip)]
     stirred: BTreeSet<MarketId>,
@@ -77,6 +80,11 @@ impl Turn {
 }
 
 impl Lines {
+    pub fn next_number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+
     pub fn get(&self, market: MarketId) -> Option<&Line> {
         self.each.get(&market)
     }
@@ -109,10 +117,10 @@ impl Lines {
         self.each.entry(market).or_insert(Line { turns: VecDeque::new(), wait, wake_at: 0 })
     }
 
-    /// Puts `turn` behind all that came no later. If there are none, the line waits for `wait`.
+    /// Puts `turn` behind all that came earlier. If there are none, the line waits for `wait`.
     pub fn join(&mut self, market: MarketId, turn: Turn, wait: Wait) {
         let line = self.enter(market, wait);
-        let before = line.turns.iter().rposition(|it| it.since <= turn.since || it.is_cut_short());
+        let before = line.turns.iter().rposition(|it| it.number < turn.number || it.is_cut_short());
         line.turns.insert(before.map_or(0, |at| at + 1), turn);
         if before.is_none() {
             line.wait = wait;
@@ -120,15 +128,15 @@ impl Lines {
     }
 
     /// Keeps the first place for the next claim of an order that `fill` has left short (C11).
-    pub fn keep_first(
-        &mut self,
-        market: MarketId,
-        (order, fill): (ActionId, FillId),
-        since: Millis,
-    ) {
+    pub fn keep_first(&mut self, market: MarketId, (order, fill): (ActionId, FillId), came: Came) {
         let holder = Holder::Place(order, Some(CutShort::InFill(fill)));
         let line = self.enter(market, Wait::Claim);
-        line.turns.push_front(Turn { holder, since, until: Millis::MAX });
+        line.turns.push_front(Turn {
+            holder,
+            number: came.number,
+            since: came.time,
+            until: Millis::MAX,
+        });
         line.wait = Wait::Claim;
     }
 
@@ -194,7 +202,8 @@ impl Claims {
     /// A claim that takes a place counts from when that was kept.
     pub fn go_on_from(&mut self, fill: FillId, place: &Turn) {
         let hold = self.hold_mut(fill);
-        (hold.came.time, hold.goes_on) = (place.since, place.is_cut_short());
+        (hold.came.number, hold.came.time) = (place.number, place.since);
+        hold.goes_on = place.is_cut_short();
     }
 }
 
@@ -212,7 +221,12 @@ impl Claims {
         order: ActionId,
         (since, until): (Millis, Millis),
     ) {
-        let turn = Turn { holder: Holder::Place(order, None), since, until };
+        let turn = Turn {
+            holder: Holder::Place(order, None),
+            number: self.lines.next_number(),
+            since,
+            until,
+        };
         self.lines.join(market, turn, Wait::Claim);
     }
 

@@ -25,7 +25,8 @@ impl Desk<'_> {
         for leg in self.cx.made_here(&open).take(if is_of_offers { 1 } else { usize::MAX }) {
             is_of_offers |= self.tops.take_claim(leg.limit.market, leg.claimant.order);
         }
-        let came = Came { time: self.cx.now, mark: Mark::next(out), tops: self.tops.heard() };
+        let (number, time) = (self.claims.lines.next_number(), self.cx.now);
+        let came = Came { number, time, mark: Mark::next(out), tops: self.tops.heard() };
         let hold = self.claims.hold(fill, open);
         (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);
     }

@@ -113,9 +113,11 @@ impl Desk<'_> {
             return false;
         }
         let tied = is_short().then(|| self.cx.made_here(&hold.open).find(is_tied)).flatten();
-        let behind = || self.takes_from_waiters(plan).map(|offer| offer.market);
-        let Some(market) = tied.map(|leg| leg.limit.market).or_else(behind) else { return false };
-        let Some(until) = self.end_of_shelter(fill, market) else { return false };
+        let tied = tied.map(|leg| leg.limit.market);
+        let tied = tied.and_then(|market| Some((market, self.end_of_shelter(fill, market)?)));
+        let Some((market, until)) = tied.or_else(|| self.behind_waiters(hold, plan)) else {
+            return false;
+        };
         self.cx.waits.set_timer(until, Timer::Market(market));
         let turn = self.claims.shelter_mut(market).next_turn();
         self.cx.waits.push(ForTies(market), Sheltered { turn, fill, until });
@@ -162,10 +164,15 @@ impl Desk<'_> {
         }
     }
 
-    /// An offer in `plan` that a claim which waits for ties could take.
-    fn takes_from_waiters(&self, plan: &Plan) -> Option<&Offer> {
-        let mut offers = plan.offers.iter().map(|(slot, _)| &self.offers[*slot]);
-        offers.find(|offer| self.cx.waits.has(ForTies(offer.market)) && self.is_awaited(offer))
+    /// The market in which `plan` has an offer that earlier waiters could take, and when the last of
+    /// the waiters there stops waiting.
+    fn behind_waiters(&self, hold: &Hold, plan: &Plan) -> Option<(MarketId, Millis)> {
+        plan.offers.iter().map(|(slot, _)| &self.offers[*slot]).find_map(|offer| {
+            let waiters = || self.cx.waits.waiters(ForTies(offer.market));
+            let first = waiters().find_map(|it| self.claims.holds.get(&it.fill))?;
+            let is_behind = first.came.number < hold.came.number && self.is_awaited(offer);
+            Some((offer.market, waiters().next_back().filter(|_| is_behind)?.until))
+        })
     }
 
     /// Whether a new claim would tie offers that waiters are to have first.

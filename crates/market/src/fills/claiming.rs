@@ -33,7 +33,8 @@ impl Exchange {
 
     fn turn_of(&self, fill: FillId) -> Turn {
         let until = self.cx.now.saturating_add(self.cx.genesis.timings.longest_wait_ms());
-        Turn { holder: Holder::Claim(fill), since: self.claims.holds()[&fill].came.time, until }
+        let came = self.claims.holds()[&fill].came;
+        Turn { holder: Holder::Claim(fill), number: came.number, since: came.time, until }
     }
 
     /// A match goes before the claims that must still wait, but gets nothing between two fills of one order.
@@ -54,7 +55,15 @@ impl Exchange {
 
     /// The same for a claim that has had its wait in a sheltered market (C7).
     pub(crate) fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
-        self.serve_or_defer(fill, false, out);
+        let Some(hold) = self.claims.holds().get(&fill) else { return };
+        let is_behind = |market: &MarketId| {
+            self.claims.lines.first(*market).is_some_and(|it| it.number < hold.came.number)
+        };
+        let market = self.cx.made_here(&hold.open).map(|leg| leg.limit.market).find(is_behind);
+        match market.map(|market| (market, self.turn_of(fill))) {
+            Some((market, turn)) => self.claims.lines.join(market, turn, Wait::Room),
+            None => self.serve_or_defer(fill, false, out),
+        }
     }
 
     fn serve_or_defer(&mut self, fill: FillId, may_wait: bool, out: &mut Output) {

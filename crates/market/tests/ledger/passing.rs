@@ -22,8 +22,16 @@ struct Fill {
     answers: BTreeMap<GroupId, (RecordRef, Arc<[Trade]>)>,
     /// Where each group settled it.
     settled: BTreeMap<GroupId, RecordRef>,
+    aborted: BTreeMap<GroupId, RecordRef>,
     has_queued: bool,
     has_waited: bool,
+}
+
+impl Fill {
+    /// Whether the group of `at` had yet to abort it.
+    fn stands_at(&self, at: RecordRef) -> bool {
+        self.aborted.get(&at.group).is_none_or(|aborted| *aborted > at)
+    }
 }
 
 struct Story<'a> {
@@ -75,6 +83,9 @@ impl<'a> Story<'a> {
             Record::Filled(it) if it.stage != FillStage::Certified => {
                 self.fills.entry(it.terms.fill).or_default().settled.insert(at.group, at);
             }
+            Record::Aborted { fill, .. } => {
+                self.fills.entry(*fill).or_default().aborted.insert(at.group, at);
+            }
             Record::Sent(Envelope { message: Message::Fill(fill, step), .. }) => {
                 let fill = self.fills.entry(*fill).or_default();
                 let trades = match step {
@@ -119,13 +130,13 @@ impl<'a> Story<'a> {
         })
     }
 
-    /// An offer's own claims, each with what it traded.
+    /// An offer's own claims, each with what it was granted.
     fn own_claims(&self, order: ActionId) -> impl Iterator<Item = (FillId, &Fill, Lots)> {
         self.fills.iter().filter_map(move |(id, fill)| {
             let (_, open) = fill.open.as_ref()?;
             open.legs.iter().find(|leg| leg.claimant.order == order)?;
             let trades = fill.answers.values().flat_map(|(_, trades)| trades.iter());
-            let own = trades.filter(|it| it.claimant.order == order && !fill.settled.is_empty());
+            let own = trades.filter(|it| it.claimant.order == order);
             Some((*id, fill, own.map(|trade| trade.lots).sum()))
         })
     }
@@ -151,7 +162,9 @@ impl<'a> Story<'a> {
     fn older_rival(&self, it: &Served) -> Option<&Offer> {
         let Limit { market, side, .. } = it.leg.limit;
         let settled = *it.fill.settled.get(&self.group_of(market, side))?;
-        let is_earlier = |fill: &Fill| fill.answers.values().any(|(at, _)| *at < it.answered);
+        let is_earlier = |fill: &Fill| {
+            fill.answers.values().any(|(at, _)| *at < it.answered) && fill.stands_at(it.answered)
+        };
         self.half(market, side).find(|offer| {
             let is_older = match offer.receipt.group == it.opened.group {
                 true => offer.receipt < it.opened,
@@ -184,7 +197,9 @@ impl<'a> Story<'a> {
         let is_short = it.trades.iter().map(|trade| trade.lots).sum::<Lots>() < lots;
         let is_one_leg = it.fill.open.as_ref()?.1.legs.len() == 1;
         let worst = it.trades.last().map(|trade| priority(&self.offers[&trade.offer.order]));
-        let is_earlier = |fill: &Fill| fill.open.as_ref().is_some_and(|(at, _)| *at < it.answered);
+        let is_earlier = |fill: &Fill| {
+            fill.open.iter().any(|(at, _)| *at < it.answered) && fill.stands_at(it.answered)
+        };
         self.half(market, side.opposite()).filter(|_| it.leg.offers.is_empty()).find(|offer| {
             let is_partial =
                 || it.fill.open.as_ref().is_some_and(|it| it.1.kind == FillKind::Partial);
