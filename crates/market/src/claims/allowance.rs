@@ -32,15 +32,14 @@ impl Desk<'_> {
         }
         let market = self.cx.made_here(&hold.open).next().unwrap_or(hold.first_leg()).limit.market;
         let own = work.by_owner.get(&hold.first_leg().claimant.owner).copied().unwrap_or(0);
-        let waits = Decision::Defer(market);
+        let (waits, dies) = (Decision::Defer(market), Decision::Refuse(Reason::Contended));
+        let has_share = own > 0 && work.long < LONG_CLAIM_WORK_PER_COMMIT || own >= MAX_TRADES;
+        let is_match = hold.open.kind == FillKind::Match;
         if work.all >= CLAIM_WORK_PER_COMMIT {
-            let is_match = hold.open.kind == FillKind::Match;
             Reach { offers: if is_match { LEAST_OFFERS } else { 0 }, past_it: waits }
-        } else if own > 0 && work.long < LONG_CLAIM_WORK_PER_COMMIT || own >= MAX_TRADES {
-            let dies = hold.is_all_or_none().then_some(Decision::Refuse(Reason::Contended));
-            let offers = MAX_TRADES.saturating_sub(own).max(SPENT_OFFERS);
-            Reach { offers, past_it: dies.unwrap_or(waits) }
-        } else if work.long >= LONG_CLAIM_WORK_PER_COMMIT {
+        } else if has_share && hold.is_all_or_none() {
+            Reach { offers: MAX_TRADES.saturating_sub(own).max(SPENT_OFFERS), past_it: dies }
+        } else if work.long >= LONG_CLAIM_WORK_PER_COMMIT && !is_match {
             Reach { offers: LEAST_OFFERS, past_it: waits }
         } else {
             whole

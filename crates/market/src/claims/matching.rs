@@ -3,13 +3,14 @@
 use crate::book::offer::{Activity, Slot};
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
+use crate::claims::line::{Turn, Wait};
 use crate::claims::plan::MAX_DEAD;
 use crate::feeds::ladder;
 use crate::feeds::tops::Cross;
 use crate::waits::Timer;
 use harbourline_types::{
-    ActionId, FillKind, Leg, MarketId, Match, Millis, Open, Output, Query, Reading, Reason, Record,
-    Side, limits,
+    ActionId, FillId, FillKind, Leg, MarketId, Match, Millis, Open, Output, Query, Reading, Reason,
+    Record, Side, limits,
 };
 
 /// The least time between a match that failed and one that a hint opens.
@@ -53,14 +54,21 @@ impl Desk<'_> {
     fn crossing(&self, market: MarketId) -> impl Iterator<Item = Slot> {
         let cross = self.tops.cross(market).filter(|it| self.is_home(market) && it.open.is_none());
         let most = cross.map_or(0, |it| if it.is_wide { limits::MAX_TRADES } else { FIRST_LEGS });
-        let crosses = |slot: &Slot| self.tops.crosses(&self.offers[*slot].limit(0));
+        let crosses = |slot: &Slot| self.tops.will_cross(&self.offers[*slot].limit(0));
         self.on_offer(market).take(most).take_while(crosses)
     }
 
     /// Opens a match if the book is crossed, or sets a timer if the last one failed too recently.
     pub fn match_if_due(&mut self, market: MarketId, out: &mut Output) {
+        // Else one match after another could keep an offer from a claim that waits for it.
+        if !self.claims.lines.waits_for(market, Wait::Match) {
+            self.match_now(market, out);
+        }
+    }
+
+    pub(super) fn match_now(&mut self, market: MarketId, out: &mut Output) {
         let first = self.claims.lines.first(market);
-        if self.crossing(market).next().is_none() || first.is_some_and(|it| it.is_cut_short()) {
+        if self.crossing(market).next().is_none() || first.is_some_and(Turn::is_cut_short) {
             return;
         }
         let Cross { failed_at, pause, .. } = *self.tops.cross_mut(market);
@@ -114,7 +122,7 @@ impl Desk<'_> {
     fn open_match(&mut self, market: MarketId, out: &mut Output) -> bool {
         let slots: Vec<_> = self.crossing(market).collect();
         let fill = self.claim_for(FillKind::Match, &slots, out).ok();
-        self.tops.cross_mut(market).open = fill;
+        self.tops.cross_mut(market).open = fill.filter(|_| slots.len() >= FIRST_LEGS);
         if fill.is_none() {
             self.tops.back_off(self.cx, market);
             self.match_if_due(market, out);
@@ -125,7 +133,7 @@ impl Desk<'_> {
         fill.is_some()
     }
 
-    pub fn after_match(&mut self, hold: &Hold, aborted: Option<Reason>) {
+    pub fn after_match(&mut self, fill: FillId, hold: &Hold, aborted: Option<Reason>) {
         let (legs, market) = (&hold.open.legs, hold.first_leg().limit.market);
         self.offers.touch(market);
         // An offer that is used up or gave way is still in the table, until this match has let it go.
@@ -137,7 +145,8 @@ impl Desk<'_> {
         let is_wide = legs.get(FIRST_LEGS - 1).is_some_and(|leg| !is_open(leg));
         let has_failed = aborted.is_some() && is_open(&legs[0]);
         let cross = self.tops.cross_mut(market);
-        (cross.open, cross.is_wide) = (None, is_wide);
+        cross.open.take_if(|open| *open == fill);
+        cross.is_wide = is_wide;
         if has_failed {
             self.tops.back_off(self.cx, market);
         } else {

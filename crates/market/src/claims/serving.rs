@@ -45,7 +45,12 @@ impl Desk<'_> {
             self.turn_down(fill, Reason::AbortBudget, out);
             return Judged::Out;
         }
-        let (mut decision, mut plan) = match self.plan_in_turn(fill) {
+        let mut planned = self.plan_in_turn(fill);
+        if let Err((market, Wait::Cross)) = planned {
+            self.match_now(market, out);
+            planned = self.plan_in_turn(fill);
+        }
+        let (mut decision, mut plan) = match planned {
             Ok(planned) => planned,
             Err((market, wait)) => return Judged::Waits(market, wait),
         };

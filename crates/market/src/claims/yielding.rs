@@ -56,6 +56,7 @@ impl Desk<'_> {
             let is_passed = |(slot, _): &(Slot, Lots)| {
                 let offer = &self.offers[*slot];
                 offer.receipt < hold.came.mark
+                    && !(offer.activity().arriving.is_some() && leg.escrowed_at < offer.escrowed_at)
                     && leg.limit.side.accepts(leg.limit.price, offer.price)
                     && last.is_none_or(|last| offer.priority() < last)
                     && *self.accounts.key(offer.owner) != leg.claimant.owner

@@ -42,7 +42,7 @@ pub struct Cross {
     told_ladder: Rungs,
     /// When a worse price than `told` must go out.
     tell_by: Option<Millis>,
-    /// The match that was opened on the word of `their_top`.
+    /// The open match that may have left out offers which cross. No other opens until it has ended.
     pub open: Option<FillId>,
     /// Whether the last match had all the offers that it could, and so may have left others.
     pub is_wide: bool,

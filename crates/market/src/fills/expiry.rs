@@ -6,6 +6,9 @@ use harbourline_types::{CloseCause, Leg, Millis, Output};
 
 /// A younger fill is left to run, or short expiries could keep a book reserved for nothing.
 const LEAST_AGE_MS: Millis = 250;
+/// The same for a match of several offers. Between sites, one of a wide match's offers would nearly
+/// always expire on the way, and the cross would never clear.
+const LEAST_SHARED_AGE_MS: Millis = 1_000;
 
 impl Exchange {
     /// Gives up the fills in which expired offers claim, unless this group is already Ready (F4).
@@ -19,8 +22,10 @@ impl Exchange {
         });
         let due = own.filter_map(|(fill, _)| Some((*fill, self.cx.engine.undecided_since(*fill)?)));
         for (fill, since) in due.collect::<Vec<_>>() {
-            if self.cx.now < since + LEAST_AGE_MS {
-                self.cx.waits.set_timer(since + LEAST_AGE_MS, Timer::Expiry);
+            let is_shared = self.claims.holds().get(&fill).is_some_and(|it| it.open.legs.len() > 1);
+            let due = since + if is_shared { LEAST_SHARED_AGE_MS } else { LEAST_AGE_MS };
+            if self.cx.now < due {
+                self.cx.waits.set_timer(due, Timer::Expiry);
             } else {
                 self.cx.engine.give_up(fill, out);
                 self.follow_through(out);

@@ -15,6 +15,7 @@ impl Exchange {
         match waits {
             Some((other, wait)) if other == market || wait == Wait::Room => {
                 self.claims.lines.put_back(market, turn, wait);
+                self.offers.touch(market);
                 return false;
             }
             // A sweep holds up only the market in which it waits, so lines never wait in a ring.
@@ -22,6 +23,7 @@ impl Exchange {
             None => {}
         }
         self.claims.lines.go_on(market);
+        self.offers.touch(market);
         true
     }
 

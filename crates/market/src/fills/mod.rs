@@ -151,7 +151,9 @@ impl Exchange {
             }
             (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
             (None, Some(slot)) => self.continue_arrival(slot, hold.brimming, out),
-            (None, None) if fill.home == self.cx.group => self.desk().after_match(&hold, aborted),
+            (None, None) if fill.home == self.cx.group => {
+                self.desk().after_match(fill, &hold, aborted)
+            }
             (None, None) => {}
         }
     }
