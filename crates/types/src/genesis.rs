@@ -109,6 +109,11 @@ impl Timings {
         (self.claim_wait_ms / 2).saturating_mul(3)
     }
 
+    /// How long a claim may wait for older orders. That leaves its fill the time for both trips (C10).
+    pub fn longest_in_line_ms(&self) -> Millis {
+        self.longest_hold_ms() - self.fill_deadline_ms / 2
+    }
+
     /// How long earlier claims may hold up an offer's end: as long as one of them can last (J7).
     pub fn longest_hold_ms(&self) -> Millis {
         self.fill_deadline_ms.saturating_add(self.longest_wait_ms())

@@ -3,7 +3,6 @@
 
 use crate::book::offer::rank;
 use crate::claims::Desk;
-use crate::claims::hold::Hold;
 use crate::claims::line::{CutShort, Holder};
 use crate::feeds::unheard::ANY_PRICE;
 use harbourline_types::{FillId, FillKind, Lots, MarketId, Millis, Output, Reason, Trade};
@@ -50,16 +49,17 @@ impl Desk<'_> {
     pub fn note_end(
         &mut self,
         fill: FillId,
-        hold: &Hold,
-        (aborted, held_ms): (Option<Reason>, Millis),
+        (aborted, has_refused): (Option<Reason>, bool),
+        held_ms: Millis,
     ) {
+        let Some(hold) = self.claims.holds.get(&fill) else { return };
         let limit = hold.first_leg().limit;
         let (market, is_own) = (limit.market, fill.home == self.cx.group);
         if hold.open.kind.sweep().is_some() {
             return;
         }
         let lost = match aborted {
-            Some(Reason::FillAborted) if is_own => Some(ANY_PRICE),
+            Some(_) if is_own && !has_refused => Some(ANY_PRICE),
             Some(_) if hold.is_of_offers => Some(rank(limit.side, limit.price)),
             _ => None,
         };

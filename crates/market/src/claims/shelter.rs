@@ -115,12 +115,18 @@ impl Desk<'_> {
         let tied = is_short().then(|| self.cx.made_here(&hold.open).find(is_tied)).flatten();
         let tied = tied.map(|leg| leg.limit.market);
         let tied = tied.and_then(|market| Some((market, self.end_of_shelter(fill, market)?)));
-        let Some((market, until)) = tied.or_else(|| self.behind_waiters(hold, plan)) else {
-            return false;
+        let (market, waiter) = match (tied, self.behind_waiters(hold, plan)) {
+            (Some((market, until)), _) => {
+                self.cx.waits.set_timer(until, Timer::Market(market));
+                (
+                    market,
+                    Sheltered { turn: self.claims.shelter_mut(market).next_turn(), fill, until },
+                )
+            }
+            (None, Some((market, last))) => (market, Sheltered { fill, ..last }),
+            (None, None) => return false,
         };
-        self.cx.waits.set_timer(until, Timer::Market(market));
-        let turn = self.claims.shelter_mut(market).next_turn();
-        self.cx.waits.push(ForTies(market), Sheltered { turn, fill, until });
+        self.cx.waits.push(ForTies(market), waiter);
         if let Some(limit) = self.claims.work.waiters_limit.get(&market) {
             let limit = self.limit_of(fill, market).max(*limit);
             self.claims.work.waiters_limit.insert(market, limit);
@@ -164,14 +170,14 @@ impl Desk<'_> {
         }
     }
 
-    /// The market in which `plan` has an offer that earlier waiters could take, and when the last of
-    /// the waiters there stops waiting.
-    fn behind_waiters(&self, hold: &Hold, plan: &Plan) -> Option<(MarketId, Millis)> {
+    /// The market in which `plan` has an offer that earlier waiters could take, and the last of
+    /// the waiters there.
+    fn behind_waiters(&self, hold: &Hold, plan: &Plan) -> Option<(MarketId, Sheltered)> {
         plan.offers.iter().map(|(slot, _)| &self.offers[*slot]).find_map(|offer| {
             let waiters = || self.cx.waits.waiters(ForTies(offer.market));
             let first = waiters().find_map(|it| self.claims.holds.get(&it.fill))?;
             let is_behind = first.came.number < hold.came.number && self.is_awaited(offer);
-            Some((offer.market, waiters().next_back().filter(|_| is_behind)?.until))
+            Some((offer.market, *waiters().next_back().filter(|_| is_behind)?))
         })
     }
 

@@ -32,8 +32,8 @@ impl Exchange {
     }
 
     fn turn_of(&self, fill: FillId) -> Turn {
-        let until = self.cx.now.saturating_add(self.cx.genesis.timings.longest_wait_ms());
         let came = self.claims.holds()[&fill].came;
+        let until = came.time.saturating_add(self.cx.genesis.timings.longest_in_line_ms());
         Turn { holder: Holder::Claim(fill), number: came.number, since: came.time, until }
     }
 

@@ -22,7 +22,10 @@ impl Exchange {
             Event::Certified(filled) => self.certify(filled, out),
             Event::Settle { with, filled } => self.settle(with, filled, out),
             Event::Release { fill, with, reason } => self.release(fill, with, reason, out),
-            Event::Ended { fill, aborted, held_ms } => self.end(fill, aborted, held_ms, out),
+            Event::Ended { fill, aborted, held_ms, has_refused } => {
+                self.desk().note_end(fill, (aborted, has_refused), held_ms);
+                self.end(fill, aborted, held_ms, out);
+            }
             Event::Note { from, fill, note } => self.desk().take_note(from, fill, note, out),
             Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
             Event::Top { market, price, .. } => self.take_top(market, price),
@@ -141,7 +144,6 @@ impl Exchange {
         let (taker, arrival) = (self.taker_in(fill), self.arrival_in(fill));
         self.claims.credit_closed_offers(&mut self.takers, fill);
         let Some(hold) = self.claims.end(fill) else { return };
-        self.desk().note_end(fill, &hold, (aborted, held_ms));
         if aborted.is_some() && hold.locked {
             out.push(Record::Aborted { fill, held_ms });
         }

@@ -136,10 +136,10 @@ fn the_place_of_an_order_that_does_not_come_back_is_soon_given_up() {
 #[test]
 fn a_claim_that_an_older_order_outlasts_is_refused() {
     let mut s = quiet(2, 3);
-    s.flood(0, Order::new(sell(100, 1), Gtc), 6_000);
+    s.flood(0, Order::new(sell(100, 1), Gtc), 9_000);
     s.conditions.delay_ms = (200, 200);
-    let [large, later] = [(1, 6_000), (2, 1)].map(|(by, lots)| s.place(by, buy(100, lots), Ioc));
-    assert_eq!([later, large].map(|order| s.outcome(order)), [Err(Reason::Contended), Ok(6_000)]);
+    let [large, later] = [(1, 9_000), (2, 1)].map(|(by, lots)| s.place(by, buy(100, lots), Ioc));
+    assert_eq!([later, large].map(|order| s.outcome(order)), [Err(Reason::Contended), Ok(9_000)]);
     s.finish();
 }
 
