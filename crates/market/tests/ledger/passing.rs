@@ -27,6 +27,14 @@ struct Fill {
     has_waited: bool,
 }
 
+impl Offer {
+    /// Whether it has met an order of its owner's, and so is in no cross (O6).
+    fn gives_way(&self, at: RecordRef) -> bool {
+        let why = [Reason::SelfTrade, Reason::WouldTake].map(ClaimResult::Refused);
+        self.claims.iter().any(|(place, result)| *place < at && why.contains(result))
+    }
+}
+
 impl Fill {
     /// Whether the group of `at` had yet to abort it.
     fn stands_at(&self, at: RecordRef) -> bool {
@@ -165,6 +173,8 @@ impl<'a> Story<'a> {
         let is_earlier = |fill: &Fill| {
             fill.answers.values().any(|(at, _)| *at < it.answered) && fill.stands_at(it.answered)
         };
+        let firm =
+            || it.trades.iter().filter(|t| !self.offers[&t.offer.order].gives_way(it.answered));
         self.half(market, side).find(|offer| {
             let is_older = match offer.receipt.group == it.opened.group {
                 true => offer.receipt < it.opened,
@@ -172,7 +182,8 @@ impl<'a> Story<'a> {
             };
             is_older
                 && offer.party != it.leg.claimant
-                && it.trades.iter().any(|trade| side.accepts(offer.limit.price, trade.price))
+                && !offer.gives_way(settled)
+                && firm().any(|trade| side.accepts(offer.limit.price, trade.price))
                 && self.has_rest(offer, settled, is_earlier)
                 && !self.may_pass_sheltered(offer, it)
         })
