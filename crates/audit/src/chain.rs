@@ -140,7 +140,7 @@ fn check(
 }
 
 fn request(record: &Record) -> Option<&harbourline_types::SignedRequest> {
-    if let Record::Admitted(request) = record { Some(request) } else { None }
+    record.request().map(|signed| &**signed)
 }
 
 /// The one version of a height that a quorum signed. Damaged copies are passed over.

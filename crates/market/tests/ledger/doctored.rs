@@ -81,3 +81,14 @@ fn the_tape_gives_a_trade_another_time() {
         }
     });
 }
+
+#[test]
+fn a_request_that_is_admitted_in_part_is_forged() {
+    rejects("signature does not verify", |record| {
+        if let Record::Admitted(signed) = record {
+            let forged =
+                SignedRequest { signature: Signature([1; 64]), ..SignedRequest::clone(signed) };
+            *record = Record::PartlyAdmitted { request: forged.into(), skipped: Vec::new() };
+        }
+    });
+}
