@@ -1,7 +1,5 @@
 # Private records could be confirmed by guessing
 
-**Fixed for proofs. Open for a fill's `Ready`.**
-
 ## Found
 
 When private accounts were built (KB29).
@@ -26,14 +24,9 @@ The four members need one secret that nobody else has. They take a running hash 
 Only where accounts are private. A commit has twice the records to hash. Each record that is served brings one more hash of 33 bytes, and each that is stored about 21 bytes, of which 17 repeat.
 Commits from before the upgrade stay as they were signed.
 
-## What is left
+## The rest
 
-**A fill's `Ready` is public, and holds the hash of its terms.** The tape shows all of those but the accounts. So a guess at all parties at once can still be confirmed. Both ways to end that break every released client:
-
-| Way | Why not |
-|---|---|
-| A salt in the terms | Each client works out that hash itself to check a certificate, and the terms have no field that is not public or checked. |
-| Serving a `Ready` only to the parties | Released clients show no credentials for it (`Evidence::citing`), and in a sweep its commit has nothing that names a party. They could not complete a certificate. |
+**A fill's `Ready` is public, and holds the hash of its terms.** The tape shows all of those but the accounts. So a guess at all parties at once could still be confirmed. Since format 5 the terms have a secret salt ([entry 237](../237-a-salt-in-the-terms.md)).
 
 **A pass that an owner's key had signed could not be withdrawn.** It [can now](known-owners-pass-cannot-be-withdrawn.md).
 
@@ -42,4 +35,4 @@ Real peers can lie only in a test network, which has no private accounts. The si
 ## Test
 
 In `crates/peer/tests/peers/privacy.rs`: `a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof`. It replaces a test of that name whose commit was made by hand, and not by a ledger. Also the test in `crates/market/src/salts.rs`.
-`known_issue_a_guess_at_all_parties_of_a_fill_can_be_checked_against_its_ready` is expected to fail.
+For the terms, `a_guess_at_all_parties_of_a_fill_cannot_be_checked_against_its_ready`.

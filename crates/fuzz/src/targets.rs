@@ -10,9 +10,9 @@ use harbourline_store::{History, HistoryReader, MemoryDisk, Store};
 use harbourline_types::io::{self, DiskOp, Effect, Recovered, SavedCheckpoint};
 use harbourline_types::question::Question;
 use harbourline_types::{
-    ActionId, Bytes, CertifiedCommit, ClientMessage, Credentials, Digest, Extract, Fetch,
-    FillCertificate, Genesis, GroupId, Machine, Opening, PeerId, Query, Reading, Record, Scope,
-    Select, StoredCommit, Tag, Verifier, codec, fixture,
+    ActionId, Bytes, CertifiedCommit, ClientMessage, Credentials, Digest, Envelope, Extract, Fetch,
+    FillCertificate, FillId, Genesis, GroupId, Machine, Message, Opening, PeerId, Query, Reading,
+    Reason, Record, Scope, Select, Step, StoredCommit, Tag, Verifier, codec, fixture,
 };
 
 use std::{cell::RefCell, fs, path::Path, rc::Rc};
@@ -41,10 +41,11 @@ pub enum Target {
     Recovered,
     /// A data directory's files, by name.
     Files,
+    Record,
 }
 
 impl Target {
-    pub const ALL: [Target; 15] = {
+    pub const ALL: [Target; 16] = {
         use Target::*;
         [
             PeerFrame(0),
@@ -62,6 +63,7 @@ impl Target {
             Snapshot,
             Recovered,
             Files,
+            Record,
         ]
     };
 
@@ -93,6 +95,7 @@ impl Default for Rig {
         rig.sample_answers();
         rig.sample_statement();
         rig.sample_disk();
+        rig.sample_records();
         rig.samples.push((Target::Genesis, rig.net.genesis.to_json().into()));
         rig.samples.push((Target::Opening, codec::encode(&*rig.net.opening)));
         rig
@@ -100,6 +103,27 @@ impl Default for Rig {
 }
 
 impl Rig {
+    /// Those of the history, with the fields that a test network or a calm story leaves out.
+    fn sample_records(&mut self) {
+        let stored = self.net.disks[0].history.values();
+        let commits = stored.filter_map(|bytes| codec::decode::<StoredCommit>(bytes).ok());
+        for bytes in commits.flat_map(|commit| commit.records) {
+            let Ok(mut record) = codec::decode::<Record>(&bytes) else { continue };
+            match &mut record {
+                Record::Filled(filled) => filled.terms.salt = Some(Tag([1; 16])),
+                Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) => {
+                    std::sync::Arc::make_mut(open).salt = Some(Tag([1; 16]));
+                }
+                Record::Completed(completed) => completed.reason = Some(Reason::FillAborted),
+                Record::Stopped { under_way, .. } => {
+                    under_way.push(FillId { home: GROUP, sequence: 1 })
+                }
+                _ => {}
+            }
+            self.samples.push((Target::Record, codec::encode(&record)));
+        }
+    }
+
     /// A fetch under each kind of pass that names more than a hash.
     fn sample_passes(&mut self) {
         let (trader, group) = (Trader::new(fixture::trader_key(0)), GROUP);
@@ -252,6 +276,12 @@ impl Rig {
                 let mut records = commit.stored.records.iter();
                 let is_whole = records.all(|record| codec::decode::<Record>(record).is_ok());
                 (is_whole && commit.tree.root() == commit.stored.header.header.root).then_some(())
+            }
+            Target::Record => {
+                let record: Record = codec::decode(bytes).ok()?;
+                let again: Record = codec::decode(&codec::encode(&record)).expect("it encodes");
+                assert_eq!(again, record);
+                Some(())
             }
             Target::Snapshot => {
                 let chunks: Vec<Bytes> = codec::decode(bytes).ok()?;
