@@ -244,20 +244,21 @@ fn holding(net: &Net, key: u64, scope: impl FnOnce(Digest) -> Scope) -> Access {
     Access { reader: Some(Reader::Pass(Arc::new(pass))), ..Access::default() }
 }
 
-/// The private records that any of `fetches` gives.
+/// The private records that the broker gets for any of `fetches`, if it shows the pass with each.
 fn opened(net: &mut Net, access: &Access, fetches: Vec<Fetch>) -> BTreeMap<RecordRef, Record> {
-    let mut all = BTreeMap::new();
+    let Some(Reader::Pass(pass)) = &access.reader else { panic!("it has no pass") };
+    let session = net.connect(BROKER);
     for fetch in fetches {
-        let extracts = match fetch_as(net, access, fetch) {
-            Ok(Reply::Records(proven)) => vec![proven],
-            Ok(Reply::Commits(commits)) => commits,
-            Ok(Reply::Account(commits)) => commits.into_iter().map(|it| it.proven).collect(),
-            _ => Vec::new(),
-        };
-        all.extend(extracts.iter().flat_map(|it| it.records()).cloned());
+        let pass = Some(Pass::clone(pass));
+        let credentials = Credentials { pass, ..Default::default() }.into();
+        net.say(BROKER, session, &[ClientMessage::FetchAs { token: 1, fetch, credentials }]);
+        net.run(10);
     }
-    all.retain(|_, record| !record.is_public());
-    all
+    let extracts = net.heard[&session].iter().flat_map(|message| match message {
+        BrokerMessage::Fetched { extracts, .. } => &extracts[..],
+        _ => &[],
+    });
+    extracts.flat_map(Extract::decoded).filter(|(_, record)| !record.is_public()).collect()
 }
 
 #[test]
@@ -268,10 +269,12 @@ fn an_owner_withdraws_its_lasting_passes_and_can_sign_another_at_once() {
     let earlier = [holding(&net, 0, Scope::Any), holding(&net, 0, since(1))];
     earlier.iter().for_each(|access| follow(&mut net, access));
     assert_eq!(updates_from_a_payment(&mut net), 1);
+    let in_base = Vec::from_iter(all_fetches(offer).into_iter().filter(|it| it.group == BASE));
+    assert!(!opened(&mut net, &earlier[0], in_base.clone()).is_empty());
+    follow(&mut net, &earlier[0]);
     let (withdrawn, _) = act(&mut net, 0, Action::RevokeKey { key: account(0) });
     net.run(300);
     assert_eq!(updates_from_a_payment(&mut net), 0);
-    let in_base = Vec::from_iter(all_fetches(offer).into_iter().filter(|it| it.group == BASE));
     for access in earlier {
         assert!(balance_as(&mut net, &access).is_err(), "the pass still reads");
         assert_eq!(opened(&mut net, &access, in_base.clone()), BTreeMap::new());
