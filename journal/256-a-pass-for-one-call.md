@@ -15,6 +15,9 @@ Rust talks to a broker message by message, and signs each. Python makes HTTP cal
 
 A broker leaves the pass off a message that it does not cover. The proofs of fills need none, since a `Filled` record opens them.
 
+My first version broke every read of an account at a broker that also streamed it. The broker's one client marks such a read as following the stream, which a read's pass does not cover.
+No test saw it, since nearly all run on test networks. Running Python's other tests once on a private network did.
+
 **Costs.**
 - Each new question takes one signature, and one check at the broker and at each custodian. That counts 50 against the broker's rate for fetches, beside 40 for a fetch. A repeat within 30 s reuses the pass.
 - The first page of a history takes one more call, since a pass must name its page. With the head read by the broker, the pass would open later changes.

@@ -229,6 +229,20 @@ async def test_a_stream_outlasts_its_pass_with_no_gap(
     assert owner._brokers.urls[-1] == ranking[-1], "no broker is blamed for a renewal"
 
 
+async def test_an_account_is_read_at_the_broker_that_streams_it(
+    dev: Founded, trader: NewTrader
+) -> None:
+    owner = await trader(dev.urls[:1])
+    async with aclosing(owner.watch_balance("BTC")) as balances, asyncio.timeout(60):
+        await anext(balances)
+        for _ in range(3):
+            update = asyncio.ensure_future(anext(balances))
+            await asyncio.sleep(0.1)
+            offer = await owner.create_order(MARKET, "limit", "sell", "0.1", 900_000)
+            assert (await update).used == (await owner.fetch_balance(["BTC"]))["BTC"].used
+            assert offer.id in [order.id for order in await owner.fetch_open_orders(MARKET)]
+
+
 async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader) -> None:
     owner, taker, granted = await trader(), await trader(seal=True), hl.Key.generate()
     offer = await owner.create_order(MARKET, "limit", "sell", 1, 1000)

@@ -23,6 +23,14 @@ pub enum Reader {
     Pass(Arc<Pass>),
 }
 
+impl Reader {
+    /// It does not, if it has the pass of a call that does not need that.
+    fn allows(&self, asked: Asked) -> bool {
+        let Reader::Pass(pass) = self else { return true };
+        pass.leave.scope.question().is_none_or(|question| question.needs(asked))
+    }
+}
+
 /// All that a caller can show. With none of it, only what is public is served.
 #[derive(Clone, Debug, Default)]
 pub struct Access {
@@ -84,7 +92,10 @@ impl Core {
             (ClientMessage::Read(read), _)
                 if self.genesis.guards_accounts() && !read.query.accounts().is_empty() =>
             {
-                let follows = self.followed_by(job).is_some();
+                // A broker's client follows an account for other calls than this one.
+                let following = Asked::Read(job.group, &read.query, true);
+                let follows =
+                    self.followed_by(job).is_some() && reader.is_none_or(|it| it.allows(following));
                 let asked = Asked::Read(job.group, &read.query, follows);
                 let pass = reader.and_then(|it| self.pass(it, (job.group, broker), asked, false));
                 let pass = pass.map(Box::new);
@@ -118,10 +129,7 @@ impl Core {
         let Trader { owner, signer, key } = match reader {
             Reader::Key(trader) => trader,
             // What a call's pass does not cover, other credentials may open.
-            Reader::Pass(pass) => {
-                let covers = pass.leave.scope.question().is_none_or(|it| it.needs(asked));
-                return covers.then(|| Pass::clone(pass));
-            }
+            Reader::Pass(pass) => return reader.allows(asked).then(|| Pass::clone(pass)),
         };
         let until =
             (self.group_time(self.now, group) / PASS_SPAN_MS + 2).saturating_mul(PASS_SPAN_MS);
