@@ -3,8 +3,8 @@
 //! Two releases read these bytes, so their encoding never changes.
 
 use crate::{
-    Digest, Domain, FillId, GroupId, Handover, Height, Millis, NetworkId, Rules, Signatures,
-    Verifier, codec,
+    Digest, Domain, FillId, GroupId, Handover, Height, Millis, NetworkId, RecordRef, Rules,
+    Signatures, Verifier, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,10 +61,21 @@ impl SignedExport {
     }
 }
 
-/// A group's first word to another under a new format.
+/// A group's first word to another under a new format. A long one comes in several parts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Upgraded {
     pub rules: Rules,
-    /// The undecided fills in which it has yet to take its stance toward the receiver.
+    /// The undecided fills of three or more groups for which it is Ready, and where it said so.
+    pub readies: Vec<(FillId, Digest, RecordRef)>,
+    /// Those in which it has yet to take its stance toward the receiver.
     pub stances_to_come: Vec<FillId>,
+    pub is_last: bool,
+}
+
+impl Upgraded {
+    /// The only part, if no fill is undecided.
+    pub fn empty() -> Upgraded {
+        let (readies, stances_to_come) = Default::default();
+        Upgraded { rules: Rules::NEWEST, readies, stances_to_come, is_last: true }
+    }
 }

@@ -379,9 +379,18 @@ class Ladder:
 
 
 @struct
+class EarlierReady:
+    fill: FillId
+    terms: Digest
+    record: Ref
+
+
+@struct
 class Upgraded:
     rules: U8
+    readies: tuple[EarlierReady, ...]
     stances_to_come: tuple[FillId, ...]
+    is_last: bool
 
 
 Message = (

@@ -13,12 +13,15 @@ use crate::{
     world::{Origin, World},
 };
 use harbourline_types::{
-    FillId, FillKind, FillStage, Filled, Gathered, Genesis, GroupId, Message, Reason, Rules, Step,
-    Terms, Trade, Upgraded, participants,
+    Digest, FillId, FillKind, FillStage, Filled, Gathered, Genesis, GroupId, Message, Reason,
+    RecordRef, Rules, Step, Terms, Trade, Upgraded, participants,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+/// The entries in one part of a notice, which keeps that under 256 KiB.
+const NOTICE_FILLS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Crossing {
@@ -54,18 +57,21 @@ impl Crossing {
         if !std::mem::take(&mut self.owes_notice) {
             return;
         }
-        let mut to_come = BTreeMap::<GroupId, Vec<FillId>>::new();
+        let mut notices =
+            BTreeMap::from_iter(self.awaited.iter().map(|to| (*to, Upgraded::empty())));
         for fill in self.fills.values() {
-            fill.repeat_ready(world);
-            for to in fill.owed_a_stance(world) {
-                to_come.entry(to).or_default().push(fill.fill);
+            let (ready, owed) = (fill.ready_in_wide(world), fill.owed_a_stance(world));
+            for to in fill.parties(world, None) {
+                let Some(notice) = notices.get_mut(&to) else { continue };
+                notice.readies.extend(ready);
+                notice.stances_to_come.extend(owed.contains(&to).then_some(fill.fill));
+                if notice.readies.len() + notice.stances_to_come.len() >= NOTICE_FILLS {
+                    let part = std::mem::replace(notice, Upgraded::empty());
+                    world.send(to, Message::Upgraded(Upgraded { is_last: false, ..part }.into()));
+                }
             }
         }
-        for &to in &self.awaited {
-            let stances_to_come = to_come.remove(&to).unwrap_or_default();
-            let notice = Upgraded { rules: Rules::NEWEST, stances_to_come };
-            world.send(to, Message::Upgraded(Box::new(notice)));
-        }
+        notices.into_iter().for_each(|(to, it)| _ = world.send(to, Message::Upgraded(it.into())));
     }
 
     /// Takes the next message of a stream, and gives it back if it belongs to this format's fills.
@@ -90,10 +96,24 @@ impl Crossing {
         None
     }
 
+    /// One from an earlier upgrade may still have been on its way, and its Readys count.
     fn hear_notice(&mut self, world: &mut impl World, from: GroupId, notice: Upgraded) {
-        if notice.rules == Rules::NEWEST && self.awaited.remove(&from) {
-            let known = notice.stances_to_come.into_iter().filter(|id| self.fills.contains_key(id));
-            self.promised.extend(known.map(|id| (id, from)));
+        if !self.awaited.contains(&from) {
+            return;
+        }
+        for (id, terms, record) in notice.readies {
+            let fill = self.fills.get_mut(&id).filter(|it| it.parties(world, None).contains(&from));
+            let first =
+                fill.and_then(|it| it.agreements.first_mut()).filter(|it| it.with.is_none());
+            first.into_iter().for_each(|it| it.note(from, Word::Ready(terms, record)));
+        }
+        if notice.rules != Rules::NEWEST {
+            return;
+        }
+        let known = notice.stances_to_come.into_iter().filter(|id| self.fills.contains_key(id));
+        self.promised.extend(known.map(|id| (id, from)));
+        if notice.is_last {
+            self.awaited.remove(&from);
             for id in Vec::from_iter(self.fills.keys().copied()) {
                 self.advance(world, id);
             }
@@ -158,15 +178,13 @@ impl CarriedFill {
         self.parties(world, None).len() > 2
     }
 
-    /// In a star only the home has heard it (F8).
-    fn repeat_ready(&self, world: &mut impl World) {
-        let first = self.agreements.first().filter(|it| it.with.is_none() && self.is_wide(world));
-        if let Some(&Word::Ready(terms, _)) = first.and_then(|it| it.word_of(world.me())) {
-            let me = world.me();
-            for to in self.parties(world, None).into_iter().filter(|group| *group != me) {
-                world.send(to, Message::Fill(self.fill, Step::Ready(terms)));
-            }
-        }
+    /// In a star only the home has heard it (F8). It is not sent as a step, which a group that has yet
+    /// to upgrade could count, and so end the agreement without telling anyone.
+    fn ready_in_wide(&self, world: &impl World) -> Option<(FillId, Digest, RecordRef)> {
+        let first =
+            self.agreements.first().filter(|it| it.with.is_none() && self.is_wide(world))?;
+        let &Word::Ready(terms, record) = first.word_of(world.me())? else { return None };
+        Some((self.fill, terms, record))
     }
 
     /// The groups toward which this one has yet to take its stance. A pair's follows the first
