@@ -32,6 +32,7 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
         match frame.take()? {
             Row::Offer(row) => parts.offers.push(offer(row)),
             Row::OfferAhead(row, ahead_ms) => parts.offers.push(Offer { ahead_ms, ..offer(*row) }),
+            row @ Row::Horizon(_) => rest.push(row),
             row => rest.extend(parts.accounts.import(row).and_then(|it| parts.actions.import(it))),
         }
     }
@@ -53,6 +54,7 @@ impl Exchange {
             Row::Salt(salt) => self.salts.0 = Some(salt),
             Row::Clock { group, time } => self.cx.clocks.import(group, time),
             Row::ClocksSince(_) => {}
+            Row::Horizon(_) => _ = self.actions.import(row),
             Row::Feed { .. } | Row::Lead { .. } | Row::NamedUntil { .. } => self.feeds.import(row),
             Row::Lineage(_) | Row::Election(_) | Row::Disclosure(..) => {
                 self.members.import(self.cx.group, row)?

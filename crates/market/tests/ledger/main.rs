@@ -38,4 +38,5 @@ mod switches;
 mod tape;
 mod times;
 mod traces;
+mod upgrades;
 mod waiting;

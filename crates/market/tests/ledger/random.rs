@@ -128,7 +128,7 @@ impl Run {
     }
 }
 
-fn run(seed: u64) -> Script {
+fn start(seed: u64) -> (Run, u16) {
     let conditions = Conditions {
         commit_ms: 1 + seed % 3 * 7,
         idle_ms: 1,
@@ -141,7 +141,11 @@ fn run(seed: u64) -> Script {
     };
     let groups = [2, 3, 4, 7, 3, 4, 5][seed as usize % 7];
     let s = Script::with(groups, TRADERS as u32, conditions, seed);
-    let mut run = Run { s, orders: Vec::new(), sent: Vec::new() };
+    (Run { s, orders: Vec::new(), sent: Vec::new() }, groups)
+}
+
+fn run(seed: u64) -> Script {
+    let (mut run, groups) = start(seed);
     for step in 0..400 {
         if step == 200 && seed.is_multiple_of(2) {
             let group = GroupId(run.s.rng.random_range(0..groups.min(3)));
@@ -166,6 +170,52 @@ fn run(seed: u64) -> Script {
 #[test]
 fn every_promise_holds_in_random_runs() {
     for_each_seed("0..14", |seed| drop(run(seed)));
+}
+
+/// Each group upgrades at a time of its own, while some are cut off with fills open. Gives how many
+/// undecided fills were carried over.
+fn run_with_an_upgrade(seed: u64) -> u64 {
+    let (mut run, groups) = start(seed);
+    for step in 0..500 {
+        if step == 150 {
+            let latest = [1, 300, 6_000][run.s.rng.random_range(0..3)];
+            for group in (0..groups).map(GroupId) {
+                let time = run.s.now + 200 + run.s.rng.random_range(0..latest);
+                run.s.stage(group, &[0, 1, 3], Some(time));
+            }
+        } else if (140..220).contains(&step) && run.s.rng.random_bool(0.04) {
+            let [one, other] = [(); 2].map(|()| GroupId(run.s.rng.random_range(0..groups.min(4))));
+            _ = if one == other {
+                run.s.cut.insert(one)
+            } else {
+                run.s.apart.insert((one.min(other), one.max(other)))
+            };
+        } else if step == 250 + seed % 3 * 100 {
+            (run.s.cut, run.s.apart) = Default::default();
+        }
+        run.step();
+        let pause = run.s.rng.random_range(0..if step < 220 { 8 } else { 150 });
+        run.s.run_for(pause);
+    }
+    run.s.finish();
+    assert!(run.s.groups.iter().all(|group| group.upgraded_at.is_some()));
+    for id in run.sent.iter().filter(|id| !run.s.answers.contains_key(id)) {
+        let fate = run.s.groups[id.group.index()].exchange.fate(id);
+        assert!(matches!(fate, Fate::Never | Fate::NotYet), "{id} has no answer, and is {fate:?}");
+    }
+    run.check_markets();
+    run.check_offers();
+    run.check_escrow();
+    run.s.groups.iter().map(|group| group.carried).sum()
+}
+
+#[test]
+fn every_promise_holds_across_an_upgrade() {
+    assert!(
+        run_with_an_upgrade(1_000) + run_with_an_upgrade(1_001) > 0,
+        "no fill was carried over"
+    );
+    for_each_seed("0..14", |seed| _ = run_with_an_upgrade(seed));
 }
 
 #[test]

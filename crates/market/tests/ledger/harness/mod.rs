@@ -1,6 +1,7 @@
 //! Runs each group as one ledger, on a made-up clock and a seeded network.
 
 mod player;
+mod upgrades;
 
 use harbourline_market::Exchange;
 use harbourline_market::rows::{self, Row};
@@ -70,6 +71,9 @@ pub struct Group {
     /// The processor time that each commit took to apply.
     pub applied: Vec<Duration>,
     pub actions: u64,
+    /// Its last height before it upgraded, and how many fills were then undecided.
+    pub upgraded_at: Option<Height>,
+    pub carried: u64,
 }
 
 pub struct Net {
@@ -111,6 +115,8 @@ impl Net {
             let inbox = Vec::new();
             Group {
                 ahead: 0,
+                upgraded_at: None,
+                carried: 0,
                 room: Room::STANDARD,
                 origin,
                 exchange,
@@ -198,8 +204,10 @@ impl Net {
 
     fn commit(&mut self, id: GroupId) {
         let restore = self.rng.random_bool(self.conditions.restores);
+        self.drop_later_formats(id);
         let group = &mut self.groups[id.index()];
-        let records = group.apply(self.now + group.ahead);
+        let mut records = group.apply(self.now + group.ahead);
+        group.blank_repeated_rules(&mut records);
         group.exchange.waiting_claims().for_each(|fill| *self.waits.entry(fill).or_default() += 1);
         if restore {
             group.renew_twin();
@@ -209,6 +217,7 @@ impl Net {
             self.deliver(id, &records);
             self.observe(id, records);
         }
+        self.groups[id.index()].upgrade_if_ended();
     }
 
     /// Signs a commit, and sends each other group its messages.

@@ -1,0 +1,50 @@
+//! Upgrades a group to the format that it has, which stands for the next.
+
+use super::{Group, Net};
+use harbourline_market::Exchange;
+use harbourline_types::*;
+
+impl Net {
+    /// Has the members in `seats` stage an upgrade for `time`.
+    pub fn stage(&mut self, group: GroupId, seats: &[u8], time: Option<Millis>) {
+        for seat in seats {
+            let word = Input::Membership(Membership::Upgrade(time));
+            self.order_block(group, Seat(*seat), vec![word]);
+        }
+    }
+
+    /// Drops what the group could not read yet. What an earlier format said may still come, by a liar.
+    pub(super) fn drop_later_formats(&mut self, id: GroupId) {
+        let upgraded_at = Vec::from_iter(self.groups.iter().map(|group| group.upgraded_at));
+        let is_later = |it: &Header| upgraded_at[it.group.index()].is_some_and(|at| it.height > at);
+        if upgraded_at[id.index()].is_none() {
+            let inbox = &mut self.groups[id.index()].inbox;
+            inbox.retain(|(_, it)| !matches!(it, Input::Stream(it) if is_later(&it.header.header)));
+        }
+    }
+}
+
+impl Group {
+    /// Goes on from its own rows, once its ledger has ended. They must come out again as they went in.
+    pub(super) fn upgrade_if_ended(&mut self) {
+        if self.exchange.upgrade().has_ended() {
+            let (chunks, counts) = (Vec::from_iter(self.exchange.export()), self.exchange.counts());
+            let rows = Vec::from_iter(self.exchange.rows_to_export());
+            self.exchange = Exchange::restore(&self.origin, &chunks).expect("rows can be imported");
+            self.exchange.set_room(self.room);
+            self.exchange.assert_sound();
+            assert_eq!(self.exchange.counts(), counts);
+            let again = Vec::from_iter(self.exchange.rows_to_export());
+            assert_eq!(rows.iter().zip(&again).find(|(one, other)| one != other), None);
+            assert_eq!(rows.len(), again.len());
+            (self.twin, self.upgraded_at, self.carried) =
+                (None, Some(self.height), counts.open_fills);
+        }
+    }
+
+    /// The auditor takes no rules twice, so this blanks the record that names them again.
+    pub(super) fn blank_repeated_rules(&self, records: &mut [Record]) {
+        let named = records.iter_mut().filter(|it| matches!(it, Record::Rules(_)));
+        named.filter(|_| self.upgraded_at.is_some()).for_each(|it| *it = Record::Gone(Vec::new()));
+    }
+}

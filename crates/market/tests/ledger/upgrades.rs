@@ -1,0 +1,139 @@
+//! A ledger ends at the time that three members stage, and the next goes on from its rows (V).
+
+use crate::script::*;
+use harbourline_market::UpgradePhase;
+use harbourline_types::*;
+
+const THREE: &[u8] = &[0, 1, 2];
+
+fn upgrade_all(s: &mut Script) {
+    for group in s.genesis.groups() {
+        s.stage(group, THREE, Some(AT_ONCE));
+    }
+    await_upgrades(s);
+}
+
+fn await_upgrades(s: &mut Script) {
+    let deadline = s.now + 10_000;
+    while s.groups.iter().any(|group| group.upgraded_at.is_none()) {
+        assert!(s.now < deadline, "a group has not upgraded");
+        s.run_for(1);
+    }
+}
+
+fn is_trading(s: &Script, group: GroupId) -> bool {
+    let group = &s.groups[group.index()];
+    group.exchange.upgrade().phase == UpgradePhase::Trading && group.upgraded_at.is_none()
+}
+
+#[test]
+fn it_takes_three_members_and_one_time_and_any_may_withdraw_before() {
+    let mut s = Script::new(2, 2);
+    let time = s.now + 500;
+    // A liar says it again and again, and names other times.
+    s.stage(BASE, &[3, 3, 3], Some(AT_ONCE));
+    s.stage(BASE, &[0], Some(time));
+    s.stage(BASE, &[1], Some(time + 1));
+    s.stage(QUOTE, THREE, Some(time));
+    s.run_for(100);
+    s.stage(QUOTE, &[2], None);
+    s.run_for(1_000);
+    assert!(is_trading(&s, BASE) && is_trading(&s, QUOTE));
+
+    let time = s.now + 500;
+    s.stage(QUOTE, THREE, Some(time));
+    s.run_for(499);
+    assert!(is_trading(&s, QUOTE));
+    s.run_for(2);
+    assert!(!is_trading(&s, QUOTE));
+    s.stage(QUOTE, THREE, None);
+    s.run_for(1_100);
+    assert!(s.groups[QUOTE.index()].upgraded_at.is_some(), "no group holds up another");
+}
+
+#[test]
+fn a_drain_refuses_fills_and_serves_cancels() {
+    let mut s = Script::new(2, 2);
+    let [_, cancelled] = [100, 101].map(|price| s.rest(0, sell(price, 1)));
+    s.stage(BASE, THREE, Some(AT_ONCE));
+    s.run_for(5);
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    assert_eq!(s.outcome(ioc), Err(Reason::GroupUnreachable));
+    let cancel = s.cancel(0, cancelled);
+    assert!(matches!(s.answer(cancel), Record::Closed(_)));
+    upgrade_all(&mut s);
+    let ioc = s.place(1, buy(101, 2), Ioc);
+    assert_eq!(s.outcome(ioc), Ok(1));
+    s.finish();
+}
+
+#[test]
+fn offers_keep_their_places_and_a_cross_from_the_drain_trades_after_it() {
+    let mut s = Script::new(2, 4);
+    // The first to rest has the highest place in the table, which is not its place in the book.
+    let gone = s.rest(3, sell(100, 1));
+    let first = s.rest(0, sell(100, 1));
+    s.cancel(3, gone);
+    s.run_for(40);
+    s.rest(1, sell(100, 1));
+    [BASE, QUOTE].into_iter().for_each(|group| s.stage(group, THREE, Some(AT_ONCE)));
+    s.rest(2, buy(100, 1));
+    assert_eq!(s.trades, 0);
+    await_upgrades(&mut s);
+    s.finish();
+    assert!(matches!(s.settled(BASE)[..], [only] if only.maker().order == first));
+}
+
+/// The home is cut off after its claim has left, so only the maker's group hears of the fill.
+fn cut_off_with_a_claim_out(groups: u16) -> (Script, ActionId) {
+    let mut s = Script::new(groups, 2);
+    s.conditions.repeats = 0.0;
+    s.rest(0, sell(100, 2));
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    s.run_for(7);
+    s.cut.insert(QUOTE);
+    s.run_for(10);
+    (s, ioc)
+}
+
+#[test]
+fn the_panel_stays_for_a_fill_whose_home_is_cut_off_and_the_home_settles_it_later() {
+    let (mut s, ioc) = cut_off_with_a_claim_out(5);
+    upgrade_all(&mut s);
+    assert_eq!([BASE, QUOTE].map(|it| s.groups[it.index()].carried), [0, 1]);
+    assert_eq!(s.settled(BASE).len(), 1);
+    s.run_for(3_000);
+    assert!(matches!(
+        s.groups[QUOTE.index()].exchange.fate(&ioc),
+        Fate::Pending { in_doubt: true }
+    ));
+    s.finish();
+    assert_eq!((s.outcome(ioc), s.settled(QUOTE)), (Ok(1), s.settled(BASE)));
+}
+
+#[test]
+fn a_fill_that_no_panel_could_end_is_aborted_after_the_upgrade_and_a_stop_waits_for_it() {
+    let (mut s, ioc) = cut_off_with_a_claim_out(2);
+    s.run_for(100);
+    let stop = s.act(0, BASE, Action::CancelAll { market: None });
+    upgrade_all(&mut s);
+    assert_eq!([BASE, QUOTE].map(|it| s.groups[it.index()].carried), [1, 1]);
+    assert!(!s.answers.contains_key(&stop));
+    s.finish();
+    assert_eq!((s.outcome(ioc), s.outcome(stop)), (Err(Reason::FillAborted), Ok(0)));
+    assert_eq!([s.holds(0, BASE), s.holds(1, QUOTE)], [(0, 0); 2]);
+}
+
+#[test]
+fn an_order_that_was_signed_before_a_stop_does_not_run_after_the_upgrade() {
+    let mut s = Script::new(2, 2);
+    s.rest(0, sell(100, 1));
+    let early = s.request(0, BASE, vec![Action::Place(Order::new(sell(101, 1), Gtc))]);
+    let stop = s.act(0, BASE, Action::CancelAll { market: None });
+    s.answer(stop);
+    upgrade_all(&mut s);
+    let early = s.submit(0, &early);
+    assert!(s.outcome(early).is_err());
+    s.finish();
+    assert_eq!(s.holds(0, BASE), (0, 0));
+}
