@@ -9,6 +9,7 @@ mod privacy;
 mod released;
 mod repeating;
 mod sickness;
+mod upgrading;
 
 use serde_json::{Value, json};
 use std::fs::{self, File};

@@ -16,9 +16,14 @@ struct Stored {
 
 /// Puts `harbourline-format-4` beside the programs under test. Only the first call takes long.
 pub fn build_previous() -> PathBuf {
+    build("build-previous")
+}
+
+/// Runs a script that builds a program as those under test were built, and gives that program.
+pub fn build(script: &str) -> PathBuf {
     let (out, root) = (Path::new(BINARY).parent().unwrap(), env!("CARGO_MANIFEST_DIR"));
     let profile = out.file_name().unwrap().to_str().unwrap().replace("debug", "dev");
-    let mut script = Command::new(format!("{root}/../../scripts/build-previous"));
+    let mut script = Command::new(format!("{root}/../../scripts/{script}"));
     script.env("PROFILE", profile).env("CARGO_TARGET_DIR", out.parent().unwrap());
     let output = script.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

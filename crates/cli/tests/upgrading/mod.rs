@@ -1,0 +1,156 @@
+//! A network upgrades itself at a staged time, under load and through faults (V). Each story runs
+//! from the last format to this one, and from this one to a test build of the next.
+
+mod load;
+mod rig;
+
+use crate::*;
+use harbourline_node::admin::{Fault, Filter};
+use harbourline_types::PeerId;
+use load::Load;
+use rig::{Programs, Rig, everyone, members, run};
+
+#[test]
+fn this_format_takes_over_with_members_away_and_a_group_cut_off() {
+    upgrade_with_members_away(Rig::start(Programs::from_the_last_format(), 17601));
+}
+
+#[test]
+fn the_next_format_takes_over_with_members_away_and_a_group_cut_off() {
+    upgrade_with_members_away(Rig::start(Programs::to_the_next_format(), 17602));
+}
+
+#[test]
+fn this_format_takes_over_through_a_power_cut_at_each_step() {
+    upgrade_through_power_cuts(Rig::start(Programs::from_the_last_format(), 17603));
+}
+
+#[test]
+fn the_next_format_takes_over_through_a_power_cut_at_each_step() {
+    upgrade_through_power_cuts(Rig::start(Programs::to_the_next_format(), 17604));
+}
+
+fn upgrade_with_members_away(mut rig: Rig) {
+    let load = Load::start(&rig);
+    two_members_are_too_few_and_status_says_so(&rig, &load);
+    let [down, unstaged, wiped] = ["BTC-1", "EUR-2", "WITNESS-0"].map(String::from);
+    rig.kill(std::slice::from_ref(&down));
+    load.await_fills();
+
+    // GOLD's claims still go out, so the panel settles fills of which GOLD hears nothing.
+    let others = (0..16).filter(|peer| peer / 4 != 2).map(PeerId).collect();
+    rig.inject(&members("GOLD"), Fault::Filter(Filter { deaf_to: others, ..Filter::default() }));
+    let staged = Vec::from_iter(everyone().into_iter().filter(|name| *name != unstaged));
+    rig.stage(&staged, 2);
+    eventually("GOLD to drain with fills in doubt", || {
+        let status = rig.status("GOLD-0")?;
+        (status["upgrade"]["phase"] == "draining" && status["in_doubt"] != 0).then_some(())
+    });
+    let (code, log) = rig.network.await_end(&unstaged);
+    assert!(code == Some(1) && log.contains("no program is staged here"), "{log}");
+    rig.await_ready(&rig.programs.new, [3, 3, 4, 4]);
+    load.await_fills();
+
+    rig.start_old(&down);
+    rig.start_with(&rig.programs.new.clone(), &unstaged);
+    rig.kill(std::slice::from_ref(&wiped));
+    fs::remove_dir_all(rig.data(&wiped)).unwrap();
+    rig.start_with(&rig.programs.new.clone(), &wiped);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    let trades = load.finish(&rig);
+    rig.stop_and_audit(trades);
+}
+
+fn two_members_are_too_few_and_status_says_so(rig: &Rig, load: &Load) {
+    rig.stage(&members("BTC")[..2], 0);
+    rig.stage(&members("BTC")[2..3], 1);
+    let line = eventually("status to show what is staged", || {
+        let text = run(&rig.programs.old, rig.root(), "status").ok()?;
+        let line = text.lines().find(|line| line.starts_with("BTC: format"))?;
+        (line.matches(" for 2").count() == 2 && line.contains("waits for 1 more"))
+            .then(|| line.to_owned())
+    });
+    assert!(line.contains("; nothing by BTC/"), "{line}");
+    load.await_fills();
+    for name in members("BTC") {
+        rig.old(&format!("member upgrade --withdraw --config {name}/node.toml"));
+    }
+    eventually("the words to be withdrawn", || {
+        (rig.status("BTC-0")?["upgrade"]["staged"] == json!([null, null, null, null])).then_some(())
+    });
+}
+
+/// Looks far more often than [`eventually`], since a step takes only milliseconds.
+fn as_soon_as(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "timed out waiting for {what}");
+        std::thread::sleep(Duration::from_micros(200));
+    }
+}
+
+fn upgrade_through_power_cuts(mut rig: Rig) {
+    let load = Load::start(&rig);
+    let [btc, eur, gold, witness] = rig::ASSETS.map(members);
+    let cut = |rig: &mut Rig, names: &[String]| {
+        rig.kill(names);
+        names.iter().for_each(|name| rig.start_old(name));
+    };
+    File::create(rig.network.path("hold")).unwrap();
+    rig.stage(&everyone(), 3);
+    cut(&mut rig, &witness);
+    eventually("GOLD to drain", || {
+        Some(())
+            .filter(|()| rig.status("GOLD-0").is_none_or(|it| it["upgrade"]["phase"] != "trading"))
+    });
+    cut(&mut rig, &gold);
+    as_soon_as("BTC to write rows", || btc.iter().any(|it| rig.file(it, "checkpoints").exists()));
+    cut(&mut rig, &btc);
+
+    // Only one member of EUR had its signatures on disk, and another stays down.
+    as_soon_as("EUR to sign", || eur.iter().all(|it| rig.file(it, "signed").exists()));
+    rig.kill(&eur);
+    eur[1..].iter().for_each(|name| fs::remove_file(rig.file(name, "signed")).unwrap());
+    eur[..3].iter().for_each(|name| rig.start_old(name));
+    as_soon_as("GOLD to sign", || gold.iter().any(|it| rig.file(it, "signed").exists()));
+    cut(&mut rig, &gold);
+
+    fs::remove_file(rig.network.path("hold")).unwrap();
+    as_soon_as("BTC to set its log aside", || btc.iter().any(|it| rig.file(it, "before").exists()));
+    cut(&mut rig, &btc);
+    as_soon_as("GOLD to be labelled anew", || gold.iter().any(|it| rig.has_upgraded(it)));
+    cut(&mut rig, &gold);
+    rig.await_ready(&rig.programs.new, [4, 3, 4, 4]);
+    load.await_fills();
+
+    rig.start_old(&eur[3]);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    cut(&mut rig, &everyone());
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    let trades = load.finish(&rig);
+    rig.stop_and_audit(trades);
+}
+
+#[test]
+fn only_a_program_of_the_next_format_can_be_staged() {
+    let mut network = Network::found(17605);
+    let stage = |network: &Network, program: &str, time: &str| {
+        let arguments = format!("--program {program} --at {time} --config BTC-0/node.toml");
+        network.run(&format!("member upgrade {arguments}")).unwrap_err()
+    };
+    let time = "2030-01-31T02:00:00Z";
+    assert!(stage(&network, BINARY, time).contains("no peer has run on"));
+    network.start("BTC-0", "true");
+    eventually("the peer to start", || network.run("status --local --config BTC-0/node.toml").ok());
+    for (program, time, words) in [
+        (BINARY, time, "is of format 5, and this peer's format 5 can upgrade only to 6"),
+        ("/bin/true", time, "not a Harbourline program"),
+        ("genesis.json", time, "genesis.json"),
+        ("absent", time, "No such file"),
+        (BINARY, "2030-01-31T02:00:00", "offset"),
+    ] {
+        let error = stage(&network, program, time);
+        assert!(error.contains(words), "{error}");
+    }
+    assert_eq!(network.path("BTC-0/data/upgrade/6").read_dir().unwrap().count(), 0);
+}
