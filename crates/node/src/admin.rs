@@ -115,6 +115,11 @@ pub fn status(data_dir: &Path) -> Result<Status> {
     call(data_dir, &Call::Status)
 }
 
+/// The same as it comes, from a peer of any format.
+pub fn status_as_json(data_dir: &Path) -> Result<serde_json::Value> {
+    call(data_dir, &Call::Status)
+}
+
 /// When sampled orders passed that peer, in microseconds since 1970. Only a test network has any.
 pub fn sightings(data_dir: &Path) -> Result<Vec<Sighting>> {
     call(data_dir, &Call::Sightings)

@@ -134,10 +134,6 @@ impl Driver {
         Ok(())
     }
 
-    pub fn do_without_other_clocks(&mut self) {
-        self.peer.do_without_other_clocks();
-    }
-
     /// Gives the group's signed export, if that is why it has stopped.
     pub fn run(mut self) -> Result<Option<Vec<u8>>> {
         let served = self.serve();

@@ -117,9 +117,6 @@ impl Node {
         );
         let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie)?;
         memory::settle();
-        if onward.is_wanted_at_once() {
-            driver.do_without_other_clocks();
-        }
         onward.watch(driver.handle())?;
         for fault in args.fault {
             driver.inject(fault).context("--fault")?;

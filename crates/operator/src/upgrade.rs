@@ -1,13 +1,16 @@
 //! `harbourline member upgrade`: stages the next program, and the time to switch to it (V1).
 
 use anyhow::{Context, Result, ensure};
-use harbourline_node::Config;
+use harbourline_node::{Config, admin};
 use harbourline_store::{Upgrade, format_of};
 use harbourline_types::{AT_ONCE, Millis, Rules};
 use jiff::Timestamp;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+
+/// Of this format, only `harbourline-format-4` reads what is staged.
+const FIRST_TO_STAGE: Rules = Rules(4);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,6 +34,14 @@ pub fn run(args: Args) -> Result<String> {
     let found = found.with_context(|| format!("no peer has run on {}", data.display()))?;
     let upgrade = Upgrade::after(&data, found);
     let next = upgrade.format();
+    ensure!(
+        found >= FIRST_TO_STAGE
+            && admin::status_as_json(&data)
+                .ok()
+                .is_none_or(|it| it["peer"].get("upgrade").is_some()),
+        "this peer's program cannot switch by itself; run the peer as `harbourline-format-4 node` \
+         first, or stop all peers and start them with the new program"
+    );
     ensure!(!upgrade.is_signed(), "the group has already upgraded to format {next}");
     let (Some(program), Some(at)) = (args.program, args.at) else {
         upgrade.withdraw()?;

@@ -91,7 +91,7 @@ impl Peer {
         let words = words.chain(members.calls_roll().then_some(Membership::Present));
         let own = Some(&self.duties.disclosure).filter(|own| *own != members.disclosures().of(by));
         let words = words.chain(own.cloned().map(Membership::Disclosure));
-        let (upgrade, staged) = (ledger.upgrade(), self.upgrader.staged);
+        let (upgrade, staged) = (ledger.upgrade(), self.time_to_upgrade());
         let is_news = upgrade.is_trading() && upgrade.staged[by.index()] != staged;
         let words = words.chain(is_news.then_some(Membership::Upgrade(staged)));
         let approval = members.to_approve(by).map(|replacement| {

@@ -8,7 +8,8 @@ use harbourline_market::{Upgrade, UpgradePhase};
 use harbourline_replica::Phase;
 use harbourline_types::io::{DiskOp, Effect};
 use harbourline_types::{
-    Bytes, Digest, Export, Micros, Millis, QUORUM, Rules, SEATS, Seat, Signature, SignedExport,
+    AT_ONCE, Bytes, Digest, Export, Micros, Millis, QUORUM, Rules, SEATS, Seat, Signature,
+    SignedExport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +41,7 @@ struct Signing {
 #[derive(Default)]
 pub struct Upgrader {
     /// The time that its operator has staged.
-    pub staged: Option<Millis>,
+    staged: Option<Millis>,
     progress: Progress,
     /// Each mate's latest signature, until it is checked.
     heard: [Option<Signature>; SEATS],
@@ -98,9 +99,10 @@ impl Peer {
         self.duties.look_again();
     }
 
-    /// Lets a group that is the last on its wire finish this format without the true time (V6).
-    pub fn do_without_other_clocks(&mut self) {
-        self.member.replica.let_time_be_held_back();
+    /// The time that it gives the group. One that is held back might never reach the staged time (V6).
+    pub(crate) fn time_to_upgrade(&self) -> Option<Millis> {
+        let is_held_back = self.member.replica.is_time_held_back();
+        self.upgrader.staged.map(|time| if is_held_back { AT_ONCE } else { time })
     }
 
     /// Whether it is writing rows, which would spare it fetching them.
@@ -121,6 +123,9 @@ impl Peer {
     }
 
     pub(crate) fn tend_upgrade(&mut self) {
+        if self.upgrader.staged.is_some_and(|time| time <= self.cx.now.wall) {
+            self.member.replica.let_time_be_held_back();
+        }
         match self.upgrader.progress {
             Progress::Idle => self.export_if_ended(),
             Progress::Signing(_) => self.gather_signatures(),

@@ -2,6 +2,7 @@
 //! `make` says what happened in each.
 
 use crate::*;
+use harbourline_store::format_of;
 use std::net::UdpSocket;
 use std::path::Path;
 
@@ -31,7 +32,7 @@ pub fn build(script: &str) -> PathBuf {
 }
 
 impl Stored {
-    fn start(commit: &str, port: u16) -> Stored {
+    fn unpack(commit: &str, port: u16) -> Stored {
         build_previous();
         let turn = eventually("another run to end", || UdpSocket::bind(("127.0.0.1", port)).ok());
         let root = tempfile::tempdir().unwrap();
@@ -41,14 +42,41 @@ impl Stored {
         let entries = fs::read_dir(&root).unwrap().map(Result::unwrap);
         let peers = entries.filter(|entry| entry.path().join("node.toml").exists());
         let peers: Vec<_> = peers.map(|entry| entry.file_name().into_string().unwrap()).collect();
+        let network = Network { running: Vec::new(), root, port };
+        Stored { network, peers, has_tape: false, _turn: turn }
+    }
 
-        let mut network = Network { running: Vec::new(), root, port };
-        peers.iter().for_each(|name| network.start(name, "true"));
+    fn start(commit: &str, port: u16) -> Stored {
+        let mut stored = Stored::unpack(commit, port);
+        stored.launch("");
+        stored.await_all();
+        stored
+    }
+
+    /// Starts the peers whose names start so.
+    fn launch(&mut self, prefix: &str) {
+        let names = self.peers.iter().filter(|name| name.starts_with(prefix));
+        names.for_each(|name| self.network.start(name, "true"));
+    }
+
+    fn await_all(&self) {
         eventually("every member to be ready", || {
-            let groups: Value = serde_json::from_str(&network.run("status --json").ok()?).ok()?;
+            let groups: Value =
+                serde_json::from_str(&self.network.run("status --json").ok()?).ok()?;
             groups.as_array()?.iter().all(|group| group["ready"] == 4).then_some(())
         });
-        Stored { network, peers, has_tape: false, _turn: turn }
+    }
+
+    fn await_format(&self, prefix: &str, format: u8) {
+        for name in self.peers.iter().filter(|name| name.starts_with(prefix)) {
+            let data = self.network.path(name).join("data");
+            eventually("a member to upgrade", || format_of(&data).filter(|it| it.0 >= format));
+        }
+    }
+
+    fn crash(&mut self) {
+        self.network.running.iter_mut().for_each(|(_, child)| child.kill().unwrap());
+        self.network.running.drain(..).for_each(|(_, mut child)| drop(child.wait()));
     }
 
     fn ok(&self, arguments: &str) -> String {
@@ -159,6 +187,55 @@ fn what_dd38be1_stored_opens_whole_and_trading_goes_on() {
 #[test]
 fn what_format_4_stored_opens_whole_and_trading_goes_on() {
     trade_on_with_three_assets(Stored { has_tape: true, ..Stored::start("1993558", 17410) });
+}
+
+#[test]
+fn what_e491091_stored_opens_whole_through_crashes_and_trading_goes_on() {
+    let mut stored = Stored { has_tape: true, ..Stored::unpack("e491091", 17606) };
+    stored.launch("");
+    eventually("a drain", || {
+        let status = stored.network.run("status --local --config EUR-0/node.toml").ok()?;
+        (status.contains("\"draining\"") || status.contains("\"disk\": 5")).then_some(())
+    });
+    for _ in 0..2 {
+        stored.crash();
+        stored.launch("");
+        stored.await_format("", 5);
+    }
+    stored.await_all();
+    trade_on_with_three_assets(stored);
+}
+
+/// BTC finds no other clock on its wire, and is Ready for a fill that EUR's members may have answered.
+#[test]
+fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill() {
+    let mut stored = Stored::unpack("b46d470", 17407);
+    for asset in ["EUR", "GOLD"] {
+        stored.launch(asset);
+    }
+    ["EUR", "GOLD"].into_iter().for_each(|asset| stored.await_format(asset, 5));
+    stored.launch("BTC");
+    stored.await_all();
+    trade_on_with_three_assets(stored);
+}
+
+#[test]
+fn without_the_previous_program_a_node_changes_nothing_and_says_what_to_run() {
+    let stored = Stored::unpack("e491091", 17607);
+    let alone = tempfile::tempdir_in(Path::new(NODE).parent().unwrap()).unwrap();
+    fs::hard_link(NODE, alone.path().join("harbourline-node")).unwrap();
+    let output_of =
+        |command: &mut Command| command.current_dir(&stored.network.root).output().unwrap();
+    let files = || output_of(Command::new("find").args([".", "-printf", "%p %s %T@ %C@\n"])).stdout;
+    let before = files();
+    let mut node = Command::new(alone.path().join("harbourline-node"));
+    let refusal = output_of(node.args(["--config", "BTC-0/node.toml"]));
+    let text = String::from_utf8(refusal.stderr).unwrap();
+    assert!(
+        text.contains("harbourline-format-4") && text.contains("scripts/build-previous"),
+        "{text}"
+    );
+    assert!(refusal.status.code() == Some(1) && files() == before);
 }
 
 fn trade_on_with_three_assets(stored: Stored) {

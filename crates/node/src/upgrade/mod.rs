@@ -28,7 +28,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(4);
 pub struct Onward {
     files: Upgrade,
     args: Args,
-    /// Set if a later program has started this one, so that the upgrade is wanted at once.
+    /// Set if a later program has started this one, which stages it at once if no time is staged.
     caller: Option<PathBuf>,
 }
 
@@ -49,10 +49,6 @@ impl Onward {
             run_previous(onward.all_args(), config, found)?;
         }
         Ok(onward)
-    }
-
-    pub fn is_wanted_at_once(&self) -> bool {
-        self.caller.is_some()
     }
 
     fn all_args(&self) -> Args {
@@ -88,7 +84,7 @@ impl Onward {
         let onward = self.clone();
         let (mut told, mut gap, mut asked_at) = (None, FIRST_GAP, Instant::now());
         let mut look = move || {
-            let time = onward.caller.as_ref().map(|_| AT_ONCE).or_else(|| onward.files.time());
+            let time = onward.files.time().or(onward.caller.as_ref().map(|_| AT_ONCE));
             if std::mem::replace(&mut told, time) != time {
                 handle.send(Message::Stage(time));
             }

@@ -94,7 +94,9 @@ pub fn run(args: Args) -> Result<()> {
         None => Config::new(args.genesis, "", ""),
     };
     if args.local {
-        return files::print(&serde_json::to_string_pretty(&admin::status(&config.data_dir)?)?);
+        return files::print(&serde_json::to_string_pretty(&admin::status_as_json(
+            &config.data_dir,
+        )?)?);
     }
     let (mut network, timeout) =
         (Network::load(&config)?, Duration::from_millis(args.timeout_ms.into()));

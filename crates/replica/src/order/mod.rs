@@ -266,7 +266,8 @@ impl Order {
 
     /// The time that it tells the other members, once its own clock has been judged.
     pub fn confirmed_time(&self, now: Micros) -> Option<Millis> {
-        self.clock.wall.is_judged().then(|| self.clock.wall.smoothed(now))
+        (self.clock.wall.is_judged() && !self.is_time_held_back())
+            .then(|| self.clock.wall.smoothed(now))
     }
 
     pub fn let_time_be_held_back(&mut self) {

@@ -61,9 +61,9 @@ pub struct WallClock {
     ask_at: Micros,
     times_asked: usize,
     start: Start,
-    /// Set while the group only finishes an old format, whose other groups may be gone (V6).
+    /// Set once the time for an upgrade has passed, so that the other groups may be gone (V6).
     pub may_hold_back: bool,
-    /// Whether it has gone on from group time, since no clock bore its own out.
+    /// Whether it goes on from group time, since no clock has borne its own out.
     pub is_held_back: bool,
 }
 
@@ -151,7 +151,6 @@ impl WallClock {
             Some(lead) => {
                 tracing::warn!("this machine's clock is far ahead of other peers', and is ignored");
                 (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
-                self.is_held_back = self.may_hold_back;
                 Start::Judged
             }
             None if group_time == 0 => Start::Judged,
@@ -232,7 +231,7 @@ impl WallClock {
                 && (!needs_leap(shown) || self.is_borne_out(shown))
         {
             (self.believed, self.doubted_since) = (shown, None);
-            self.highest = self.highest.max(shown);
+            (self.highest, self.is_held_back) = (self.highest.max(shown), false);
         }
 
         let lead = if needs_leap(self.believed) { self.believed } else { self.believed.min(reach) };
