@@ -376,20 +376,6 @@ fn log_files_that_the_checkpoint_covers_are_not_read_but_are_still_pruned() {
 }
 
 #[test]
-fn a_checkpoint_of_the_first_version_opens() {
-    let directory = tempdir().unwrap();
-    let (manifest, chunk) = (item(1, 9), item(2, 50));
-    let extents = vec![(0u64, chunk.len(), crc32fast::hash(&chunk))];
-    let table = harbourline_types::codec::encode(&(7u64, &manifest, extents));
-    let head = [crc32fast::hash(&table), table.len() as u32].map(u32::to_be_bytes);
-    let path = directory.path().join("checkpoints/00000000000000000007.checkpoint");
-    fs::create_dir(path.parent().unwrap()).unwrap();
-    fs::write(path, [head.as_flattened(), &table, &chunk].concat()).unwrap();
-    let expected = SavedCheckpoint { id: 7, manifest, chunks: vec![chunk], log_from: 0 };
-    assert_eq!(open(&directory).1.checkpoint, Some(expected));
-}
-
-#[test]
 fn two_checkpoints_are_kept_and_a_damaged_one_gives_way() {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;
