@@ -33,7 +33,7 @@ pub struct Hold {
     pub is_of_offers: bool,
     /// Whether it goes on from a claim that was cut short (C11).
     pub goes_on: bool,
-    /// Whether the line of the market's home waits for it (M7).
+    /// Whether its home's line insists on waiting for it (M7).
     pub is_awaited: bool,
     /// The rank of the best price that its end may give back to the other half (M6).
     pub gives_back: Option<u64>,

@@ -20,6 +20,8 @@ pub enum Wait {
     Match,
     /// The end of a better offer's claim on arrival (M7).
     Arrival,
+    /// The same for a replacement, or its placing (M7).
+    Replacement,
 }
 
 /// How far a claim that was cut short has come. Its home opens the next one as the fill ends, so its

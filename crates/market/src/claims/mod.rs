@@ -1,6 +1,7 @@
 //! What this group holds for each fill, and the claims on its offers (C, M).
 
 mod allowance;
+pub mod coming;
 mod fitting;
 mod harm;
 pub mod hold;
@@ -25,6 +26,7 @@ use crate::actions::Actions;
 use crate::book::offer::{Offer, Slot};
 use crate::book::offers::Offers;
 use crate::claims::allowance::ClaimWork;
+use crate::claims::coming::Coming;
 use crate::claims::hold::Hold;
 use crate::claims::line::Lines;
 use crate::claims::rivals::Rivals;
@@ -47,6 +49,8 @@ pub struct Claims {
     pub lines: Lines,
     /// This group's own claims but for sweeps, by market and in the order in which they were sent.
     own: BTreeMap<(MarketId, FillId), OwnClaim>,
+    /// The replacements that wait to be placed, by market and the rank of their price.
+    coming: BTreeMap<(MarketId, u64, Key), Coming>,
     shelters: BTreeMap<MarketId, Shelter>,
     rivals: Rivals,
     #[serde(skip)]

@@ -1,11 +1,12 @@
 //! A claim passes no older order: neither one of its own side that crosses what it would take (M6),
 //! nor a better offer that only its own claim holds (M7).
 
-use crate::book::offer::{Priority, Slot};
+use crate::book::offer::{Offer, Priority, Slot};
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::line::Wait;
 use crate::claims::plan::Plan;
+use crate::tables::Mark;
 use harbourline_types::{FillId, FillKind, Leg, Limit, Lots, MarketId, Note, Output};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -17,6 +18,8 @@ pub struct OwnClaim {
     pub limit: Limit,
     /// Set if offers claim, which says what waiting for them is called.
     pub holds_offers: Option<Wait>,
+    /// If it is a replacement's, when that was admitted.
+    pub replaces_since: Option<Mark>,
 }
 
 /// The own claims of a market that are weighed against the other half's sizes. Any later one is
@@ -49,24 +52,36 @@ impl Desk<'_> {
         let mut legs =
             legs.filter(|(_, leg)| leg.offers.is_empty() && self.cx.maker_of(leg) == self.cx.group);
         legs.find_map(|(position, leg)| {
-            let market = leg.limit.market;
-            let mut unsure = self.unsure_claims(market).peekable();
-            unsure.peek()?;
-            let last = self.last_taken(plan, position, leg);
-            let is_passed = |(slot, _): &(Slot, Lots)| {
-                let offer = &self.offers[*slot];
-                offer.receipt < hold.came.mark
-                    && !(offer.activity().arriving.is_some() && leg.escrowed_at < offer.escrowed_at)
-                    && leg.limit.side.accepts(leg.limit.price, offer.price)
-                    && last.is_none_or(|last| offer.priority() < last)
-                    && *self.accounts.key(offer.owner) != leg.claimant.owner
-                    && self.is_live(offer)
-            };
-            let (_, wait) =
-                unsure.find(|(fill, _)| self.claims.holds[fill].reserved.iter().any(is_passed))?;
-            (wait == Wait::Match || !self.is_awaited_by_home(hold, market))
-                .then_some((market, wait))
+            let wait = self.offer_before_leg(hold, leg, self.last_taken(plan, position, leg))?;
+            Some((leg.limit.market, wait))
         })
+    }
+
+    fn offer_before_leg(&self, hold: &Hold, leg: &Leg, last: Option<Priority>) -> Option<Wait> {
+        let is_passed = |own: &OwnClaim, (slot, _): &(Slot, Lots)| {
+            let offer = &self.offers[*slot];
+            leg.limit.side.accepts(leg.limit.price, offer.price)
+                && last.is_none_or(|last| offer.priority() < last)
+                && self.is_older((own, offer), hold, leg)
+                && *self.accounts.key(offer.owner) != leg.claimant.owner
+                && self.is_live(offer)
+        };
+        let must_wait = |wait: &Wait| !self.lets_other_go_first(hold, leg.limit.market, *wait);
+        let passed = self.unsure_claims(leg.limit.market).filter(|(fill, own)| {
+            self.claims.holds[fill].reserved.iter().any(|it| is_passed(own, it))
+        });
+        let coming = || self.passes_replacement(hold, leg, last).then_some(Wait::Replacement);
+        let waits = passed.filter_map(|(_, own)| own.holds_offers);
+        waits.chain(std::iter::once_with(coming).flatten()).find(must_wait)
+    }
+
+    /// Whether an offer that `own` holds was here before a claim. A new order and a claim that have
+    /// crossed on their way go by their groups' times, unless those are too far apart to be believed.
+    fn is_older(&self, (own, offer): (&OwnClaim, &Offer), hold: &Hold, leg: &Leg) -> bool {
+        let is_new = own.holds_offers == Some(Wait::Arrival);
+        let earliest = hold.came.time.saturating_sub(self.cx.genesis.timings.claim_wait_ms);
+        own.replaces_since.unwrap_or(offer.receipt) < hold.came.mark
+            && !(is_new && (earliest..offer.escrowed_at).contains(&leg.escrowed_at))
     }
 
     /// The place of the worst offer that a leg takes, if it gets all that it wants.
@@ -79,7 +94,7 @@ impl Desk<'_> {
 
     /// This group's claims that may leave offers with a rest: its match, and the arriving orders
     /// that the other half, by its last word, cannot fill after the claims ahead of them.
-    fn unsure_claims(&self, market: MarketId) -> impl Iterator<Item = (FillId, Wait)> {
+    fn unsure_claims(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
         let (ladder, side) = (self.tops.their_ladder(market), self.cx.half(market).0);
         let mut taken: Lots = 0;
         self.claims.own_in(market).enumerate().filter_map(move |(count, (fill, own))| {
@@ -88,25 +103,36 @@ impl Desk<'_> {
             let left = within.last().map_or(0, |(_, lots)| lots.saturating_sub(taken));
             taken += left.min(own.limit.lots);
             let is_sure = left >= own.limit.lots && count < MAX_WEIGHED;
-            Some((fill, own.holds_offers.filter(|it| *it == Wait::Match || !is_sure)?))
+            own.holds_offers.filter(|it| *it == Wait::Match || !is_sure).map(|_| (fill, own))
         })
     }
 
-    /// Two arriving orders may each stand behind a claim that waits for the other. The market's home
-    /// then goes first.
-    fn is_awaited_by_home(&self, first: &Hold, market: MarketId) -> bool {
+    /// Two arriving orders may each stand behind a claim that waits for the other. So each group names
+    /// the claims for which it insists on waiting, and the other's line then does not wait in turn. The
+    /// market's home insists on all, and the other group on replacements, which go first.
+    fn insists(&self, market: MarketId, wait: Wait) -> bool {
+        wait == Wait::Replacement || wait == Wait::Arrival && self.is_home(market)
+    }
+
+    fn lets_other_go_first(&self, first: &Hold, market: MarketId, wait: Wait) -> bool {
         let is_awaited = |fill| self.claims.holds.get(&fill).is_some_and(|it| it.is_awaited);
-        !self.is_home(market)
+        wait != Wait::Match
+            && (self.is_home(market) || wait == Wait::Arrival)
             && (first.is_awaited || self.claims.lines.claims(market).any(is_awaited))
     }
 
-    /// As a market's home, tells the other group for which of its orders' claims the line waits.
+    /// Tells the other group for which of this one's claims the market's line insists on waiting.
     pub fn tell_awaited(&mut self, market: MarketId, out: &mut Output) {
-        if !(self.is_home(market) && self.claims.lines.waits_for(market, Wait::Arrival)) {
+        if !self.claims.lines.get(market).is_some_and(|line| self.insists(market, line.wait)) {
             return;
         }
-        let arrivals = self.unsure_claims(market).filter(|(_, wait)| *wait == Wait::Arrival);
-        for (fill, _) in arrivals.collect::<Vec<_>>() {
+        let insists = |own: &OwnClaim| own.holds_offers.is_some_and(|it| self.insists(market, it));
+        let unsure = self.unsure_claims(market).filter(|(_, own)| insists(own)).map(|it| it.0);
+        // A replacement may wait for its old offer's claim, however sure that is.
+        let old = self.coming_in(market).filter_map(|(_, it)| self.offers.find(&it.old));
+        let holders = old.flat_map(|slot| &self.offers[slot].activity().holders).copied();
+        let arrivals = unsure.chain(holders.filter(|fill| fill.home == self.cx.group));
+        for fill in arrivals.collect::<Vec<_>>() {
             if !std::mem::replace(&mut self.claims.hold_mut(fill).is_awaited, true) {
                 let note = Note { more: true, ..Note::default() };
                 self.cx.engine.send_note_to(self.cx.half(market).1, fill, note, out);
@@ -149,7 +175,8 @@ impl OwnClaim {
         let lots = hold.open.legs.iter().map(|leg| leg.limit.lots).fold(0, Lots::saturating_add);
         let wait = if hold.open.kind == FillKind::Match { Wait::Match } else { Wait::Arrival };
         let limit = Limit { lots, ..hold.first_leg().limit };
-        let own = OwnClaim { limit, holds_offers: is_of_offers.then_some(wait) };
+        let own =
+            OwnClaim { limit, holds_offers: is_of_offers.then_some(wait), replaces_since: None };
         hold.open.kind.sweep().is_none().then_some(own)
     }
 }

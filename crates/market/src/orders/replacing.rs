@@ -3,6 +3,7 @@
 use crate::accounts::AccountNo;
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::Activity;
+use crate::claims::coming::Coming;
 use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::money;
@@ -158,7 +159,9 @@ impl Exchange {
             self.refuse(party, reason, out);
             return true;
         };
+        let (order, since) = (successor.order.clone(), successor.placed.receipt);
         if self.awaits_fills(&successor) {
+            self.desk().expect_replacement(id, &order, Coming { owner, old: successor.old, since });
             self.endings.put_successor(owner, id, successor);
             return false;
         }
@@ -167,6 +170,7 @@ impl Exchange {
         if let Err(reason) = self.place_successor(party, &successor, (old, vacated.bond), out) {
             self.complete_unplaced(party, old, reason, out);
         }
+        self.desk().note_replacement(id, order.limit, since);
         true
     }
 

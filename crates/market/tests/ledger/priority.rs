@@ -65,6 +65,49 @@ fn an_offer_that_a_match_holds_for_one_lot_is_not_passed_meanwhile() {
 }
 
 #[test]
+fn no_order_falls_between_an_offer_and_its_replacement() {
+    let cases = BOTH_WAYS.into_iter().flat_map(|it| [(it, 0), (it, 50)]);
+    for ((it, delay), after) in cases.flat_map(|it| (0..80).step_by(3).map(move |at| (it, at))) {
+        // The old offer is held as it closes, and the new one takes a lot on arrival.
+        for small in [Some(Ioc), Some(Gtc), None] {
+            let mut s = Script::delaying((2, 4), delay);
+            s.conditions.repeats = 0.0;
+            s.rest(0, it.offer(50, 10));
+            s.rest(1, it.bid(-1, 1));
+            let old = s.rest(2, it.offer(0, 1_000));
+            s.order(2, Order { replaces: Some(old), ..Order::new(it.offer(-1, 1_000), Gtc) });
+            let mut takers = Vec::new();
+            for time in 0..80 {
+                if let Some(tif) = small.filter(|_| time % 7 == 0) {
+                    s.place(1, it.bid(0, 1), tif);
+                }
+                takers.extend((time == after).then(|| s.place(3, it.bid(60, 1), Ioc)));
+                s.run_for(1);
+            }
+            s.finish();
+            let paid = prices_paid(&s, takers[0]);
+            let is_near = paid == [it.price(0)] || paid == [it.price(-1)];
+            assert!(is_near, "{paid:?}: {it:?}, {small:?}, {after} ms with a delay of {delay}");
+        }
+    }
+}
+
+#[test]
+fn a_claim_from_a_group_whose_clock_is_behind_passes_no_arriving_order() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        let makers = s.payer(&it.offer(0, 1));
+        s.groups[makers.index()].ahead = 5_000;
+        s.rest(0, it.offer(50, 10));
+        s.rest(1, it.bid(0, 1));
+        s.place(2, it.offer(0, 1_000), Gtc);
+        let taker = s.place(3, it.bid(60, 1), Ioc);
+        s.finish();
+        assert_eq!(prices_paid(&s, taker), [it.price(0)], "{it:?}");
+    }
+}
+
+#[test]
 fn nobody_waits_for_an_arriving_order_that_the_book_will_fill() {
     for it in BOTH_WAYS {
         let mut s = Script::new(2, 4);
