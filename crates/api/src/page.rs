@@ -37,6 +37,7 @@ pub const WATCHING: &[File] = &[("/trading.js", SCRIPT, include_str!("../web/sit
 /// What signs and seals. Only the trader's own program serves it.
 pub const TRADING: &[File] = &[
     site_file!("bytes.js", SCRIPT),
+    site_file!("history.js", SCRIPT),
     site_file!("keys.js", SCRIPT),
     site_file!("noble.js", SCRIPT),
     site_file!("orders.js", SCRIPT),

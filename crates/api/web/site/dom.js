@@ -40,11 +40,13 @@ export const titled = (element, title) => Object.assign(element, { title });
 export const row = (cells, className = "") => el("tr", className, ...cells.map((cell) => el("td", "", cell)));
 
 /**
+ * Each cell knows its heading, for screens that are too narrow for columns.
  * @param {string[]} headings
  * @param {HTMLElement[]} rows
  */
 export function table(headings, rows) {
   const head = el("tr", "", ...headings.map((heading) => el("th", "", heading)));
+  for (const cells of rows) headings.forEach((heading, n) => cells.children[n]?.setAttribute("data-heading", heading));
   return el("table", "", el("thead", "", head), el("tbody", "", ...rows));
 }
 
@@ -84,6 +86,15 @@ export function remember(id) {
   const chosen = [...list.options].find((option) => option.value === sessionStorage.getItem(id));
   if (chosen) chosen.selected = true;
   list.addEventListener("change", () => sessionStorage.setItem(id, list.value));
+}
+
+/**
+ * Whether the trader can see it now.
+ * @param {HTMLElement} element
+ */
+export function isOnScreen(element) {
+  const { left, top, width, height } = element.getBoundingClientRect();
+  return !document.hidden && element.contains(document.elementFromPoint(left + width / 2, top + height / 2));
 }
 
 /** @param {string} text */

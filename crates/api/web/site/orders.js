@@ -25,7 +25,7 @@ export class OrderList {
   /** @type {Map<string, boolean>} For each asset, whether all its orders are listed. */
   #isWhole;
   #heading = el("h3", "");
-  #table = table(["Price", "Size", "Filled", ""], []);
+  #table = table(["Side", "Price", "Size", "Filled", ""], []);
   #box = el("fieldset", "", this.#table);
   #ticket;
 
@@ -69,7 +69,7 @@ export class OrderList {
    */
   #add(asset, order) {
     const [filled, button] = [el("span", ""), /** @type {HTMLButtonElement} */ (el("button", "", "Cancel"))];
-    const element = row([el("span", order.side, order.price), order.size, filled, button], `pays-${order.side}`);
+    const element = row([el("span", order.side, order.side), order.price, order.size, filled, button], `pays-${order.side}`);
     /** @type {Line} */
     const line = { asset, element, filled, button };
     // A button that is truly disabled would lose the keyboard's focus.

@@ -7,21 +7,20 @@ import { seal } from "./sealing.js";
 import { sign } from "./signing.js";
 
 const WAIT_MS = "5000";
-/** A late answer stays this long after the trader has first touched a tab that shows it. */
-const SHOWN_MS = 60_000;
-/** It is kept this long for tabs that have yet to show it, once any has. */
+/** An answer that one tab has dismissed is kept this long for the others. */
 const KEPT_MS = 86_400_000;
 /** A request that gets one of these errors cannot be admitted by anyone. */
 const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
 
 /**
- * An action that was not answered at once.
+ * An action whose answer the trader has yet to see.
  * @typedef {object} Letter
  * @property {string} what
+ * @property {string} account
  * @property {number} sentAt
  * @property {SignedRequest | SignedOrder} signed Sending it again cannot run it twice.
  * @property {Answer} [answer] Its outcome, once that is known.
- * @property {number} [seenAt] When some tab was first touched with that answer on show.
+ * @property {number} [seenAt] When some tab first dismissed that answer.
  */
 
 /**
@@ -49,7 +48,7 @@ const didNothing = (answer) =>
 
 /**
  * Letters are kept in the browser's storage, under their network and when they were sent. Each tab notes in its own
- * storage from when it need not show one, since an answer that one tab has shown is still news in another.
+ * storage which it has dismissed, since an answer that one tab has shown is still news in another.
  */
 export class Outbox extends EventTarget {
   #network;
@@ -64,7 +63,6 @@ export class Outbox extends EventTarget {
     this.#network = network;
     sessionStorage.setItem("opened", sessionStorage.getItem("opened") ?? String(Date.now()));
     setInterval(() => this.#tend(), RETRY_MS);
-    for (const touch of ["pointerdown", "keydown"]) addEventListener(touch, () => this.#noteSeen());
   }
 
   /** @returns {[key: string, letter: Letter][]} */
@@ -76,30 +74,26 @@ export class Outbox extends EventTarget {
   /** Those that this tab has yet to be done with. */
   #current() {
     const isOver = (/** @type {[string, Letter]} */ [key, { seenAt = Infinity }]) =>
-      seenAt < Number(sessionStorage.getItem("opened")) || Number(sessionStorage.getItem(key) ?? Infinity) <= Date.now();
+      seenAt < Number(sessionStorage.getItem("opened")) || sessionStorage.getItem(key) !== null;
     return this.#stored().filter((stored) => !isOver(stored));
   }
 
-  #noteSeen() {
-    for (const [key, letter] of this.#current()) {
-      if (letter.answer && sessionStorage.getItem(key) === null) this.#showUntil(key, letter, Date.now() + SHOWN_MS);
-    }
-  }
-
   /**
+   * Ends this tab's guard for an answer that the trader has seen.
    * @param {string} key
-   * @param {Letter} letter
-   * @param {number} time
+   * @param {{isLate: boolean}} how Only a late answer can be news in another tab.
    */
-  #showUntil(key, letter, time) {
-    sessionStorage.setItem(key, String(time));
-    this.#store(key, { seenAt: Date.now(), ...letter });
+  dismiss(key, { isLate }) {
+    const [, letter] = this.#stored().find(([stored]) => stored === key) ?? [];
+    if (!letter?.answer) return;
+    if (isLate) sessionStorage.setItem(key, "seen");
+    this.#store(key, isLate ? { seenAt: Date.now(), ...letter } : undefined);
   }
 
   /** Those that have had their first try, oldest first. */
   letters() {
     const late = this.#current().filter(([key]) => !this.#new.has(key));
-    return late.map(([, letter]) => letter).sort((a, b) => a.sentAt - b.sentAt);
+    return late.map(([key, letter]) => ({ key, ...letter })).sort((a, b) => a.sentAt - b.sentAt);
   }
 
   /**
@@ -134,12 +128,12 @@ export class Outbox extends EventTarget {
   }
 
   /**
-   * Runs an action, unless an earlier one that asks the same is unanswered, or has an answer that is still on show.
-   * That one is then given as `earlier`, with its answer, and nothing new is sent.
+   * Runs an action, unless an earlier one that asks the same is unanswered, or has an answer that is not dismissed.
+   * That one is then given as `earlier`, with its answer, and nothing new is sent. Either answer stays until it is dismissed.
    * @param {DemoTrader} trader
    * @param {Action} action
    * @param {string} what The action in words. Two with the same words ask the same.
-   * @returns {Promise<{answer: Answer, earlier?: Letter}>}
+   * @returns {Promise<{key: string, answer: Answer, earlier?: Letter}>}
    */
   async send(trader, action, what) {
     const label = `Trader ${trader.number}'s ${what}`;
@@ -153,11 +147,11 @@ export class Outbox extends EventTarget {
       }));
     if (!earlier) this.#new.add(key);
     try {
-      if (!earlier) this.#store(key, { what: label, sentAt: Date.now(), signed });
+      const letter = earlier ?? { what: label, account: trader.account, sentAt: Date.now(), signed };
+      if (!earlier) this.#store(key, letter);
       const answer = earlier?.answer ?? (await post(this.#network, signed, locks));
-      if (!answer.might_run && earlier) this.#showUntil(key, { ...earlier, answer: { ...answer, fills: [] } }, 0);
-      else if (!answer.might_run) this.#store(key);
-      return { answer, earlier };
+      if (!answer.might_run) this.#store(key, { ...letter, answer: { ...answer, fills: [] } });
+      return { key, answer, earlier };
     } finally {
       this.#new.delete(key);
       this.dispatchEvent(new Event("change"));

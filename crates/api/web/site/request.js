@@ -15,7 +15,7 @@ const ID_KEY = utf8("harbourline/5 action id.........");
  * Reads `12.5` or `25/2` as a numerator and a denominator.
  * @type {(what: string, text: string) => [bigint, bigint]}
  */
-function ratio(what, text) {
+export function ratio(what, text) {
   const [, above, below] = text.match(/^(\d+)\/(0*[1-9]\d*)$/) ?? [];
   if (above && below) return [BigInt(above), BigInt(below)];
   const [, whole = "", places = ""] = text.match(/^(\d*)(?:\.(\d*))?$/) ?? [];

@@ -1,13 +1,15 @@
 // The order form of a test network.
 
 /** @import { Streams } from "./broker.js" */
-/** @import { Outbox } from "./outbox.js" */
+/** @import { Letter, Outbox } from "./outbox.js" */
 /** @import { Action, Answer, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
 import { call, paced, sleep } from "./broker.js";
-import { byId, clock, el, field, onPress, reason, row, staleMarker, table } from "./dom.js";
+import { byId, clock, el, field, isOnScreen, onPress, reason, row, staleMarker, table } from "./dom.js";
+import { TRADES_NAMED, sequel, showOwnTrades } from "./history.js";
 import { OrderList } from "./orders.js";
 
-const TRADES_NAMED = 6;
+/** The pause between two looks at what has become of an order, or at the trader's latest trades. */
+const SEQUEL_MS = 2000;
 /** An account's orders are listed this many at a time, over all the markets of an asset. */
 const ORDERS_PAGE = "500";
 /** An answer can come between the two presses of a double click, so the buttons stay off for this long. */
@@ -32,7 +34,9 @@ const ENDINGS = {
  * @param {boolean} isFresh Whether what it says is still so.
  */
 function summary({ status, result, might_run, error }, isFresh) {
-  if (might_run) return `It may still run, and it will not run twice. The page keeps asking: ${error?.message}.`;
+  // No deadline holds: a group that has taken an order in time runs it whenever it is back.
+  if (might_run) return "It may still run, however long its answer takes, and it will not run twice. The page keeps asking.";
+  if (error?.code === "forgotten") return "It is too old to run now, and it placed, filled and moved nothing.";
   if (status === "never_ran") return "It was not admitted in time, and never will be.";
   if (!result) return `It has no result: ${error?.message ?? "the broker gave none"}.`;
   const isLong = result.paged || result.trades.length > TRADES_NAMED;
@@ -46,16 +50,10 @@ function summary({ status, result, might_run, error }, isFresh) {
 }
 
 /**
- * What has since become of an order that went into the book.
+ * @param {Pick<Letter, "account" | "signed">} letter
  * @param {Answer} answer
  */
-async function sequel({ id, result }) {
-  if (result?.status !== "resting") return "";
-  return call(`actions/${id}`).then(
-    ({ fate }) => (fate.open ? " It is resting in the book now." : " It is no longer open."),
-    () => " Whether it is still open is not known.",
-  );
-}
+const sequelOf = ({ account, signed }, answer) => sequel({ account, asset: "asset" in signed ? signed.asset : "" }, answer);
 
 /**
  * @param {string} state
@@ -64,16 +62,41 @@ async function sequel({ id, result }) {
 const say = (state, text) => byId("result").replaceChildren(el("span", state, text));
 
 /**
- * Lists the actions that were not answered at once, each with what has become of it.
+ * The line of a letter that has its answer. It follows an order that rests, for as long as it is on the page.
+ * @param {Outbox} outbox
+ * @param {Letter & {key: string}} letter
+ * @param {Answer} answer
+ */
+function answeredLine(outbox, letter, answer) {
+  const [since, button] = [el("span", ""), Object.assign(el("button", "", "Dismiss"), { type: "button" })];
+  const line = el("li", "", `${letter.what}, sent at ${clock(letter.sentAt)}, got this answer: ${summary(answer, false)}`, since, " ", button);
+  onPress(button, () => outbox.dismiss(letter.key, { isLate: true }));
+  const follow = async () => {
+    const { text, isFinal } = await sequelOf(letter, answer);
+    if (since.textContent !== text) since.textContent = text;
+    if (!isFinal) setTimeout(() => line.isConnected && follow(), SEQUEL_MS);
+  };
+  follow();
+  return line;
+}
+
+/**
+ * Lists the actions whose answers the trader has not seen, each with what has become of it.
  * @param {Outbox} outbox
  */
 export function showOutbox(outbox) {
+  /** @type {Map<string, HTMLElement>} */
+  let lines = new Map();
   const draw = () => {
-    const letters = outbox.letters();
-    const lines = letters.map(
-      ({ what, sentAt, answer }) => `${what}, sent at ${clock(sentAt)}, ${answer ? `got this answer: ${summary(answer, false)}` : "may still run."}`,
-    );
-    if (lines.join("") !== byId("outbox").textContent) byId("outbox").replaceChildren(...lines.map((line) => el("li", "", line)));
+    const [letters, before] = [outbox.letters(), lines];
+    lines = new Map();
+    for (const letter of letters) {
+      const { key, what, sentAt, answer } = letter;
+      const name = `${key} ${Boolean(answer)}`;
+      const make = () => (answer ? answeredLine(outbox, letter, answer) : el("li", "", `${what}, sent at ${clock(sentAt)}, may still run.`));
+      lines.set(name, before.get(name) ?? make());
+    }
+    if ([...lines.keys()].join() !== [...before.keys()].join()) byId("outbox").replaceChildren(...lines.values());
     if (letters.every((letter) => letter.answer)) document.querySelector("#result .open")?.remove();
   };
   outbox.addEventListener("change", draw);
@@ -92,11 +115,13 @@ async function send(outbox, [trader, action, what], until) {
     say(state, until.aborted || isCancel ? `Trader ${trader.number}'s ${what}: ${text}` : text);
   tell("", "Signing and sending…");
   try {
-    const { answer, earlier } = await outbox.send(trader, action, what);
-    const text = summary(answer, !earlier) + (earlier ? await sequel(answer) : "");
+    const { key, answer, earlier } = await outbox.send(trader, action, what);
+    const text = summary(answer, !earlier) + (earlier ? (await sequelOf(earlier, answer)).text : "");
     const again = answer.might_run ? "" : " Press again to send another.";
     const state = answer.might_run ? "open" : answer.result?.status === "refused" ? "bad" : "";
     tell(state, earlier ? `Nothing new was sent. You sent the same at ${clock(earlier.sentAt)}. ${text}${again}` : text);
+    if (earlier) byId("result").scrollIntoView({ block: "nearest" });
+    if (isOnScreen(byId("result")) || isCancel) outbox.dismiss(key, { isLate: Boolean(earlier) });
     if (answer.fills[0]) location.hash = answer.fills[0].at;
     return answer;
   } catch (error) {
@@ -139,6 +164,8 @@ function showAccount({ streams, outbox }, market, trader, until) {
   const hasMore = new Set();
   let pages = 1;
   byId("more-orders").hidden = true;
+  byId("own-trades").replaceChildren();
+  const listTrades = paced(async () => (until.aborted ? undefined : showOwnTrades(trader.account, market, until)), SEQUEL_MS);
   const follow = (/** @type {string} */ side, /** @type {string} */ asset) => {
     const [free, escrowed] = [el("span", ""), el("span", "")];
     const refresh = paced(async () => {
@@ -158,7 +185,10 @@ function showAccount({ streams, outbox }, market, trader, until) {
       byId("more-orders").hidden = hasMore.size === 0;
     }, 300);
     streams.subscribe({ channel: "account", account: trader.account, asset }, until, {
-      hear: refresh,
+      hear() {
+        refresh();
+        if (asset === market.base) listTrades();
+      },
       mark(trouble) {
         mark(asset, trouble);
         byId("ticket-panel").classList.toggle(`stale-${side}`, Boolean(trouble));
@@ -187,6 +217,10 @@ export function showTicket(broker, market, trader, until) {
   field("size").placeholder = `in steps of ${market.size_step}`;
   until.addEventListener("abort", () => say("", ""));
   showAccount(broker, market, trader, until);
+  // Enter must not guess a side.
+  for (const id of ["price", "size"]) {
+    field(id).onkeydown = ({ key }) => void (key === "Enter" && say("", "Press Buy or Sell to send the order."));
+  }
   for (const side of ["buy", "sell"]) {
     onPress(byId(side), async () => {
       if (!field("ticket").reportValidity()) return;

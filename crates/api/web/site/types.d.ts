@@ -53,7 +53,17 @@ export interface Result {
   message?: string;
 }
 
-export interface Answer { id?: string; status: string; might_run: boolean; result: Result | null; fills: Fill[]; error?: Failure }
+export interface OwnTrade extends Level { at: string; time: number; market: string; order: string; side: Side }
+
+export interface Answer {
+  id?: string;
+  status: string;
+  might_run: boolean;
+  record?: { at: string } | null;
+  result: Result | null;
+  fills: Fill[];
+  error?: Failure;
+}
 
 export interface StreamMessage {
   type: "snapshot" | "resumed" | "update" | "heartbeat" | "unsubscribed" | "error";

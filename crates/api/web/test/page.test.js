@@ -206,15 +206,14 @@ const many = (count, make) => Array.from({ length: count }, (_, n) => make(n));
 const clearBooks = () =>
   Promise.all([0, 1, 2].flatMap((trader) => ["BTC", "EUR", "GOLD"].map((asset) => act(trader, [{ type: "cancel_all" }], asset))));
 
-test("after a lost answer the page finds out by itself, and the same order later is a new one", async (context) => {
+test("after a lost answer the page finds out by itself, and the same order is a new one once that is dismissed", async (context) => {
   await clearBooks();
-  const page = await open(context, (page) => page.clock.install());
+  const page = await open(context);
   await page.route(/v1\/requests/, loseAnswer, { times: 1 });
   await place(page, 1, "buy", "0.1", "100");
   await shows(page, "#outbox", /Trader 1's gtc order to buy 0.1 BTC\/EUR at 100, .* got this answer: Escrowed/);
   assert.doesNotMatch(await textOf(page, "#messages"), /may still run/);
-  await page.click("#price");
-  await page.clock.setSystemTime(Date.now() + 180_000);
+  await page.getByText("Dismiss").click();
   await page.click("#buy");
   await shows(page, "#result", /^Escrowed/);
   await shows(page, "#orders", "Open orders: 2");
@@ -250,7 +249,7 @@ test("a late answer that nobody has seen still guards, and says what is true now
   await page.clock.setSystemTime(Date.now() + 3_600_000);
   await page.clock.runFor(2000);
   await place(page, 1, "buy", ".2", "100");
-  await shows(page, "#result", /Nothing new was sent.*went into the book\. It is no longer open/);
+  await shows(page, "#result", /Nothing new was sent.*went into the book\. It has since filled: 0.200 at 100\./);
   await page.selectOption("#trader", "2");
   assert.equal(await textOf(page, "#result"), "");
 });
@@ -504,7 +503,7 @@ test("a press on Cancel outlasts a redraw, and a second one finds no other order
   await shows(page, "#result", "Cancelled");
   await shows(page, "#orders", "Open orders: 2");
   assert.deepEqual(await line.boundingBox(), place);
-  assert.match(await textOf(page, "#orders"), /1030\s+0.002\s+Closed\s+1020\s+0.002\s+Closed\s+1010/);
+  assert.match(await textOf(page, "#orders"), /1030\s+0.002\s+Closed\s+buy\s+1020\s+0.002\s+Closed\s+buy\s+1010/);
   await page.screenshot({ path: "screenshots/cancelled.png", fullPage: true });
   await page.mouse.down();
   await page.mouse.up();

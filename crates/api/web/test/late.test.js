@@ -1,0 +1,115 @@
+// Answers that come late, or while the trader looks elsewhere.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { act, call, freeze, open, place, shows, textOf } from "./harness.js";
+
+const PHONE = { width: 390, height: 600 };
+
+/** @type {(side: string, size: string, price: string, tif?: string) => object} */
+const order = (side, size, price, tif = "gtc") => ({ type: "place", market: "BTC/EUR", side, size, price, tif });
+
+/** @param {string} price */
+const offered = async (price) => (await call("depth?market=BTC/EUR")).asks.levels.find((level) => level.price === price)?.size;
+
+/** Has the next order's answer wait until the function that this gives is called. */
+async function holdAnswer(page) {
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  const hold = async (route) => {
+    const response = await route.fetch();
+    await released;
+    await route.fulfill({ response }).catch(() => {});
+  };
+  await page.route(/v1\/requests/, hold, { times: 1 });
+  return release;
+}
+
+/** Presses Buy as trader 1, and returns once the order has left. */
+async function startBuying(page, size, price) {
+  await page.selectOption("#trader", "1");
+  await page.fill("#price", price);
+  await page.fill("#size", size);
+  await Promise.all([page.waitForRequest(/v1\/requests/), page.click("#buy")]);
+}
+
+test("a late answer outlasts a tap elsewhere and any time, and the order does not trade twice", async (context) => {
+  await act(0, [order("sell", "1", "60000")]);
+  const page = await open(context, (page) => page.clock.install());
+  await page.setViewportSize(PHONE);
+  await holdAnswer(page);
+  await startBuying(page, "0.1", "60000");
+  await page.reload();
+  await shows(page, "#outbox", "Filled 0.100 at 60000");
+  await page.click("h1");
+  await page.clock.setSystemTime(Date.now() + 63_000);
+  await page.clock.runFor(2000);
+  await place(page, 1, "buy", "0.1", "60000");
+  assert.equal(await offered("60000"), "0.900");
+  await shows(page, "#result", /Nothing new was sent.*Filled 0.100 at 60000/);
+  await place(page, 1, "buy", "0.1", "60000");
+  assert.equal(await offered("60000"), "0.800");
+});
+
+test("a prompt answer that came off the screen outlasts a reload", async (context) => {
+  await act(0, [order("sell", "1", "50000")]);
+  const page = await open(context);
+  await page.setViewportSize(PHONE);
+  const release = await holdAnswer(page);
+  await startBuying(page, "0.1", "50000");
+  await page.evaluate("scrollTo(0, 0)");
+  release();
+  await shows(page, "#result", "Filled");
+  await page.reload();
+  await place(page, 1, "buy", "0.1", "50000");
+  assert.equal(await offered("50000"), "0.900");
+});
+
+test("a late order that rested is followed until it has filled, or is closed", async (context) => {
+  const page = await open(context);
+  for (const price of ["200", "100"]) {
+    await holdAnswer(page);
+    await startBuying(page, "0.3", price);
+    await page.reload();
+    await shows(page, "#outbox", new RegExp(`at ${price}, .*went into the book`));
+  }
+  await act(0, [order("sell", "0.1", "200", "ioc")]);
+  await shows(page, "#outbox", "It has since traded 0.100 at 200. The rest is resting in the book now.");
+  await act(0, [order("sell", "0.2", "200", "ioc")]);
+  await act(1, [{ type: "cancel_all" }], "EUR");
+  await shows(page, "#outbox", "It has since filled: 0.100 at 200, 0.200 at 200.");
+  await shows(page, "#outbox", /at 100, .*It was then closed, and it did not fill/);
+  await shows(page, "#own-trades", /buy\s*200\s*0.200.*buy\s*200\s*0.100/);
+  await page.screenshot({ path: "screenshots/late.png", fullPage: true });
+});
+
+test("an order that waits for its group is given no deadline", async (context) => {
+  const page = await open(context);
+  await shows(page, "#balances", "EUR");
+  let thaw;
+  const pauseFirst = (route) => {
+    thaw = freeze(context, [6, 7]);
+    return route.continue();
+  };
+  await page.route(/v1\/requests/, pauseFirst, { times: 1 });
+  await place(page, 1, "buy", "0.1", "300");
+  await shows(page, "#result", "It may still run");
+  assert.doesNotMatch(await textOf(page, "#result"), /until|\d|fate/);
+  thaw();
+  await shows(page, "#outbox", "got this answer");
+});
+
+test("on a phone a side is named, Cancel is large, and a certificate fits", async (context) => {
+  await act(0, [order("sell", "1", "40000")]);
+  const page = await open(context);
+  await page.setViewportSize(PHONE);
+  await place(page, 2, "buy", "0.1", "40000");
+  await place(page, 2, "buy", "0.1", "400");
+  const cancel = page.locator("#orders tr", { hasText: /buy\s*400/ }).getByText("Cancel");
+  assert.ok((await cancel.boundingBox()).height >= 36);
+  await shows(page, "#fill", "Agrees to the terms");
+  assert.ok(await page.locator("#fill").evaluate((fill) => fill.scrollWidth <= fill.clientWidth));
+  await page.press("#size", "Enter");
+  await shows(page, "#result", "Press Buy or Sell");
+  await page.screenshot({ path: "screenshots/phone-late.png", fullPage: true });
+});
