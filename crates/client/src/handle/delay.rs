@@ -13,8 +13,11 @@ const INQUIRY: Duration = Duration::from_secs(1);
 
 pub(super) fn describe(id: ActionId, delay: Delay) -> String {
     let may_run = || {
-        let until = time_text(id.admit_by);
-        format!("it may have run, or may until {until}, so sign anew only once its fate is never")
+        let by = time_text(id.admit_by);
+        format!(
+            "it may have run, or may at any time if its group has it by {by}, so sign anew only once \
+             its fate is never"
+        )
     };
     match delay {
         Delay::NoBroker => format!("no broker is in reach for {id}; {}", may_run()),

@@ -67,7 +67,7 @@ pub enum Error {
     Forgotten(ActionId),
     /// Not a failure. Only a handle from [`Client::ending_at_overload`] gives this.
     #[error(
-        "brokers say that {reason}; {id} may still run until {}, so ask for its fate",
+        "brokers say that {reason}; {id} may still run if its group has it by {}, so ask for its fate",
         crate::time_text(.id.admit_by)
     )]
     Overloaded { id: ActionId, reason: Reason },
