@@ -57,17 +57,16 @@ fn losers_wait_no_longer_than_a_lone_taker_and_late_ones_cost_no_message() {
 
 #[test]
 fn a_home_that_has_given_up_the_winner_refuses_no_racer_behind_it() {
-    for (deaf_for, expected) in [
-        (2_300, [Err(Reason::FillAborted), Ok(1)]),
-        (2_250, [Err(Reason::FillAborted), Ok(1)]),
-        (1_800, [Ok(1), Err(Reason::OfferGone)]),
-    ] {
-        let mut s = Script::with(2, 3, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
+    // The winner's grant is said again each 500 ms. It is heard just after its deadline, or just before.
+    for (deaf_for, expected) in
+        [(2_000, [Err(Reason::FillAborted), Ok(1)]), (1_500, [Ok(1), Err(Reason::OfferGone)])]
+    {
+        let mut s = Script::with(2, 3, Conditions { delay_ms: (300, 300), ..Conditions::CALM }, 1);
         let offer = s.rest(0, sell(100, 1));
-        s.run_for(500);
+        s.run_for(2_000);
         let (sent, winner) = (s.now, s.take(1, buy(100, 1), offer));
         s.deaf.insert(QUOTE);
-        s.run_for(1_700);
+        s.run_for(1_450);
         let racer = s.take(2, buy(100, 1), offer);
         s.run_until(sent + deaf_for);
         s.deaf.clear();
