@@ -23,7 +23,7 @@ from .results import BareOrder, Order, Trade
 from .streams import follow
 from .times import with_trade_times
 from .trades import fee_on
-from .wire import Action, Id, Limit, Place, Reason, Side, Sweep, Take
+from .wire import Action, Id, Limit, Place, Reason, Ref, Side, Sweep, Take
 
 Signed = tuple[Action, str | None]
 
@@ -40,6 +40,7 @@ class _Life:
     is_answered_for_good: bool = False
     has_release: bool = False
     reason: Reason | None = None
+    listed: tuple[Ref, ...] = ()
     ended_legs: set[tuple[str, Side, str]] = field(default_factory=set)
 
     @property
@@ -229,7 +230,7 @@ class OrderHistory:
                     life.has_release &= not is_later
                 case r.Completed(id=id, resting=resting):
                     self._lives[id].is_answered_for_good |= not resting
-                    self._lives[id].reason = record.reason
+                    self._lives[id].reason, self._lives[id].listed = record.reason, record.fills
                 case r.Closed(order=id):
                     self._lives[id].is_answered_for_good = True
                 case r.Released(order=id):
@@ -260,7 +261,8 @@ class OrderHistory:
             orders = self._legs(id, action, client_id)
         elif isinstance(action, Place | Take):
             lots = receipt.offer.lots if receipt.offer else self._lots_escrowed(action, receipt)
-            order = self._order(id, action.limit, action.limit.lots - lots)
+            counted = action.limit.lots - lots if receipt.amount else await self._counted(id)
+            order = self._order(id, action.limit, counted)
             orders = [views.with_options(order, action, client_id)]
         else:
             orders = [self._order(id, receipt.offer)] if receipt.offer else []
@@ -302,10 +304,20 @@ class OrderHistory:
         def escrow(lots: int) -> int:
             return lots * each + fee_on(lots * each, ppm)
 
-        # A replacement that was not placed escrows nothing, which says nothing of earlier fills.
-        if isinstance(action, Take) or not action.replaces or not receipt.amount:
+        if isinstance(action, Take) or not action.replaces:
             return limit.lots
         return bisect_left(range(min(limit.lots, 2**63 - 1)), receipt.amount, key=escrow)
+
+    async def _counted(self, id: Id) -> int:
+        """A replacement that was not placed escrows nothing, so only its Effects record tells."""
+        if not (listed := self._lives[id].listed):
+            return 0
+
+        def use(read: Read) -> int:
+            replaced = read.evidence.get(listed[-1], r.Effects).replaced
+            return replaced.counted if replaced else 0
+
+        return await self._brokers.read(f"/v1/records/{listed[-1]}", {}, use)
 
     async def _signed(self, id: Id) -> Signed | None:
         """The request of an order that waited is in an earlier commit, and may have been pruned."""

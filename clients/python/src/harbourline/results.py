@@ -128,7 +128,7 @@ class Order:
     An order that is worked out from history has all its own trades.
     An IOC through thousands of offers has `totals` in place of `trades`.
     `amount` is the size that an edit takes. Like `filled`, it includes `counted`: what the orders
-    that this one replaced had filled or reserved.
+    that this one replaced had filled. If that is more than `amount`, so is `filled`.
     A leg of a sweep has the sweep's id, and in `sweep` the symbols of all its legs.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
     account's own offers that gave way to it. `reason` says why the rest of an order that never
