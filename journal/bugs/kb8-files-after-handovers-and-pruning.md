@@ -20,7 +20,7 @@ One genuine file could be called forged. A countersigned answer's time had to fo
 
 Python's offline `RetiredSigners` is still a kind of `Forged`, since programs catch it so. Its text now begins with "cannot tell".
 
-## Why the rest stays open
+## Why the rest stayed open
 
 A file that has not changed carries no path to anything later. So to tell it from a forgery, the members must hold some bits for every commit that there ever was, and no bound on their disks allows that.
 
@@ -32,4 +32,9 @@ The lasting fix for files that are renewed once is in entry 180: a handover sign
 
 ## Test
 
-`members_vouch_for_history_that_one_of_them_alone_keeps` and `an_answer_whose_first_records_are_pruned_is_not_called_forged`. `members_vouch_for_a_commit_that_they_have_pruned` in `crates/peer/tests/peers/omissions.rs` is expected to fail.
+`members_vouch_for_history_that_one_of_them_alone_keeps` and `an_answer_whose_first_records_are_pruned_is_not_called_forged`. `members_vouch_for_a_commit_that_they_have_pruned` in `crates/peer/tests/peers/omissions.rs` was expected to fail.
+
+## The rest, in format 5
+
+Members keep every header for good (entry 252). That test now passes, and so does `members_vouch_for_a_pruned_commit_after_each_of_them_has_been_replaced`.
+A commit that all four had pruned before the upgrade is past help, and so is a countersigned answer whose order's history is pruned.

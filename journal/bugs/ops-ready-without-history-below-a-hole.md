@@ -18,6 +18,8 @@ Where a second member did send the same, the first was not asked again in that p
   So it takes both or neither, and it would be the second voucher for the false one.
 - With one, the honest signer may have signed a wrong guess (R5), which the liar and the retired key can complete. A guess follows a decided header, so it still proves all below.
 
-**Test.** `peer` `disks::below_a_hole_one_keeper_passes_on_what_present_members_signed`, `below_a_hole_two_present_signers_prove_all_but_the_top_commit`,
-`a_newcomer_is_not_ready_while_one_member_alone_offers_history_that_nothing_proves` and `below_a_hole_a_newcomer_takes_all_that_either_of_two_members_has`. The last two first replace two signers.
-`known_issue_history_below_a_hole_is_not_taken_from_one_keeper_once_its_signers_are_replaced` is expected to fail.
+**In format 5** the chronicle anchors what lies below a hole, whoever signed it (entry 252). So one keeper passes on everything, and the wait that a liar could cause is gone.
+Only below a hole that every member had before the upgrade does a commit still need three present signers, or two senders. A newcomer is ready without such commits, and lists them as missing.
+
+**Test.** `peer` `disks::below_a_hole_the_chronicle_proves_what_one_keeper_passes_on_whoever_signed_it`, `what_one_member_alone_offers_and_nothing_proves_is_not_taken_and_holds_nobody_up`,
+`below_a_hole_one_keeper_passes_on_what_present_members_signed` and `below_a_hole_a_newcomer_takes_all_that_either_of_two_members_has`.
