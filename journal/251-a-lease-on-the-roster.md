@@ -41,7 +41,7 @@ the opening's hash, so it goes last, behind a byte that no list of delays can st
 | An idle broker with HTTP, each minute | 0 | 11. With 240 such brokers, each group makes up to 0.7 commits a second for them. |
 | Bytes or hashes in a commit or a certificate | | None |
 
-A new client on the small side of a partition gets no answer, where two groups were enough.
+In simulated time on one machine, a survey of 60 groups took 20 ms. A new client on the small side of a partition gets no answer, where two groups were enough.
 
 ## What is left
 

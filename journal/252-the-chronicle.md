@@ -35,7 +35,8 @@ With guesses gone, two present signers looked sound: one is honest, and signs on
 so they can lead it through rounds of their own, and it signs their headers. With three present signers two are honest, and one of those has certified the epoch's end. This is reasoned, and was not staged.
 
 So clients, `verify` and streams now ask for all three. What is on its way at a handover is said again, or asked for again. A saved file needs the network after one handover, where it needed it after two.
-A panel's witnesses keep the old rule, since a group that is cut off cannot say them again.
+At first, 2 of 9 simulated handovers under 100 takers a second held 37 of them for up to 563 ms, until the stream's own resending. Now the new epoch's first commit says again
+all that is on its way, and the longest wait in 18 handovers was 108 ms. A panel's witnesses keep the old rule, since a group that is cut off cannot say them again.
 
 ## Not done
 

@@ -8,9 +8,10 @@ use harbourline_console::eprintln;
 use harbourline_link::tls;
 use harbourline_types::{
     Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship, LONGEST_PASS_MS, Leave,
-    Millis, Pass, PeerId, Query, Reading, Record, Roster, SecretKey, StoredCommit, Tag, Verifier,
-    Warrant, codec, limits::MAX_PAGE, lineage_digest,
+    Millis, Pass, PeerId, Query, Reading, Record, Roster, SecretKey, SignedHeader, StoredCommit,
+    Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
 };
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
@@ -149,9 +150,9 @@ impl Broker {
     }
 
     /// Adds the handovers that each group has pinned, since retired keys would not mention theirs.
-    /// Returns how many groups answered.
+    /// Returns how many groups answered by their present members.
     fn survey(&self, genesis: &Arc<Genesis>, roster: &mut Roster, scope: &Scope) -> Result<usize> {
-        let (mut verifier, mut answered) = (Verifier::new(genesis.clone()), 0);
+        let (mut verifier, mut answered) = (Verifier::new(genesis.clone()), BTreeMap::new());
         let answering = if scope.distrusted.is_empty() {
             Vec::new()
         } else {
@@ -170,7 +171,8 @@ impl Broker {
             let mut known: Vec<_> = roster.lineages().map(lineage_digest).collect();
             while known.len() <= 2 * genesis.assets.len() {
                 let lineages = self.pinned(&mut verifier, group, &known)?;
-                let lineages = lineages.with_context(|| no_answer(&asset.symbol))?;
+                let (signed, lineages) = lineages.with_context(|| no_answer(&asset.symbol))?;
+                answered.insert(group, signed);
                 for lineage in &lineages {
                     let is_rival = roster.learn(&mut verifier, lineage) == Some(Kinship::Rival);
                     ensure!(!is_rival, "{} has pinned rival handovers", asset.symbol);
@@ -180,9 +182,8 @@ impl Broker {
                     break;
                 }
             }
-            answered += 1;
         }
-        Ok(answered)
+        Ok(answered.values().filter(|it| roster.warrant(genesis, it) == Warrant::Present).count())
     }
 
     fn pinned(
@@ -190,19 +191,20 @@ impl Broker {
         verifier: &mut Verifier,
         group: GroupId,
         known: &[Digest],
-    ) -> Result<Option<Vec<Vec<Handover>>>> {
+    ) -> Result<Option<Pinned>> {
         let (nonce, symbol) =
             (Tag(rand::random()), &verifier.genesis().assets[group.index()].symbol);
         let listed = known.iter().map(Digest::to_string).collect::<Vec<_>>().join(",");
         let query = [("asset", &**symbol), ("known", &listed), ("nonce", &nonce.to_string())];
         let extracts = self.extracts("/v1/handovers", &query).with_context(|| no_answer(symbol))?;
         ensure!(verifier.all_valid(&extracts), "the broker sent a forgery");
-        Ok(extracts.iter().flat_map(Extract::decoded).find_map(|(at, record)| match record {
+        let mut records = extracts.iter().flat_map(|it| it.decoded().map(move |each| (it, each)));
+        Ok(records.find_map(|(extract, (at, record))| match record {
             Record::Reading { id, query, reading: Reading::Handovers(all) }
                 if (at.group, id.tag) == (group, nonce)
                     && matches!(&*query, Query::Handovers(asked) if asked == known) =>
             {
-                Some(all)
+                Some((extract.header.clone(), all))
             }
             _ => None,
         }))
@@ -234,6 +236,9 @@ impl Broker {
         groups().map(head).collect()
     }
 }
+
+/// The lineages that a group has pinned, and the header under which it has said so.
+type Pinned = (Arc<SignedHeader>, Vec<Vec<Handover>>);
 
 impl RemoteHistory<'_> {
     /// One or more commits, at the heights from `from` on. They are verified here, so that what

@@ -134,5 +134,5 @@ fn one_asset_is_audited_with_its_totals_while_another_group_is_down() {
     std::fs::remove_file(api.dir.path().join("net/genesis.roster.json")).unwrap();
     let alone = api.command(&line.split(' ').collect::<Vec<_>>());
     let said = String::from_utf8(alone.stderr).unwrap();
-    assert!(!alone.status.success() && said.contains("no second group"), "{said}");
+    assert!(!alone.status.success() && said.contains("members unconfirmed"), "{said}");
 }

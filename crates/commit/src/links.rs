@@ -105,6 +105,17 @@ impl Links {
         self.with(to).outbox.last()
     }
 
+    /// Says again what is on its way to each group in reach.
+    pub fn say_again(&mut self, out: &mut Output) {
+        let now = out.time();
+        for (to, link) in self.each.iter_mut().filter(|(_, link)| link.outbox.flows(now)) {
+            for (sequence, message) in link.outbox.under_way() {
+                link.say(*to, sequence, message, out);
+            }
+        }
+        self.next_timer = None;
+    }
+
     pub fn flush(&mut self, out: &mut Output) {
         self.each.iter_mut().for_each(|(to, link)| link.flush(*to, out));
         self.next_timer = Some(self.earliest_timer());

@@ -148,6 +148,18 @@ impl Outbox {
         self.resend_at
     }
 
+    /// The oldest messages that await their acknowledgement, as many as one batch takes.
+    pub fn under_way(&self) -> Vec<(u64, Message)> {
+        let mut bytes = 0;
+        let fits = |it: &&Unacked| {
+            let before = bytes;
+            bytes += it.weight;
+            before < MESSAGE_BYTES
+        };
+        let batch = self.unacked.iter().take(REPAIR_MESSAGES).take_while(fits);
+        (self.acked + 1..).zip(batch.map(|it| it.message.clone())).collect()
+    }
+
     /// The messages to say again now, with their sequence numbers.
     pub fn overdue(&mut self, now: Millis) -> Vec<(u64, Message)> {
         if self.resend_at.is_none_or(|at| now < at) {

@@ -11,6 +11,7 @@ pub struct Tidings(Vec<(GroupId, u64)>);
 
 impl Tidings {
     pub fn send(engine: &mut Engine, from: GroupId, out: &mut Output) -> Tidings {
+        engine.say_again(out);
         let genesis = engine.verifier().genesis().clone();
         let others = genesis.groups().filter(|group| *group != from);
         Tidings(others.map(|to| (to, engine.ping(to, out))).collect())

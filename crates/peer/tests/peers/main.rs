@@ -4,6 +4,7 @@ mod books;
 mod disks;
 mod floods;
 mod history;
+mod leases;
 mod losses;
 mod matchers;
 mod omissions;

@@ -1,0 +1,62 @@
+//! T2, T3: what the guards against retired keys cost a trader.
+
+use super::*;
+use harbourline_types::{ClientMessage, Consent, Member, fixture};
+
+/// The wait for an order that takes, and so is sealed.
+fn wait(net: &mut Net) -> u64 {
+    let sent = net.elapsed;
+    let id = net.submit(1, order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc), Options::default());
+    net.outcome(id).expect("every action ends").0 - sent
+}
+
+#[test]
+fn a_trader_whose_lease_has_ended_waits_only_for_one_round_of_reads() {
+    let mut net = Net::new(8, &[BROKER], &Tuning::default());
+    rest(&mut net, 0, Side::Sell, 10, 100);
+    let lease = net.genesis.roster_lease();
+    let [renewing, lapsed] = [lease / 2, lease + 1].map(|idle| {
+        net.run(idle);
+        assert_eq!(net.client.witnesses().is_some(), idle < lease);
+        wait(&mut net)
+    });
+    assert!(lapsed < renewing + 50, "{renewing} ms while it renews, {lapsed} ms with no lease");
+}
+
+/// Has the other members consent to a new key in the first seat.
+fn approve(net: &mut Net) {
+    let [outgoing, others @ ..] = [0, 1, 2, 3].map(PeerId);
+    let key = fixture::successor_key(outgoing, 1).public();
+    let member = Member { key, ..net.genesis.member(outgoing).unwrap().clone() };
+    for by in others {
+        let (seat, candidate) = (outgoing.seat(), Some(member.clone()));
+        let consent =
+            Consent { group: BASE, by: by.seat(), sequence: 1, seat, candidate, is_running: true };
+        let consent = consent.sign(net.genesis.id(), &fixture::peer_key(by));
+        let session = net.connect(by);
+        net.say(by, session, &[ClientMessage::Approve(consent)]);
+    }
+}
+
+/// The other group drops what the outgoing key has signed, and a stream's own resending takes 500 ms.
+#[test]
+fn a_handover_holds_no_taker_up_until_a_stream_is_resent() {
+    for phase in 0..10 {
+        let mut net = network();
+        rest(&mut net, 0, Side::Sell, 10, 1_000);
+        let mut takers = Vec::new();
+        for number in 0..90 {
+            if number == 50 {
+                net.run(phase);
+                approve(&mut net);
+            }
+            let buy = order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
+            takers.push((net.elapsed, net.submit(1, buy, Options::default())));
+            net.run(10);
+        }
+        assert_eq!(net.peers[1].status().epoch, 1);
+        let waits = takers.into_iter().map(|(sent, id)| net.outcome(id).unwrap().0 - sent);
+        let longest = waits.max().unwrap();
+        assert!(longest < 250, "{longest} ms, in phase {phase}");
+    }
+}
