@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Digest, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef,
-    Rules, Seat, Tag, codec, codec::DecodeError,
+    Seat, Tag, codec, codec::DecodeError,
 };
 use bytes::Bytes;
 
@@ -12,7 +12,6 @@ pub struct Output {
     group: GroupId,
     height: Height,
     time: Millis,
-    rules: Rules,
     /// Without their salts.
     records: Vec<Record>,
     passing: Passing,
@@ -25,17 +24,7 @@ impl Output {
     /// leaves the height to the next.
     pub fn new(group: GroupId, height: Height, time: Millis) -> Output {
         let (records, passing) = Default::default();
-        Output { group, height, time, rules: Rules::NEWEST, records, passing, secret: None }
-    }
-
-    /// The same for a commit under other rules than the newest.
-    pub fn under(self, rules: Rules) -> Output {
-        Output { rules, ..self }
-    }
-
-    /// The rules that hold for this commit (V1).
-    pub fn rules(&self) -> Rules {
-        self.rules
+        Output { group, height, time, records, passing, secret: None }
     }
 
     pub fn height(&self) -> Height {
@@ -147,9 +136,6 @@ impl Output {
     }
 }
 
-/// The records, by index, in which one outcome of a commit differs from another.
-pub type Variant = Vec<(usize, Record)>;
-
 /// A group's state. Given the same commits, every member's copy gives the same records and the
 /// same snapshots, whether it began at genesis or from a snapshot.
 pub trait Machine: Sized + Send + 'static {
@@ -163,12 +149,6 @@ pub trait Machine: Sized + Send + 'static {
     /// signatures already checked, and then the timers that are due. Only a commit with an
     /// [`Input::Approval`] may give a [`Record::Handover`].
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, output: &mut Output);
-
-    /// The other records that an earlier release may have made of the commit just applied, which
-    /// gave these `records` at `height`. The state would be the same. Only old rules have any (V2).
-    fn variants(&self, _height: Height, _records: &[Record]) -> Vec<Variant> {
-        Vec::new()
-    }
 
     /// The group time at which an empty commit would next do something.
     fn next_timer(&self) -> Option<Millis>;

@@ -1,5 +1,6 @@
 //! Who may act, and that each action runs once (O1, O5).
 
+use super::rule::{Has, Rule};
 use super::{
     Replay,
     client_ids::{self, ClientIds, Name},
@@ -11,7 +12,7 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Fate, Form, GroupId, Millis, PublicKey, Reason,
-    Rights, Rule, Rules, SignedRequest, Stamp,
+    Rights, Rules, SignedRequest, Stamp,
 };
 use std::sync::Arc;
 

@@ -1,9 +1,10 @@
 //! The answer that followed each fill of one arriving order, to hold countersigned ones against (N).
 
 use super::Replay;
+use super::rule::{Has, Rule};
 use crate::{Map, summary::shorten};
 use harbourline_types::{
-    ActionId, Completed, Digest, FillKind, Message, Record, Rule, Step, answer_digest,
+    ActionId, Completed, Digest, FillKind, Message, Record, Step, answer_digest,
 };
 
 /// For each order with no answer yet, its latest fill and the terms on which that settled.

@@ -1,8 +1,9 @@
 //! A bond is small, is asked only of an action's owner, and comes back on time (O13).
 
 use super::Replay;
+use super::rule::{Has, Rule};
 use crate::violation::{Check, fault, require};
-use harbourline_types::{Account, Action, ActionId, Atoms, Millis, Rule, limits};
+use harbourline_types::{Account, Action, ActionId, Atoms, Millis, limits};
 
 pub(super) struct Bond {
     owner: Account,

@@ -1,11 +1,12 @@
 //! One action runs under a client id while it is open, and for its term after. None runs that
 //! was signed before a refusal under it (O9).
 
+use super::rule::{Has, Rule};
 use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Action, ActionId, ClientId, Extras, Height, Millis, Rule, Rules};
+use harbourline_types::{Account, Action, ActionId, ClientId, Extras, Height, Millis, Rules};
 
 const MINUTE_MS: Millis = 60_000;
 const DAY_MS: Millis = 86_400_000;

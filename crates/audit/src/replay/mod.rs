@@ -11,6 +11,7 @@ mod keys;
 mod orders;
 mod replacing;
 mod requests;
+mod rule;
 mod settling;
 mod shares;
 mod stops;

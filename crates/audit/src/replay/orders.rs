@@ -1,5 +1,6 @@
 //! Open orders, their escrow and their places in the book (O2-O4).
 
+use super::rule::{Has, Rule};
 use super::{Replay, claims::Claims, replacing::Vacated, stops::Origin};
 use crate::{
     Map,
@@ -8,8 +9,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Rule, Side, TapeEntry,
-    Ticks, TimeInForce, Totals, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Side, TapeEntry, Ticks,
+    TimeInForce, Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;

@@ -1,10 +1,9 @@
 //! A replacement counts what the old order filled, and its answer says so (O3, O10).
 
+use super::rule::{Has, Rule};
 use super::{Replay, actions::Signed, orders::Order};
 use crate::violation::{Check, fault, require};
-use harbourline_types::{
-    Action, ActionId, Effects, Escrowed, Lots, MarketId, Replaced, Rule, Rules,
-};
+use harbourline_types::{Action, ActionId, Effects, Escrowed, Lots, MarketId, Replaced, Rules};
 
 /// From these rules on, an offer's end waits for earlier claims (J7). A replacement waits for the
 /// fills that hold its old offer, and counts only what has traded.

@@ -1,11 +1,12 @@
 //! A cancel-all or a fired switch ends every order that was signed before it (O8).
 
+use super::rule::{Has, Rule};
 use super::{Replay, orders::Order};
 use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Action, ActionId, FillId, Form, MarketId, Millis, Rule, Stamp};
+use harbourline_types::{Account, Action, ActionId, FillId, Form, MarketId, Millis, Stamp};
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
 const SESSIONS: usize = 4;

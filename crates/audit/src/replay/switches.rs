@@ -3,12 +3,13 @@
 //! History may drop the settings and firings of a switch while its account has no funds (K9). So
 //! what is known of one holds only until the account is next empty.
 
+use super::rule::{Has, Rule};
 use super::{Replay, replacing::ENDINGS};
 use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Millis, Rule};
+use harbourline_types::{Account, Millis};
 
 /// A ledger fires this many switches at the start of a commit before it leaves any for later.
 const FIRED_FIRST: u32 = 1_024;

@@ -1,5 +1,6 @@
 //! The store through its public calls, with real files that the tests then damage.
 
+mod chronicle;
 mod history;
 mod packing;
 mod strays;

@@ -1,0 +1,50 @@
+//! What changed from one set of rules to the next, as far as an audit of old history must know (V1).
+
+use harbourline_types::Rules;
+
+/// A change to what a group makes of its inputs.
+#[derive(Clone, Copy)]
+pub(super) enum Rule {
+    /// A cancel-all or a fired switch ends every order that was signed before it.
+    Stops,
+    /// A refusal changes nothing, and an answer tells all that its action did.
+    WholeAnswers,
+    /// No funds go to an account that nobody can sign for.
+    UsableAccounts,
+    /// Members' countersignatures may answer a taker.
+    Countersigning,
+    /// Once a group's free room is used up, what lasts takes a deposit.
+    PaidRoom,
+    /// Stops are ordered by the heights that requests cite, and spare their own sessions' later orders (O8).
+    CitedHeights,
+    /// An order keeps its client id for a day, and a transfer for good (O9).
+    LastingIds,
+    /// A delayed cancel that is resent is not admitted again.
+    OneAdmission,
+    /// A switch that is due counts as fired, however many are (O8).
+    PromptSwitches,
+    /// An order whose cancel came first is refused on admission, and not when its turn comes (O5).
+    EarlyBars,
+    /// History need not keep the renewals and firings of a switch that guards no funds (K9).
+    PassingSwitches,
+    /// Only an owner's own delayed actions wait, and they have room of their own (J7).
+    OwnDelays,
+    /// Times from another group are judged by what was last heard of its clock (M2, C5).
+    HeardClocks,
+}
+
+pub(super) trait Has {
+    fn has(self, rule: Rule) -> bool;
+}
+
+impl Has for Rules {
+    fn has(self, rule: Rule) -> bool {
+        use Rule::*;
+        let since = match rule {
+            Stops | WholeAnswers | UsableAccounts | Countersigning | PaidRoom => 2,
+            CitedHeights | LastingIds | OneAdmission => 3,
+            PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
+        };
+        self >= Rules(since)
+    }
+}
