@@ -28,7 +28,15 @@ Each was tried in the ledger's tests, with a key that has the default rights, a 
 | A take, or a sweep that names offers | Refused |
 | An ioc, fok, gtc or sweep with a wide limit | Trades at 50 |
 | A gtc during a cut of 0.3 to 9 s, and an accomplice who takes it or sends iocs every 5 ms from the healing on; both sides, 160 runs | Never at its own price. The older cross goes first (M3). |
-| An accomplice's sweep that ties all better offers and then fails | **Trades at 900**, in a window of 10 ms: an ioc passes the tied offers, and a gtc or post-only order rests above them. |
+| An accomplice's sweep that ties all better offers and then fails | **Traded at 900**, in a window of 10 ms: an ioc passed the tied offers, and a gtc or post-only order rested above them. Fixed, as below. |
+
+A market's shelter (C7) began only after it had been tied in vain for a while, and held back only claims that were short. Now no claim passes a tied offer by over 5%, whoever signed it.
+
+| Option | Verdict |
+|---|---|
+| Every claim waits for every tie in its way | Exact, and needs no number. But each taker near a sweep would wait for that sweep's slowest group. |
+| Only the claims of granted keys wait | The maker's group would have to be told, and most takers are such keys. |
+| **Wait only to avoid a far price** | Built. A claim within 5% of the tied offer waits no longer than before. A thief can still gain that much in a trade. |
 
 My first try at the cut seemed to show a hole. The order that I sent to make the groups notice the cut was the maker's own, and cancelled the fair offer.
 

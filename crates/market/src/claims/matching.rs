@@ -47,7 +47,8 @@ impl Desk<'_> {
 
     /// The rank of the best price that a claim could get, now or by waiting.
     pub fn best_to_tell(&self, market: MarketId) -> Option<u64> {
-        self.best_live(market).into_iter().chain(self.best_tied(market)).min()
+        let tied = self.best_tied(market).or_else(|| self.far_from_ties(market, None));
+        self.best_live(market).into_iter().chain(tied).min()
     }
 
     /// M2: the offers for which this group, as the market's home, would now claim.

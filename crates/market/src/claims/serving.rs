@@ -64,6 +64,8 @@ impl Desk<'_> {
                 self.tell_rank(fill, out);
             }
             decision = Decision::Refuse(Reason::Contended);
+        } else if decision == Decision::Grant && self.passes_far(fill, &plan).is_some() {
+            decision = Decision::Refuse(Reason::Contended);
         }
         self.evict(fill, decision, &mut plan, out);
         Judged::Due(decision, plan)

@@ -4,6 +4,7 @@
 //! another group's grant, or an all-or-none claim in a queue. Each market owes for the time that
 //! its offers were tied in vain, whoever tied them. While it owes too much it is *sheltered*:
 //! ordinary claims wait for the ties in their way, and get those offers before any new tie does.
+//! Even before that, a tie cannot hide the book from an order that would then pay far more.
 
 use crate::book::offer::{Offer, rank};
 use crate::claims::hold::Hold;
@@ -11,7 +12,7 @@ use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use crate::tables::Key;
 use crate::waits::{ForTies, Timer};
-use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis};
+use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Trade};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -22,6 +23,8 @@ const ALLOWANCE_MS: Millis = 2_000;
 const MOST_DEBT_MS: Millis = 12_000;
 /// More waiters than this are taken to want every offer within the widest of their limits.
 const WAITERS_COMPARED: usize = 64;
+/// No book claim passes a tied offer for a price that is worse by more than this part of it.
+const FAR_PART: u64 = 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Shelter {
@@ -83,6 +86,24 @@ impl Desk<'_> {
         is_sheltered.then(|| shelter.ties.values().map(|tie| tie.best).min())?
     }
 
+    /// The rank of the first price that is far beyond an offer which a fill other than `own` ties.
+    pub(super) fn far_from_ties(&self, market: MarketId, own: Option<FillId>) -> Option<u64> {
+        let ties = self.claims.shelter(market)?.ties.iter().filter(|(it, _)| Some(**it) != own);
+        let best = ties.map(|(_, tie)| tie.best).min()?;
+        best.checked_add(rank(self.cx.half(market).0, best) / FAR_PART + 1)
+    }
+
+    /// The market in which `plan` passes a tied offer for a far worse one, unless its trader named that.
+    pub(super) fn passes_far(&self, fill: FillId, plan: &Plan) -> Option<MarketId> {
+        let legs = &self.claims.holds[&fill].open.legs;
+        let is_far = |trade: &&Trade| {
+            let far = self.far_from_ties(trade.market, Some(fill));
+            far.is_some_and(|far| rank(trade.side.opposite(), trade.price) >= far)
+                && legs[usize::from(trade.leg)].offers.is_empty()
+        };
+        plan.trades.iter().find(is_far).map(|trade| trade.market)
+    }
+
     fn would_tie(&self, hold: &Hold, decision: Decision) -> bool {
         match decision {
             Decision::Grant => self.cx.is_spanning(&hold.open),
@@ -91,13 +112,14 @@ impl Desk<'_> {
         }
     }
 
-    /// Makes a new claim wait if it is short and ties lie within its limit, or if it would take what
-    /// an earlier waiter could. Says whether it waits.
+    /// Makes a new claim wait if it is short and ties lie within its limit, if it would pass them far, or
+    /// if it would take what an earlier waiter could. Says whether it waits.
     pub(super) fn wait_for_ties(&mut self, fill: FillId, decision: Decision, plan: &Plan) -> bool {
         let hold = &self.claims.holds[&fill];
         let is_tied = |leg: &&Leg| {
             let limit = rank(leg.limit.side.opposite(), leg.limit.price);
-            self.best_tied(leg.limit.market).is_some_and(|best| best <= limit)
+            let far = self.far_from_ties(leg.limit.market, None).filter(|_| leg.offers.is_empty());
+            self.best_tied(leg.limit.market).or(far).is_some_and(|best| best <= limit)
         };
         let is_short = || match decision {
             Decision::Queue => true,
@@ -113,7 +135,7 @@ impl Desk<'_> {
             return false;
         }
         let tied = is_short().then(|| self.cx.made_here(&hold.open).find(is_tied)).flatten();
-        let tied = tied.map(|leg| leg.limit.market);
+        let tied = tied.map(|leg| leg.limit.market).or_else(|| self.passes_far(fill, plan));
         let tied = tied.and_then(|market| Some((market, self.end_of_shelter(fill, market)?)));
         let (market, waiter) = match (tied, self.behind_waiters(hold, plan)) {
             (Some((market, until)), _) => {

@@ -211,20 +211,28 @@ fn an_order_that_could_not_claim_during_a_cut_is_not_taken_at_its_own_price() {
 }
 
 #[test]
-#[should_panic(expected = "passed the tied offer")]
-fn known_issue_a_failing_sweep_hides_the_book_from_a_keys_order() {
-    for (tif, lead) in [Ioc, Gtc, TimeInForce::PostOnly].map(|tif| [(tif, 0), (tif, 9)]).concat() {
+fn a_failing_sweep_does_not_hide_the_book_from_a_keys_order() {
+    let kinds = [Ioc, Gtc, TimeInForce::Fok, TimeInForce::PostOnly].map(Some).into_iter();
+    for (tif, lead) in kinds.chain([None]).flat_map(|it| (0..16).map(move |lead| (it, lead))) {
         let mut s = with_issuer(4);
+        let [empty, other] = ["A1/A2", "A1/A3"].map(|name| s.genesis.find_market(name).unwrap().0);
         assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
         s.rest(MAKER, sell(50, 9));
-        (tif == Ioc).then(|| s.rest(ISSUER, sell(900, 1)));
+        s.rest(MAKER, on(other.0, buy(1, 1)));
+        (lead % 2 == 0).then(|| s.rest(ISSUER, sell(900, 1)));
         s.run_for(200);
-        let empty = s.genesis.find_market("A1/A2").unwrap().0;
         s.sweep(ISSUER, &[(buy(50, 9), &[]), (on(empty.0, sell(1, 1)), &[])]);
         s.run_for(lead);
-        place_by_key(&mut s, buy(900, 1), tif);
+        let leg = |limit| SweepLeg { limit, offers: Vec::new() };
+        let legs = vec![leg(buy(900, 1)), leg(on(other.0, sell(1, 1)))];
+        let place = |tif| Action::Place(Order::new(buy(900, 1), tif));
+        let action = tif.map_or(Action::Sweep { legs, fee: None }, place);
+        let request = s.request(OWNER, QUOTE, vec![action]);
+        s.submit(KEY, &Request { signer: Some(account(KEY)), ..request });
         s.place(ISSUER, sell(900, 1), Ioc);
         s.finish();
-        assert!(!owners_prices(&s).contains(&900), "a {tif:?} passed the tied offer");
+        let prices = owners_prices(&s);
+        assert!(!prices.contains(&900), "a {tif:?} passed the tied offer after {lead} ms");
+        assert!(prices.contains(&50) || !matches!(tif, Some(Ioc | Gtc)), "{tif:?}, {lead}");
     }
 }
