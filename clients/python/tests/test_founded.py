@@ -113,7 +113,7 @@ async def test_an_edit_by_name_waits_for_the_fate_of_one_that_holds_its_id(
     trader: NewTrader, rival_runs: bool
 ) -> None:
     async def edit(old: str, own_id: str) -> hl.Order:
-        """The first call shares its request with a rival, which waits out the delay for cancels."""
+        """The first call shares its request with a rival, which waits out the delay if it can run."""
         ours = hl.OrderRequest(MARKET, "sell", 1, 1010, replaces=old, client_id=own_id)
         rivals = [] if met else [replace(ours, amount=2 if rival_runs else 20_000)]
         results = await owner.create_orders([*rivals, ours])
@@ -127,14 +127,35 @@ async def test_an_edit_by_name_waits_for_the_fate_of_one_that_holds_its_id(
     editing = NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", edit)
     (result,) = await asyncio.gather(editing, return_exceptions=True)
     (resting,) = await owner.fetch_open_orders(MARKET)
-    assert isinstance(met[1], hl.DuplicateId)
     if rival_runs:
+        assert isinstance(met[1], hl.DuplicateId)
         assert isinstance(result, hl.OrderNotFound)
         assert resting.id in str(result)
     else:
         assert isinstance(met[0], hl.InsufficientFunds)
+        assert isinstance(met[1], hl.Refused)
+        assert met[1].reason == "refused_meanwhile"
         assert isinstance(result, hl.Order)
         assert (resting.id, resting.price) == (result.id, 1010)
+
+
+async def test_an_edit_by_name_runs_once_the_holder_of_its_id_has_been_refused(
+    trader: NewTrader,
+) -> None:
+    async def edit(old: str, own_id: str) -> hl.Order:
+        """The first call is told what it would be if the rival were refused only later."""
+        ours = hl.OrderRequest(MARKET, "sell", 1, 1010, replaces=old, client_id=own_id)
+        met.extend(await owner.create_orders([ours if met else replace(ours, amount=20_000)]))
+        if isinstance(last := met[-1], hl.InsufficientFunds):
+            raise hl.DuplicateId(last.id)
+        assert isinstance(last, hl.Order)
+        return last
+
+    owner, met = await trader(), list[hl.Order | hl.HarbourlineError]()
+    await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    result = await NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", edit)
+    (resting,) = await owner.fetch_open_orders(MARKET)
+    assert (len(met), resting.id, resting.price) == (2, result.id, 1010)
 
 
 async def test_a_broker_answers_large_batches_of_retries_without_a_second_call(

@@ -629,3 +629,20 @@ fn a_trader_seals_its_own_offer_order_and_cancel() {
     assert_eq!(dev.json("alice", &format!("cancel {offer} --seal"))["released"], "0.006");
     dev.fails("bob", "buy BTC/EUR 9000 60100 --seal", "refused");
 }
+
+#[test]
+fn an_offline_order_is_told_to_cite_a_height_and_an_offline_stop_needs_none() {
+    let dev = Dev::start();
+    let order = json!({
+        "type": "place", "market": "BTC/EUR", "side": "buy", "size": "0.01", "price": "60000",
+    });
+    for (file, action) in [("order", order), ("stop", json!({ "type": "cancel_all" }))] {
+        let owner = dev.account("alice");
+        let draft = json!({ "owner": owner, "asset": "EUR", "actions": [action] });
+        std::fs::write(dev.dir.path().join(file), draft.to_string()).unwrap();
+    }
+    dev.fails("alice", "prepare order --time 1000", "add --seen EUR=HEIGHT");
+    dev.fails("alice", "prepare order --time 1000 --seen BTC=5", "add --seen EUR=HEIGHT");
+    dev.text("alice", "prepare order --time 1000 --seen EUR=5");
+    dev.text("alice", "prepare stop --time 1000");
+}

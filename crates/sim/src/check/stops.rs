@@ -154,7 +154,8 @@ fn check_ended(
     let is_listed = |fill| under_way.is_some_and(|all| all.contains(&fill));
     for (at, _, record) in records.iter().filter(|(at, ..)| at.group == stop.group && *at > stop) {
         let goes_on = match record {
-            Record::Escrowed(receipt) => receipt.id == order,
+            // A replacement that the stop has kept from being placed has a receipt for nothing.
+            Record::Escrowed(it) => it.id == order && (it.amount > 0 || it.offer.is_some()),
             Record::Claimed(claim) => {
                 claim.offer == order && matches!(claim.result, ClaimResult::Reserved(_))
             }
