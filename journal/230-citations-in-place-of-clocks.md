@@ -51,6 +51,8 @@ The importer carries no stops, refusals or revocations. The first commit makes e
 A checkpoint has 241 more pairs of numbers, under 2 KB, and no longer an entry for each account that has ever stopped. An order has one comparison in place of a lookup in `OldStops`.
 Requests are no longer, and there is no new commit or message. Entry 233 has the clients' side.
 
+This change was not timed by itself. With the rest of format 5's fixes at `b9fb0234`, on one machine with 9 assets and 5,000 actions a second, a taker's median and p99 were 68/120, 66/120 and 65/114 ms. At `e491091` they were 67/128, 66/116 and 66/114.
+
 ## What is left
 
 A signer that invents a height can still have it come true while its request is held. Citing the header's hash would end that, for 16 more bytes in each request and in each `--seen`. Only the signer's own orders are at stake.

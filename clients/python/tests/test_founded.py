@@ -113,7 +113,7 @@ async def test_an_edit_by_name_waits_for_the_fate_of_one_that_holds_its_id(
     trader: NewTrader, rival_runs: bool
 ) -> None:
     async def edit(old: str, own_id: str) -> hl.Order:
-        """The first call shares its request with a rival, which waits out the delay if it can run."""
+        """The first call shares its request with a rival, which waits if it can run."""
         ours = hl.OrderRequest(MARKET, "sell", 1, 1010, replaces=old, client_id=own_id)
         rivals = [] if met else [replace(ours, amount=2 if rival_runs else 20_000)]
         results = await owner.create_orders([*rivals, ours])
