@@ -67,4 +67,10 @@ plant 'P7: one panel group vouches for a proposal' commit/src/reports.rs \
     'nth(panel.may_be_over_faulted())' 'next()'
 plant 'P7: one panel group vouches for a pledge' commit/src/reports.rs \
     'others.count() >= panel.may_be_over_faulted()' 'others.count() < panel.groups.len()'
+plant 'V4: an agreement ends before all are heard out' commit/src/carried/crossing.rs \
+    'self.awaited.contains(group));' 'self.awaited.contains(group) && false);' upgrade
+plant "V4: a party's certificate is ignored" commit/src/carried/crossing.rs \
+    'Word::Committed(its, proof) if Some(*its) == digest' 'Word::Committed(_, proof) if false' upgrade
+plant 'V4: a promised stance is not awaited' commit/src/carried/crossing.rs \
+    'is_none() && is_promised(*group)' 'is_none() && is_promised(*group) && false' upgrade
 exit $missed

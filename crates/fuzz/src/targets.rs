@@ -1,7 +1,7 @@
 //! Each decoder of outside bytes, with valid samples for it and the code that would use its result.
 
 use crate::forge::{Power, sign_again};
-use crate::{Net, Wire, story};
+use crate::{Net, Wire, limit, order, story};
 use harbourline_client::statement::{self, AssetStatement, Statement};
 use harbourline_client::{Certified, Event, Options, Outcome, Reply, SavedCertificate, Trader};
 use harbourline_market::{Exchange, Origin};
@@ -10,9 +10,10 @@ use harbourline_store::{History, HistoryReader, MemoryDisk, Store};
 use harbourline_types::io::{self, DiskOp, Effect, Recovered, SavedCheckpoint};
 use harbourline_types::question::Question;
 use harbourline_types::{
-    ActionId, Bytes, CertifiedCommit, ClientMessage, Credentials, Digest, Envelope, Extract, Fetch,
-    FillCertificate, FillId, Genesis, GroupId, Machine, Message, Opening, PeerId, Query, Reading,
-    Reason, Record, Scope, Select, Step, StoredCommit, Tag, Verifier, codec, fixture,
+    AT_ONCE, ActionId, Bytes, CertifiedCommit, ClientMessage, Credentials, Digest, Envelope,
+    Extract, Fetch, FillCertificate, FillId, Genesis, GroupId, Machine, Message, Opening, PeerId,
+    Query, Reading, Reason, Record, Scope, Select, Side, Step, StoredCommit, Tag, TimeInForce,
+    Verifier, codec, fixture,
 };
 
 use std::{cell::RefCell, fs, path::Path, rc::Rc};
@@ -37,6 +38,8 @@ pub enum Target {
     Opening,
     Commit,
     Snapshot,
+    /// What the format before exports.
+    Rows,
     /// A log and a checkpoint whose checksums held.
     Recovered,
     /// A data directory's files, by name.
@@ -45,7 +48,7 @@ pub enum Target {
 }
 
 impl Target {
-    pub const ALL: [Target; 16] = {
+    pub const ALL: [Target; 17] = {
         use Target::*;
         [
             PeerFrame(0),
@@ -61,6 +64,7 @@ impl Target {
             Opening,
             Commit,
             Snapshot,
+            Rows,
             Recovered,
             Files,
             Record,
@@ -95,6 +99,7 @@ impl Default for Rig {
         rig.sample_answers();
         rig.sample_statement();
         rig.sample_disk();
+        rig.sample_rows();
         rig.sample_records();
         rig.samples.push((Target::Genesis, rig.net.genesis.to_json().into()));
         rig.samples.push((Target::Opening, codec::encode(&*rig.net.opening)));
@@ -227,6 +232,23 @@ impl Rig {
         self.samples.push((Target::Files, codec::encode(&files(directory.path(), ""))));
     }
 
+    /// Those of a ledger whose partners fall silent while fills are under way.
+    fn sample_rows(&mut self) {
+        let mut net = Net::new(3, &BROKERS, &Tuning::default());
+        story(&mut net);
+        let orders =
+            [(0, Side::Sell, 9), (0, Side::Buy, 10), (1, Side::Buy, 10), (1, Side::Sell, 9)];
+        for (trader, (market, side, price)) in (0..).zip(orders).cycle().take(48) {
+            let action = order(limit(market, side, price, 1), TimeInForce::Gtc);
+            net.submit(trader, action, Options::default());
+            net.run(1);
+        }
+        net.silent.extend(net.genesis.peers().filter(|peer| peer.group() != GROUP));
+        net.peers.iter_mut().for_each(|peer| peer.stage_upgrade(Some(AT_ONCE)));
+        assert!(net.run_until(20_000, |net| !net.disks[OWNER.index()].export.is_empty()));
+        self.samples.push((Target::Rows, net.disks[OWNER.index()].export.concat()));
+    }
+
     /// Feeds `bytes` to `target`, and says whether they were taken for valid.
     pub fn feed(&mut self, target: Target, bytes: &[u8]) -> bool {
         if let Some(wire) = target.wire() {
@@ -286,6 +308,11 @@ impl Rig {
             Target::Snapshot => {
                 let chunks: Vec<Bytes> = codec::decode(bytes).ok()?;
                 Exchange::restore(&self.origin(), &chunks).ok()?.snapshot().for_each(drop);
+                Some(())
+            }
+            Target::Rows => {
+                let ledger = Exchange::restore(&self.origin(), &[bytes.to_vec().into()]).ok()?;
+                ledger.snapshot().for_each(drop);
                 Some(())
             }
             Target::Recovered => self.restart(codec::decode(bytes).ok()?),

@@ -26,6 +26,8 @@ pub struct MemoryDisk {
     pub trimmed_below: Height,
     damaged: bool,
     evidence: BTreeMap<String, Bytes>,
+    /// The rows for the next format.
+    pub export: Vec<Bytes>,
 }
 
 impl MemoryDisk {
@@ -58,7 +60,10 @@ impl MemoryDisk {
                 self.history_synced = self.height();
                 return Some(DiskReply::CheckpointSaved(id));
             }
-            DiskOp::SaveExport(_) => return Some(DiskReply::ExportSaved),
+            DiskOp::SaveExport(chunks) => {
+                self.export = chunks;
+                return Some(DiskReply::ExportSaved);
+            }
             DiskOp::StageChunk { id, chunk } => {
                 self.staged.retain(|staged| staged.0 == id);
                 self.staged.push((id, chunk));

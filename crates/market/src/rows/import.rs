@@ -1,6 +1,6 @@
 //! Builds a ledger from the rows that the format before has exported.
 
-use super::{ActivityRow, EffectsRow, HoldRow, MAGIC, OfferRow, Row, StopRow, TakerRow};
+use super::{ActivityRow, EffectsRow, HoldRow, Holder, MAGIC, OfferRow, Row, StopRow, TakerRow};
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::Stage;
@@ -8,11 +8,12 @@ use crate::book::offer::{Flags, NEVER, Offer};
 use crate::checkpoint::Parts;
 use crate::exchange::{Exchange, Origin};
 use crate::purges::Purge;
-use crate::tables::Key;
+use crate::tables::{Key, Mark};
 use crate::takers::{SideEffects, Taker};
 use crate::waits::{ForEnd, Timer};
+use harbourline_commit::carried::StreamEnds;
 use harbourline_types::codec::{DecodeError, Frame};
-use harbourline_types::{ActionId, Bytes, CloseCause, Limit};
+use harbourline_types::{ActionId, Bytes, CloseCause, Limit, Open, Party};
 
 /// The error for rows that decode, and make no sense. Three members vouch for all else in them.
 fn senseless() -> DecodeError {
@@ -26,10 +27,12 @@ pub(crate) fn are_rows(chunks: &[Bytes]) -> bool {
 pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, DecodeError> {
     let bytes = chunks.concat();
     let mut frame = Frame::new(bytes.strip_prefix(MAGIC).ok_or_else(senseless)?);
-    let (mut parts, mut rest) = (Parts::new(origin), Vec::new());
+    let (mut parts, mut rest, mut accounts) = (Parts::new(origin), Vec::new(), 0);
     // The large tables are filled before they are indexed.
     while !frame.is_empty() {
-        match frame.take()? {
+        let row: Row = frame.take()?;
+        accounts += u32::from(matches!(row, Row::Account { .. }));
+        match Some(row).filter(|row| is_in_range(row, accounts)).ok_or_else(senseless)? {
             Row::Offer(row) => parts.offers.push(offer(row)),
             Row::OfferAhead(row, ahead_ms) => parts.offers.push(Offer { ahead_ms, ..offer(*row) }),
             row @ Row::Horizon(_) => rest.push(row),
@@ -43,6 +46,26 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
     }
     ledger.finish_import();
     Ok(ledger)
+}
+
+/// Whether the tables can hold its numbers, after rows of so many `accounts`.
+fn is_in_range(row: &Row, accounts: Holder) -> bool {
+    let is_offer = |it: &OfferRow| {
+        let later = it.activity.iter().flat_map(|it| [it.last_claim, it.completed]).flatten();
+        it.owner < accounts && later.chain([it.receipt]).all(Mark::can_hold)
+    };
+    match row {
+        Row::Offer(it) => is_offer(it),
+        Row::OfferAhead(it, _) => is_offer(it),
+        Row::Taker(it) => it.owner < accounts && Mark::can_hold(it.receipt),
+        Row::Stop(it) | Row::ListedStop(it) => it.owner < accounts && Mark::can_hold(it.began),
+        Row::Answer { answer, .. } | Row::EndedId { answer, .. } => Mark::can_hold(answer.record),
+        Row::Feed { last, .. } => last.is_none_or(Mark::can_hold),
+        Row::Time(number) | Row::Stream(StreamEnds { acknowledged: number, .. }) => {
+            *number < 1 << 63
+        }
+        _ => true,
+    }
 }
 
 impl Exchange {
@@ -63,7 +86,7 @@ impl Exchange {
             Row::Stream(ends) => engine.carry_stream(ends),
             Row::Unacknowledged(to, message) => engine.carry_message(to, *message, self.cx.now),
             Row::Fill(fill) => engine.carry_fill(*fill),
-            Row::Taker(row) => self.import_taker(*row),
+            Row::Taker(row) => self.import_taker(*row)?,
             Row::Effects(row) => {
                 let EffectsRow { order, replaced, own_offers, fills, totals } = *row;
                 self.takers.set_effects(order, SideEffects { replaced, own_offers, fills, totals });
@@ -85,7 +108,11 @@ impl Exchange {
         self.actions.go_on(id, stage);
     }
 
-    fn import_taker(&mut self, row: TakerRow) {
+    fn import_taker(&mut self, row: TakerRow) -> Option<()> {
+        let order = self.first_claimant(&row.open)?.order;
+        self.cx
+            .stake_of(&row.open.legs, &row.staked, &row.fee)
+            .filter(|_| self.takers.get(&order).is_none())?;
         let taker = Taker {
             owner: AccountNo(row.owner),
             open: row.open,
@@ -99,17 +126,25 @@ impl Exchange {
             answered: row.answered,
             serial: row.session.into(),
         };
-        let order = taker.party().order;
         if order.group == self.cx.group && !taker.answered {
             self.put_under_way(&order, Stage::Claiming);
         }
         self.takers.insert(&self.cx, taker);
+        Some(())
+    }
+
+    /// `None` unless it has legs, in markets that exist.
+    fn first_claimant(&self, open: &Open) -> Option<Party> {
+        let exist = open.legs.iter().all(|leg| self.cx.genesis.market(leg.limit.market).is_some());
+        open.legs.first().filter(|_| exist).map(|leg| leg.claimant)
     }
 
     fn import_hold(&mut self, HoldRow { fill, open, reserved, own, noted }: HoldRow) -> Option<()> {
+        self.first_claimant(&open)?;
         self.claims.carry(fill, open, own.iter().map(Key::from).collect(), noted);
         for (order, lots) in reserved {
-            let slot = self.offers.slot_of(&order)?;
+            let slot =
+                self.offers.slot_of(&order).filter(|it| lots <= self.offers[*it].unreserved())?;
             let activity = self.offers[slot].activity();
             // An offer closes at once unless a fill holds it.
             if let (Some(CloseCause::Cancel(cancel)), 0) = (activity.closing, activity.reserved) {

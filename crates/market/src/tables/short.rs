@@ -52,6 +52,10 @@ impl Mark {
         Mark(NonZeroU64::new(height * (1 << INDEX_BITS) + index + 1).expect("one was added"))
     }
 
+    pub fn can_hold(record: RecordRef) -> bool {
+        record.index >> INDEX_BITS == 0 && record.height < u64::MAX >> INDEX_BITS
+    }
+
     pub fn height(self) -> u64 {
         (self.0.get() - 1) >> INDEX_BITS
     }
