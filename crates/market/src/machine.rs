@@ -207,6 +207,7 @@ impl Machine for Exchange {
         self.serve_waiters(out);
         self.run_ends(out);
         self.resume_actions(out);
+        self.leave_places(out);
         self.tend_lines(out);
         self.tend_markets(out);
         self.end_if_quiet(out);

@@ -55,6 +55,7 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
         Message::Top { price, .. } | Message::FreshTop { price, .. } => {
             *price = Some(rng.random_range(0..200))
         }
+        Message::Place(place) => (place.lots, place.placed_at) = rng.random(),
         Message::Ladder(ladder) => {
             ladder.rungs.fill_with(|| (rng.random_range(0..200), rng.random()));
         }

@@ -393,6 +393,14 @@ class Upgraded:
     is_last: bool
 
 
+@struct
+class Place:
+    market: U16
+    order: Id
+    lots: int
+    placed_at: int
+
+
 Message = (
     Ack
     | Fill
@@ -406,6 +414,7 @@ Message = (
     | GiveWay
     | Ladder
     | Upgraded
+    | Place
 )
 
 

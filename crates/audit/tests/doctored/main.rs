@@ -450,19 +450,34 @@ fn a_panel_certifies_only_with_a_quorum_in_one_ballot() {
 
 #[test]
 fn an_offer_is_claimed_or_a_switch_set_again_though_that_is_due() {
-    let mut story = Story::trade();
+    let story = Story::trade();
     let set = |client_id, after_ms| {
         let Party { order: id, owner } = party(0, 0, client_id);
         let admitted = story.admitted(0, 0, client_id, Action::CancelAllAfter { after_ms });
         vec![admitted, Record::Acknowledged { id, owner, closed: 0 }]
     };
-    let due = [vec![Record::Rules(Rules::NEWEST)], set(5, Some(0))].concat();
     let claim = vec![claimed(party(0, 0, 2), 1, LATER, ClaimResult::Reserved(1))];
-    for then in [claim.clone(), set(6, Some(9))] {
-        rejects_addition([due.clone(), then].concat(), CancelIsFinal);
+    let hold = story.network.genesis.timings.longest_hold_ms();
+    // Since rules 5, earlier claims may put off a switch that has just been set (J7).
+    for (rules, after_ms, due) in [(4, 0, 0), (4, 9, 9), (5, 0, hold), (5, 2 * hold, 2 * hold)] {
+        for (then, is_due) in
+            [(claim.clone(), true), (set(6, Some(9)), true), (claim.clone(), false)]
+        {
+            let (mut story, last) = (Story::trade(), then.len() as u32 - 1);
+            story.groups[0]
+                .push([vec![Record::Rules(Rules(rules))], set(5, Some(after_ms))].concat());
+            // A request must be admitted in its time.
+            let (admitted, then) = then.split_at(last as usize);
+            story.groups[0].last_mut().unwrap().extend_from_slice(admitted);
+            story.groups[0].push(then.to_vec());
+            story.pause = (6, due.saturating_sub(u64::from(!is_due)));
+            if is_due {
+                rejects(&story, CancelIsFinal, at(0, 6, 0));
+            } else if due > 0 {
+                assert_eq!(story.audit(&story.sign()).verdict(), "ok");
+            }
+        }
     }
-    story.groups[0].push([vec![Record::Rules(Rules::NEWEST)], set(5, Some(1)), claim].concat());
-    assert_eq!(story.audit(&story.sign()).verdict(), "ok");
 }
 
 #[test]

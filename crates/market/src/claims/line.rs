@@ -3,7 +3,7 @@
 
 use crate::claims::Claims;
 use crate::claims::hold::Came;
-use harbourline_types::{ActionId, FillId, Height, MarketId, Millis};
+use harbourline_types::{ActionId, FillId, Height, Lots, MarketId, Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -37,6 +37,15 @@ pub enum CutShort {
 pub enum Holder {
     Claim(FillId),
     Place(ActionId, Option<CutShort>),
+    Kept(Kept),
+}
+
+/// The place of an order that has yet to claim (J9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub order: ActionId,
+    pub lots: Lots,
+    pub placed_at: Millis,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -73,7 +82,7 @@ impl Turn {
     }
 
     fn is_kept_for(&self, order: ActionId) -> bool {
-        matches!(self.holder, Holder::Place(it, _) if it == order)
+        matches!(self.holder, Holder::Place(it, _) | Holder::Kept(Kept { order: it, .. }) if it == order)
     }
 
     pub fn is_cut_short(&self) -> bool {
@@ -209,30 +218,15 @@ impl Claims {
     }
 }
 
-#[allow(dead_code, reason = "the ends of offers are about to use these")]
 impl Claims {
-    /// When the order that is first in a market's line came here.
-    pub fn line_since(&self, market: MarketId) -> Option<Millis> {
-        self.lines.first(market).map(|turn| turn.since)
-    }
-
     /// Keeps the last place for an order that has yet to claim.
-    pub fn keep_place(
-        &mut self,
-        market: MarketId,
-        order: ActionId,
-        (since, until): (Millis, Millis),
-    ) {
-        let turn = Turn {
-            holder: Holder::Place(order, None),
-            number: self.lines.next_number(),
-            since,
-            until,
-        };
+    pub fn keep_place(&mut self, market: MarketId, kept: Kept, (since, until): (Millis, Millis)) {
+        let number = self.lines.next_number();
+        let turn = Turn { holder: Holder::Kept(kept), number, since, until };
         self.lines.join(market, turn, Wait::Claim);
     }
 
     pub fn drop_place(&mut self, market: MarketId, order: ActionId) {
-        self.lines.retain(market, |turn| !turn.is_kept_for(order));
+        self.lines.retain(market, |turn| turn.is_cut_short() || !turn.is_kept_for(order));
     }
 }

@@ -10,6 +10,7 @@ pub mod line;
 mod matching;
 mod notes;
 mod own_offers;
+pub mod places;
 mod plan;
 mod queue;
 mod reserving;
@@ -53,6 +54,7 @@ pub struct Claims {
     coming: BTreeMap<(MarketId, u64, Key), Coming>,
     shelters: BTreeMap<MarketId, Shelter>,
     rivals: Rivals,
+    places: places::OwnPlaces,
     #[serde(skip)]
     work: ClaimWork,
     /// Queued claims that may now have an answer.

@@ -69,6 +69,7 @@ impl Desk<'_> {
         let must_wait = |wait: &Wait| !self.lets_other_go_first(hold, leg.limit.market, *wait);
         let passed = self.unsure_claims(leg.limit.market).filter(|(fill, own)| {
             self.claims.holds[fill].reserved.iter().any(|it| is_passed(own, it))
+                && !self.is_behind_place(leg.limit.market, *fill)
         });
         let coming = || self.passes_replacement(hold, leg, last).then_some(Wait::Replacement);
         let waits = passed.filter_map(|(_, own)| own.holds_offers);

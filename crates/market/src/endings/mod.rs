@@ -4,7 +4,9 @@
 //! offer is *ending*, and can still be claimed. It closes once the `clock` has passed the end's
 //! fence, and the claims that came by then have had their answers (`turns`).
 
+mod ahead;
 mod clock;
+mod takers;
 mod turns;
 
 use crate::accounts::AccountNo;

@@ -23,10 +23,11 @@ impl Exchange {
         if let Some(place) = lines.fill_place(market, (order, fill), turn.until) {
             return self.claims.go_on_from(fill, &place);
         }
-        let has_line = |market: &MarketId| lines.get(*market).is_some();
-        let market = self.cx.made_here(&open).map(|leg| leg.limit.market).find(has_line);
+        let desk = self.desk();
+        let has_line = |market: &MarketId| !desk.has_enough_for_all(*market, &open);
+        let market = desk.cx.made_here(&open).map(|leg| leg.limit.market).find(has_line);
         match market {
-            Some(market) => lines.join(market, turn, Wait::Room),
+            Some(market) => self.claims.lines.join(market, turn, Wait::Room),
             None => self.serve(fill, out),
         }
     }

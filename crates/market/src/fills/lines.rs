@@ -10,7 +10,7 @@ impl Exchange {
         let Some(turn) = self.claims.lines.take_first(market) else { return false };
         let waits = match turn.holder {
             Holder::Claim(fill) => self.try_serve(fill, true, out),
-            Holder::Place(..) => Some((market, Wait::Claim)),
+            Holder::Place(..) | Holder::Kept(_) => Some((market, Wait::Claim)),
         };
         match waits {
             Some((other, wait)) if other == market || wait == Wait::Room => {

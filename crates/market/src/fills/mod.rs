@@ -30,6 +30,7 @@ impl Exchange {
             Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
             Event::Top { market, price, .. } => self.take_top(market, price),
             Event::Ladder(ladder) => self.tops.take_ladder(*ladder),
+            Event::Place(place) => self.desk().take_place(place),
             Event::TopWanted { market, height } => {
                 self.tops.want(market, height);
                 self.offers.touch(market);

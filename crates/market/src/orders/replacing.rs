@@ -131,6 +131,10 @@ impl Exchange {
         let delay = self.cx.genesis.cancel_delay(old.market);
         self.endings.begin(old.owner, End::Replacement(id), delay, out);
         self.actions.go_on(&party.order, Stage::Ending);
+        if self.claims_at_once(order) {
+            let limit = Limit { lots: order.limit.lots - counted, ..order.limit };
+            self.desk().keep_place((party.order, old.owner), &limit, out);
+        }
         Ok(())
     }
 
@@ -170,6 +174,7 @@ impl Exchange {
         if let Err(reason) = self.place_successor(party, &successor, (old, vacated.bond), out) {
             self.complete_unplaced(party, old, reason, out);
         }
+        self.desk().leave_place(order.limit.market, party.order, out);
         self.desk().note_replacement(id, order.limit, since);
         true
     }

@@ -96,6 +96,9 @@ impl Exchange {
             self.cx.waits.push(line, WaitingRequest { signed, since, actions });
         }
         self.actions.go_on(&party.order, Stage::Waiting);
+        if self.accounts.authorise(&self.cx, &signed.request, action).is_ok() {
+            self.keep_place_if_due(party, action, out);
+        }
     }
 
     /// Where the last earlier action of this request waits to set what `action` sets. Stamps order only

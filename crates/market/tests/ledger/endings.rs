@@ -314,3 +314,129 @@ fn a_switch_that_is_shorter_than_the_delay_does_not_fire_while_it_is_renewed() {
     assert_eq!(s.closed(offer), Some((CloseCause::DeadMansSwitch, 0, 1)));
     s.finish();
 }
+
+/// The ways in which an order of trader 0's sells into a bid at 100 only once its offer has closed.
+fn takers_behind_an_end(order: ActionId) -> [Vec<Action>; 4] {
+    let (cancel, ioc) = (Action::Cancel { order }, Action::Place(Order::new(sell(100, 1), Ioc)));
+    [
+        vec![replacing(order, sell(100, 1), Gtc)],
+        vec![replacing(order, sell(100, 1), Ioc)],
+        vec![cancel.clone(), ioc.clone()],
+        vec![cancel, Action::Place(Order::new(sell(300, 1), PostOnly)), ioc],
+    ]
+}
+
+#[test]
+fn no_later_order_or_cancel_passes_a_taker_that_waits_for_its_owners_offer_to_close() {
+    for (way, delay) in (0..4).flat_map(|way| [(way, 0), (way, DELAY)]) {
+        for is_cancel in [false, true] {
+            let mut s = Script::delaying((2, 3), delay);
+            let (offer, bid) = (s.rest(0, sell(200, ALL)), s.rest(1, buy(100, 1)));
+            let taker =
+                *ids(&mut s, BASE, takers_behind_an_end(offer)[way].clone()).last().unwrap();
+            if is_cancel {
+                // With no delay, a cancel waits only for what the next commit brings.
+                s.run_for(if delay == 0 { 4 } else { 6 });
+                s.cancel(1, bid);
+            } else {
+                s.place(2, sell(100, 1), Ioc);
+            }
+            assert_eq!(s.outcome(taker), Ok(1), "way {way}, delay {delay}, {is_cancel}");
+            s.finish();
+        }
+    }
+}
+
+#[test]
+fn a_place_holds_up_no_claim_while_the_best_price_has_enough_for_both() {
+    for (bid, waits) in [(2, false), (1, true)] {
+        let mut s = Script::delaying((2, 3), DELAY);
+        let offer = s.rest(0, sell(200, 1));
+        [buy(100, bid), buy(99, 1)].into_iter().for_each(|bid| _ = s.rest(1, bid));
+        s.act(0, BASE, replacing(offer, sell(100, 1), Gtc));
+        let (began, ioc) = (s.now, s.place(2, sell(99, 1), Ioc));
+        assert_eq!((s.outcome(ioc), s.now - began > DELAY), (Ok(1), waits));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_place_is_given_up_if_its_order_does_not_claim() {
+    let mut s = Script::delaying((2, 3), DELAY);
+    let offer = s.rest(0, sell(200, 1));
+    s.rest(1, buy(100, 1));
+    let new = s.act(0, BASE, replacing(offer, sell(100, 1), Gtc));
+    s.place(1, buy(200, 1), Ioc);
+    let (began, ioc) = (s.now, s.place(2, sell(100, 1), Ioc));
+    assert_eq!([new, ioc].map(|id| s.outcome(id)), [Err(Reason::NothingToReplace), Ok(1)]);
+    assert!(s.now - began < DELAY + 30);
+    s.finish();
+}
+
+#[test]
+fn of_two_replacements_that_each_want_the_others_old_offer_the_earlier_gets_it() {
+    for (first, gap) in [(0, 0), (0, 2), (1, 2)] {
+        let mut s = Script::delaying((2, 2), DELAY);
+        let old = [s.rest(0, sell(101, 1)), s.rest(1, buy(100, 1))];
+        let (limits, began) = ([sell(100, 1), buy(101, 1)], s.now);
+        let new = [first, 1 - first].map(|trader| {
+            let id = s.act(
+                trader as u64,
+                old[trader].group,
+                replacing(old[trader], limits[trader], Ioc),
+            );
+            s.run_for(gap);
+            id
+        });
+        assert_eq!(new.map(|id| s.outcome(id)), [Ok(1), Ok(0)], "{first}, {gap}");
+        assert!(s.now - began < DELAY + 50);
+        s.finish();
+    }
+}
+
+#[test]
+fn a_place_and_a_claim_that_waits_for_an_arriving_order_do_not_wait_for_each_other() {
+    let mut s = Script::delaying((2, 3), DELAY);
+    let offer = s.rest(0, sell(200, 1));
+    s.rest(1, buy(100, 1));
+    let (began, new) = (s.now, s.act(0, BASE, replacing(offer, sell(100, 1), Gtc)));
+    s.place(2, sell(100, 5), Gtc);
+    s.run_for(20);
+    s.place(1, buy(150, 1), Ioc);
+    assert_eq!(s.outcome(new), Ok(1));
+    assert!(s.now - began < DELAY + 30);
+    s.finish();
+}
+
+#[test]
+fn a_replacement_does_not_wait_for_a_claim_that_stands_behind_its_own_place() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let offer = s.rest(0, sell(200, 9));
+    let (began, first) = (s.now, s.act(0, BASE, replacing(offer, sell(101, 9), Gtc)));
+    s.rest(1, buy(101, 2));
+    let second = s.act(0, BASE, replacing(first, sell(100, 9), Gtc));
+    assert_eq!([first, second].map(|id| s.outcome(id)), [Ok(2), Ok(0)]);
+    assert!(s.now - began < DELAY + 100);
+    s.finish();
+}
+
+#[test]
+fn an_end_waits_for_no_claim_that_cannot_take_its_offer() {
+    for (price, waits) in [(105, true), (106, false)] {
+        let mut s = Script::new(2, 3);
+        let offer = s.rest(0, sell(price, 1));
+        s.rest(1, buy(100, 1));
+        // The ioc waits for what an arriving order will leave, whose claim is lost at first.
+        s.deaf.insert(QUOTE);
+        s.place(2, sell(100, 5), Gtc);
+        s.run_for(20);
+        let ioc = s.place(1, buy(105, 9), Ioc);
+        s.run_for(20);
+        let cancel = s.cancel(0, offer);
+        s.run_for(20);
+        assert_eq!(s.answers.contains_key(&cancel), !waits, "{price}");
+        s.deaf.clear();
+        assert_eq!(s.outcome(ioc), Ok(4 + Lots::from(waits)));
+        s.finish();
+    }
+}

@@ -48,6 +48,8 @@ struct Story<'a> {
     fills: BTreeMap<FillId, Fill>,
     /// The claims for which their own home has said that it waits (M7).
     awaited: BTreeSet<FillId>,
+    /// Where each order's place was kept, and where it was given up (J9).
+    places: BTreeMap<ActionId, (MarketId, Vec<RecordRef>)>,
 }
 
 /// One leg of a claim, as its maker group answered it.
@@ -67,8 +69,8 @@ fn priority(offer: &Offer) -> (u64, RecordRef) {
 
 impl<'a> Story<'a> {
     fn of(net: &'a Net) -> Story<'a> {
-        let (offers, fills, awaited) = Default::default();
-        let mut story = Story { net, offers, fills, awaited };
+        let (offers, fills, awaited, places) = Default::default();
+        let mut story = Story { net, offers, fills, awaited, places };
         let records = net.groups.iter().flat_map(|group| &group.records);
         records.for_each(|(at, record)| story.read(*at, record));
         story
@@ -106,6 +108,9 @@ impl<'a> Story<'a> {
                 };
                 fill.answers.entry(at.group).or_insert((at, trades));
             }
+            Record::Sent(Envelope { message: Message::Place(it), .. }) => {
+                self.places.entry(it.order).or_insert((it.market, Vec::new())).1.push(at);
+            }
             Record::Sent(Envelope { message: Message::Note(fill, note), .. }) => {
                 self.fills.entry(*fill).or_default().has_waited |= *note == Note::default();
                 self.awaited.extend((fill.home == at.group).then_some(*fill));
@@ -133,7 +138,8 @@ impl<'a> Story<'a> {
                 let maker = self.group_of(leg.limit.market, leg.limit.side.opposite());
                 let (answered, all) = fill.answers.get(&maker)?;
                 let trades = all.iter().filter(|trade| trade.leg == number).collect();
-                Some(Served { id, fill, leg, opened: *opened, answered: *answered, trades })
+                let opened = self.places.get(&leg.claimant.order).map_or(*opened, |it| it.1[0]);
+                Some(Served { id, fill, leg, opened, answered: *answered, trades })
             })
         })
     }
@@ -239,7 +245,7 @@ impl<'a> Story<'a> {
     }
 
     /// An order that was still arriving may be passed if the other half had enough to fill it, or if
-    /// the market's home was waiting for an order of its own.
+    /// the market's home was waiting for an order of its own, or its claim may stand behind a kept place.
     fn is_excused(&self, offer: &Offer, it: &Served) -> bool {
         let Limit { market, side, price, lots } = offer.limit;
         let answer = self.net.answers.get(&offer.party.order);
@@ -260,8 +266,14 @@ impl<'a> Story<'a> {
                 && fill >= &it.id
                 && answer.is_none_or(|(at, _)| *at >= it.answered)
         };
+        let is_kept = |(of, said): &(MarketId, Vec<RecordRef>)| {
+            (*of, said[0].group) == (market, it.answered.group)
+                && said[0] < it.answered
+                && said.get(1).is_none_or(|left| *left > it.answered)
+        };
         there.map(|other| other.limit.lots).sum::<Lots>() >= lots
             || self.awaited.iter().any(is_open)
+            || self.places.values().any(is_kept)
     }
 }
 

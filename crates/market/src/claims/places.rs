@@ -1,0 +1,126 @@
+//! An order that can take may have to wait for its owner's offers to close, and every member can read
+//! it meanwhile. So it keeps its place in the other group's line from the moment it is opened (J9).
+
+use crate::accounts::AccountNo;
+use crate::claims::line::{Holder, Kept};
+use crate::claims::{Claims, Desk};
+use harbourline_types::{
+    ActionId, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output, Place,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The places that a group keeps in one market. A further order has none until it claims.
+const MAX_PLACES: usize = 1024;
+/// Behind more places than this, a claim waits even if there is enough for all.
+const MAX_PASSED: usize = 64;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwnPlace {
+    pub order: ActionId,
+    pub owner: AccountNo,
+    pub height: Height,
+    time: Millis,
+    /// The number of the last fill that was opened before it.
+    last_fill: u64,
+}
+
+/// The places of this group's orders, oldest first. No list is empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OwnPlaces(BTreeMap<MarketId, Vec<OwnPlace>>);
+
+impl Claims {
+    /// Whether `fill` is a claim of the same group that was opened later, and stands in line.
+    pub fn is_behind(&self, fill: FillId, place: &OwnPlace) -> bool {
+        (fill.home, fill.sequence > place.last_fill) == (place.order.group, true)
+            && self.holds[&fill].open.kind != FillKind::Match
+    }
+
+    pub fn own_places(&self) -> impl Iterator<Item = (MarketId, &OwnPlace)> {
+        self.places.0.iter().flat_map(|(market, all)| all.iter().map(|place| (*market, place)))
+    }
+
+    /// Whether the market's line waits for a later order than one which needs an end that `owner`
+    /// began at `height`. The two groups' places could otherwise hold up each other's ends.
+    pub fn waits_for_later(&self, market: MarketId, owner: AccountNo, height: Height) -> bool {
+        let Some(Holder::Kept(theirs)) = self.lines.first(market).map(|it| it.holder) else {
+            return false;
+        };
+        self.places.0.get(&market).into_iter().flatten().any(|ours| {
+            (ours.owner, ours.height >= height) == (owner, true)
+                && (ours.time, ours.order.group) < (theirs.placed_at, theirs.order.group)
+        })
+    }
+}
+
+impl Desk<'_> {
+    /// Whether an arriving offer's claim may stand behind one of this group's places. No claim here
+    /// may wait for it (M7), since that would hold up the end which the place waits for.
+    pub(super) fn is_behind_place(&self, market: MarketId, fill: FillId) -> bool {
+        let first = self.claims.places.0.get(&market).and_then(|places| places.first());
+        first.is_some_and(|place| self.claims.is_behind(fill, place))
+    }
+
+    /// Keeps a place for an order of this group that will claim within `limit`.
+    pub fn keep_place(
+        &mut self,
+        (order, owner): (ActionId, AccountNo),
+        limit: &Limit,
+        out: &mut Output,
+    ) {
+        let Limit { market, lots, .. } = *limit;
+        let (places, time) = (&mut self.claims.places.0, self.cx.now);
+        let own = places.get(&market).map_or(&[][..], Vec::as_slice);
+        let is_new = own.len() < MAX_PLACES && own.iter().all(|place| place.order != order);
+        if is_new && self.cx.can_claim(limit).is_ok() {
+            let own = OwnPlace {
+                order,
+                owner,
+                height: out.height(),
+                time,
+                last_fill: self.cx.engine.last_opened(),
+            };
+            places.entry(market).or_default().push(own);
+            let place = Place { market, order, lots, placed_at: time };
+            self.cx.engine.send_place(self.cx.half(market).1, place, out);
+        }
+    }
+
+    /// Gives up the place, if any, of an order that waits no more. Its claim, if it has one, has gone ahead.
+    pub fn leave_place(&mut self, market: MarketId, order: ActionId, out: &mut Output) {
+        let Some(places) = self.claims.places.0.get_mut(&market) else { return };
+        let Some(at) = places.iter().position(|place| place.order == order) else { return };
+        places.remove(at);
+        if places.is_empty() {
+            self.claims.places.0.remove(&market);
+        }
+        let place = Place { market, order, lots: 0, placed_at: self.cx.now };
+        self.cx.engine.send_place(self.cx.half(market).1, place, out);
+    }
+
+    /// Takes the other group's word. A place lasts no longer than a claim may wait (C10).
+    pub fn take_place(&mut self, Place { market, order, lots, placed_at }: Place) {
+        let (now, wait) = (self.cx.now, self.cx.genesis.timings.longest_wait_ms());
+        let turns = self.claims.lines.get(market).map_or(0, |line| line.turns.len());
+        if lots == 0 {
+            self.claims.drop_place(market, order);
+        } else if turns < 4 * MAX_PLACES {
+            self.claims.keep_place(market, Kept { order, lots, placed_at }, (now, now + wait));
+        }
+    }
+
+    /// Whether a market's line has only kept places, and its best price has enough for them and for `open`.
+    pub fn has_enough_for_all(&self, market: MarketId, open: &Open) -> bool {
+        let Some(line) = self.claims.lines.get(market) else { return true };
+        let kept = |holder| if let Holder::Kept(it) = holder { it.lots } else { Lots::MAX };
+        let legs = self.cx.made_here(open).filter(|leg| leg.limit.market == market);
+        let wanted =
+            line.turns.iter().map(|turn| kept(turn.holder)).chain(legs.map(|it| it.limit.lots));
+        let best = || {
+            let rank = self.offers[self.on_offer(market).next()?].priority().0;
+            Some(self.offers.book(market).open_levels(rank).next()?.1)
+        };
+        line.turns.len() <= MAX_PASSED
+            && best().is_some_and(|lots| wanted.fold(0, Lots::saturating_add) <= lots)
+    }
+}

@@ -1,0 +1,115 @@
+//! Finds the claims that wait here, and may yet take an offer that is ending (J7).
+
+use crate::accounts::AccountNo;
+use crate::book::offer::rank;
+use crate::book::owners::Pick;
+use crate::endings::Ending;
+use crate::exchange::Exchange;
+use crate::tables::Key;
+use crate::waits::ForTies;
+use harbourline_types::{FillId, MarketId, Millis};
+use std::collections::BTreeMap;
+
+/// When the first claim came that accepts each worse rank of prices. Both ascend.
+type Steps = Vec<(u64, Millis)>;
+
+/// What has been worked out of the claims that wait. They only get fewer while ends run.
+#[derive(Default)]
+pub struct Ahead {
+    /// Of those in each market's line, and of those that wait there for ties.
+    steps: BTreeMap<MarketId, [Steps; 2]>,
+    /// For each owner and market, when the first came that queues on one of those offers.
+    queued: Option<BTreeMap<(AccountNo, MarketId), Millis>>,
+}
+
+fn steps(claims: impl Iterator<Item = (u64, Millis)>) -> Steps {
+    let mut claims: Vec<_> = claims.collect();
+    claims.sort_by_key(|(_, since)| *since);
+    claims.dedup_by(|later, earlier| later.0 <= earlier.0);
+    claims
+}
+
+impl Exchange {
+    /// When a claim came, unless it has had its answer.
+    fn waits_since(&self, fill: FillId) -> Option<Millis> {
+        self.claims.holds().get(&fill).filter(|it| it.owes_grant).map(|it| it.came.time)
+    }
+
+    /// The rank of the worst price that a claim accepts in `market`.
+    fn worst_accepted(&self, fill: FillId, market: MarketId) -> Option<u64> {
+        let legs = self.cx.made_here(&self.claims.holds().get(&fill)?.open);
+        let limits = legs.map(|leg| leg.limit).filter(|limit| limit.market == market);
+        limits.map(|limit| rank(limit.side.opposite(), limit.price)).max()
+    }
+
+    fn steps_in(&self, market: MarketId) -> [Steps; 2] {
+        let step = |fill| Some((self.worst_accepted(fill, market)?, self.waits_since(fill)?));
+        let turns = self.claims.lines.get(market).into_iter().flat_map(|line| &line.turns);
+        // A place does not say what its order accepts.
+        let in_line = turns.filter_map(|it| it.claim().map_or(Some((u64::MAX, it.since)), step));
+        let sheltered = self.cx.waits.waiters(ForTies(market)).filter_map(|it| step(it.fill));
+        [steps(in_line), steps(sheltered)]
+    }
+
+    /// When the first claim came that waits in `market`, and accepts a price of this `rank`.
+    fn first_claim_in(
+        &self,
+        (market, rank): (MarketId, u64),
+        ending: &Ending,
+        ahead: &mut Ahead,
+    ) -> Option<Millis> {
+        if self.claims.lines.get(market).is_none() && !self.cx.waits.has(ForTies(market)) {
+            return None;
+        }
+        let first = |steps: &Steps| Some(steps.get(steps.partition_point(|it| it.0 < rank))?.1);
+        let [in_line, sheltered] =
+            ahead.steps.entry(market).or_insert_with(|| self.steps_in(market));
+        let is_later = || self.claims.waits_for_later(market, ending.owner, ending.height);
+        first(in_line).filter(|_| !is_later()).into_iter().chain(first(sheltered)).min()
+    }
+
+    /// When the first claim came that may yet take the offer `order`.
+    pub(super) fn first_claim_on(
+        &self,
+        order: &Key,
+        ending: &Ending,
+        ahead: &mut Ahead,
+    ) -> Option<Millis> {
+        let offer = &self.offers[self.offers.find(order)?];
+        let queued = offer.activity().queue.iter().find_map(|fill| self.waits_since(*fill));
+        let waiting = self.first_claim_in((offer.market, offer.priority().0), ending, ahead);
+        queued.into_iter().chain(waiting).min()
+    }
+
+    /// The same for any offer of the ending's owner, in one market or in all. It may have a million,
+    /// so they are not searched for their prices.
+    pub(super) fn first_claim_of(
+        &self,
+        ending @ &Ending { owner, .. }: &Ending,
+        only: Option<MarketId>,
+        ahead: &mut Ahead,
+    ) -> Option<Millis> {
+        let is_meant = |market: MarketId| only.is_none_or(|only| only == market);
+        let has_offers = |market: &MarketId| {
+            let pick = Pick { market: Some(*market), skips_stopped: true };
+            is_meant(*market) && self.offers.owned(owner, pick, None).next().is_some()
+        };
+        let sheltered = self.cx.waits.causes().map(|ForTies(market)| market);
+        let markets = self.claims.lines.markets().into_iter().chain(sheltered).filter(has_offers);
+        let waiting = markets.filter_map(|it| self.first_claim_in((it, 0), ending, ahead)).min();
+        let queued = ahead.queued.get_or_insert_with(|| self.queued_claims());
+        let own = queued.range((owner, MarketId(0))..=(owner, MarketId(u16::MAX)));
+        own.filter(|((_, it), _)| is_meant(*it)).map(|(_, since)| *since).chain(waiting).min()
+    }
+
+    fn queued_claims(&self) -> BTreeMap<(AccountNo, MarketId), Millis> {
+        let mut queued = BTreeMap::new();
+        for hold in self.claims.holds().values() {
+            for offer in hold.places.iter().map(|(slot, _)| &self.offers[*slot]) {
+                let first = queued.entry((offer.owner, offer.market)).or_insert(hold.came.time);
+                *first = hold.came.time.min(*first);
+            }
+        }
+        queued
+    }
+}

@@ -1,0 +1,60 @@
+//! Which orders keep a place while they wait for an end, and for how long (J9).
+
+use crate::actions::Stage;
+use crate::claims::places::OwnPlace;
+use crate::exchange::Exchange;
+use crate::money;
+use crate::tables::Key;
+use harbourline_types::{Action, Order, Output, Party, TimeInForce};
+
+impl Exchange {
+    /// Whether `order` would claim if it ran now.
+    pub(crate) fn claims_at_once(&self, order: &Order) -> bool {
+        match order.tif {
+            TimeInForce::Ioc | TimeInForce::Fok => true,
+            TimeInForce::Gtc => self.tops.crosses(&order.limit),
+            TimeInForce::PostOnly => false,
+        }
+    }
+
+    /// Keeps a place for an order that has begun to wait, if its owner's ending offers may pay for it.
+    pub(crate) fn keep_place_if_due(&mut self, party: Party, action: &Action, out: &mut Output) {
+        let owner = self.accounts.find(&party.owner);
+        let Some(owner) = owner.filter(|it| self.endings.has_any(*it, out.height())) else {
+            return;
+        };
+        let limit = match action {
+            Action::Take { limit, .. } => limit,
+            Action::Place(order) if self.claims_at_once(order) => &order.limit,
+            Action::Sweep { legs, .. } if legs.len() == 1 => &legs[0].limit,
+            _ => return,
+        };
+        let (genesis, balance) = (&self.cx.genesis, self.accounts.balance(&party.owner));
+        if money::check(genesis, limit, None).is_ok()
+            && self.cx.payer_of(limit) == self.cx.group
+            && money::escrow(genesis, limit, None) <= balance.free + balance.escrowed
+        {
+            self.desk().keep_place((party.order, owner), limit, out);
+        }
+    }
+
+    /// Whether a replacement waits for a claim of its old offer that stands behind its own place.
+    fn is_in_its_own_way(&self, place: &OwnPlace) -> bool {
+        let successor = self.endings.successor(place.owner, Key::from(&place.order));
+        let old = successor.filter(|it| it.has_vacated()).and_then(|it| self.offers.find(&it.old));
+        let mut holders = old.into_iter().flat_map(|slot| &self.offers[slot].activity().holders);
+        holders.any(|fill| self.claims.is_behind(*fill, place))
+    }
+
+    /// Gives up the places of the orders that no longer wait for an end.
+    pub(crate) fn leave_places(&mut self, out: &mut Output) {
+        let waits = |place: &OwnPlace| match self.actions.stage(&Key::from(&place.order)) {
+            Some(Stage::Waiting) => self.endings.has_any(place.owner, place.height),
+            stage => stage == Some(Stage::Ending) && !self.is_in_its_own_way(place),
+        };
+        let over = self.claims.own_places().filter(|(_, place)| !waits(place));
+        for (market, order) in over.map(|(market, it)| (market, it.order)).collect::<Vec<_>>() {
+            self.desk().leave_place(market, order, out);
+        }
+    }
+}
