@@ -316,6 +316,12 @@ pub enum Lie {
     HoldClaims,
     /// Sends that cancel to the offer's group as soon as it can read an order.
     TipOff,
+    /// As `TipOff`, but keeps sending replacements that lack funds, and then sends the funds.
+    TipOffReplacing,
+    /// As `TipOff`, but sends an order that meets its own offer and trades with another's.
+    TipOffSelfTrading,
+    /// As `TipOff`, but sets its dead man's switch to fire at once.
+    TipOffSwitching,
 }
 
 impl Lie {

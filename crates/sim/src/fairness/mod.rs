@@ -1,10 +1,12 @@
 //! `harbourline sim --fairness`: what a member that also trades gains, and who wins a dead heat.
 
 mod races;
+mod scenes;
 
 use anyhow::{Context, Result};
 use harbourline_types::{Micros, Millis, io::Lie};
 use races::Races;
+use scenes::Scene;
 use std::fmt;
 
 /// Where the liar sits.
@@ -16,6 +18,16 @@ enum Place {
     /// In the offer's group, as the member to which the paying group sends claims.
     OnClaims,
     OffClaims,
+    /// In the home of the victim's sweep, which is a third group.
+    AtHome,
+}
+
+/// How far apart the peers are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reach {
+    Room,
+    /// With a round trip of 80 ms.
+    Sites,
 }
 
 /// What each seed tries.
@@ -25,12 +37,14 @@ enum Row {
     Liar(Lie, Place),
     /// The same in a market that delays cancels.
     Delayed(Lie, Place, Millis),
+    /// A liar that has set a scene, in a market with the delay that founding gives it.
+    Trick(Lie, Scene, Reach),
     /// Two orders reach these seats at once. The victim is the one at the first.
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 26] = {
-    use {Lie::*, Place::*, Row::*};
+const ROWS: [Row; 44] = {
+    use {Lie::*, Place::*, Reach::*, Row::*, Scene::*};
     [
         Honest,
         Liar(Jump, OnRoute),
@@ -55,6 +69,24 @@ const ROWS: [Row; 26] = {
         Delayed(HoldClaims, OnClaims, 50),
         Delayed(TipOff, OnRoute, 50),
         Delayed(TipOff, OffRoute, 50),
+        Trick(TipOff, Plain, Room),
+        Trick(TipOffSwitching, Plain, Room),
+        Trick(TipOffReplacing, Plain, Room),
+        Trick(TipOff, FarSweep, Room),
+        Trick(TipOffSelfTrading, FarSweep, Room),
+        Trick(TipOff, LateStream, Room),
+        Trick(TipOff, OwnOffers, Room),
+        Trick(TipOff, Replacement, Room),
+        Trick(Jump, Replacement, Room),
+        Trick(TipOff, Plain, Sites),
+        Trick(TipOffSwitching, Plain, Sites),
+        Trick(TipOffReplacing, Plain, Sites),
+        Trick(TipOff, FarSweep, Sites),
+        Trick(TipOffSelfTrading, FarSweep, Sites),
+        Trick(TipOff, LateStream, Sites),
+        Trick(TipOff, OwnOffers, Sites),
+        Trick(TipOff, Replacement, Sites),
+        Trick(Jump, Replacement, Sites),
         DeadHeat(0, 1),
         DeadHeat(0, 2),
         DeadHeat(1, 2),
@@ -88,19 +120,28 @@ impl fmt::Display for Row {
             Place::OffRoute => "off the order's route",
             Place::OnClaims => "on the claim's route",
             Place::OffClaims => "off the claim's route",
+            Place::AtHome => "at the sweep's home",
         };
         f.pad(&match *self {
             Row::Honest => "No liar".to_owned(),
             Row::Liar(lie, at) => format!("{lie:?}, {}", place(at)),
             Row::Delayed(lie, at, ms) => format!("{lie:?}, {}, {ms} ms delay", place(at)),
+            Row::Trick(lie, scene, Reach::Room) => format!("{lie:?}, {scene:?}"),
+            Row::Trick(lie, scene, Reach::Sites) => format!("{lie:?}, {scene:?}, between sites"),
             Row::DeadHeat(one, other) => format!("Seat {one} in a dead heat with seat {other}"),
         })
     }
 }
 
 /// The victim's fills against each liar, over some seeds.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Fairness([Score; ROWS.len()]);
+
+impl Default for Fairness {
+    fn default() -> Fairness {
+        Fairness(ROWS.map(|_| Score::default()))
+    }
+}
 
 impl Fairness {
     /// Runs every row on one seed. Fails if a run breaks another promise.

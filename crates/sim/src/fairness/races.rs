@@ -1,27 +1,28 @@
 //! One row's races on one seed. In each, an offer of one lot rests and the victim tries to take it.
 
-use super::{Place, Row, Score};
+use super::scenes::{Scene, THIRD};
+use super::{Place, Reach, Row, Score};
 use crate::plan::{Act, Call, Conditions, Fault, Plan, order, pick};
 use crate::{MILLISECOND as MS, Rng, SECOND, check, world::World};
 use anyhow::{Context, Result, ensure};
 use harbourline_client::Outcome;
 use harbourline_types::{
     Action, ActionId, GroupId, Limit, MarketId, Micros, PeerId, Reason, Seat, Side, SweepLeg,
-    TimeInForce, fixture::trader_key, io::Lie, remembering_signatures,
+    Ticks, TimeInForce, fixture::trader_key, io::Lie, remembering_signatures,
 };
 use rand::{Rng as _, SeedableRng};
 
 /// The victim sells the first asset for the second. A broker of group `g` reaches the paying group
 /// by seat `g % 3`, and so do the offer's group's streams.
-const PAYING: GroupId = GroupId(0);
-const OFFERING: GroupId = GroupId(1);
+pub const PAYING: GroupId = GroupId(0);
+pub const OFFERING: GroupId = GroupId(1);
 const GROUPS: u16 = 4;
 
 /// Traders. The first is the liar's own.
-const INSIDER: u64 = 0;
-const VICTIM: u64 = 1;
-const RIVAL: u64 = 2;
-const MAKER: u64 = 3;
+pub const INSIDER: u64 = 0;
+pub const VICTIM: u64 = 1;
+pub const RIVAL: u64 = 2;
+pub const MAKER: u64 = 3;
 
 /// The first race comes while brokers may still lack the locks.
 const FIRST_OFFER: Micros = 50 * MS;
@@ -30,24 +31,36 @@ const OFFER_TO_ORDER: Micros = 350 * MS;
 const OTHERS: usize = 12;
 
 pub struct Races {
-    plan: Plan,
-    rng: Rng,
+    pub plan: Plan,
+    pub rng: Rng,
+    /// How many times longer than in one room everything is given.
+    pub pace: u64,
     liar: Option<PeerId>,
     victims: Vec<ActionId>,
+}
+
+/// One lot in the market of the races.
+pub fn limit(side: Side, price: Ticks) -> Limit {
+    Limit { market: MarketId(0), side, price, lots: 1 }
 }
 
 impl Races {
     pub fn draw(seed: u64, row: Row) -> Races {
         let mut rng = Rng::seed_from_u64(seed);
-        let conditions = Conditions {
+        let mut conditions = Conditions {
             latency: pick(&mut rng, &[100, 500, 2_000]),
             jitter: pick(&mut rng, &[50, 500]),
             sync_time: pick(&mut rng, &[100, 500, 1_000]),
             checkpoint_bytes: 16 << 20,
         };
+        let is_far = matches!(row, Row::Trick(.., Reach::Sites));
+        if is_far {
+            (conditions.latency, conditions.jitter) = (40 * MS, 2 * MS);
+        }
         let mut route = rng.random_range(0..3);
         let plan = Plan::idle(seed, GROUPS, conditions);
-        let mut races = Races { plan, rng, liar: None, victims: Vec::new() };
+        let mut races =
+            Races { plan, rng, pace: if is_far { 6 } else { 1 }, liar: None, victims: Vec::new() };
         let (mut maker, mut count) = (MAKER, 4);
         if let Row::Liar(lie, place) | Row::Delayed(lie, place, _) = row {
             races.seat_liar(lie, place, route);
@@ -60,6 +73,11 @@ impl Races {
         if let Row::Delayed(.., delay) = row {
             races.plan.delay_cancels(delay);
         }
+        if let Row::Trick(lie, scene, _) = row {
+            races.add_trick(lie, scene, route);
+            races.plan.delay_cancels(if is_far { 50 + 4 * 80 } else { 50 });
+            return races;
+        }
         let mut rival = None;
         if let Row::DeadHeat(one, other) = row {
             (route, rival, count) = (one, Some(other), 8);
@@ -70,6 +88,35 @@ impl Races {
         races
     }
 
+    /// One race, since a trick leaves much behind.
+    fn add_trick(&mut self, lie: Lie, scene: Scene, route: u8) {
+        let place = pick(&mut self.rng, &[Place::OnRoute, Place::OffRoute]);
+        self.seat_liar(lie, if scene == Scene::FarSweep { Place::AtHome } else { place }, route);
+        let maker = if lie == Lie::Jump { MAKER } else { INSIDER };
+        let (start, broker) = (self.pace * 300 * MS, self.broker(route));
+        let bid = order(limit(Side::Buy, 100), TimeInForce::Gtc);
+        let offer = self.call(start, (maker, 0), bid, OFFERING, self.broker(2));
+        let at = start + self.pace * OFFER_TO_ORDER + self.rng.random_range(0..20 * MS);
+        self.ready_liar(lie, offer, (start, at), broker);
+        let (at, action) = self.set(scene, offer, (start, at), broker);
+        let home = if scene == Scene::FarSweep { THIRD } else { PAYING };
+        let victim = self.call(at, (VICTIM, 0), action, home, broker);
+        self.victims.push(victim);
+        self.add_others(at);
+        self.plan.healed_at = at + (self.pace + 2) * SECOND;
+    }
+
+    /// One of the ways to sell a lot into `offer`.
+    pub fn any_sale(&mut self, offer: ActionId) -> Action {
+        let limit = limit(Side::Sell, 100);
+        match self.rng.random_range(0..4) {
+            0 => order(limit, TimeInForce::Ioc),
+            1 => order(limit, TimeInForce::Fok),
+            2 => Action::Take { limit, offer, fee: None },
+            _ => Action::Sweep { legs: vec![SweepLeg { limit, offers: Vec::new() }], fee: None },
+        }
+    }
+
     fn seat_liar(&mut self, lie: Lie, place: Place, route: u8) {
         let (claims_route, aside) = (OFFERING.0 as u8, self.rng.random_range(1..4));
         let (group, seat) = match place {
@@ -77,6 +124,7 @@ impl Races {
             Place::OffRoute => (PAYING, route + aside),
             Place::OnClaims => (OFFERING, claims_route),
             Place::OffClaims => (OFFERING, claims_route + aside),
+            Place::AtHome => (THIRD, aside),
         };
         let liar = *self.liar.insert(PeerId::new(group, Seat::wrapping(seat.into())));
         self.plan.faulty.insert(liar);
@@ -91,8 +139,7 @@ impl Races {
     }
 
     fn add(&mut self, start: Micros, maker: u64, (route, rival): (u8, Option<u8>)) {
-        let limit = |side| Limit { market: MarketId(0), side, price: 100, lots: 1 };
-        let mut bid = order(limit(Side::Buy), TimeInForce::Gtc);
+        let mut bid = order(limit(Side::Buy, 100), TimeInForce::Gtc);
         if let Action::Place(order) = &mut bid {
             // What a race leaves must not be there for the next.
             order.expires_at = Some(crate::plan::EPOCH + (start + SECOND) / MS);
@@ -103,14 +150,8 @@ impl Races {
             self.call(start - 200 * MS, (maker, 0), transfer, OFFERING, self.broker(2));
         }
         let offer = self.call(start, (maker, 0), bid, OFFERING, self.broker(2));
-        let (at, limit) =
-            (start + OFFER_TO_ORDER + self.rng.random_range(0..20 * MS), limit(Side::Sell));
-        let sell = match self.rng.random_range(0..4) {
-            0 => order(limit, TimeInForce::Ioc),
-            1 => order(limit, TimeInForce::Fok),
-            2 => Action::Take { limit, offer, fee: None },
-            _ => Action::Sweep { legs: vec![SweepLeg { limit, offers: Vec::new() }], fee: None },
-        };
+        let at = start + OFFER_TO_ORDER + self.rng.random_range(0..20 * MS);
+        let sell = self.any_sale(offer);
         let client = self.rng.random_range(0..2);
         let victim = self.call(at, (VICTIM, client), sell.clone(), PAYING, self.broker(route));
         self.victims.push(victim);
@@ -136,7 +177,7 @@ impl Races {
         }
     }
 
-    fn call(
+    pub fn call(
         &mut self,
         at: Micros,
         (trader, client): (u64, usize),
@@ -158,10 +199,9 @@ impl Races {
                 check::print_state(&world);
             }
             check::safety(&world, false)?;
-            ensure!(
-                !check::has_refused(&world, Reason::Unstamped),
-                "the liar's requests do not run"
-            );
+            for reason in [Reason::Unstamped, Reason::StaleCitation] {
+                ensure!(!check::has_refused(&world, reason), "the liar's requests do not run");
+            }
             let mut score = Score::default();
             for sent in world.sent.iter().filter(|sent| self.victims.contains(&sent.id)) {
                 let (ended, outcome) = sent.ended.as_ref().context("an order has no answer")?;

@@ -1,15 +1,17 @@
 //! A member of a test network that also trades, as the first test trader, and uses what it sees.
 //! An honest replica runs underneath. `harbourline sim --fairness` measures what it gains.
 
+mod tip_offs;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use harbourline_seal::Sealer;
 use harbourline_types::io::Lie;
 use harbourline_types::{
-    Action, ActionId, Digest, Envelope, GroupId, Input, Limit, Machine, MarketId, Message, Micros,
-    PeerId, Query, Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Stamp,
-    Step, TimeInForce, Unsealing, codec, fixture, limits,
+    Action, ActionId, Digest, Envelope, GroupId, Input, Machine, MarketId, Message, Micros, PeerId,
+    Query, Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Stamp, Step,
+    TimeInForce, Unsealing, codec, fixture, limits,
 };
 
 use super::{Inside, Scheme};
@@ -46,12 +48,24 @@ pub(super) struct Insider {
     own: Vec<Input>,
     tips: Vec<(PeerId, Input)>,
     signed: u64,
+    ruse: tip_offs::Ruse,
 }
 
 impl Insider {
     pub fn new(lie: Lie) -> Insider {
         let (seen, latest, unread, answered, held, own, tips) = Default::default();
-        Insider { lie, seen, latest, unread, answered, held, own, tips, signed: 0 }
+        Insider {
+            lie,
+            seen,
+            latest,
+            unread,
+            answered,
+            held,
+            own,
+            tips,
+            signed: 0,
+            ruse: Default::default(),
+        }
     }
 
     fn see(&mut self, block: &Block) {
@@ -104,6 +118,7 @@ impl<M: Machine> Scheme<M> for Insider {
         for (author, round, input) in std::mem::take(&mut self.seen) {
             inside.look_at(self, (author, round), &input);
         }
+        inside.keep_replacing(self);
         let cx = &mut *inside.cx;
         self.unread.retain(|_, (_, _, until)| !cx.is_due(*until));
         while let Some((_, claim)) = self.held.pop_front_if(|(at, _)| cx.is_due(*at)) {
@@ -179,8 +194,10 @@ impl<M: Machine> Inside<'_, M> {
             _ if matches!(insider.lie, Lie::LastLook | Lie::HoldClaims)
                 && claim_in(input).is_some_and(|id| insider.is_new(id)) =>
             {
-                let cancel = self.cancel_all(insider, self.order.committee().group());
-                insider.own.extend(cancel);
+                let (group, cancel) =
+                    (self.order.committee().group(), Action::CancelAll { market: None });
+                let cancel = self.sign(insider, group, vec![cancel]);
+                insider.own.extend(self.urgent(cancel));
             }
             _ => {}
         }
@@ -191,13 +208,21 @@ impl<M: Machine> Inside<'_, M> {
         let (request, group) = (&signed.request, self.order.committee().group());
         let first = request.identified().find_map(|(id, it)| Some((id, *it.limits().next()?)));
         let is_rival = request.owner != fixture::trader_key(0).public();
-        let Some((_, limit)) = first.filter(|(id, _)| is_rival && insider.is_new(*id)) else {
+        if !is_rival {
+            return insider.ruse.learn(request, self.cx.now.monotonic);
+        }
+        let Some((_, limit)) = first.filter(|(id, _)| insider.is_new(*id)) else {
             return;
         };
         let buy = Action::Place(harbourline_types::Order::new(limit, TimeInForce::Ioc));
         match insider.lie {
             Lie::LastLook | Lie::HoldClaims => {}
-            Lie::TipOff => self.tip_off(insider, limit),
+            Lie::TipOff | Lie::TipOffReplacing | Lie::TipOffSelfTrading | Lie::TipOffSwitching => {
+                let is_quote = |(_, it): &(u64, Action)| matches!(it, Action::Place(it) if it.tif == TimeInForce::PostOnly);
+                if !request.actions.iter().all(is_quote) {
+                    self.tip_off(insider, limit);
+                }
+            }
             Lie::JumpBurying => {
                 let order = self.plain(self.sign(insider, group, vec![buy]));
                 insider.tips.push((PeerId::new(group, neighbour(self.cx.me)), order));
@@ -208,13 +233,6 @@ impl<M: Machine> Inside<'_, M> {
                 insider.own.push(self.plain(open));
             }
         }
-    }
-
-    fn tip_off(&self, insider: &mut Insider, limit: Limit) {
-        let Some(market) = self.cx.verifier.genesis().market(limit.market) else { return };
-        let group = market.paying_group(limit.side.opposite());
-        let tips = self.cancel_all(insider, group).map(|tip| (PeerId::new(group, self.cx.me), tip));
-        insider.tips.extend(tips);
     }
 
     /// Orders what needs no sight of the order in a seal that `author` has.
@@ -238,22 +256,30 @@ impl<M: Machine> Inside<'_, M> {
     }
 
     /// A read starts a wave at once, which a cancel would not.
-    fn cancel_all(&self, insider: &mut Insider, group: GroupId) -> [Input; 2] {
-        let cancel = self.sign(insider, group, vec![Action::CancelAll { market: None }]);
-        let read = Read {
-            id: ActionId::new(group, cancel.request.admit_by, &cancel.request.owner, u64::MAX),
-            query: Query::Health,
-        };
-        [self.plain(cancel), Input::Read(read)]
+    fn urgent(&self, signed: SignedRequest) -> [Input; 2] {
+        let Request { group, admit_by, owner, ref actions, .. } = signed.request;
+        let id = ActionId::new(group, admit_by, &owner, !actions[0].0);
+        [self.plain(signed), Input::Read(Read { id, query: Query::Health })]
     }
 
     fn sign(&self, insider: &mut Insider, group: GroupId, actions: Vec<Action>) -> SignedRequest {
-        let (key, first) = (fixture::trader_key(0), 1 << 62 | insider.signed << 8);
+        self.sign_as(insider, (0, group), actions)
+    }
+
+    fn sign_as(
+        &self,
+        insider: &mut Insider,
+        (trader, group): (u64, GroupId),
+        actions: Vec<Action>,
+    ) -> SignedRequest {
+        let (key, first) = (fixture::trader_key(trader), 1 << 62 | insider.signed << 8);
         insider.signed += 1;
         let actions = (first..).zip(actions).collect();
         let time = self.cx.now.wall;
         let stamp = Some(Stamp { time, session: SESSION, sequence: insider.signed });
-        let seen = [(group, self.order.position().height)].into_iter().collect();
+        let is_own = group == self.order.committee().group();
+        let seen =
+            [(group, if is_own { self.order.position().height } else { 0 })].into_iter().collect();
         let request =
             Request { stamp, seen, ..Request::new(key.public(), group, time + 10_000, actions) };
         insider.is_new(request.id_at(0));
