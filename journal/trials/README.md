@@ -1,5 +1,7 @@
 # Trials
 
+[format-4/](format-4/README.md) has later trials.
+
 Throwaway code from before version 2, and what it measured. Each patch applies to `bc3b83e` by itself, and its switches are off
 by default. They leave out failure paths, limits and tests, and the first three share the ring's code. Learn from them, and
 build the winners properly. Time only full release builds: without whole-program optimisation a peer needs a quarter more CPU.
