@@ -3,7 +3,7 @@
 //!     cargo run --release -p harbourline-market --example load -- assets=60,rate=40000,seconds=20
 //!
 //! Groups commit every 20 ms, and every input travels for 5 to 25 ms of made-up time. A second
-//! argument multiplies those times. To count instructions, run it under callgrind with
+//! argument multiplies those times, and a third adds so many milliseconds to each trip. To count instructions, run it under callgrind with
 //! `--toggle-collect='*Group::apply'`.
 
 #[allow(dead_code, reason = "the tests use the rest")]
@@ -24,7 +24,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let spec = std::env::args().nth(1).unwrap_or_default().parse()?;
     let mut generator = Generator::new(&spec)?;
     let slow: Millis = std::env::args().nth(2).map_or(Ok(1), |factor| factor.parse())?;
-    let (commit_ms, delay_ms) = (20 * slow, (5 * slow, 25 * slow));
+    let lag: Millis = std::env::args().nth(3).map_or(Ok(0), |lag| lag.parse())?;
+    let (commit_ms, delay_ms) = (20 * slow, (5 * slow + lag, 25 * slow + lag));
     let conditions =
         Conditions { commit_ms, delay_ms, seats: 4, history: false, ..Conditions::CALM };
     let mut player = Player::new(generator.setup(), conditions, 1);

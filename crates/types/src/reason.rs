@@ -50,7 +50,7 @@ pub enum Reason {
     OfferGone,
     #[error("too little is offered within the limit")]
     NotEnoughOffered,
-    #[error("other fills held the size for too long")]
+    #[error("other fills held the size, or older orders went first, for too long")]
     Contended,
     #[error("the other group is out of reach")]
     GroupUnreachable,
