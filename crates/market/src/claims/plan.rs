@@ -125,12 +125,21 @@ impl<'a> Planner<'a> {
         if closes || !self.plan.trades.is_empty() { Decision::Grant } else { otherwise }
     }
 
+    /// It queues on no arriving order, whose claim may be waiting for it in turn. The line has it
+    /// wait for those that may leave a rest (M7).
     fn all_or_none(&mut self, with_held: bool) -> Decision {
         let mut decision = Decision::Grant;
         for (position, leg) in self.legs() {
             let (offers, market) = (&self.desk.offers, leg.limit.market);
             let found = match (leg.offers.is_empty(), with_held) {
-                (true, true) => self.walk(position, leg, offers.all(market, self.claimant())),
+                (true, true) => {
+                    let all = offers.all(market, self.claimant());
+                    self.walk(
+                        position,
+                        leg,
+                        all.filter(|it| offers[*it].activity().arriving.is_none()),
+                    )
+                }
                 (true, false) => self.walk(position, leg, offers.free(market, self.claimant())),
                 (false, _) => self.named(position, leg),
             };

@@ -133,6 +133,21 @@ fn arriving_orders_that_wait_for_each_other_both_go_on() {
 }
 
 #[test]
+fn a_fok_ties_no_offers_for_the_sake_of_an_order_that_takes_on_arrival() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        s.rest(0, it.offer(1, 1));
+        s.rest(1, it.bid(0, 100));
+        s.place(2, it.offer(0, 10), Gtc);
+        let fok = s.place(3, it.bid(1, 5), Fok);
+        assert_eq!(s.outcome(fok), Err(Reason::NotEnoughOffered));
+        let has_queued =
+            |it: &Record| matches!(it, Record::Claimed(it) if it.result == ClaimResult::Queued);
+        assert!(!s.records(s.payer(&it.offer(0, 1))).any(has_queued), "{it:?}");
+    }
+}
+
+#[test]
 fn the_rest_of_an_arriving_order_gets_a_new_offer_before_a_later_order_does() {
     for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (0..12).map(move |after| (it, after))) {
         let mut s = Script::new(2, 4);
