@@ -269,9 +269,12 @@ impl Gateway {
         Ok(self.sender(place).await?.send_sealed(Arc::new(signed), options).await?)
     }
 
-    /// The time of `group`, from its certified headers.
-    pub async fn time(&self, group: GroupId) -> Result<Millis> {
-        Ok(self.client().await?.time(group).await?)
+    /// The time of `group`, from its certified headers. `None` while the members are unconfirmed.
+    pub async fn time(&self, group: GroupId) -> Result<Option<Millis>> {
+        match self.client().await?.time(group).await {
+            Err(Failure::Unconfirmed) => Ok(None),
+            time => Ok(Some(time?)),
+        }
     }
 
     /// The heights that `request` should cite, from a fresh read.

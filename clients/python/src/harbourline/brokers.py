@@ -110,6 +110,10 @@ class Brokers:
             why = f"no broker reached {what}; nothing was signed ({self._last_fault})"
             raise Unavailable(why) from None
 
+    @property
+    def is_unconfirmed(self) -> bool:
+        return self._survey.lacks_witnesses
+
     def demote(self, url: str, why: object) -> str:
         """Makes `url` the last choice, and returns a description of its fault."""
         self.urls.sort(key=lambda other: other == url)

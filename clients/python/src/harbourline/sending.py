@@ -234,11 +234,11 @@ class Sender:
         clocks, others = self._brokers.clocks, self._other_payers(group, actions[0])
         if any(map(_reverses, actions)):
             clocks.forget(group)
-        reads = [self.group_time(group), *map(self._hear_from, others)]
+        reads = [self._time_for(group, actions), *map(self._hear_from, others)]
         if self.sealers.want(actions):
             reads.append(self._learn_locks(group))
         await asyncio.gather(*reads)
-        now = await self.group_time(group)
+        now = await self._time_for(group, actions)
         request = wire.Request(
             self._owner,
             self.signer,
@@ -271,6 +271,17 @@ class Sender:
             async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
                 await self.sealers.of(group)
 
+    async def _time_for(self, group: int, actions: Sequence[Action]) -> int:
+        """A cancel goes by this machine's clock if no answer can be believed (T3)."""
+        protects = all(map(_protects, actions))
+        try:
+            if not (protects and self._brokers.is_unconfirmed):
+                return await self.group_time(group)
+        except Unavailable:
+            if not (protects and self._brokers.is_unconfirmed):
+                raise
+        return Instant.now().wall
+
     async def group_time(self, group: int) -> int:
         assets = self._brokers.network.assets
         if not 0 <= group < len(assets):
@@ -299,6 +310,11 @@ def _takes_back(action: Action) -> bool:
         case wire.CancelAllAfter(int(after_ms)):
             return after_ms < _LONGEST_CANCEL_DELAY_MS
     return isinstance(action, wire.Cancel | wire.CancelAll | wire.RevokeKey)
+
+
+def _protects(action: Action) -> bool:
+    kinds = wire.Cancel | wire.CancelAll | wire.CancelAllAfter | wire.RevokeKey
+    return isinstance(action, kinds) and not _reverses(action)
 
 
 def _reverses(action: Action) -> bool:

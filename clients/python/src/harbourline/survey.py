@@ -58,11 +58,17 @@ class Survey:
         # When the last round began, and the last in which any group answered.
         self._tried: Instant | None = None
         self._began: Instant | None = None
+        self._has_asked = False
         # The answers since the lease was last renewed, each with when it was asked for.
         self._heard: dict[int, _Answer] = {}
         self._round: asyncio.Task[None] | None = None
         # For each group, a question that outlived its round. Its answer counts in a later one.
         self._late: dict[int, _Question] = {}
+
+    @property
+    def lacks_witnesses(self) -> bool:
+        """Whether it has asked the groups, and still has no lease."""
+        return self._has_asked and not self._roster.is_confirmed_within(self._lease)
 
     def refresh(self) -> None:
         """Starts a round in the background, if one is due."""
@@ -107,7 +113,7 @@ class Survey:
         self._tried, self._heard = began, heard
         await self._hear(random.sample(silent, asked), needed)
         self._adopt(answer.extract.lineage for answer in heard.values())
-        self._began = began if heard else self._began
+        self._began, self._has_asked = began if heard else self._began, True
         if len(present := self._present(heard)) >= majority and not is_young:
             self._roster.confirm(min(answer.asked for answer in present.values()))
             self._save()

@@ -83,7 +83,11 @@ struct Hint {
 pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     let (app, draft) = (&*call.app, json_body::<Draft>(body).await?);
     let time = app.gateway.time(draft.group(&app.genesis)?).await?;
-    let mut request = draft.build(&app.genesis, time)?;
+    let mut request = draft.build(&app.genesis, time.unwrap_or_else(crate::app::wall_clock))?;
+    // A cancel goes by this machine's clock, though no answer to it can be believed (T3).
+    if time.is_none() && !request.actions.iter().all(|(_, action)| action.is_protective()) {
+        return Err(harbourline_client::Error::Unconfirmed.into());
+    }
     request.seen = app.gateway.seen(&request).await?;
     call.plain(Draft::to_sign(&app.genesis, &request))
 }

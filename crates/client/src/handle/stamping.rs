@@ -92,7 +92,11 @@ impl Client {
         });
         let (actions, needed, wanted) = lined_up.await?;
         if !(needed.is_empty() && wanted.is_empty()) {
-            tokio::join!(self.read_each(needed), self.try_to_read(wanted)).0?;
+            match tokio::join!(self.read_each(needed), self.try_to_read(wanted)).0 {
+                // A cancel goes by this machine's clock, though no answer to it can be believed (T3).
+                Err(Error::Unconfirmed) if actions.iter().all(|it| it.0.is_protective()) => {}
+                learnt => learnt?,
+            }
         }
         Ok(actions)
     }
