@@ -31,6 +31,9 @@ the opening's hash, so it goes last, behind a byte that no list of delays can st
 
 **The HTTP API** took its own peer's word, and so had the same fault. It now keeps a lease in its peer's roster file. It renews that even while idle, since otherwise a broker that had not been called for a while would refuse everything as soon as it was cut off.
 
+**A cancel needs no lease.** My first version could not sign one without the group's time, which only a believed answer gives. On real peers, all three of the command line, Python and `/v1/prepare` then left
+the offer open. Whatever only takes something back is now dated by the signer's own clock, and its trader is told that it may have run.
+
 ## What it costs
 
 | With 60 groups | Before | Now |

@@ -176,6 +176,25 @@ async def test_two_brokers_that_call_a_group_unreachable_keep_no_cancel_from_the
     assert (await client.cancel_order(order.id)).released_lots > 0
 
 
+async def test_a_cancel_runs_though_the_members_cannot_be_confirmed(
+    trader: NewTrader, liar: Liar
+) -> None:
+    async def silence(_: web.Request) -> web.Response:
+        return web.Response()
+
+    client = await trader([liar.url])
+    order = await client.create_order(MARKET, "limit", "sell", 1, 9000)
+    liar.instead["/handovers"], liar.lies_about_members = silence, True
+    client._brokers.timeout = 1
+    client._brokers._roster.confirmed_at = None
+    client._brokers.clocks.forget(0)
+    with pytest.raises(hl.OutcomeUnknown):
+        await client.cancel_order(order.id)
+    del liar.instead["/handovers"]
+    client._brokers.timeout = 10
+    assert await client.fetch_open_orders() == []
+
+
 async def test_the_rest_of_a_batch_ends_once_its_group_is_out_of_reach(
     dev: Dev, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -394,3 +394,21 @@ fn a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote() {
     assert!(!on_a_route.iter().any(|liar| is_jumped(*liar, "")), "an order was jumped");
     assert!(on_a_route.iter().any(|liar| is_jumped(*liar, "?quote=true")), "the liar is harmless");
 }
+
+#[test]
+fn a_cancel_runs_though_its_trader_cannot_confirm_the_members() {
+    let api = Api::start();
+    let offer = api.act(0, order("sell", "1", "60000", json!({})));
+    (4..12).for_each(|peer| api.signal(peer, Signal::STOP));
+    std::fs::copy(api.dir.path().join("net/genesis.json"), api.dir.path().join("new.json"))
+        .unwrap();
+    let newcomer = "--genesis new.json --key net/setup/alice.key --broker BTC/0";
+    let line = format!("cancel {} {newcomer}", text(&offer["id"]));
+    let said = String::from_utf8(api.command(&line.split(' ').collect::<Vec<_>>()).stderr).unwrap();
+    assert!(said.contains("members unconfirmed") && said.contains("may have run"), "{said}");
+    (4..12).for_each(|peer| api.signal(peer, Signal::CONT));
+    assert_eq!(
+        api.get(&format!("/v1/accounts/{}/orders?asset=BTC", account(0)))["orders"],
+        json!([])
+    );
+}
