@@ -28,5 +28,6 @@ An operator closes the case by creating the file `doubt`.
 
 **Tests.** In `store`: `a_backup_of_hard_links_casts_doubt_only_once_it_is_restored`, `a_restored_backup_of_disk_version_1_casts_doubt` and `a_restored_backup_of_disk_version_3_that_is_made_of_hard_links_casts_doubt`.
 `a_backup_of_disk_version_1_that_is_restored_without_its_times_casts_doubt` is expected to fail.
+The tests of older disks are in `e491091`, since only `harbourline-format-4`, which is built from that commit, still reads them.
 
 `sickness::a_backup_a_stray_log_and_a_snapshot_each_get_their_due` stood in for a snapshot with links in a new directory, which is now seen as a copy. It now puts the links back into the old directories, as a snapshot would, and asserts the same.

@@ -1,0 +1,35 @@
+# Rows between programs
+
+A peer carried a frozen ledger of 11,700 lines and 34 switches, so that it could replay old logs. And a network upgraded only by stopping all its peers by hand.
+The [rules](../docs/protocol/upgrades.md) that replace both came from these choices.
+
+| Where the old rules live | |
+|---|---|
+| In the new program, frozen | Each format adds a ledger. |
+| In the new program, as a reader of the old checkpoint | It must know the old tables, and a crashed peer still has a log to replay. |
+| **In the old program, which ends its ledger and writes rows** | Chosen. The new program knows one more encoding, and the next format needs only that. |
+
+Format 4 was released without a way to end, so it gets [one patch](../scripts/format-4.patch). The patch is a second copy of the drain and the export, and never changes once released.
+
+| Choice | Why |
+|---|---|
+| `exec`, and no supervisor | A service manager keeps its process, and nothing else has to run. The old program finds the staged one after any restart. |
+| Three signatures on the export | Two would prove the rows true. With three, each given after a sync, two honest members hold them, so one can be lost. |
+| Streams keep their numbers | Starting them again would need both groups to switch at one moment. |
+| Each format has its own rounds and checkpoint numbers | Nothing that was signed before can be taken for new, with no new field to sign. |
+| A drain of at most 8 s, with calls | A fixed wait long enough for an appeal would cost every upgrade 5 s. A group that has no open fill and hears no call leaves after 1 s. |
+| 500 ms for the fourth member | Otherwise it often has to fetch rows that it was about to write itself. |
+
+## What failed
+
+- **The patch first kept the staged times in its checkpoints.** A patched member's checkpoint then differed from its released mates', so a group could not restart one member at a time.
+  Now the patch stores no time. A member's word travels as an input that the released program ignores, and is said every 5 ms once it is due. The drain begins when three fall in one commit. Format 5 stores the times.
+- **A group that started after the others never reached the time.** With no other group on its wire, its time was held back. A member now names *at once* in that case, and only once its own clock has passed the staged time.
+- **The import lost the horizon of remembered actions,** so a fate could be forgotten early. The ledger's tests now export each imported ledger again, and compare the rows.
+- **Mutated rows made the importer panic, or ask for 48 GiB.** Only three members together could sign such rows. They are refused now.
+
+## Measured
+
+`scripts/time-upgrade` gives the pause. It runs no load, so its drain is the shortest, and a fill in doubt adds up to 7 s.
+
+NUMBERS
