@@ -26,10 +26,10 @@ Format 4 was released without a way to end, so it gets [one patch](../scripts/fo
   Now the patch stores no time. A member's word travels as an input that the released program ignores, and is said every 5 ms once it is due. The drain begins when three fall in one commit. Format 5 stores the times.
 - **A group that started after the others never reached the time.** With no other group on its wire, its time was held back. A member now names *at once* in that case, and only once its own clock has passed the staged time.
 - **The import lost the horizon of remembered actions,** so a fate could be forgotten early. The ledger's tests now export each imported ledger again, and compare the rows.
+- **No ledger of over about 2 MiB could be imported.** The importer read rows with the decoder of messages, which has a limit on fields. Every stored network was smaller, and the first full benchmark found it.
 - **Mutated rows made the importer panic, or ask for 48 GiB.** Only three members together could sign such rows. They are refused now.
 
 ## Measured
 
 `scripts/time-upgrade` gives the pause. It runs no load, so its drain is the shortest, and a fill in doubt adds up to 7 s.
 
-NUMBERS

@@ -12,7 +12,7 @@ use crate::tables::{Key, Mark};
 use crate::takers::{SideEffects, Taker};
 use crate::waits::{ForEnd, Timer};
 use harbourline_commit::carried::StreamEnds;
-use harbourline_types::codec::{DecodeError, Frame};
+use harbourline_types::codec::DecodeError;
 use harbourline_types::{ActionId, Bytes, CloseCause, Limit, Open, Party};
 
 /// The error for rows that decode, and make no sense. Three members vouch for all else in them.
@@ -26,11 +26,12 @@ pub(crate) fn are_rows(chunks: &[Bytes]) -> bool {
 
 pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, DecodeError> {
     let bytes = chunks.concat();
-    let mut frame = Frame::new(bytes.strip_prefix(MAGIC).ok_or_else(senseless)?);
+    let mut unread = bytes.strip_prefix(MAGIC).ok_or_else(senseless)?;
     let (mut parts, mut rest, mut accounts) = (Parts::new(origin), Vec::new(), 0);
     // The large tables are filled before they are indexed.
-    while !frame.is_empty() {
-        let row: Row = frame.take()?;
+    while !unread.is_empty() {
+        let row: Row;
+        (row, unread) = postcard::take_from_bytes(unread)?;
         accounts += u32::from(matches!(row, Row::Account { .. }));
         match Some(row).filter(|row| is_in_range(row, accounts)).ok_or_else(senseless)? {
             Row::Offer(row) => parts.offers.push(offer(row)),

@@ -1,7 +1,7 @@
 //! A ledger ends at the time that three members stage, and the next goes on from its rows (V).
 
 use crate::script::*;
-use harbourline_market::UpgradePhase;
+use harbourline_market::{Exchange, UpgradePhase, rows::Row};
 use harbourline_types::*;
 
 const THREE: &[u8] = &[0, 1, 2];
@@ -136,4 +136,19 @@ fn an_order_that_was_signed_before_a_stop_does_not_run_after_the_upgrade() {
     assert!(s.outcome(early).is_err());
     s.finish();
     assert_eq!(s.holds(0, BASE), (0, 0));
+}
+
+#[test]
+fn rows_may_be_far_larger_than_any_message() {
+    let s = Script::new(2, 2);
+    let group = &s.groups[BASE.index()];
+    let mut bytes = Vec::from_iter(group.exchange.export()).concat();
+    let accounts = limits::MAX_FRAME_FIELDS as u64 / 4;
+    for number in 0..accounts {
+        let account = PublicKey(Digest::of(&number.to_be_bytes()).0);
+        let row = Row::Account { account, balance: Balance::default(), open_orders: 0, tally: 0 };
+        bytes = codec::encode_onto(&row, bytes);
+    }
+    let imported = Exchange::restore(&group.origin, &[bytes.into()]).unwrap();
+    assert!(imported.rows_to_export().count() as u64 > accounts);
 }
