@@ -10,6 +10,7 @@
 The home now also tells a better price ahead of its claims, and a worse one as soon as it opens a match.
 
 Any trader can make a cross that takes long to clear, and a maker must not gain time to cancel by that. So the wait ends at half the market's delay for cancels, or at 250 ms if it has none. It is 1 s only if the stream to the other group is [over 1 s behind](ledger-cancel-passes-claim-behind-cross.md).
+Format 5 has [neither timer](../240-one-line-for-each-market.md).
 
 **Cost.** A claim that meets a cross waits for a round trip or more, and its group commits without a pause meanwhile. A best price may go out once more in a commit.
 

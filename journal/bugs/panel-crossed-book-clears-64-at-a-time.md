@@ -8,6 +8,6 @@
 
 **Fix.** `Rule::SteadyMatching`. A first offer that is closing counts as gone.
 
-**Cost.** None. It still takes a round trip for each 64.
+**Cost.** None. It took a round trip for each 64, and since format 5 for each 1,024 after the first 64.
 
 **Test.** `market` `crowds::a_cross_behind_many_offers_that_give_way_is_matched_at_once`.

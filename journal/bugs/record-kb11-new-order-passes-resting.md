@@ -16,13 +16,8 @@ A home that gives up an offer's claim or a match for lateness also gives up its 
 **Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses`, `no_new_order_passes_offers_that_came_to_cross_during_a_partition`, `no_new_order_passes_resting_ones_that_take_several_matches`
 and `no_order_that_was_sent_during_a_partition_passes_an_offer_whose_claim_ran_out_of_time`.
 
-**Still open.** Each has a test that is expected to fail:
+**Four cases outlived that fix.** A new order still passed a cross that outlasted its wait, one whose price a partition had lost, an offer that a doomed fill held, and an order between two of its fills.
+Waiting for longer would have let a maker cancel meanwhile. Since format 5 the ends of offers wait behind the claims, so a claim [waits until it is refused](../240-one-line-for-each-market.md) (C11, M6).
 
-- A cross that outlasts the wait, at 64 offers a round trip (`known_issue_a_new_order_passes_a_cross_that_outlasts_half_the_delay`).
-- An older offer that is still held by a fill which a partition has doomed (`known_issue_a_new_order_passes_an_offer_that_a_doomed_fill_still_holds`). It is in no best price, so neither group sees a cross.
-
-| Way | Why not |
-|---|---|
-| New claims wait for as long as free offers cross | One trader could make a cross of thousands between two keys, and cancel ahead of every taker meanwhile or have them aborted |
-| A new claim opens matches for all that cross | The home knows the other side's price and not its size, so one lot could have the whole book reserved |
-| Best prices count offers that fills hold | Nobody can tell a doomed fill from one under way, so a claim would wait behind every other |
+**Test.** `matching::no_new_order_passes_a_cross_that_outlasts_half_the_delay`, `no_new_order_takes_a_bid_whose_price_was_lost_just_before_a_partition_healed`, `no_new_order_passes_an_offer_that_a_doomed_fill_still_holds`,
+and `priority::an_order_keeps_its_place_between_its_fills`.

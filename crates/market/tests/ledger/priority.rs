@@ -233,3 +233,23 @@ fn a_take_does_not_pass_an_older_order_that_crosses_the_offer() {
         assert_eq!(s.trades, 1);
     }
 }
+
+#[test]
+fn no_order_passes_an_offer_whose_match_was_given_up_on_its_way() {
+    for cut_ms in (1_050..1_500).step_by(100) {
+        let mut s = Script::new(2, 4);
+        let expires_at = Some(s.now + 500);
+        s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
+        s.place(1, sell(100, 1), Gtc);
+        s.place(2, buy(100, 1), Gtc);
+        // The match is lost, and comes again together with its end.
+        s.run_for(7);
+        s.deaf.insert(QUOTE);
+        s.run_for(100);
+        let late = s.place(3, sell(100, 1), Ioc);
+        s.run_for(cut_ms);
+        s.deaf.clear();
+        s.finish();
+        assert_eq!((prices_paid(&s, late), s.trades), (vec![], 1), "{cut_ms} ms");
+    }
+}

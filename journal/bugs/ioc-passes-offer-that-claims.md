@@ -1,0 +1,11 @@
+# An ioc passed the best offer while that traded one lot
+
+**Found by** an independent test on real peers (`outside-ioc-passes-best-offer`). It needs no fault.
+
+**How it showed.** From 2 to 42% of iocs paid 60,500 while over 9 BTC was offered at 60,030 or less.
+
+**Cause.** An offer that claims, on arrival or in a match, is wholly reserved, and a book claim saw only free offers.
+
+**Fix.** M7: the claim waits for such an offer, and for a replacement that has yet to be placed. [241](../241-offers-that-claim.md) has the choices and the cost.
+
+**Test.** `market` `priority::an_offer_that_takes_one_lot_on_arrival_is_not_passed_meanwhile`, `an_offer_that_a_match_holds_for_one_lot_is_not_passed_meanwhile` and `no_order_falls_between_an_offer_and_its_replacement`.
