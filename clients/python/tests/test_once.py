@@ -330,7 +330,7 @@ async def test_a_repeated_edit_is_known_as_such_once_the_old_order_is_pruned(
         await edit(price=30)
 
 
-async def test_a_taker_follows_a_cancel_of_its_batch_in_a_request_of_its_own(
+async def test_a_taker_is_sealed_with_the_cancel_that_funds_it(
     trader: NewTrader, liar: Liar
 ) -> None:
     client, forms = await trader([liar.url]), list[str]()
@@ -345,42 +345,4 @@ async def test_a_taker_follows_a_cancel_of_its_batch_in_a_request_of_its_own(
     taker = client._place(hl.OrderRequest(MARKET, "buy", 100, 10, "IOC"))
     outcomes = await client.batch([(old.group, wire.Cancel(old)), (old.group, taker)])
     assert not any(isinstance(outcome, hl.HarbourlineError) for outcome in outcomes)
-    assert forms == ["request", "seal"]
-
-
-async def test_every_taker_of_a_long_batch_waits_for_its_cancel_all(
-    trader: NewTrader, liar: Liar
-) -> None:
-    client = await trader([liar.url], patience=20)
-    bid = await client.create_order(MARKET, "limit", "buy", 100, 1000, time_in_force="PO")
-    forms, group = list[str](), wire.Id.parse(bid.id).group
-
-    async def note(request: web.Request) -> web.Response:
-        if "seal" in await request.json():
-            forms.append("seal")
-        else:
-            await asyncio.sleep(0.3)
-            forms.append("request")
-        return await liar.relay(request)
-
-    liar.instead["/requests"] = note
-    taker = client._place(hl.OrderRequest(MARKET, "buy", 1, 10))
-    await client.batch([(group, wire.CancelAll(None)), *[(group, taker)] * 257])
-    assert forms == ["request", "seal", "seal"]
-
-
-async def test_a_cancel_all_waits_for_no_taker_of_its_batch(trader: NewTrader, liar: Liar) -> None:
-    client = await trader([liar.url], patience=20)
-    bid = await client.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="PO")
-    forms, group = list[str](), wire.Id.parse(bid.id).group
-
-    async def note(request: web.Request) -> web.Response:
-        is_sealed = "seal" in await request.json()
-        await asyncio.sleep(1.0 if is_sealed else 0)
-        forms.append("seal" if is_sealed else "request")
-        return await liar.relay(request)
-
-    liar.instead["/requests"] = note
-    taker = client._place(hl.OrderRequest(MARKET, "buy", 1, 10, "IOC"))
-    await client.batch([(group, taker), (group, wire.CancelAll(None))])
-    assert forms[0] == "request"
+    assert forms == ["seal"]

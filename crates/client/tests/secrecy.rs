@@ -1,4 +1,4 @@
-//! No member can read an order that takes while that order still waits.
+//! An order that can take is sent only sealed, and that holds up no cancel.
 
 mod mock;
 
@@ -18,37 +18,26 @@ fn ids(world: &World) -> Vec<Vec<ActionId>> {
 }
 
 #[test]
-fn a_taker_follows_an_earlier_cancel_in_its_own_request_and_holds_up_no_later_one() {
+fn cancels_and_a_taker_of_one_turn_share_a_request_in_their_order() {
     let mut world = World::new(&[0], 10 * MS);
-    let [first, quote, taker] = [cancel(&mut world), world.place(PostOnly), world.place(Ioc)];
-    let last = cancel(&mut world);
-    world.run(9);
-    assert_eq!(ids(&world), [vec![first, quote], vec![last]]);
+    world.place(Ioc);
     world.run(50);
-    assert_eq!(ids(&world)[2..], [[taker]]);
-    assert_eq!(world.outcomes.len(), 4);
+    let all = [cancel(&mut world), world.place(PostOnly), world.place(Ioc), cancel(&mut world)];
+    world.run(50);
+    assert_eq!(ids(&world)[1..], [all]);
+    assert_eq!(world.outcomes.len(), 5);
 }
 
 #[test]
-fn every_request_of_takers_follows_an_earlier_cancel() {
+fn no_cancel_waits_with_a_taker_that_cannot_be_sealed() {
     let mut world = World::new(&[0], 10 * MS);
-    let first = cancel(&mut world);
-    (0..=limits::MAX_ACTIONS).for_each(|_| _ = world.place(Ioc));
-    world.run(9);
-    assert_eq!(ids(&world), [[first]]);
-    world.run(100);
-    assert_eq!(world.outcomes.len(), limits::MAX_ACTIONS + 2);
-}
-
-#[test]
-fn a_taker_does_not_wait_long_for_a_cancel_that_has_no_answer() {
-    let mut world = World::new(&[0], 10 * MS);
-    world.set_all(Manner::Swallow);
-    let [_, taker] = [cancel(&mut world), world.place(Ioc)];
-    world.run(1900);
-    assert!(!world.brokers.ledger.answers.contains_key(&taker));
-    world.run(500);
-    assert!(world.brokers.ledger.answers.contains_key(&taker));
+    world.place(Ioc);
+    world.run(50);
+    (world.skew, world.brokers.outage) = (2 * USUAL_HANDOVER_GAP as i64, true);
+    world.run(50);
+    _ = [cancel(&mut world), world.place(Ioc), cancel(&mut world)];
+    world.run(20);
+    assert_eq!(world.brokers.submitted.values().sum::<usize>(), 3);
 }
 
 #[test]
@@ -64,20 +53,4 @@ fn nothing_is_sealed_while_the_members_are_unconfirmed() {
     world.brokers.outage = false;
     world.run(5000);
     assert!(world.outcomes.contains_key(&taker));
-}
-
-#[test]
-#[should_panic(expected = "an order that can take waits with its cancel")]
-fn a_replacement_that_can_take_is_not_opened_before_it_runs() {
-    let mut world = World::new(&[0], 10 * MS);
-    let replaces = Some(world.place(PostOnly));
-    world.run(50);
-    let replacement = Action::Place(Order { replaces, ..Order::new(LIMIT, Gtc) });
-    world.send(&world.trader.clone(), replacement, Options::default());
-    world.run(50);
-    let mut actions = world.brokers.ledger.requests.iter().flat_map(|request| &request.actions);
-    let is_exposed = |(_, action): &(u64, Action)| {
-        matches!(action, Action::Place(Order { replaces: Some(_), tif: Gtc, .. }))
-    };
-    assert!(!actions.any(is_exposed), "an order that can take waits with its cancel");
 }

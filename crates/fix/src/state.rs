@@ -147,7 +147,7 @@ pub enum Change {
 
 impl Call {
     /// Whether all its cancels have run once the action at `position` has. A cancel runs on admission
-    /// unless its market delays it (J7), and then only the orders after it are sure to wait for it.
+    /// unless its market delays the end of its offer (J7). No order follows a cancel in its request.
     pub fn is_shown_by(&self, genesis: &Genesis, position: usize) -> bool {
         let Request { group, actions, .. } = &self.request.request;
         genesis.longest_cancel_delay(*group) == 0

@@ -10,10 +10,6 @@
 //!
 //! Cancels have requests of their own, which members serve when they refuse orders. They pass every
 //! order but those that they cancel, and wait for those only until they are in haste.
-//!
-//! A request with a replacement lies open while it waits (J7, J9), so no new order that can take shares
-//! one. Such orders pass unsent replacements that do not concern them. Otherwise a session that sends
-//! the two kinds in turn would get one of each through in each of its market's delays.
 
 use crate::state::{Call, State, Step, Task};
 use crate::terms::Terms;
@@ -49,6 +45,8 @@ struct Earlier {
     withdrawn: Reach,
     /// The old prices of replacements, which fail if their offers are cancelled as self-trades.
     replaced: Reach,
+    /// Their new prices. A replacement gets its place there only when its old offer has closed (O3).
+    moved_to: HashSet<(MarketId, bool, Ticks)>,
     /// The orders that can take, and those of them that never rest.
     taking: Reach,
     immediate: Reach,
@@ -114,6 +112,10 @@ pub fn cost(genesis: &Genesis, state: &State, step: &Step) -> Atoms {
     terms_of(state, step).map_or(0, escrow).saturating_sub(old)
 }
 
+fn level(limit: &Limit) -> (MarketId, bool, Ticks) {
+    (limit.market, limit.side == Side::Buy, limit.price)
+}
+
 /// The group of the asset that an order receives, which holds the offers that it could take.
 fn other_group(genesis: &Genesis, limit: &Limit) -> GroupId {
     genesis.markets[limit.market.index()].paying_group(limit.side.opposite())
@@ -148,6 +150,7 @@ impl Earlier {
                 let Some(terms @ Terms { limit, tif, .. }) = terms_of(state, step) else { return };
                 self.unrun.extend(awaits_receipt(state, step).then_some(group));
                 self.placed.add(limit);
+                self.moved_to.extend((replaces && step.sent.is_none()).then(|| level(limit)));
                 price_of(order)
                     .filter(|_| replaces)
                     .into_iter()
@@ -191,6 +194,10 @@ impl Earlier {
             || (*tif == TimeInForce::PostOnly && (clears_the_way() || self.may_clear(state, limit)))
     }
 
+    fn would_be_passed_by(&self, terms: &Terms) -> bool {
+        !terms.is_immediate() && self.moved_to.contains(&level(&terms.limit))
+    }
+
     /// Whether an order could change what they do: by funding one, or by moving an offer out of its way.
     fn could_be_changed_by(
         &self,
@@ -208,8 +215,8 @@ impl Earlier {
             || may_take && self.short.contains(&other_group(genesis, &terms.limit))
     }
 
-    /// Whether a taker may cancel an offer of one's own that `limit` crosses, which takes the market's
-    /// delay (O6). Another program's are not known here, so it also waits for an ioc that it goes as far as.
+    /// Whether a taker may cancel an offer of one's own that `limit` crosses (O6).
+    /// Another program's are not known here, so it also waits for an ioc that it goes as far as.
     fn may_clear(&self, state: &State, limit: &Limit) -> bool {
         let open = || {
             let mut open = Reach::default();
@@ -253,41 +260,11 @@ impl Lane {
     }
 }
 
-/// What each group's next request of orders holds, and leaves for the one after.
-#[derive(Default)]
-struct Mix {
-    /// Whether it has a replacement, or else a new order that can take. Absent if it has neither.
-    replaces: HashMap<GroupId, bool>,
-    passed: HashSet<GroupId>,
-    /// The new prices of the replacements that are passed, at which they must stay first.
-    passed_at: HashSet<(MarketId, bool, Ticks)>,
-}
-
 enum Turn {
     Now,
     IsPassed,
     /// So is that of every later order.
     Later,
-}
-
-impl Mix {
-    fn turn(&mut self, group: GroupId, terms: &Terms, replaces: bool, is_funded: bool) -> Turn {
-        let Terms { limit, tif, .. } = terms;
-        let level = (limit.market, limit.side == Side::Buy, limit.price);
-        let has_kind = replaces || *tif != TimeInForce::PostOnly;
-        let clashes = has_kind && *self.replaces.entry(group).or_insert(replaces) != replaces;
-        let would_harm = self.passed.contains(&group)
-            && (!is_funded || !terms.is_immediate() && self.passed_at.contains(&level));
-        if clashes && replaces {
-            self.passed.insert(group);
-            self.passed_at.insert(level);
-            Turn::IsPassed
-        } else if clashes || would_harm {
-            Turn::Later
-        } else {
-            Turn::Now
-        }
-    }
 }
 
 /// The orders that are set aside until a stalled group answers.
@@ -365,7 +342,7 @@ pub fn ready(
         *left = left.saturating_sub(*cost);
     }
     let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
-    let (mut mix, mut aside) = (Mix::default(), Aside::default());
+    let mut aside = Aside::default();
     let (last_cancel, mut last_orders) = last_unsent(genesis, state);
     for (&number, step) in &state.steps {
         // Weighing the rest of a long backlog would take the time that is needed to clear it.
@@ -399,10 +376,11 @@ pub fn ready(
                         return Turn::Later;
                     }
                     let is_held = earlier.meet(genesis, state, terms)
+                        || !replaces && earlier.would_be_passed_by(terms)
                         || earlier.could_be_changed_by(genesis, state, step, terms);
                     let is_funded = after.flatten().is_some();
                     (aside.turn(genesis, (group, &terms.limit), is_held, is_funded))
-                        .unwrap_or_else(|| mix.turn(group, terms, replaces, is_funded))
+                        .unwrap_or(Turn::Now)
                 });
                 earlier.short.extend(after.flatten().is_none().then_some(group));
                 // One that goes now though it is short will be refused, and give nothing back.

@@ -27,8 +27,6 @@ from .wire import Action, Extra, SignedRequest
 
 _ADMIT_WITHIN_MS = 15_000
 _OTHER_PAYERS_WITHIN = 2.0
-_EARLIER_PARTS_WITHIN = 2.0
-_LONGEST_CANCEL_DELAY_MS = 1000
 _MOST_ACTIONS = 256
 _MOST_TRIES = 3
 # By how much an answer's way back may be slower than those from which the time was learnt.
@@ -45,16 +43,10 @@ class _Part:
     """The actions of a batch that share a request."""
 
     group: int
-    positions: list[int] = field(default_factory=list)
-    takes: bool = False
-    waits: bool = False
-    cancels: int = 0
+    positions: list[int]
+    takes: bool
+    cancels: int
     started: asyncio.Event = field(default_factory=asyncio.Event)
-    ended: asyncio.Event = field(default_factory=asyncio.Event)
-
-    def follows(self, earlier: "_Part") -> bool:
-        """A taker may need what a cancel frees. A cancel waits for no order."""
-        return self.takes and earlier.waits
 
     def shares_fate_of(self, cut_off: "_Part") -> bool:
         """An order may only have met a fill in doubt or a far group, which holds up no cancel."""
@@ -99,13 +91,8 @@ class Sender:
                 if all(isinstance(it, CutOff | Unavailable) for it in outcomes):
                     cut_off.append(part)
             results.update(zip(part.positions, outcomes, strict=True))
-            part.ended.set()
 
         async def run(part: _Part, earlier: Sequence[_Part], sequence: int) -> None:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(_EARLIER_PARTS_WITHIN):
-                    for first in filter(part.follows, earlier):
-                        await first.ended.wait()
             for first in (first for first in earlier if first.cancels and not part.cancels):
                 await first.started.wait()
             await (turn := turns[part.group, bool(part.cancels)]).acquire()
@@ -156,20 +143,13 @@ class Sender:
         return await self._tries.run(signed, sending.run())
 
     def _parts(self, items: Sequence[Item], positions: list[int]) -> list[_Part]:
-        """A request that takes an offer back waits once it has been opened (J7, J9). A member could
-        trade ahead of a taker in it, so the two kinds never share one."""
-        parts = [_Part(items[positions[0]][0])]
-        for position in positions:
-            last, action = parts[-1], items[position][1]
-            waits = _takes_back(action)
-            takes = not waits and self.sealers.may_take(action)
-            clashes = (takes and last.waits) or (waits and last.takes)
-            if clashes or len(last.positions) == _MOST_ACTIONS:
-                parts.append(last := _Part(last.group))
-            last.positions.append(position)
-            last.cancels += waits and not isinstance(action, wire.Place)
-            last.waits, last.takes = last.waits or waits, last.takes or takes
-        return parts
+        def part(own: list[int]) -> _Part:
+            actions = [items[position][1] for position in own]
+            takes = any(map(self.sealers.may_take, actions))
+            return _Part(items[own[0]][0], own, takes, sum(map(_is_cancel, actions)))
+
+        starts = range(0, len(positions), _MOST_ACTIONS)
+        return [part(positions[start : start + _MOST_ACTIONS]) for start in starts]
 
     async def sign(self, items: Sequence[Item]) -> SignedRequest:
         for item in items:
@@ -303,13 +283,8 @@ class Sender:
         )
 
 
-def _takes_back(action: Action) -> bool:
-    match action:
-        case wire.Place():
-            return action.replaces is not None
-        case wire.CancelAllAfter(int(after_ms)):
-            return after_ms < _LONGEST_CANCEL_DELAY_MS
-    return isinstance(action, wire.Cancel | wire.CancelAll | wire.RevokeKey)
+def _is_cancel(action: Action) -> bool:
+    return isinstance(action, wire.Cancel | wire.CancelAll | wire.CancelAllAfter | wire.RevokeKey)
 
 
 def _protects(action: Action) -> bool:

@@ -300,29 +300,22 @@ fn replaces(sent: &Sent) -> bool {
 }
 
 #[test]
-fn an_order_that_can_take_shares_no_request_with_a_replacement() {
-    let (mut rig, a) = Rig::resting();
-    let ioc = order("x", 2, "1", 50) + "|59=3";
-    let [b] = rig.ask(&replace("b", "a", "1", 61)).ask(&ioc).sign(BASE);
-    let [] = rig.sign(BASE);
-    let [x] = rig.close(&a, CloseCause::Replaced).receipt(&b, 10).sign(BASE);
-    assert!(replaces(&b) && !replaces(&x));
+fn orders_and_replacements_share_a_request_in_their_order() {
+    let (mut rig, _) = Rig::resting();
+    rig.trading.funds.free.insert(BASE, 1 << 60);
+    rig.ask(&(order("x", 2, "1", 50) + "|59=3")).ask(&replace("b", "a", "1", 61));
+    let sent = rig.ask(&order("y", 2, "1", 62)).sign::<3>(BASE);
+    assert_eq!(sent.each_ref().map(replaces), [false, true, false]);
 }
 
 #[test]
-fn a_new_order_passes_an_unsent_replacement_unless_it_needs_its_funds_or_its_price() {
-    for (free, price, passes) in [(1 << 60, 62, true), (1 << 60, 61, false), (1, 62, false)] {
-        let (mut rig, _) = Rig::resting();
-        rig.trading.funds.free.insert(BASE, free);
-        rig.ask(&order("x", 2, "1", 70)).ask(&replace("b", "a", "1", 61));
-        rig.ask(&order("y", 2, "1", price));
-        let first =
-            if passes { rig.sign::<2>(BASE).into() } else { Vec::from(rig.sign::<1>(BASE)) };
-        assert!(!first.iter().any(replaces));
-        first.iter().for_each(|sent| _ = rig.receipt(sent, 10));
-        let [b] = rig.sign(BASE);
-        assert!(replaces(&b));
-    }
+fn a_new_order_waits_for_a_replacement_at_its_own_price() {
+    let (mut rig, a) = Rig::resting();
+    rig.trading.funds.free.insert(BASE, 1 << 60);
+    let [b] = rig.ask(&replace("b", "a", "1", 61)).ask(&order("y", 2, "1", 61)).sign(BASE);
+    let [] = rig.sign(BASE);
+    let [y] = rig.close(&a, CloseCause::Replaced).receipt(&b, 10).sign(BASE);
+    assert!(replaces(&b) && !replaces(&y));
 }
 
 #[test]
@@ -480,10 +473,10 @@ fn a_replacement_that_is_not_placed_ends_its_order() {
 #[test]
 fn an_order_that_ends_under_a_replacement_ends_for_its_own_reason() {
     let mut rig = Rig::new();
-    let [fok] =
+    let [fok, new] =
         rig.ask(&(order("a", 2, "1", 60) + "|59=4")).ask(&replace("b", "a", "1", 61)).sign(BASE);
     let released = Record::Released { order: fok.1, owner: rig.wire.state.account, amount: 0 };
-    let [new] = rig.receipt(&fok, 10).sign(BASE);
+    rig.receipt(&fok, 10);
     rig.record(released).fail(&new, FailureKind::Refused(Reason::NothingToReplace));
     rig.expect(&["150=0", "150=4|11=a|58=the rest did not fill", "35=9|11=b|102=0|39=4"]);
 
@@ -599,8 +592,7 @@ fn a_replacement_of_the_same_cost_is_never_short_and_keeps_no_taker_back() {
     let lot = rig.trading.genesis.markets[0].cost(Side::Sell, 1, 1).unwrap();
     rig.trading.funds.promised.clear();
     rig.trading.funds.free.insert(BASE, 2 * lot);
-    let [x, y] = rig.ask(&ioc("x")).ask(&replace("b", "a", "1", 61)).ask(&ioc("y")).sign(BASE);
-    let [b] = rig.receipt(&x, 1).receipt(&y, 1).sign(BASE);
+    let [_, b, _] = rig.ask(&ioc("x")).ask(&replace("b", "a", "1", 61)).ask(&ioc("y")).sign(BASE);
     assert!(replaces(&b));
 }
 
