@@ -65,6 +65,8 @@ pub struct Endings {
     is_behind: bool,
     /// How many each owner began at each height.
     by_owner: BTreeMap<(AccountNo, Height), u128>,
+    /// The same of self-trades alone, by the height at which their claims came.
+    self_trades: BTreeMap<(AccountNo, Height), u128>,
     cancel_alls: BTreeMap<AccountNo, u128>,
     successors: BTreeMap<(AccountNo, Key), Successor>,
     /// What each owner's successors will need of its free balance.
@@ -87,16 +89,30 @@ fn shift<K: Ord>(sums: &mut BTreeMap<K, u128>, key: K, (before, after): (u64, u6
 
 impl Endings {
     pub fn begin(&mut self, owner: AccountNo, end: End, delay: Millis, out: &Output) {
-        let fence = self.clock.fence(out.time(), delay);
-        let ending = Ending { owner, end, height: out.height(), fence };
+        self.begin_as_of(owner, end, (out.time(), delay), out.height());
+    }
+
+    /// The same for an end that its owner may have known of since `height`.
+    pub fn begin_as_of(
+        &mut self,
+        owner: AccountNo,
+        end: End,
+        (now, delay): (Millis, Millis),
+        height: Height,
+    ) {
+        let ending = Ending { owner, end, height, fence: self.clock.fence(now, delay) };
         self.count(&ending, (0, 1));
         self.fenced.entry(delay).or_default().push_back(ending);
     }
 
     fn count(&mut self, ending: &Ending, change: (u64, u64)) {
         shift(&mut self.by_owner, (ending.owner, ending.height), change);
-        if matches!(ending.end, End::CancelAll(_)) {
-            shift(&mut self.cancel_alls, ending.owner, change);
+        match ending.end {
+            End::CancelAll(_) => shift(&mut self.cancel_alls, ending.owner, change),
+            End::SelfTrade(_) => {
+                shift(&mut self.self_trades, (ending.owner, ending.height), change)
+            }
+            _ => {}
         }
     }
 
@@ -127,6 +143,15 @@ impl Endings {
     /// Whether `owner` has an end under way that began at `height` or before.
     pub fn has_any(&self, owner: AccountNo, height: Height) -> bool {
         self.by_owner.range((owner, 0)..=(owner, height)).next().is_some()
+    }
+
+    /// Whether offers of `owner` have yet to close that gave way before `height`.
+    pub fn has_self_trades(&self, owner: AccountNo, height: Height) -> bool {
+        self.self_trades.range((owner, 0)..(owner, height)).next().is_some()
+    }
+
+    pub fn has_any_self_trades(&self) -> bool {
+        !self.self_trades.is_empty()
     }
 
     pub fn cancel_alls(&self, owner: AccountNo) -> usize {

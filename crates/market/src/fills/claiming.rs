@@ -7,7 +7,7 @@ use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::waits::ForTies;
 use harbourline_types::{
-    CloseCause, FillId, FillKind, GiveWay, GroupId, MarketId, Open, Output, Reason,
+    CloseCause, FillId, FillKind, GiveWay, GroupId, Height, MarketId, Open, Output, Reason,
 };
 use std::sync::Arc;
 
@@ -121,7 +121,7 @@ impl Exchange {
                 self.close(slot, CloseCause::WouldTake, out);
             } else if legs.self_trades.contains(&position) && self.is_live(&self.offers[slot]) {
                 self.desk().give_way(fill, slot, out);
-                self.end_own_offer(slot, out);
+                self.end_own_offer(slot, out.height());
             }
         }
     }
@@ -130,7 +130,7 @@ impl Exchange {
     pub(super) fn end_evicted(&mut self, fill: FillId, with: GroupId, out: &mut Output) {
         for slot in self.desk().evicted_by(fill, with) {
             if self.offers[slot].activity().gives_way_to.contains(&fill) {
-                self.end_own_offer(slot, out);
+                self.end_own_offer(slot, self.claims.holds()[&fill].came.mark.height());
             } else {
                 let cause = self.desk().cause_of_aside(fill, slot);
                 self.close(slot, cause, out);
@@ -138,9 +138,14 @@ impl Exchange {
         }
     }
 
-    fn end_own_offer(&mut self, slot: Slot, out: &Output) {
+    fn end_own_offer(&mut self, slot: Slot, met_at: Height) {
         let offer = &self.offers[slot];
         let delay = self.cx.genesis.cancel_delay(offer.market);
-        self.endings.begin(offer.owner, End::SelfTrade(offer.key), delay, out);
+        self.endings.begin_as_of(
+            offer.owner,
+            End::SelfTrade(offer.key),
+            (self.cx.now, delay),
+            met_at,
+        );
     }
 }

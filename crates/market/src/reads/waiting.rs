@@ -6,7 +6,7 @@ use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
 use crate::waits::{ForFills, ForFunds, ForOwner};
 use harbourline_types::limits::MAX_PAGE;
-use harbourline_types::{Output, Query, Read, SEATS, Seat, Which};
+use harbourline_types::{Height, Output, Query, Read, SEATS, Seat, Which};
 use std::collections::BTreeMap;
 
 fn size(query: &Query) -> usize {
@@ -86,8 +86,10 @@ impl Exchange {
             if !can_answer {
                 self.cx.waits.wake_by(self.cx.now);
             }
-            if (awaited.is_some() || !can_answer) && *held + size(&read.query) <= MAX_WAITING_READS
-            {
+            let waits = awaited.is_some()
+                || !can_answer
+                || self.awaits_self_trades(&read.query, arrival.height);
+            if waits && *held + size(&read.query) <= MAX_WAITING_READS {
                 *held += size(&read.query);
                 self.cx.waits.push(ForFills, (seat, arrival, read));
             } else if let Some(exposure) = exposure {
@@ -103,6 +105,19 @@ impl Exchange {
                 self.read(&read, left_out, out);
             }
         }
+    }
+
+    /// Whether the answer would show offers that an order's answer may have listed as cancelled (O6).
+    fn awaits_self_trades(&self, query: &Query, height: Height) -> bool {
+        let owner_of = |subject| match subject {
+            Subject::Balance(owner) | Subject::Orders(owner) => self.accounts.find(&owner),
+            Subject::Order(order) => self.offers.slot_of(&order).map(|it| self.offers[it].owner),
+            _ => None,
+        };
+        self.endings.has_any_self_trades()
+            && subjects(query)
+                .filter_map(owner_of)
+                .any(|it| self.endings.has_self_trades(it, height))
     }
 
     fn work_of_read(&self, query: &Query) -> usize {

@@ -152,15 +152,17 @@ impl Exchange {
         all
     }
 
-    /// The orders that the fill holds. Their escrow may come back, or go in part as a fee.
+    /// The orders that the fill holds or will end. Their escrow may come back, or go in part as a fee.
     fn note_escrow(&self, fill: &Undecided, hold: &Hold, note: &mut impl FnMut(Subject, Atoms)) {
         note(Subject::AnyTrade, 0);
         let mut note_funds = |owner: Account, fee: Option<Fee>, escrow| {
             note(Subject::Balance(owner), escrow);
             fee.into_iter().for_each(|fee| note(Subject::Balance(fee.to), escrow));
         };
-        for (slot, _) in &hold.reserved {
-            let offer = &self.offers[*slot];
+        let evicted = hold.own.iter().filter_map(|key| self.offers.find(key));
+        let offers = hold.reserved.iter().map(|(slot, _)| *slot).chain(evicted);
+        for slot in offers.clone() {
+            let offer = &self.offers[slot];
             let (limit, fee) = (offer.limit(offer.remaining()), offer.activity().fee);
             let escrow = money::escrow(&self.cx.genesis, &limit, fee.as_ref());
             note_funds(*self.accounts.key(offer.owner), fee, escrow + offer.activity().bond);
@@ -173,9 +175,9 @@ impl Exchange {
                 note(Subject::Order(claimant.order), 0);
             }
         }
-        for (slot, _) in &hold.reserved {
-            let Party { order, owner } = self.party(*slot);
-            let market = self.offers[*slot].market;
+        for slot in offers {
+            let Party { order, owner } = self.party(slot);
+            let market = self.offers[slot].market;
             for subject in [Subject::Order(order), Subject::Orders(owner), Subject::Book(market)] {
                 note(subject, 0);
             }

@@ -440,3 +440,21 @@ fn an_end_waits_for_no_claim_that_cannot_take_its_offer() {
         s.finish();
     }
 }
+
+#[test]
+fn what_follows_an_answer_finds_the_own_offers_that_it_lists_closed() {
+    for after in [11, 16, 30] {
+        let mut s = Script::delaying((2, 2), DELAY);
+        s.rest(0, sell(100, ALL));
+        s.place(0, buy(100, 1), Ioc);
+        s.run_for(after);
+        let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: FUNDS });
+        let open = s.read(BASE, Query::OpenOrders { owner: account(0), after: None, limit: 9 });
+        assert_eq!(
+            (open, s.outcome(transfer)),
+            (Reading::OpenOrders(Vec::new()), Ok(0)),
+            "{after}"
+        );
+        s.finish();
+    }
+}
