@@ -25,13 +25,24 @@ pub struct Verifier {
     signed: Mutex<HashSet<Digest>>,
 }
 
+/// The hash of a genesis, in which the fields that later formats added count only if they are set.
+pub fn network_id(genesis: &Genesis) -> Digest {
+    let Genesis { version, name, test_network, assets, markets, opening, cancel_delays, .. } =
+        genesis;
+    let mut timings = genesis.timings.clone();
+    let gap = timings.handover_gap_ms.take();
+    let mut encoded = encode(&(version, name, test_network, assets, markets, timings));
+    // The last byte says that there is no gap.
+    encoded.pop();
+    encoded.extend(encode(opening));
+    encoded.extend(Some(cancel_delays).filter(|it| !it.is_empty()).into_iter().flat_map(encode));
+    encoded.extend(gap.into_iter().flat_map(|gap| encode(&(0u8, gap))));
+    hash(&encoded)
+}
+
 impl Verifier {
     pub fn new(genesis: Genesis) -> Self {
-        let mut encoded = encode(&genesis);
-        // With no delays, even their count is left out.
-        encoded.truncate(encoded.len() - usize::from(genesis.cancel_delays.is_empty()));
-        encoded.extend(genesis.timings.handover_gap_ms.iter().flat_map(|gap| encode(&(0u8, *gap))));
-        Self { network: hash(&encoded), genesis, signed: Mutex::default() }
+        Self { network: network_id(&genesis), genesis, signed: Mutex::default() }
     }
 
     /// An encoded extract and its header's digest, if it is valid.
@@ -54,7 +65,8 @@ impl Verifier {
         let decode = |(index, bytes): &(u32, Vec<u8>)| {
             let at = Ref { group: header.group, height: header.height, index: *index };
             // A last field that is left out then reads as none.
-            let record: Option<Record> = postcard::from_bytes(&[bytes, &[0][..]].concat()).ok();
+            let bytes = [bytes, &[0][..]].concat();
+            let record: Option<Record> = postcard::from_bytes(&bytes).ok();
             let record = record
                 .filter(|record| bytes.starts_with(&encode(record)))
                 .with_context(|| format!("record {at:?} is not as documented"))?;

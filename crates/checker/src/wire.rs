@@ -71,7 +71,7 @@ formats! {
     pub struct Timings {
         admit_window_ms: u64, fate_retention_ms: u64, pub fill_deadline_ms: u64, appeal_after_ms: u64,
         pub claim_wait_ms: u64, pub retry_for_ms: u64, depth_interval_ms: u64,
-        #[serde(default, skip_serializing)] pub handover_gap_ms: Option<u64>,
+        #[serde(default)] pub handover_gap_ms: Option<u64>,
     }
 
     pub enum Action {

@@ -3,7 +3,7 @@
 use super::timeline::Timeline;
 use crate::evidence::Certified;
 use crate::log::{Admission, Call, Event, Reply};
-use crate::signing::{action_id, encode, hash};
+use crate::signing::action_id;
 use crate::wire::{
     Action, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Record, Ref, Replaced,
     Request, Tif, Trade,
@@ -210,7 +210,7 @@ impl<'a> View<'a> {
         let mut view = Self {
             events,
             genesis,
-            network: hash(&encode(genesis)),
+            network: crate::evidence::network_id(genesis),
             accounts,
             funder,
             alone,
