@@ -33,3 +33,13 @@ Format 4 was released without a way to end, so it gets [one patch](../scripts/fo
 
 `scripts/time-upgrade` gives the pause. It runs no load, so its drain is the shortest, and a fill in doubt adds up to 7 s.
 
+One run from format 4, with 1.2 million accounts and 2 million offers in 8 groups. Both programs had the `dev` profile, the disks were in memory, and the machine was shared and busy.
+
+| Group | Offers | Ledger ended | Export signed | Working again |
+|---|---|---|---|---|
+| The largest | 803,207 | 1.2 s | 4.2 s | 8.0 s |
+| The smallest | 68,322 | 1.5 s | 2.6 s | 4.5 s |
+
+The largest group's rows were 45 MB. A member with an empty disk fetched them and worked within 4.3 s.
+
+With the patch, e491091 still passes its own tests of the ledger, the store and the stored logs. Three patched members also switched beside one of the released program, which followed once it was staged.

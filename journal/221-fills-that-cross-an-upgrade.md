@@ -24,6 +24,7 @@ The checks named `upgrade` in `crates/commit` run the real engine, and let each 
 | Two groups and three judges | 742,130 |
 | Three groups | 2.7 million |
 | Three groups, with a lying home | 4.4 million |
+| The four `large_upgrade` checks, which run only when asked for | 3.4 to 86 million |
 
 It found a fault in the first design. A group said its Ready again, as an ordinary step, to all parties of a star. One that had not yet upgraded counted it, ended the agreement, and told nobody, since in a star only the home tells.
 The others then aborted. Readys now travel inside the notice, which the old format does not act on.
