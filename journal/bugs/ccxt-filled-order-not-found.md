@@ -11,6 +11,9 @@ A try of the same client that has no outcome is settled first. A crowded group t
 
 **Cost.** A signed request to each of the market's two groups, or to every group if no symbol is given. A new read would need no signature, but a new query in four decoders.
 
-**Limits.** An id holds for a day after its order's end, and the error says so. An order that another process still has on its way is not found.
+**Limits.** An id holds for a day after its order's end, and the error says so.
 
-**Test.** `test_ccxt_finds_an_order_that_has_ended_by_its_client_id`.
+**The first fix was not enough.** An independent test restarted a bot whose orders were held up. All 10 were not found, and 7 then traded. So if nobody holds the id, a second question follows, as an order for nothing. Its refusal bars every try that is on its way (O9).
+That also refuses the order of another live program that is in flight just then. Waiting until no earlier try could be admitted would take two minutes.
+
+**Test.** `test_ccxt_finds_an_order_that_has_ended_by_its_client_id`, and `test_an_order_that_was_not_found_after_a_restart_never_trades`.

@@ -279,3 +279,16 @@ async def test_ccxt_finds_an_order_that_has_ended_by_its_client_id(
         placed = await bot.create_order(MARKET, "limit", "buy", 1, 1000, {"clientOrderId": "buy"})
         found = await find()
     assert (found["id"], found["status"], found["filled"]) == (placed["id"], "closed", 1)
+
+
+async def test_an_order_that_was_not_found_after_a_restart_never_trades(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    seller, crashed = await trader(), await trader([liar.url], patience=30)
+    held = hold_requests(liar)
+    await give_up(bid(crashed), held)
+    liar.instead.clear()
+    async with hl.Client(dev.network, dev.urls, crashed._sender._key) as restarted:
+        with pytest.raises(hl.OrderNotFound):
+            await restarted.fetch_order_by_client_id("b", MARKET)
+    assert not await trades_late(liar, held[0], seller)

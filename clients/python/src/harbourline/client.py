@@ -238,7 +238,10 @@ class Client(Reader):
         return found[0]
 
     async def fetch_order_by_client_id(self, client_id: str, symbol: str | None = None) -> Order:
-        """The order to which this key gave `client_id`, if it is open or ended in the last day."""
+        """The order to which this key gave `client_id`, if it is open or ended in the last day.
+
+        After `OrderNotFound`, no order that is on its way under that id can run.
+        """
         with suppress(OrderNotFound):
             return await self.fetch_open_order(client_id, symbol)
         markets = self.network.markets if symbol is None else [self.network.market(symbol)]
@@ -246,7 +249,9 @@ class Client(Reader):
 
         async def held_in(market: Market, side: wire.Side) -> list[Order]:
             with suppress(OrderNotFound):
-                if holder := await self._holder(client_id, market, side, within_a_day=True):
+                # The first question lets this client's own tries end, before the second bars any.
+                holder = await self._holder(client_id, market, side)
+                if holder := holder or await self._holder(client_id, market, side, bars=True):
                     return [await self.fetch_order(holder, symbol)]
             return []
 
@@ -259,22 +264,23 @@ class Client(Reader):
         return found[0]
 
     async def _holder(
-        self, client_id: str, market: Market, side: wire.Side, *, within_a_day: bool = False
+        self, client_id: str, market: Market, side: wire.Side, *, bars: bool = False
     ) -> str | None:
         """The action that holds a client id. No read finds one that has ended, but an order that
-        has expired does, and it bars no try that is on its way (O9)."""
-        limit, group = wire.Limit(market.number, side, 1, 1), market.payer(side)
-        question = wire.Place(limit, wire.TimeInForce.IOC, _LONG_AGO, None, None)
+        has expired does, and it bars no try that is on its way (O9). An order for nothing is
+        refused as any try may be, and so `bars` those."""
+        limit, group = wire.Limit(market.number, side, 1, 0), market.payer(side)
+        question = wire.Place(limit, wire.TimeInForce.IOC, None if bars else _LONG_AGO, None, None)
         with self._preparing(group, client_id):
-            since = await self._sender.group_time(group) - _DATABLE_MS if within_a_day else None
+            since = await self._sender.group_time(group) - _DATABLE_MS if bars else None
         (said,) = await self.batch([(group, question, *_extras(client_id, since))])
         match said:
             case DuplicateId():
                 return said.first
-            case Refused(reason=wire.Reason.EXPIRED):
-                return None
             case Refused(reason=wire.Reason.RETRY_TOO_OLD):
                 raise Unavailable(f"the group may have let {client_id!r} lapse; see fetch_orders")
+            case Refused():
+                return None
             case NeverRan() | Forgotten():
                 raise Unavailable(f"the group did not say who holds {client_id!r}: {said}")
         return str(_raising(said).id)

@@ -72,7 +72,11 @@ pub fn cancel_all_waits(view: &View, tally: &mut Tally) {
         }
     }
     for (id, offer) in &view.acts {
-        let (Some(order), Some(_)) = (offer.resting(), offer.receipt()) else { continue };
+        let (Some(order), Some(receipt)) = (offer.resting(), offer.receipt()) else { continue };
+        // A replacement that could not be placed has a receipt for nothing.
+        if matches!(receipt.record, Record::Escrowed { amount: 0, offer: None, .. }) {
+            continue;
+        }
         let Some((placed, _)) = offer.answers(*id).next() else { continue };
         let filled = offer.trades.last().filter(|_| offer.filled() >= order.limit.lots);
         let end = offer.close().map(|it| it.at).or(filled.map(|paid| paid.at));

@@ -18,7 +18,7 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let actions = self.line_up(vec![(action, options)]).await?;
+        let mut actions = self.line_up(vec![(action, options)]).await?;
         let (started, mut tries) = (Instant::now(), 0);
         loop {
             let sent =
@@ -41,6 +41,9 @@ impl Client {
             if !is_mended || tries == MOST_TRIES {
                 return result;
             }
+            // A sweep may have lacked the height of another payer.
+            let Ok(again) = self.line_up(actions).await else { return result };
+            actions = again;
         }
     }
 }
