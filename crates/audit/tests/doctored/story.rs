@@ -255,8 +255,10 @@ impl Story {
         let genesis = &self.network.genesis;
         let history = |(group, commits): (GroupId, &Vec<Vec<Record>>)| {
             let (mut previous, mut links) = (Digest::ZERO, BTreeMap::new());
+            let mut names_requests = false;
             let sign = |(height, records): (Height, &Vec<Record>)| {
-                let records = link(records, height, &mut links);
+                names_requests |= records.iter().any(|it| matches!(it, Record::Rules(Rules(5..))));
+                let records = link(records, height, &mut links, names_requests);
                 let time = TIME + if height >= self.pause.0 { self.pause.1 } else { 0 };
                 let commit = certify(genesis, (group, height, time), previous, &records).stored;
                 previous = commit.header.header.digest(genesis.id());
@@ -276,6 +278,7 @@ fn link(
     records: &[Record],
     height: Height,
     links: &mut BTreeMap<Account, (u64, Height)>,
+    names_requests: bool,
 ) -> Vec<Record> {
     let mut linked = records.to_vec();
     for record in &mut linked {
@@ -284,6 +287,12 @@ fn link(
         let (shares, all) = (Shares::among(records), (0..).zip(records));
         let own = all.filter(|(index, it)| shares.concerns(*index, it, &change.account));
         change.records = own.count() as u32 - 1;
+        if names_requests {
+            let is_own =
+                |it: &Record| it.request().is_some_and(|it| it.request.owner == change.account);
+            let requests = (0..).zip(records).filter(|(_, it)| is_own(it));
+            change.requests = requests.map(|(index, _)| index).collect();
+        }
         (change.sequence, change.previous) = (*sequence + 1, change.previous + *previous);
         (*sequence, *previous) = (change.sequence, height);
     }
