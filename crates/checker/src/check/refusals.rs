@@ -35,17 +35,15 @@ pub fn change_nothing(view: &View, tally: &mut Tally) {
     }
 }
 
-/// A replacement's answer says what the old order had filled, and its size counts that. The own offers that an answer lists were cancelled.
+/// A replacement's answer says what the old order had filled, and its size counts that. The own offers that an answer lists have ended.
 pub fn tell_all(view: &View, tally: &mut Tally) {
     for (id, act) in view.acts.iter().filter(|(_, act)| act.request.stamp.is_some()) {
         let effects = act.effects();
         for offer in effects.into_iter().flat_map(|(_, own_offers)| own_offers) {
-            let cause = closed_by(view, *offer);
-            require!(
-                tally,
-                cause.is_some(),
-                "{id:?} lists {offer:?} as cancelled, and it never was"
-            );
+            // Others may take all of it before it closes (O6).
+            let is_filled = view.acts.get(offer).is_some_and(|it| it.size() == Some(it.filled()));
+            let has_ended = closed_by(view, *offer).is_some() || is_filled;
+            require!(tally, has_ended, "{id:?} lists {offer:?} as cancelled, and it never ended");
         }
         let Action::Place(Order { replaces: Some(old), limit, .. }) = act.action else { continue };
         let is_answered = act.answers(*id).next().is_some();

@@ -9,6 +9,7 @@ mod claims;
 mod client_ids;
 mod clocks;
 mod closing;
+mod commits;
 mod contests;
 mod crowds;
 mod delays;
