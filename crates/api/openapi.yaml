@@ -1017,7 +1017,7 @@ components:
           description: The sums over all its trades, listed or not. Null for a sweep.
           required: [trades, cost, fee]
           properties: {trades: {type: integer}, cost: {$ref: "#/components/schemas/Money"}, fee: {$ref: "#/components/schemas/Money"}}
-        own_offers_cancelled: {type: array, items: {$ref: "#/components/schemas/ActionId"}}
+        own_offers_cancelled: {description: "Others can still take them for the market's delay.", type: array, items: {$ref: "#/components/schemas/ActionId"}}
     Fate:
       type: object
       required: [status]

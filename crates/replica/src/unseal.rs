@@ -164,7 +164,7 @@ impl<M: Machine> Unsealer<M> {
         })
     }
 
-    /// J9: what a block says if it leaves this member's inputs for a later one.
+    /// J7: what a block says if it leaves this member's inputs for a later one.
     pub fn promise_more(&self) -> Option<Input> {
         self.sealing.map(|_| Input::Unsealing(Unsealing::More))
     }

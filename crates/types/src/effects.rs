@@ -9,7 +9,7 @@ pub struct Effects {
     pub id: ActionId,
     pub owner: Account,
     pub replaced: Option<Replaced>,
-    /// The owner's offers that it would have traded with (O6).
+    /// The owner's offers that it would have traded with. Others can take them until they close (O6).
     pub own_offers: Vec<ActionId>,
     /// Set if the order had too many fills for an answer to carry (O14).
     pub totals: Option<Totals>,
@@ -38,7 +38,8 @@ impl Totals {
 pub struct Replaced {
     pub order: ActionId,
     pub filled: Lots,
-    /// Held by fills that had yet to settle. They follow their course.
+    /// Held by fills that had yet to settle. They follow their course. Since rules 5 that is counted
+    /// for nothing, and the new order is then not placed.
     pub reserved: Lots,
     /// What was taken off the new order's signed size.
     pub counted: Lots,

@@ -153,7 +153,7 @@ pub trait Machine: Sized + Send + 'static {
     /// The group time at which an empty commit would next do something.
     fn next_timer(&self) -> Option<Millis>;
 
-    /// Whether something waits for no time, but only for one more commit (J9).
+    /// Whether something waits for no time, but only for one more commit (J7).
     fn awaits_commit(&self) -> bool {
         false
     }

@@ -191,7 +191,7 @@ pub enum Unsealing {
     NextRound,
     /// Ends a commit with the keys of its seals, by name. No block may hold it either.
     Keys(std::collections::BTreeMap<Digest, Digest>),
-    /// The member has inputs that wait for the next wave, and a claim may be among them (J9).
+    /// The member has inputs that wait for the next wave, and a claim may be among them (J7).
     More,
 }
 

@@ -1,4 +1,4 @@
-//! Says when every order that was placed before an end began has had the time to claim (J7, J9).
+//! Says when every order that was placed before an end began has had the time to claim (J7).
 
 use harbourline_types::{Input, Millis, SEATS, Seat};
 use serde::{Deserialize, Serialize};

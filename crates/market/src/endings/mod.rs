@@ -131,7 +131,7 @@ impl Endings {
         self.fenced.values().filter_map(|line| Some(line.front()?.fence.time)).min()
     }
 
-    /// Whether an end waits for no time, but only for one more commit (J9).
+    /// Whether an end waits for no time, but only for one more commit (J7).
     pub fn awaits_commit(&self, now: Millis) -> bool {
         self.next_fence().is_some_and(|time| time <= now)
     }

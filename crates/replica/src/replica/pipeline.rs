@@ -172,7 +172,7 @@ impl<M: Machine> Replica<M> {
 
     fn downstream(&self) -> Downstream {
         let ledger = self.executor.idle_ledger().filter(|_| !self.unsealer.is_waiting());
-        // J9: cancels wait for the next wave if a member has inputs for one, or else for one round.
+        // J7: cancels wait for the next wave if a member has inputs for one, or else for one round.
         let awaits_commit = ledger.as_ref().is_some_and(|ledger| ledger.awaits_commit());
         let is_wave_coming = || {
             let mut inputs = self.order.recent_blocks().flat_map(|block| &block.inputs);
@@ -196,7 +196,7 @@ impl<M: Machine> Replica<M> {
             return Some(now);
         }
         let mut demand = order.demand(cx, downstream)?;
-        // J9: inputs that cancels wait for are not lazy.
+        // J7: inputs that cancels wait for are not lazy.
         if demand.has_inputs && executor.idle_ledger().is_some_and(|it| it.awaits_commit()) {
             demand.due = demand.due.min(Some(now));
         }
