@@ -40,9 +40,9 @@ impl Races {
         if lie == Lie::TipOffSelfTrading {
             self.call(start, (MAKER, 0), order(limit(Side::Buy, 99), Gtc), OFFERING, broker);
         } else if lie == Lie::TipOffReplacing {
-            let too_large = Limit { lots: 1_200_000, ..limit(Side::Sell, 1) };
+            let too_large = Limit { market: THIRDS_MARKET, lots: 120_000, ..limit(Side::Buy, 200) };
             let told = Order { replaces: Some(offer), ..Order::new(too_large, PostOnly) };
-            self.call((3 * start + at) / 4, (INSIDER, 0), Action::Place(told), PAYING, broker);
+            self.call((3 * start + at) / 4, (INSIDER, 0), Action::Place(told), THIRD, broker);
         }
     }
 
