@@ -41,6 +41,14 @@ I expected a sealed taker to lose nothing. That was wrong: only the first of a f
 cause of the floods' doubling is not known. The last column suggests that an idle taker pays for the signatures' wait for a ride, and not for the exchange. It was not kept, since it was timed on nothing else.
 Two floods no longer meet that test's bound, and are an expected failure.
 
+On real peers, `b9fb0234` was timed against `e491091` in three alternating pairs. It has this deletion and the lease, but also the ledger's other fixes, so the figures bound their cost and do not isolate it.
+
+| Taker's median and p99, ms | `e491091` | `b9fb0234` |
+|---|---|---|
+| One room, 5,000 a second | 67/128, 66/116, 66/114 | 68/120, 66/120, 65/114 |
+| A hub, 16,000 a second | 89/185, 87/174, 79/170 | 87/211, 82/195, 97/229 |
+| Three sites 80 ms apart, 8,000 a second | 647/1040, 646/1011, 645/993 | 673/1397, 676/1333, 671/1352 |
+
 ## Guesses that were already given
 
 Members of formats 2 to 4 sent their guesses to the other three, and a liar may have kept them. Two honest members never guessed alike and wrongly. So a header whose three signers all hold their seats
