@@ -51,7 +51,11 @@ pub fn soak(away: Away, minutes: u64, mut sample: impl FnMut(Footprint)) -> Resu
         }
         remembering_signatures(|| world.run_until(minute * MINUTE))?;
         world.forget_answers();
-        world.processes.iter_mut().for_each(|process| process.disk.trim_history(RETAINED));
+        for disk in world.processes.iter_mut().map(|process| &mut process.disk) {
+            disk.trim_history(RETAINED);
+            // These disks are in the heap that is measured, and a chronicle grows by design (K11).
+            disk.chronicle = disk.chronicle.split_off(&disk.trimmed_below);
+        }
         let disk_bytes = world.processes.iter().map(|process| process.disk.working_bytes()).max();
         sample(Footprint { minute, disk_bytes: disk_bytes.unwrap_or(0) });
     }

@@ -9,7 +9,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from typing import NamedTuple
 
 from . import records as r
@@ -30,6 +30,8 @@ _FEW = 3
 _SECONDS = 2.0
 # Retired peers may be the first brokers on the list, so a question soon goes to others as well.
 _BROKERS_ASKED, _BETWEEN_BROKERS = 12, 0.125
+# A broker gives each address few connections. A question that is slow gives up its turn.
+_AT_ONCE, _TURN_SECONDS = 16, 0.5
 # How long a question may take, a renewal rests after it has failed, and the groups' clocks serve.
 _QUESTION_MS, _REST_MS, _CLOCKS_MS = 60_000, 10_000, 600_000
 _UNCONFIRMED = "members unconfirmed: no more than half of the groups answer"
@@ -58,7 +60,7 @@ class Survey:
         # When the last round began, and the last in which any group answered.
         self._tried: Instant | None = None
         self._began: Instant | None = None
-        self._has_asked = False
+        self._has_asked, self._turns = False, asyncio.Semaphore(_AT_ONCE)
         # The answers since the lease was last renewed, each with when it was asked for.
         self._heard: dict[int, _Answer] = {}
         self._round: asyncio.Task[None] | None = None
@@ -149,7 +151,11 @@ class Survey:
 
     async def _in_time(self, group: int) -> list[Extract]:
         with suppress(TimeoutError):
-            return await asyncio.wait_for(self._question(group), _QUESTION_MS / 1000)
+            async with asyncio.timeout(_QUESTION_MS / 1000), AsyncExitStack() as stack:
+                async with self._turns:
+                    (asking,) = await stack.enter_async_context(running([self._question(group)]))
+                    await asyncio.wait([asking], timeout=_TURN_SECONDS)
+                return await asking
         return []
 
     async def _question(self, group: int) -> list[Extract]:
