@@ -636,7 +636,10 @@ fn an_offline_order_is_told_to_cite_a_height_and_an_offline_stop_needs_none() {
     let order = json!({
         "type": "place", "market": "BTC/EUR", "side": "buy", "size": "0.01", "price": "60000",
     });
-    for (file, action) in [("order", order), ("stop", json!({ "type": "cancel_all" }))] {
+    let arm = json!({ "type": "cancel_all_after", "after_ms": 30_000 });
+    for (file, action) in
+        [("order", order), ("arm", arm), ("stop", json!({ "type": "cancel_all" }))]
+    {
         let owner = dev.account("alice");
         let draft = json!({ "owner": owner, "asset": "EUR", "actions": [action] });
         std::fs::write(dev.dir.path().join(file), draft.to_string()).unwrap();
@@ -644,5 +647,6 @@ fn an_offline_order_is_told_to_cite_a_height_and_an_offline_stop_needs_none() {
     dev.fails("alice", "prepare order --time 1000", "add --seen EUR=HEIGHT");
     dev.fails("alice", "prepare order --time 1000 --seen BTC=5", "add --seen EUR=HEIGHT");
     dev.text("alice", "prepare order --time 1000 --seen EUR=5");
+    dev.fails("alice", "prepare arm --time 1000", "add --seen EUR=HEIGHT");
     dev.text("alice", "prepare stop --time 1000");
 }

@@ -269,6 +269,36 @@ fn an_order_for_which_no_height_comes_still_has_an_outcome() {
     assert!(matches!(world.outcomes[&order], Outcome::NeverRan { .. }));
 }
 
+/// A client whose height of the group that pays is too old to cite, and that height.
+fn long_silent() -> (World, Height) {
+    let mut world = World::cold(&[0], 10 * MS);
+    cited_and_wait(&mut world);
+    world.run(130_000);
+    let known = world.core.seen(world.brokers.ledger.requests.last().unwrap()).of(GroupId(1));
+    (world, known)
+}
+
+#[test]
+fn an_order_waits_out_a_short_outage_for_its_height() {
+    let (mut world, known) = long_silent();
+    world.brokers.outage = true;
+    let order = world.place(PostOnly);
+    world.run(4_000);
+    world.brokers.outage = false;
+    world.run(8_000);
+    answer(&world, order);
+    assert!(world.brokers.ledger.requests.last().unwrap().seen.of(order.group) > known);
+}
+
+#[test]
+fn an_arming_waits_for_its_height() {
+    let (mut world, known) = long_silent();
+    let (trader, arm) = (world.trader.clone(), Action::CancelAllAfter { after_ms: Some(9000) });
+    world.send(&trader, arm, Options::in_group(GroupId(1)));
+    world.run(100);
+    assert!(world.brokers.ledger.requests[1].seen.of(GroupId(1)) > known);
+}
+
 #[test]
 fn a_cancel_waits_for_no_height() {
     let mut world = World::cold(&[0], 10 * MS);

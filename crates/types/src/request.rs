@@ -265,6 +265,14 @@ impl Request {
         self.must_be_fresh(position) || self.actions[position].1.reverses()
     }
 
+    /// Whether any of its actions may be refused for what it cites. An arming need cite nothing only
+    /// while no other session has set the switch (O5).
+    pub fn needs_heights(&self) -> bool {
+        self.actions.iter().enumerate().any(|(position, (_, action))| {
+            self.must_cite(position) || matches!(action, Action::CancelAllAfter { .. })
+        })
+    }
+
     /// Adds an action with its extras. The request must have room.
     pub fn push(&mut self, number: u64, action: Action, extras: impl IntoIterator<Item = Extra>) {
         let (position, first) = (self.actions.len() as u8, self.extras.len());

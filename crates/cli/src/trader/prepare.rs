@@ -14,7 +14,7 @@ pub struct Prepare {
     /// The time of signing, in milliseconds since 1970; no peer is then asked [default: the group's certified time]
     #[arg(long, value_name = "MS")]
     time: Option<Millis>,
-    /// With --time: a certified height of each asset that pays, under four minutes old and read since its last cancel-all. A grant's may be older
+    /// With --time: a certified height of each asset that pays, under four minutes old and read since its last cancel-all. For a grant or the switch it may be older
     #[arg(long, value_name = "ASSET=HEIGHT", requires = "time", value_parser = asset_and_height)]
     seen: Vec<(String, Height)>,
     #[command(flatten)]
@@ -26,11 +26,10 @@ fn asset_and_height(text: &str) -> Result<(String, Height)> {
     Ok((asset.to_owned(), height.parse()?))
 }
 
-/// Fails now if the ledger would refuse `request` for citing nothing (O8).
+/// Fails now if the ledger may refuse `request` for citing nothing (O8).
 fn check_citations(genesis: &Genesis, request: &Request) -> Result<()> {
-    let must_cite = (0..request.actions.len()).any(|position| request.must_cite(position));
     let uncited = request.payers(genesis).find(|payer| request.seen.get(*payer).is_none());
-    if let Some(group) = uncited.filter(|_| must_cite) {
+    if let Some(group) = uncited.filter(|_| request.needs_heights()) {
         let asset = &genesis.assets[group.index()].symbol;
         bail!(
             "these actions must cite a recent commit of {asset}: add --seen {asset}=HEIGHT, with the \

@@ -5,11 +5,12 @@
 
 use super::Core;
 use super::pace::SECOND;
-use harbourline_types::{GroupId, Height, Micros, Request, io::Now, limits::CITATION_MS};
+use crate::Options;
+use harbourline_types::{Action, GroupId, Height, Micros, Request, io::Now, limits::CITATION_MS};
 
 /// How long a height is cited. That leaves a request half of a citation's life to arrive in.
 const CITED_FOR: Micros = CITATION_MS * 1_000 / 2;
-/// How long signing waits for a height. If that group is out of reach, the outcome will say so.
+/// How long a sweep waits for its heights. If a payer is out of reach, its home will say so.
 pub const HEIGHTS_WITHIN: Micros = 2 * SECOND;
 
 impl Core {
@@ -33,6 +34,18 @@ impl Core {
         }
     }
 
+    /// How long `action` may wait unsigned for a height. An order could only be refused without one,
+    /// so it waits for as long as it could be admitted. It holds up no cancel for that long.
+    pub(super) fn patience_for_heights(&self, action: &Action, options: &Options) -> Micros {
+        if options.sequence.is_some() {
+            0
+        } else if action.is_protective() || matches!(action, Action::Sweep { .. }) {
+            HEIGHTS_WITHIN
+        } else {
+            self.genesis.timings.admit_within(self.config.valid_for_ms) * 1_000
+        }
+    }
+
     fn has_height_within(&self, group: GroupId, age: Micros) -> bool {
         let since = self.clocks.get(group.index()).and_then(|clock| clock.cited_since);
         since.is_some_and(|since| self.now.monotonic.saturating_sub(since) <= age)
@@ -42,7 +55,7 @@ impl Core {
     pub(super) fn seek_heights(&mut self, request: &Request) -> bool {
         let is_stale = |payer: &GroupId| !self.has_height_within(*payer, CITED_FOR);
         let stale: Vec<_> = request.payers(&self.genesis).filter(is_stale).collect();
-        let lacks = !stale.is_empty() && (0..request.actions.len()).any(|at| request.must_cite(at));
+        let lacks = !stale.is_empty() && request.needs_heights();
         stale.into_iter().filter(|_| lacks).for_each(|group| self.sync_clock(group));
         lacks
     }

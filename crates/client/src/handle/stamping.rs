@@ -34,10 +34,7 @@ impl Client {
     /// The heights that `request` should cite. Its groups are read first, so it follows every stop,
     /// setting and refusal that has been answered, whichever program made it.
     pub async fn seen(&self, request: &Request) -> Result<Seen, Error> {
-        let is_ordered = |at: usize| {
-            request.must_cite(at) || matches!(request.actions[at].1, Action::CancelAllAfter { .. })
-        };
-        if (0..request.actions.len()).any(is_ordered) {
+        if request.needs_heights() {
             self.try_to_read(request.payers(&self.genesis).collect()).await;
         }
         self.seen_so_far(request.clone()).await
