@@ -12,8 +12,8 @@
 
 **Test.** `market` `delays::a_cancel_does_not_withdraw_a_replacement_during_its_delay`.
 
-**Still open.** A maker can void a delayed action by making it fail: by revoking its key, by moving its funds, or by stopping the undelayed market that it moves to. With several on their way, it leaves by letting the next one run.
-`known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail` is expected to fail.
+**Open in format 4.** A maker could void a delayed action by making it fail: by revoking its key, by moving its funds, or by stopping the undelayed market that it moves to. With several on their way, it leaves by letting the next one run.
+`known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail` was expected to fail.
 
 A fix must keep the action from failing, have its failure close the offer, or hold up the next one. Each breaks a promise that matters more:
 
@@ -31,3 +31,6 @@ A fix must keep the action from failing, have its failure close the offer, or ho
 
 Nor would it bind a maker to stay. One that quotes with an expiry of 100 ms, again and again, is out within 100 ms, and expiries are exact. Withdrawing gains only a kept place in the queue.
 No fill that has been granted is undone by any of this.
+
+**Fixed in format 5.** A replacement is checked at once, and its old offer then [ends whatever comes after](../245-hold-the-end-not-the-action.md). If the new order may no longer be placed, it completes with nothing resting.
+The tests are `delays::nor_does_the_revocation_of_its_key`, `endings::a_replacement_that_cannot_be_funded_is_refused_at_once_and_gives_no_head_start` and a race of `sim --fairness`.

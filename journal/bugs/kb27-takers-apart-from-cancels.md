@@ -27,7 +27,7 @@ One more signature, and for the order one more round trip. A later cancel or sto
 
 ## Tried, and left
 
-**A replacement that crosses can still be jumped.** `a_replacement_that_can_take_is_not_opened_before_it_runs` shows it, and is expected to fail. These ways were worked through, and none was built:
+**In format 4 a replacement that crosses could still be jumped.** `a_replacement_that_can_take_is_not_opened_before_it_runs` shows it, and was expected to fail. These ways were worked through, and none was built:
 
 | Way | Why not |
 |---|---|
@@ -39,3 +39,8 @@ One more signature, and for the order one more round trip. A later cancel or sto
 | The seal is opened only after the delay | A group cannot tell which seals to hold, so it would hold all, and no claim would gain on a cancel. So the sender must mark them, and members must open them in a later commit than the one that orders them. |
 
 So the ledger alone cannot close it: the request must be read to start its delay, and cannot run until that is over. Only the last way can work. It needs a new kind of seal, in peers and in every client, and was not built.
+
+## Format 5
+
+That was wrong: such an order now [keeps its place in the other group's line](../248-a-place-for-a-taker-that-waits.md), where it holds ends too. Clients send takers with cancels again.
+The expected failure asked that the order stay unread. Its successors ask that nobody pass it: `market` `endings::no_later_order_or_cancel_passes_a_taker_that_waits_for_its_owners_offer_to_close`, and two races of `sim --fairness`.

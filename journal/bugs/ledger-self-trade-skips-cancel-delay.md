@@ -10,7 +10,7 @@
 
 **Cost.** Such an order is answered later by the delay. A match does not wait, since it holds other traders' offers.
 
-**Still open.** An order that passes its owner's offer and trades with someone else still ends that offer at once. It wins no race against an order that its owner has seen open: it must go through the same paying group, and so arrives behind it.
+**Open in format 4.** An order that passes its owner's offer and trades with someone else still ends that offer at once. It wins no race against an order that its owner has seen open: it must go through the same paying group, and so arrives behind it.
 Such an order is served at once or it is not, and its owner's offer then ends at once, later or never. That leaves these ways, and each breaks a promise to traders who do not cheat:
 
 | Way | What it breaks |
@@ -21,4 +21,6 @@ Such an order is served at once or it is not, and its owner's offer then ends at
 | It is served, and a second fill with no trades closes the own offer after the delay | A filled order's answer waits for that fill. If a partition aborts it, the quote is left live and the answer cannot say so |
 | It is served, and the own offer stays (built, and dropped) | Programs that rely on O6 are left with a live quote. The three expected failures passed, but a later ioc traded with the offer that the order should have ended, and the audit failed the history for passing a better offer |
 
-**Test.** `market` `delays::a_maker_cannot_skip_the_delay_by_trading_with_itself_alone`. `known_issue_an_ioc_that_trades_with_another_ends_its_owners_offer_at_once` is expected to fail, as are the same for a fok and a gtc.
+**Test.** `market` `delays::a_maker_cannot_skip_the_delay_by_trading_with_itself_alone`. `known_issue_an_ioc_that_trades_with_another_ends_its_owners_offer_at_once` was expected to fail, as are the same for a fok and a gtc.
+
+**Fixed in format 5.** The order is served, and [its owner's offer closes later](../247-an-offer-that-gives-way.md). Its answer does list an offer that may still fill, as the manual says. The three expected failures pass.
