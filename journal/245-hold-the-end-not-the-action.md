@@ -50,6 +50,6 @@ Cancels wait for the claims that stand in line, so their tail follows the takers
 
 Against a plain ioc, failing replacements won only 2 of 20 in a room and none between sites, since the transfer takes a commit too.
 
-**The blocks' flag for more inputs.** @@MORE@@
+**The blocks' flag for more inputs.** It was to go too, and stays. Without it, in a market with no delay, a member that cancels on seeing a claim won 2 of 96 races, and 4 of 96 if it also held the claim. With it, none.
 
 **Left.** An expiry is exact, and so is a switch that is not renewed. A maker can let an offer lapse that way, at a time that it chose beforehand.

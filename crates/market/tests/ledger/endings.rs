@@ -397,12 +397,12 @@ fn of_two_replacements_that_each_want_the_others_old_offer_the_earlier_gets_it()
 #[test]
 fn a_place_and_a_claim_that_waits_for_an_arriving_order_do_not_wait_for_each_other() {
     let mut s = Script::delaying((2, 3), DELAY);
-    let offer = s.rest(0, sell(200, 1));
+    let offer = s.rest(0, sell(200, 2));
     s.rest(1, buy(100, 1));
-    let (began, new) = (s.now, s.act(0, BASE, replacing(offer, sell(100, 1), Gtc)));
+    let (began, new) = (s.now, s.act(0, BASE, replacing(offer, sell(100, 2), Gtc)));
     s.place(2, sell(100, 5), Gtc);
     s.run_for(20);
-    s.place(1, buy(150, 1), Ioc);
+    s.place(1, buy(200, 1), Ioc);
     assert_eq!(s.outcome(new), Ok(1));
     assert!(s.now - began < DELAY + 30);
     s.finish();
