@@ -17,3 +17,6 @@ No claim waits for the delay now, so an order that meets only its owner's offers
 - Such an offer is in no cross. So a gtc that arrives meanwhile does not take it, and a later ioc can.
 - The auditor cannot tell an aborted fill from one with no trades. So it never again objects if a claim passes an offer that once gave way.
 - A named claim at first waited for the hidden cross, and ran out of time.
+
+**Left.** The answer's list is still named as offers that were cancelled, and one of them may fill whole and never close. The outside checker saw that, and now asks only that each has ended.
+To make the list final, the order's answer would have to wait for the maker group's word that those offers have closed. That costs such an order the delay and a message, and a sweep, which its certificate answers, a new kind of answer. It was not built.
