@@ -32,6 +32,8 @@ pub struct Prepared {
     pub seen: Seen,
     /// If it was asked for.
     pub balance: Option<Balance>,
+    /// The group's members are unconfirmed, so it has not been read (T3).
+    pub is_for_cancels: bool,
 }
 
 pub enum Balance {
@@ -88,11 +90,17 @@ impl Line {
         let client = self.client.with_timeout(READ_TIMEOUT);
         let read = async {
             let balance = if reads_balance { Some(self.balance(group).await?) } else { None };
-            let stamp = client.stamp(group).await?;
-            let seen = client.seen_so_far(Request::new(self.account, group, 0, Vec::new())).await?;
-            Ok::<_, Error>(Prepared { stamp, seen, balance })
+            Ok((balance, client.stamp(group).await?))
         };
-        let prepared = read.await.ok();
+        let prepared = async {
+            let ((balance, stamp), is_for_cancels) = match read.await {
+                Err(Error::Unconfirmed) => ((None, client.stamp_so_far(group).await?), true),
+                read => (read?, false),
+            };
+            let seen = client.seen_so_far(Request::new(self.account, group, 0, Vec::new())).await?;
+            Ok::<_, Error>(Prepared { stamp, seen, balance, is_for_cancels })
+        };
+        let prepared = prepared.await.ok();
         if prepared.is_none() {
             sleep(RETRY_GAP).await;
         }
@@ -195,4 +203,24 @@ fn certain(result: Result<Answer, Error>) -> Option<Outcome> {
         _ => return None,
     };
     Some(Err(Failure { kind, text: error.to_string() }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mock::{Manner, Served};
+    use harbourline_types::fixture;
+
+    #[tokio::test]
+    async fn a_group_whose_members_are_unconfirmed_still_gives_a_stamp_for_cancels() {
+        let served = Served::start(Manner::Honest).await;
+        served.brokers().silent = Some(GroupId(1));
+        let client = Client::connect(served.client.genesis().clone(), Default::default()).unwrap();
+        let (account, events) = (fixture::trader_key(0).public(), mpsc::channel(1).0);
+        let line = Line { client, account, events };
+        for reads_balance in [false, true] {
+            let news = line.clone().prepare(GroupId(0), reads_balance).await;
+            assert!(matches!(news, News::Prepared(_, Some(it)) if it.is_for_cancels));
+        }
+    }
 }

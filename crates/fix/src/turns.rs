@@ -326,15 +326,33 @@ fn last_unsent(genesis: &Genesis, state: &State) -> (Option<u64>, Vec<(GroupId, 
     (cancel, orders.into_iter().flatten().collect())
 }
 
-/// For each group that may have a request now, the steps to put in it. Cancels are in haste if their
-/// numbers are below `hasty`. A group `is_moving` if it has got orders lately.
+/// For each group that may have a request of either kind now, the steps to put in it.
+pub struct Ready {
+    orders: BTreeMap<GroupId, Vec<u64>>,
+    pub cancels: BTreeMap<GroupId, Vec<u64>>,
+}
+
+impl Ready {
+    /// Each group's older request. The other gets the next stamp.
+    pub fn first(mut self) -> BTreeMap<GroupId, Vec<u64>> {
+        for (group, batch) in self.cancels {
+            let first = self.orders.entry(group).or_default();
+            if first.first().is_none_or(|order| batch[0] < *order) {
+                *first = batch;
+            }
+        }
+        self.orders
+    }
+}
+
+/// Cancels are in haste if their numbers are below `hasty`. A group `is_moving` if it has got orders lately.
 pub fn ready(
     genesis: &Genesis,
     state: &State,
     funds: &Funds,
     (hasty, now): (u64, Millis),
     is_moving: impl Fn(GroupId) -> bool,
-) -> BTreeMap<GroupId, Vec<u64>> {
+) -> Ready {
     let (mut left, mut overdrawn) = (funds.free.clone(), HashSet::new());
     for (id, cost) in &funds.promised {
         let Some(left) = left.get_mut(&id.group) else { continue };
@@ -402,12 +420,5 @@ pub fn ready(
             aside.stalled.insert(group);
         }
     }
-    // The other lane gets the next stamp.
-    for (group, batch) in cancels.batches {
-        let first = orders.batches.entry(group).or_default();
-        if first.first().is_none_or(|order| batch[0] < *order) {
-            *first = batch;
-        }
-    }
-    orders.batches
+    Ready { orders: orders.batches, cancels: cancels.batches }
 }

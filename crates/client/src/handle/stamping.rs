@@ -24,6 +24,11 @@ impl Client {
     /// [`Client::seen`].
     pub async fn stamp(&self, group: GroupId) -> Result<Stamp, Error> {
         self.learn_times([group].into()).await?;
+        self.stamp_so_far(group).await
+    }
+
+    /// The same, with no read. Its time may be only this machine's, which will do for a cancel.
+    pub async fn stamp_so_far(&self, group: GroupId) -> Result<Stamp, Error> {
         self.call(move |hub| {
             let now = hub.driver.now();
             hub.driver.core().stamp(now, group)

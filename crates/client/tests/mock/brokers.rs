@@ -46,6 +46,8 @@ pub struct Brokers {
     pub manners: BTreeMap<PeerId, Manner>,
     /// The groups lose all input.
     pub outage: bool,
+    /// This group answers no read.
+    pub silent: Option<GroupId>,
     /// Heights below this are no longer kept.
     pub kept_from: Height,
     /// Whether a member that is away may keep those.
@@ -71,6 +73,7 @@ impl Brokers {
             ledger,
             manners,
             outage: false,
+            silent: None,
             kept_from: 0,
             keeper_is_away: false,
             bars: |_| false,
@@ -173,6 +176,7 @@ impl Brokers {
                         },
                     ));
                 }
+                (_, ClientMessage::Read(read)) if self.silent == Some(read.id.group) => {}
                 (_, input) if !self.outage => self.queue.push_back((peer, input)),
                 _ => {}
             }

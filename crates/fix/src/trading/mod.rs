@@ -147,6 +147,10 @@ impl Trading {
     }
 
     pub(crate) fn ready(&self, state: &State) -> BTreeMap<GroupId, Vec<u64>> {
+        self.ready_lanes(state).first()
+    }
+
+    fn ready_lanes(&self, state: &State) -> turns::Ready {
         let now = wall_clock();
         let is_moving = |group| self.is_moving(group, now);
         turns::ready(&self.genesis, state, &self.funds, (self.haste.below, now), is_moving)
@@ -238,9 +242,11 @@ impl Trading {
         match news {
             News::Prepared(group, prepared) => {
                 self.preparing.remove(&group);
-                let Some(Prepared { stamp, seen, balance }) = prepared else { return Ok(()) };
+                let Some(Prepared { stamp, seen, balance, is_for_cancels }) = prepared else {
+                    return Ok(());
+                };
                 balance.into_iter().try_for_each(|it| self.take_balance(wire, group, it))?;
-                self.sign(wire, group, (stamp, seen));
+                self.sign(wire, group, (stamp, seen), is_for_cancels);
             }
             News::Balance(asset, balance) => self.take_balance(wire, asset, balance)?,
             News::Admitted(id) => note_admitted(wire, id),
@@ -303,12 +309,19 @@ impl Trading {
     }
 
     /// Puts the group's ready steps in one request. It goes out once the journal has it.
-    fn sign(&mut self, wire: &mut Wire, group: GroupId, (stamp, seen): (Stamp, Seen)) {
+    fn sign(
+        &mut self,
+        wire: &mut Wire,
+        group: GroupId,
+        (stamp, seen): (Stamp, Seen),
+        is_for_cancels: bool,
+    ) {
         let now = wall_clock();
         self.reject_overdue(wire, now);
         self.skip_cancelled(wire, now);
         let Some(key) = &self.key else { return };
-        let ready = self.ready(&wire.state).remove(&group);
+        let lanes = self.ready_lanes(&wire.state);
+        let ready = if is_for_cancels { lanes.cancels } else { lanes.first() }.remove(&group);
         let admit_by =
             stamp.time + self.genesis.timings.admit_within(self.client_config.valid_for_ms);
         let signer = Some(key.public()).filter(|signer| *signer != self.account);

@@ -96,9 +96,14 @@ impl Rig {
     /// The actions that it would send the group now.
     #[track_caller]
     fn sign<const N: usize>(&mut self, group: GroupId) -> [Sent; N] {
+        self.sign_for(group, false)
+    }
+
+    #[track_caller]
+    fn sign_for<const N: usize>(&mut self, group: GroupId, is_for_cancels: bool) -> [Sent; N] {
         self.sequence += 1;
         let stamp = Stamp { time: self.sequence, session: 7, sequence: self.sequence };
-        self.trading.sign(&mut self.wire, group, (stamp, Seen::default()));
+        self.trading.sign(&mut self.wire, group, (stamp, Seen::default()), is_for_cancels);
         let mut sent = Vec::new();
         for Call { request, steps, .. } in self.trading.unsent.drain(..) {
             let actions = request.request.identified().zip(steps);
@@ -953,4 +958,12 @@ fn an_order_that_waits_for_a_stalled_group_holds_up_only_its_own_market() {
         let [held, _] = rig.answer(&stop, 0).sign(GroupId(2));
         assert!(matches!(&held.2, Action::Place(it) if it.tif == types::TimeInForce::PostOnly));
     }
+}
+
+#[test]
+fn while_members_are_unconfirmed_a_cancel_goes_and_an_earlier_order_waits() {
+    let (mut rig, resting) = Rig::resting();
+    let [] = rig.ask(&order("b", 2, "1", 70)).sign_for(BASE, true);
+    let [sent] = rig.ask(&cancel("c", "a")).sign_for(BASE, true);
+    assert_eq!(sent.2, Action::Cancel { order: resting.1 });
 }
