@@ -7,7 +7,7 @@ use crate::endings::Ending;
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use crate::waits::ForTies;
-use harbourline_types::{FillId, MarketId, Millis};
+use harbourline_types::{FillId, Limit, MarketId, Millis};
 use std::collections::BTreeMap;
 
 /// When the first claim came that accepts each worse rank of prices. Both ascend.
@@ -16,14 +16,13 @@ type Steps = Vec<(u64, Millis)>;
 /// What has been worked out of the claims that wait. They only get fewer while ends run.
 #[derive(Default)]
 pub struct Ahead {
-    /// Of those in each market's line, and of those that wait there for ties.
-    steps: BTreeMap<MarketId, [Steps; 2]>,
+    /// For each market: of those in its line, and of those that wait for ties or in another line.
+    steps: Option<BTreeMap<MarketId, [Steps; 2]>>,
     /// For each owner and market, when the first came that queues on one of those offers.
     queued: Option<BTreeMap<(AccountNo, MarketId), Millis>>,
 }
 
-fn steps(claims: impl Iterator<Item = (u64, Millis)>) -> Steps {
-    let mut claims: Vec<_> = claims.collect();
+fn steps(mut claims: Vec<(u64, Millis)>) -> Steps {
     claims.sort_by_key(|(_, since)| *since);
     claims.dedup_by(|later, earlier| later.0 <= earlier.0);
     claims
@@ -35,37 +34,49 @@ impl Exchange {
         self.claims.holds().get(&fill).filter(|it| it.owes_grant).map(|it| it.came.time)
     }
 
-    /// The rank of the worst price that a claim accepts in `market`.
-    fn worst_accepted(&self, fill: FillId, market: MarketId) -> Option<u64> {
-        let legs = self.cx.made_here(&self.claims.holds().get(&fill)?.open);
-        let limits = legs.map(|leg| leg.limit).filter(|limit| limit.market == market);
-        limits.map(|limit| rank(limit.side.opposite(), limit.price)).max()
+    /// A sweep waits in one market, and may yet take offers in all of its own.
+    fn steps_of_markets(&self) -> BTreeMap<MarketId, [Steps; 2]> {
+        let mut claims = BTreeMap::<MarketId, [Vec<_>; 2]>::new();
+        let mut waiting = Vec::new();
+        for ties in self.cx.waits.causes::<ForTies>() {
+            waiting.extend(self.cx.waits.waiters(ties).map(|it| (it.fill, None)));
+        }
+        for market in self.claims.lines.markets() {
+            for turn in self.claims.lines.get(market).into_iter().flat_map(|line| &line.turns) {
+                match turn.claim() {
+                    Some(fill) => waiting.push((fill, Some(market))),
+                    // A place does not say what its order accepts.
+                    None => claims.entry(market).or_default()[0].push((u64::MAX, turn.since)),
+                }
+            }
+        }
+        for (fill, line) in waiting {
+            let Some(since) = self.waits_since(fill) else { continue };
+            for leg in self.cx.made_here(&self.claims.holds()[&fill].open) {
+                let Limit { market, side, price, .. } = leg.limit;
+                let lists = claims.entry(market).or_default();
+                lists[usize::from(line != Some(market))]
+                    .push((rank(side.opposite(), price), since));
+            }
+        }
+        claims.into_iter().map(|(market, lists)| (market, lists.map(steps))).collect()
     }
 
-    fn steps_in(&self, market: MarketId) -> [Steps; 2] {
-        let step = |fill| Some((self.worst_accepted(fill, market)?, self.waits_since(fill)?));
-        let turns = self.claims.lines.get(market).into_iter().flat_map(|line| &line.turns);
-        // A place does not say what its order accepts.
-        let in_line = turns.filter_map(|it| it.claim().map_or(Some((u64::MAX, it.since)), step));
-        let sheltered = self.cx.waits.waiters(ForTies(market)).filter_map(|it| step(it.fill));
-        [steps(in_line), steps(sheltered)]
+    fn steps_ahead<'a>(&self, ahead: &'a mut Ahead) -> &'a BTreeMap<MarketId, [Steps; 2]> {
+        ahead.steps.get_or_insert_with(|| self.steps_of_markets())
     }
 
-    /// When the first claim came that waits in `market`, and accepts a price of this `rank`.
+    /// When the first claim came that waits, and accepts a price of this `rank` in `market`.
     fn first_claim_in(
         &self,
         (market, rank): (MarketId, u64),
         ending: &Ending,
         ahead: &mut Ahead,
     ) -> Option<Millis> {
-        if self.claims.lines.get(market).is_none() && !self.cx.waits.has(ForTies(market)) {
-            return None;
-        }
         let first = |steps: &Steps| Some(steps.get(steps.partition_point(|it| it.0 < rank))?.1);
-        let [in_line, sheltered] =
-            ahead.steps.entry(market).or_insert_with(|| self.steps_in(market));
+        let [in_line, elsewhere] = self.steps_ahead(ahead).get(&market)?;
         let is_later = || self.claims.waits_for_later(market, ending.owner, ending.height);
-        first(in_line).filter(|_| !is_later()).into_iter().chain(first(sheltered)).min()
+        first(in_line).filter(|_| !is_later()).into_iter().chain(first(elsewhere)).min()
     }
 
     /// When the first claim came that may yet take the offer `order`.
@@ -94,8 +105,8 @@ impl Exchange {
             let pick = Pick { market: Some(*market), skips_stopped: true };
             is_meant(*market) && self.offers.owned(owner, pick, None).next().is_some()
         };
-        let sheltered = self.cx.waits.causes().map(|ForTies(market)| market);
-        let markets = self.claims.lines.markets().into_iter().chain(sheltered).filter(has_offers);
+        let markets = Vec::from_iter(self.steps_ahead(ahead).keys().copied().filter(has_offers));
+        let markets = markets.into_iter();
         let waiting = markets.filter_map(|it| self.first_claim_in((it, 0), ending, ahead)).min();
         let queued = ahead.queued.get_or_insert_with(|| self.queued_claims());
         let own = queued.range((owner, MarketId(0))..=(owner, MarketId(u16::MAX)));

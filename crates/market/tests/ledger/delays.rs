@@ -451,3 +451,22 @@ fn later_claims_do_not_keep_a_post_only_order_from_its_refusal() {
     assert!(s.records(QUOTE).any(is_refused));
     s.finish();
 }
+
+#[test]
+fn no_end_passes_a_sweep_that_stands_in_the_line_of_its_other_market() {
+    for way in 0..3 {
+        let mut s = script();
+        s.rest(0, sell(99, 1));
+        s.rest(0, sell(100, 1));
+        let (order, old) = (s.rest(0, on(1, sell(100, 1))), s.rest(1, buy(50, 1)));
+        s.order(1, Order { replaces: Some(old), ..Order::new(buy(100, 1), Gtc) });
+        s.run_for(20);
+        let sweep = s.sweep(2, &[(buy(100, 1), &[]), (on(1, buy(100, 1)), &[])]);
+        s.run_for(40);
+        let higher = Order { replaces: Some(order), ..Order::new(on(1, sell(900, 1)), Gtc) };
+        let all = Action::CancelAll { market: Some(MarketId(1)) };
+        s.act(0, BASE, [Action::Cancel { order }, Action::Place(higher), all][way].clone());
+        assert_eq!(s.outcome(sweep), Ok(2), "way {way}");
+        s.finish();
+    }
+}
