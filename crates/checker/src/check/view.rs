@@ -144,6 +144,14 @@ impl<'a> Act<'a> {
         told.or_else(by_receipt).filter(|_| self.request.counts_fills()).unwrap_or_default()
     }
 
+    /// Whether it is a replacement that closed its old order, and then escrowed nothing (O3).
+    fn is_unplaced(&self) -> bool {
+        let is_empty =
+            |it: &Certified| matches!(it.record, Record::Escrowed { amount: 0, offer: None, .. });
+        matches!(self.action, Action::Place(Order { replaces: Some(_), .. }))
+            && self.receipt().is_some_and(is_empty)
+    }
+
     /// The most that an order may fill.
     pub fn size(&self) -> Option<u64> {
         self.legs().first().map(|(limit, _)| limit.lots)
@@ -152,6 +160,7 @@ impl<'a> Act<'a> {
     /// The order with that size, if it is of a kind that rests.
     pub fn resting(&self) -> Option<Order> {
         match self.action {
+            _ if self.is_unplaced() => None,
             Action::Place(order) if matches!(order.tif, Tif::Gtc | Tif::PostOnly) => {
                 Some(Order { limit: Limit { lots: self.size()?, ..order.limit }, ..*order })
             }
@@ -167,6 +176,9 @@ impl<'a> Act<'a> {
     /// Each limit that was signed, with the offers that it is confined to.
     pub fn legs(&self) -> Vec<(Limit, &'a [Id])> {
         match self.action {
+            Action::Place(order) if self.is_unplaced() => {
+                vec![(Limit { lots: 0, ..order.limit }, &[])]
+            }
             Action::Place(order) => {
                 vec![(
                     Limit { lots: order.limit.lots.saturating_sub(self.counted()), ..order.limit },
