@@ -28,5 +28,5 @@ A library's try within 30 s of another program's refusal takes a second round tr
 
 ## Two more ways to a second order
 
-- A retry that differed only in `full_size` counted as the same action. The fingerprint now has it. Such an order from before the upgrade does not match its own retry, which is told `duplicate` and does not run.
+- A retry that differed only in `full_size` counted as the same action. The fingerprint now has it. One from before the upgrade fits a retry of either kind ([bug](bugs/upgrade-disowns-full-size-retry.md)).
 - [CCXT did not find a filled order](bugs/ccxt-filled-order-not-found.md) by its client id.

@@ -54,9 +54,18 @@ impl Fingerprint {
     /// A retry may give another date, but not another way to count its size.
     pub fn of(action: &Action, extras: Extras) -> Fingerprint {
         let mut bytes = codec::encode(action);
-        bytes.extend(extras.is_full_size().then_some(1));
+        bytes.extend(replaces(action).then_some(u8::from(extras.is_full_size())));
         Fingerprint(shortened(&bytes))
     }
+
+    /// Whether it was taken of `action`, whose own is `new`. Before format 5 it covered the action alone.
+    pub fn fits(self, action: &Action, new: Fingerprint) -> bool {
+        self == new || replaces(action) && self.0 == shortened(&codec::encode(action))
+    }
+}
+
+fn replaces(action: &Action) -> bool {
+    matches!(action, Action::Place(order) if order.replaces.is_some())
 }
 
 fn shortened<const N: usize>(bytes: &[u8]) -> [u8; N] {
@@ -125,10 +134,16 @@ impl Names {
         self.open.get(self.by_name.find(name, holds)?)
     }
 
-    /// The action that is over and still holds `name`, against one of this `kind`.
-    pub fn lapsing(&self, name: &Name, kind: (Fingerprint, Term), now: Millis) -> Option<&Lapsing> {
+    /// The action that is over and still holds `name`, against one that is `asked` now.
+    pub fn lapsing(
+        &self,
+        name: &Name,
+        asked: (&Action, Fingerprint),
+        now: Millis,
+    ) -> Option<&Lapsing> {
         let is_retried = |over: &&Lapsing| {
-            over.action == kind.0 && now <= over.at.saturating_add(kind.1.length())
+            over.action.fits(asked.0, asked.1)
+                && now <= over.at.saturating_add(Term::of(asked.0).length())
         };
         (self.lapsing.search(name).filter(|over| now <= over.at + OTHER_ID_MS))
             .or_else(|| self.orders.search(name).filter(|over| now <= over.at + ORDER_ID_MS))

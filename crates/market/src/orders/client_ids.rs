@@ -57,11 +57,11 @@ impl Exchange {
         let action = Fingerprint::of(asked, extras);
         let (first, same, fate) = if let Some(open) = names.open(&name) {
             let first = open.key.id(self.cx.group);
-            (first, open.action == action, self.fate(&first))
-        } else if let Some(over) = names.lapsing(&name, (action, term), self.cx.now) {
+            (first, open.action.fits(asked, action), self.fate(&first))
+        } else if let Some(over) = names.lapsing(&name, (asked, action), self.cx.now) {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
-            (key.id(self.cx.group), over.action == action, fate)
+            (key.id(self.cx.group), over.action.fits(asked, action), fate)
         } else if self.only_asks(asked) {
             let is_unsure = self.may_have_forgotten(term, extras.first_tried());
             self.refuse(party, if is_unsure { Reason::RetryTooOld } else { Reason::Expired }, out);

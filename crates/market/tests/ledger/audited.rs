@@ -1,7 +1,28 @@
-//! Sound histories of rare shapes, which the audit must pass .
+//! Sound histories of rare shapes, which the audit must pass.
 
 use crate::script::*;
 use harbourline_types::*;
+
+#[test]
+fn a_key_is_granted_just_after_its_request_in_a_market_with_a_delay() {
+    for way in 0..3 {
+        let mut s = Script::delaying((2, 2), 200);
+        let order = s.rest(0, sell(100, 1));
+        let replacement = Order { replaces: Some(order), ..Order::new(sell(101, 1), Gtc) };
+        let ways = [
+            Action::Cancel { order },
+            Action::CancelAll { market: None },
+            Action::Place(replacement),
+        ];
+        let actions = vec![ways[way].clone(), Action::Place(Order::new(sell(102, 1), Gtc))];
+        let early = Request { signer: Some(account(1)), ..s.request(0, BASE, actions) };
+        s.submit(1, &early);
+        s.run_for(100);
+        s.act(0, BASE, Action::GrantKey { key: account(1) });
+        s.finish();
+        assert!(s.closed(order).is_none(), "{way}");
+    }
+}
 
 #[test]
 fn an_arriving_offers_fill_ends_before_a_long_stop_has_reached_it() {

@@ -333,3 +333,65 @@ fn a_replacement_that_counts_its_size_otherwise_is_no_retry() {
     let other = s.submit(0, &other);
     assert_eq!(duplicate(&mut s, other).map(|it| it.same), Some(false));
 }
+
+#[test]
+fn a_full_size_replacement_from_format_4_is_known_to_its_retry() {
+    for price in [10, 8] {
+        let mut s = Script::new(2, 2);
+        s.rest(1, buy(8, 2));
+        let replaces = Some(s.rest(0, sell(9, 2)));
+        let edit = Action::Place(Order { replaces, ..Order::new(sell(price, 2), Gtc) });
+        let send = |s: &mut Script| {
+            let mut request = new_try(s, edit.clone());
+            request.extras.push((0, Extra::FullSize));
+            let id = s.submit(0, &request);
+            s.answer(id);
+            id
+        };
+        let first = send(&mut s);
+        s.run_for(100);
+        // Format 4 hashed the action alone.
+        let action = *Digest::of(&codec::encode(&edit)).0.first_chunk().unwrap();
+        s.groups[BASE.index()].import(|mut row| {
+            match &mut row {
+                Row::OpenId(open) => open.action = action,
+                Row::EndedId { action: ended, .. } => *ended = action,
+                _ => {}
+            }
+            row
+        });
+        let retry = send(&mut s);
+        assert_eq!(duplicate(&mut s, retry).map(|it| (it.first, it.same)), Some((first, true)));
+    }
+}
+
+#[test]
+fn an_id_from_the_last_minute_of_format_2_holds_for_the_term_of_the_action_that_retries_it() {
+    let mut s = Script::new(2, 2);
+    s.rest(1, buy(9, 5));
+    let pay = Action::Transfer { to: account(1), amount: 5 };
+    let (ioc, stop) =
+        (Action::Place(Order::new(sell(9, 1), Ioc)), Action::CancelAll { market: None });
+    let first = [("pay", &pay), ("ioc", &ioc), ("stop", &stop), ("other", &pay)]
+        .map(|(name, action)| named(&mut s, 0, name, action));
+    s.run_for(100);
+    for group in &mut s.groups {
+        group.import(|mut row| {
+            if let Row::EndedId { term, .. } = &mut row {
+                *term = None;
+            }
+            row
+        });
+    }
+    wait(&mut s, 600_000);
+
+    let holder = |s: &mut Script, name, action| {
+        let again = named(s, 0, name, action);
+        duplicate(s, again).map(|it| it.first)
+    };
+    let holders = [("pay", &pay), ("ioc", &ioc), ("stop", &stop), ("other", &ioc)]
+        .map(|(name, action)| holder(&mut s, name, action));
+    assert_eq!(holders, [Some(first[0]), Some(first[1]), None, None]);
+    wait(&mut s, 2 * limits::ORDER_ID_MS);
+    assert_eq!([holder(&mut s, "pay", &pay), holder(&mut s, "ioc", &ioc)], [Some(first[0]), None]);
+}
