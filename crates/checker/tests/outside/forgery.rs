@@ -4,8 +4,26 @@ use crate::runs::run;
 use harbourline_checker::check::check;
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Call, Event, Reply};
+use harbourline_checker::signing::action_id;
 use harbourline_checker::wire::{Action, Id, Query, Reason, Record, Request};
+use std::collections::HashMap;
 use std::sync::LazyLock;
+
+/// The new tags of ids, by their old ones.
+type Tags = HashMap<[u8; 16], [u8; 16]>;
+
+/// A tag is encoded after its length.
+fn retag(event: &mut Event, tags: &Tags) {
+    let mut bytes = postcard::to_stdvec(event).unwrap();
+    for at in 1..bytes.len().saturating_sub(15) {
+        if bytes[at - 1] == 16
+            && let Some(new) = tags.get(&bytes[at..at + 16])
+        {
+            bytes[at..at + 16].copy_from_slice(new);
+        }
+    }
+    *event = postcard::from_bytes(&bytes).unwrap();
+}
 
 /// A record that passed, to be doctored.
 pub struct Forgery(pub Vec<Event>);
@@ -100,9 +118,24 @@ impl Forgery {
         self.lists().flatten().find_map(|it| pick(it)).expect("none fits")
     }
 
-    /// Changes every signed action. Ids do not depend on it.
-    pub fn resign(mut self, edit: impl Fn(&mut Action)) -> Self {
-        self.requests().for_each(|request| edit(&mut request.actions[0].1));
+    /// Changes every signed action.
+    pub fn resign(self, edit: impl Fn(&mut Action)) -> Self {
+        self.edit_requests(|request| edit(&mut request.actions[0].1))
+    }
+
+    /// Changes every request, and gives each action its new id throughout the record.
+    pub fn edit_requests(mut self, edit: impl Fn(&mut Request)) -> Self {
+        let mut tags = Tags::new();
+        for event in self.0.iter_mut() {
+            let Event::Signed(request) = event else { continue };
+            let old = action_id(request).tag.0;
+            retag(event, &tags);
+            let Event::Signed(request) = event else { continue };
+            edit(request);
+            tags.insert(old, action_id(request).tag.0);
+        }
+        let others = self.0.iter_mut().filter(|event| !matches!(event, Event::Signed(_)));
+        others.for_each(|event| retag(event, &tags));
         self
     }
 

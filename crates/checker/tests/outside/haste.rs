@@ -109,15 +109,18 @@ fn a_request_that_is_taken_with_no_stamp_is_caught() {
         offer: None,
         claiming: false,
     });
-    assert!(forgery.breaches("stop means stop").concat().contains("has no stamp"));
+    assert!(
+        forgery.breaches("stop means stop").concat().contains("has an old form, and was taken")
+    );
 }
 
 #[test]
 fn a_retry_that_runs_again_or_is_misinformed_is_caught() {
-    let mut forgery = Forgery::new();
-    for request in forgery.requests().filter(|it| it.extras.is_empty()) {
-        request.extras.push((0, Extra::ClientId("one".into())));
-    }
+    let forgery = Forgery::new().edit_requests(|request| {
+        if request.extras.is_empty() {
+            request.extras.push((0, Extra::ClientId("one".into())));
+        }
+    });
     assert!(forgery.breaks("a retry runs once"));
     let unlike =
         change!(Certified { record: Record::Duplicate { same, .. }, .. } => *same = !*same);
