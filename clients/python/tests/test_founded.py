@@ -22,8 +22,9 @@ from liar import Liar, holding
 
 import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline import streams, wire
+from harbourline import streams, survey, wire
 from harbourline.ccxt.named_edits import NamedEdits
+from harbourline.clock import Instant
 from harbourline.lives import PublicLife
 from harbourline.postcard import encode
 from harbourline.records import Claimed, Record, Tape
@@ -235,6 +236,20 @@ async def test_a_calls_pass_lets_its_broker_ask_nothing_else(
     assert len(shown) == 4
     for own, headers in shown.items():
         assert [it for it in [*shown, *others] if await is_served(it, headers)] == [own]
+
+
+async def test_a_slow_broker_dates_the_first_pass_of_a_client_that_has_a_lease(
+    dev: Founded, liar: Liar, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def slowly(request: web.Request) -> web.Response:
+        await asyncio.sleep(0.3)
+        return await liar.relay(request)
+
+    monkeypatch.setattr(survey, "_SECONDS", 0.1)
+    liar.instead["/handovers"], liar.lies_about_members = slowly, True
+    async with hl.Client(dev.network, [liar.url], hl.Key.generate(), timeout=10) as restarted:
+        restarted._brokers._roster.confirm(Instant.now())
+        assert (await restarted.fetch_balance(["BTC"]))["BTC"].free == 0
 
 
 async def test_a_stream_outlasts_its_pass_with_no_gap(

@@ -119,7 +119,8 @@ class Survey:
         if len(present := self._present(heard)) >= majority and not is_young:
             self._roster.confirm(min(answer.asked for answer in present.values()))
             self._save()
-        if self._roster.is_confirmed_within(self._renewal):
+        # A lease from the roster's file has told no time, so a slow broker's answers are still due.
+        if heard and self._roster.is_confirmed_within(self._renewal):
             late, self._late, self._heard = self._late, {}, {}
             await _end(late.values())
 
