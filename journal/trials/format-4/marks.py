@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A model of the appeal by marks (the design of appeals by marks, change 5). It is no test of the product.
+"""A model of the appeal by marks. It is no test of the product.
 
 Round r favours commit if r is odd, and abort if it is even. A participant sends (r, value) to every group. Each group
 notes it, and replies with the values that it has seen for r. Part 1 checks one round for safety, exhaustively. Rounds
