@@ -43,3 +43,6 @@ One run from format 4, with 1.2 million accounts and 2 million offers in 8 group
 The largest group's rows were 45 MB. A member with an empty disk fetched them and worked within 4.3 s.
 
 With the patch, e491091 still passes its own tests of the ledger, the store and the stored logs. Three patched members also switched beside one of the released program, which followed once it was staged.
+
+Three runs of the same on a quiet machine of 32 cores, with thin-LTO release builds and a real disk, gave a longest pause of 2.8, 2.8 and 2.7 s. The largest group ended its ledger
+after 1.1 s and had signed its rows after 1.9 to 2.0 s. The smallest worked again after 2.0 to 2.1 s.

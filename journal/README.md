@@ -188,3 +188,35 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 140 [A checker that acts at once, and changes members](140-a-checker-that-acts-at-once.md)
 - 141 [Runs from outside](141-runs-from-outside.md)
 - 195 [The outside check of format 3](195-the-outside-check-of-format-3.md)
+
+## Format 5
+
+- 216 [One program, one set of rules](216-one-set-of-rules.md)
+- 217 [Dependencies: pins, features and one TLS provider](217-dependencies.md)
+- 220 [Rows between programs](220-rows-between-programs.md)
+- 221 [Fills that cross an upgrade](221-fills-that-cross-an-upgrade.md)
+- 230 [Citations in place of signers' clocks](230-citations-in-place-of-clocks.md)
+- 231 [An id covers its action](231-an-id-covers-its-action.md)
+- 232 [What a barred try is told](232-what-a-barred-try-is-told.md)
+- 233 [A cold client's citation](233-a-cold-clients-citation.md)
+- 235 [A stop lists its fills, and gives none up](235-a-stop-lists-its-fills.md)
+- 236 [A time in the terms, and a watermark for polls](236-a-time-in-the-terms.md)
+- 237 [A salt in the terms](237-a-salt-in-the-terms.md)
+- 238 [How stored records gained fields](238-old-bytes-stay.md)
+- 239 [Counts that nobody can thin](239-counts-that-nobody-can-thin.md)
+- 240 [No claim passes an older order of its side](240-one-line-for-each-market.md)
+- 241 [An offer that claims is not passed](241-offers-that-claim.md)
+- 245 [Hold an offer's end, not the action](245-hold-the-end-not-the-action.md)
+- 246 [A replacement is placed once its old offer's fills have ended](246-a-replacement-counts-what-traded.md)
+- 247 [An offer that gives way to its owner stays open to others](247-an-offer-that-gives-way.md)
+- 248 [A taker that waits for an end keeps its place](248-a-place-for-a-taker-that-waits.md)
+- 250 [No guessed signatures, and one set of rules in the replica](250-no-guessed-signatures.md)
+- 251 [A lease on the roster](251-a-lease-on-the-roster.md)
+- 252 [Every header is kept for good](252-the-chronicle.md)
+- 255 [Rights for keys](255-rights-for-keys.md)
+- 256 [A pass for one call, and passes that can be withdrawn](256-a-pass-for-one-call.md)
+- 257 [Dust and its payers](257-dust-and-its-payers.md)
+- 260 [A gateway that ends](260-a-gateway-that-ends.md)
+- 261 [A reset sends unread reports again](261-a-reset-sends-unread-reports-again.md)
+- 262 [Who serves the trading page](262-who-serves-the-trading-page.md)
+- 263 [The page's ciphers](263-the-pages-ciphers.md)
