@@ -165,7 +165,10 @@ impl Trading {
             is_spent = *open == 0;
         }
         // A change that is still pending comes too late for an order that has filled.
-        let is_filled = order.leaves() == 0 && !is_replaced(&order);
+        let adds_size =
+            |it: &Replacement| !it.awaits_receipt() || it.terms.limit.lots > order.filled;
+        let goes_on = is_replaced(&order) && order.replacement.as_ref().is_some_and(adds_size);
+        let is_filled = order.leaves() == 0 && !goes_on;
         let scales = self.genesis.scales(&self.genesis.markets[order.terms.limit.market.index()]);
         let mut report = (order.report(&self.genesis, 'F', &id, time))
             .with(LAST_QTY, scales.size.format(lots))

@@ -464,6 +464,15 @@ fn an_order_outlives_its_last_fill_while_its_replacement_waits_for_that() {
 }
 
 #[test]
+fn a_last_fill_that_leaves_nothing_for_a_waiting_replacement_says_filled() {
+    let (mut rig, old) = Rig::resting();
+    let [_] = rig.ask(&replace("b", "a", "1.0", 61)).sign(BASE);
+    let (owner, cause) = (rig.wire.state.account, CloseCause::Replaced);
+    rig.record(Record::Closing { order: old.1, owner, cause, released: 0 });
+    rig.fill(&old, 10, 600).close(&old, cause).expect(&["150=E", "150=F|39=2|11=a|14=1.0"]);
+}
+
+#[test]
 fn a_replacement_that_is_not_placed_ends_its_order() {
     let (mut rig, old) = Rig::resting();
     let [Sent(_, id, _)] = rig.ask(&replace("b", "a", "0.3", 61)).sign(BASE);
