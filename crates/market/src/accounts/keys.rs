@@ -133,12 +133,12 @@ impl Accounts {
         Ok(was_granted)
     }
 
-    /// Sets when the account's switch fires, if ever.
+    /// Sets when the account's switch fires, if ever. That may be later than the signed `after_ms` (J7).
     pub fn arm_switch(
         &mut self,
         cx: &Context,
         account: AccountNo,
-        due: Option<Millis>,
+        (after_ms, due): (Option<Millis>, Option<Millis>),
         request: &Request,
         out: &Output,
     ) -> Verdict {
@@ -146,7 +146,6 @@ impl Accounts {
         if due.is_none() {
             cx.citations.check_lasting(signed.seen)?;
         }
-        let after_ms = due.map(|due| due - out.time());
         let new = SwitchSet { by: signed.serial, height: out.height(), after_ms };
         if !self.settings_mut(account).order_switch(signed.seen, new) {
             return Err(Reason::Superseded);

@@ -109,7 +109,7 @@ impl Exchange {
         let latest = |delay| out.time() + delay + self.cx.genesis.timings.longest_hold_ms();
         let soon = due.zip(self.delay_of_all(account, None)).filter(|(due, it)| *due < latest(*it));
         let armed = soon.map(|(_, delay)| latest(delay)).or(due);
-        self.accounts.arm_switch(&self.cx, account, armed, request, out)?;
+        self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
         self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);
         if self.accounts.is_overdue(&self.cx, account) {

@@ -315,6 +315,24 @@ fn a_switch_that_is_shorter_than_the_delay_does_not_fire_while_it_is_renewed() {
     s.finish();
 }
 
+#[test]
+fn a_short_switch_is_renewed_by_another_session_only_for_the_time_that_it_was_set_for() {
+    let switch = |after_ms| vec![Action::CancelAllAfter { after_ms: Some(after_ms) }];
+    let mut s = Script::new(2, 1);
+    let [longer, same] = [3_000, 1_000].map(|after_ms| s.request(0, BASE, switch(after_ms)));
+    s.session = Some(2);
+    let offer = s.rest(0, sell(100, 1));
+    let later = s.request(0, BASE, switch(1_000));
+    let outcomes = [later, longer, same].map(|request| {
+        let setting = s.submit(0, &request);
+        s.outcome(setting)
+    });
+    assert_eq!(outcomes, [Ok(0), Err(Reason::Superseded), Ok(0)]);
+    s.run_for(1_010);
+    assert_eq!(s.closed(offer), Some((CloseCause::DeadMansSwitch, 0, 1)));
+    s.finish();
+}
+
 /// The ways in which an order of trader 0's sells into a bid at 100 only once its offer has closed.
 fn takers_behind_an_end(order: ActionId) -> [Vec<Action>; 4] {
     let (cancel, ioc) = (Action::Cancel { order }, Action::Place(Order::new(sell(100, 1), Ioc)));
