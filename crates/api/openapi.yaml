@@ -538,7 +538,7 @@ paths:
   /v1/groups:
     get:
       operationId: groups
-      summary: Groups' health, height and time. A group that does not answer in 3 s is listed as unreachable.
+      summary: Groups' health, height and time. A group that does not answer in 3 s is listed as unreachable. A broker that cannot confirm the members gives `unavailable`.
       parameters:
         - {name: assets, in: query, description: "Symbols, with commas between. The default is all.", schema: {type: string}}
         - {name: roll_call, in: query, description: True adds `answering` to each row., schema: {type: boolean, default: false}}

@@ -11,3 +11,6 @@
 **Cost.** Such a peer starts as one with no roster file does.
 
 **Test.** `a_damaged_file_keeps_no_server_down`.
+
+**It came back with the lease.** The HTTP API began to read that file for each new connection to its peer. Damage while the peer ran made every call fail until a restart, and `/ready`
+still said 200. The API now sets the file aside too, and goes without one that it cannot read. The test is `a_broker_serves_on_though_its_roster_file_is_damaged_or_cannot_be_read`.

@@ -9,11 +9,13 @@ use harbourline_client::{
     Answer, Client, Config, Error as Failure, Evidence, Fill, Follower, HistoryPage, Options,
     Proven, Reply, Sent, Vigilance,
 };
+use harbourline_link::roster_file;
 use harbourline_types::{
     Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Millis, Pass, PeerId,
     Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal, Tag, Topic,
 };
 use std::collections::HashMap;
+use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
@@ -212,14 +214,32 @@ impl Gateway {
             connection.used.store(true, Relaxed);
             return connection.unless_unready();
         }
-        let client = Client::connect(self.genesis.clone(), Config::clone(&self.config));
-        let client = client.map_err(|e| Code::Unavailable.because(e))?.with_timeout(READ_PATIENCE);
+        let client = self.connect().map_err(|error| Code::Unavailable.because(error))?;
+        let client = client.with_timeout(READ_PATIENCE);
         let (used, unready, opened) = (true.into(), false.into(), Instant::now());
         let (served, greeted) = Default::default();
         let connection = Arc::new(Connection { client, used, opened, served, unready, greeted });
         *held = Arc::downgrade(&connection);
         tokio::spawn(tend(connection.clone()));
         Ok(connection)
+    }
+
+    /// A peer's API can learn again all that its roster file held, so a bad one does not stop it.
+    fn connect(&self) -> io::Result<Client> {
+        let connect = |config| Client::connect(self.genesis.clone(), config);
+        let (config, first) = (&*self.config, connect(Config::clone(&self.config)));
+        let (Err(error), Some(path), Some(_)) = (&first, &config.roster_file, &config.local) else {
+            return first;
+        };
+        tracing::warn!(%error, "the roster will be learnt again");
+        drop(roster_file::load_or_set_aside(path, &self.genesis));
+        connect(config.clone()).or_else(|_| connect(Config { roster_file: None, ..config.clone() }))
+    }
+
+    /// Fails if some groups answer, but too few to confirm who the members are (T3).
+    pub async fn unless_unconfirmed(&self) -> Result<()> {
+        let is_unconfirmed = self.client().await?.is_unconfirmed().await;
+        if is_unconfirmed { Err(Failure::Unconfirmed.into()) } else { Ok(()) }
     }
 
     /// Those of its peers that are up and caught up, as far as they can be reached from here.

@@ -160,6 +160,42 @@ fn a_group_that_is_out_of_reach_is_reported_and_hides_nothing() {
 }
 
 #[test]
+fn a_broker_that_cannot_confirm_the_members_calls_no_group_unreachable() {
+    let mut api = Api::start();
+    api.act(0, order("sell", "1", "60000", json!({})));
+    (4..12).for_each(|peer| api.signal(peer, Signal::STOP));
+    // No roster file lies beside the copy.
+    let copy = api.dir.path().join("net/copy.json");
+    std::fs::write(&copy, api.genesis.to_json()).unwrap();
+    api.restart(0, |config| config.genesis = copy);
+    let (status, said) = api.try_call(0, "/v1/groups", None).unwrap();
+    assert!(status == 503 && said.to_string().contains("members unconfirmed"), "{said}");
+
+    (4..8).for_each(|peer| api.signal(peer, Signal::CONT));
+    let groups = once(|| api.try_call(0, "/v1/groups", None).filter(|it| it.0 == 200)).1;
+    assert_eq!([0, 2].map(|group| &groups["groups"][group]["reachable"]), [true, false]);
+}
+
+#[test]
+fn a_broker_serves_on_though_its_roster_file_is_damaged_or_cannot_be_read() {
+    let api = Api::start();
+    let roster = api.dir.path().join("net/genesis.roster.json");
+    // The lock keeps a renewal from writing over the damage.
+    let lock = std::fs::File::create(roster.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    std::fs::write(&roster, "").unwrap();
+    drop(lock);
+    api.act(0, order("sell", "1", "60000", json!({})));
+    assert!(roster.with_added_extension("damaged").exists());
+
+    once(|| {
+        drop(std::fs::remove_file(&roster));
+        std::fs::create_dir(&roster).ok()
+    });
+    assert_eq!(items(&api.call(2, "/v1/commits?asset=BTC&limit=1", None)["commits"]).len(), 1);
+}
+
+#[test]
 fn bad_subscriptions_are_refused_one_by_one() {
     let api = Api::start();
     let mut socket = api.socket(0).unwrap();

@@ -38,6 +38,10 @@ pub async fn health(call: Call) -> Result<Response> {
     let groups = call.assets()?;
     let ask = |group: &_| tokio::time::timeout(HEALTH_PATIENCE, call.read(*group, Query::Health));
     let (reads, answering) = tokio::join!(join_all(groups.iter().map(ask)), roll_call(&call));
+    // With no lease no answer is read, so silence says nothing about a group.
+    if !reads.iter().all(|read| matches!(read, Ok(Ok(_)))) {
+        call.app.gateway.unless_unconfirmed().await?;
+    }
     let (answering, mut rows, mut bundle) = (answering?, Vec::new(), Bundle::default());
     for (group, read) in groups.iter().zip(reads) {
         let asset = call.app.render.symbol(*group);

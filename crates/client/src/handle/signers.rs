@@ -30,6 +30,11 @@ impl Client {
         }
     }
 
+    /// Whether answers wait because some groups answer, but too few to confirm the members (T3).
+    pub async fn is_unconfirmed(&self) -> bool {
+        self.call(|hub| hub.driver.core().lacks_witnesses()).await.unwrap_or_default()
+    }
+
     /// Whether each header is the one that its group's present members have at its height. `None`
     /// if they cannot tell. Their word for each that they have is added to
     /// `vouchers`.
