@@ -15,8 +15,8 @@ use crate::wire::Wire;
 use anyhow::Result;
 use harbourline_client::{AccountCommit, Client, Config, Effect, Trader};
 use harbourline_types::{
-    self as types, Account, Action, ActionId, Genesis, GroupId, Limit, Millis, Request, SecretKey,
-    Seen, Stamp,
+    self as types, Account, Action, ActionId, Genesis, GroupId, Limit, Millis, Reason, Request,
+    SecretKey, Seen, Stamp,
 };
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -382,9 +382,12 @@ impl Trading {
         }
         let refused = kind.and_then(FailureKind::reason);
         self.funds.note(&self.genesis, &wire.state, &step, refused);
-        let is_lost = kind == Some(FailureKind::Lost) && !matches!(step.task, Task::Place { .. });
+        let is_cancel = !matches!(step.task, Task::Place { .. });
+        let is_lost = is_cancel && kind == Some(FailureKind::Lost);
+        // Only what the journal kept from before an upgrade has an old form.
+        let is_outdated = is_cancel && refused == Some(Reason::Unstamped);
         let call = step.sent.and_then(|(key, _)| wire.state.calls.get(&key));
-        if is_lost && call.is_some_and(|call| !call.is_admitted) {
+        if is_outdated || is_lost && call.is_some_and(|call| !call.is_admitted) {
             // A cancel is as good late, so it is signed again, and keeps its turn.
             return wire.change(Change::Step(number, Some(Step { sent: None, ..step })));
         }

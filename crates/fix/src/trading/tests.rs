@@ -531,6 +531,17 @@ fn while_a_group_is_out_a_cancel_is_pending_and_an_order_is_rejected() {
 }
 
 #[test]
+fn a_cancel_that_was_signed_before_an_upgrade_is_signed_again() {
+    for asked in [cancel("c", "a"), "35=q|11=all|530=7".into()] {
+        let (mut rig, _) = Rig::resting();
+        let [old] = rig.ask(&asked).sign(BASE);
+        note_admitted(&mut rig.wire, old.1);
+        let [again] = rig.fail(&old, FailureKind::Refused(Reason::Unstamped)).sign(BASE);
+        assert!(again.2 == old.2 && again.1 != old.1);
+    }
+}
+
+#[test]
 fn a_mass_cancel_is_rejected_only_if_it_closed_nothing() {
     for (closed, report) in [(1, "35=r|531=1|533=1|532="), (0, "35=r|531=0|533=0|532=0")] {
         let (mut rig, _) = Rig::resting();
