@@ -16,6 +16,9 @@ impl Exchange {
             for _ in 0..self.endings.due.len() {
                 let Some(ending) = self.endings.due.pop_front() else { break };
                 if room == 0 || self.must_wait(&ending, &mut ahead) {
+                    if let End::Replacement(id) = ending.end {
+                        self.renew_promise(ending.owner, id);
+                    }
                     self.endings.due.push_back(ending);
                 } else {
                     room -= 1;

@@ -167,6 +167,7 @@ impl Exchange {
         if self.awaits_fills(&successor) {
             self.desk().expect_replacement(id, &order, Coming { owner, old: successor.old, since });
             self.endings.put_successor(owner, id, successor);
+            self.renew_promise(owner, id);
             return false;
         }
         self.actions.resume(&party.order);
@@ -183,13 +184,35 @@ impl Exchange {
     fn vacate(&mut self, successor: &mut Successor, out: &mut Output) -> Option<Vacated> {
         let slot = self.offers.find(&successor.old).filter(|it| self.is_live(&self.offers[*it]))?;
         let offer = &self.offers[slot];
-        let Activity { filled, counted, bond, .. } = *offer.activity();
+        let Activity { counted, bond, .. } = *offer.activity();
         let counts = successor.manner.counts_fills && offer.market == successor.order.limit.market;
-        let less = if counts { counted + filled } else { 0 };
-        successor.promised = self.escrow_of(&successor.order, less).saturating_add(bond);
         successor.vacated = Some(Vacated { counted: counts.then_some(counted), bond });
         self.close(slot, CloseCause::Replaced, out);
         successor.vacated
+    }
+
+    /// The most that a replacement can need of the free balance, however the fills end that hold its
+    /// closing offer. What they give back, and the bond, are still in escrow.
+    fn needs_once_vacated(&self, successor: &Successor) -> Option<Atoms> {
+        let (vacated, slot) = (successor.vacated?, self.offers.find(&successor.old)?);
+        let (offer, activity) = (&self.offers[slot], self.offers[slot].activity());
+        let need = |traded: Lots| {
+            let less = vacated.counted.map_or(0, |it| it + activity.filled + traded);
+            let back = offer.limit(activity.reserved - traded);
+            let back = money::escrow(&self.cx.genesis, &back, activity.fee.as_ref());
+            self.escrow_of(&successor.order, less).saturating_sub(back)
+        };
+        Some(need(0).max(need(activity.reserved)))
+    }
+
+    /// Keeps a replacement's promise true while the fills that it waits for end one by one.
+    pub(crate) fn renew_promise(&mut self, owner: AccountNo, id: Key) {
+        let Some(successor) = self.endings.successor(owner, id) else { return };
+        let needs = self.needs_once_vacated(successor);
+        if let Some(promised) = needs.filter(|it| *it != successor.promised) {
+            let successor = self.endings.take_successor(owner, id);
+            self.endings.put_successor(owner, id, Successor { promised, ..successor });
+        }
     }
 
     fn as_replaced(&self, old: &Key, vacated: Vacated) -> Replaced {

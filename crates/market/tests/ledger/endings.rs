@@ -476,3 +476,37 @@ fn what_follows_an_answer_finds_the_own_offers_that_it_lists_closed() {
         s.finish();
     }
 }
+
+#[test]
+fn a_replacement_keeps_no_funds_that_its_old_offers_fills_still_hold() {
+    let mut s = Script::delaying((3, 2), DELAY);
+    let (order, held) = (s.rest(0, sell(100, ALL - 10)), s.rest(0, on(1, sell(100, 10))));
+    let requote = Action::Place(Order::new(sell(101, ALL - 10), Gtc));
+    let requote = ids(&mut s, BASE, vec![Action::Cancel { order }, requote])[1];
+    s.run_for(DELAY / 2);
+    s.place(1, on(1, buy(100, 4)), Ioc);
+    s.run_for(7);
+    s.cut.insert(GroupId(2));
+    let new = s.act(0, BASE, replacing(held, on(1, sell(101, 10)), Gtc));
+    assert_eq!(s.outcome(requote), Ok(0));
+    s.cut.clear();
+    assert_eq!(placed(&mut s, new).0, 6);
+    s.finish();
+}
+
+#[test]
+fn but_it_keeps_what_an_aborted_one_gives_back() {
+    let mut s = Script::new(3, 3);
+    let offer = s.rest(0, sell(100, ALL));
+    hold_in_vain(&mut s, offer, 5);
+    s.run_for(1_000);
+    s.sweep(2, &[(buy(100, 5), &[offer]), (on(2, sell(1, 1)), &[])]);
+    s.run_for(20);
+    let new = s.act(0, BASE, replacing(offer, sell(101, ALL), Gtc));
+    s.run_for(1_500);
+    assert_eq!(s.holds(0, BASE).1, 50, "one of the two fills has ended");
+    let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: 1 });
+    assert_eq!(placed(&mut s, new), (ALL, None));
+    assert_eq!(s.outcome(transfer), Err(Reason::InsufficientFunds));
+    s.finish();
+}
