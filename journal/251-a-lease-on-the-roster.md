@@ -51,4 +51,4 @@ In simulated time on one machine, a survey of 60 groups took 20 ms. A new client
 - **A client with no lease has to start somewhere.** Suppose that retired keys answer for G, and for each group that it hears and that had pinned G's handovers. It then gets the same bytes as in a world with no
   handovers, in which the other groups are down. Asking for more groups only moves the bound, and if all groups' old keys answer, nothing helps.
 - **One unheard handover.** A lease allows it, so that a failed member is replaced at once. It deceives only together with a liar and a third member that is cut off too.
-- **Ledgers have no lease** (`bugs/ledger-has-no-lease`).
+- Ledgers needed a lease too (entry 253).

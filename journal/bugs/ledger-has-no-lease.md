@@ -1,13 +1,13 @@
-# A group that has missed two handovers takes streams from retired keys
+# A group that had missed two handovers took streams from retired keys
 
-**It is open.** It was found by reasoning about the clients' lease (entry 251), and has been shown only on a ledger in a test.
+**Found by** reasoning about the clients' lease (entry 251).
 
-**How it shows.** Group X is cut off from most groups while G gives two seats new keys, which takes 15 minutes or more. G's two retired keys and a liar reach X, and sign stream messages.
-X's ledger applies them, so its traders' offers can be filled against nothing. No client believes X's answers by then, but the fills stand.
+**How it showed.** Group X is cut off from most groups while G gives two seats new keys. G's two retired keys and a liar reach X, and sign stream messages.
+X's ledger applied them, so its traders' offers could be filled against nothing. On real peers a buyer paid EUR 60,000 for an offer that the true group had cancelled. Now it pays nothing.
 
-**Cause.** A ledger judges headers by its pins, however old they are.
+**Cause.** A ledger judged headers by its pins, however old they were.
 
-**A fix.** Every few minutes each ledger would ask the others for a digest of their pins, and drop all other stream messages unless over half had agreed within the gap. That costs a quiet network
-59 messages from each group each time, and stops trade on the small side of a long partition. It needs a new stream message.
+**Fix and cost.** T8, and entry 253.
 
-**Test.** `market` `known_issue_a_group_that_has_long_heard_no_other_takes_a_stream_under_its_old_pins` is expected to fail.
+**Test.** `market` `a_group_that_may_have_missed_two_handovers_takes_no_stream_until_half_of_the_others_agree` and `a_group_that_knows_of_more_handovers_confirms_nothing_until_they_are_pinned`,
+and `peer` `on_the_small_side_fills_stop_opening_before_a_ledgers_lease_ends_and_go_on_after_the_healing`.

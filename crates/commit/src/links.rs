@@ -60,6 +60,9 @@ impl Link {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Links {
     each: BTreeMap<GroupId, Link>,
+    /// Groups whose streams will soon not be believed. The ledger names them in each commit (T8).
+    #[serde(skip)]
+    pub doubted: Vec<GroupId>,
     /// The earliest timer, unless a link may have changed since the last flush. Each turn asks for it.
     #[serde(skip)]
     next_timer: Option<Option<Millis>>,
@@ -76,7 +79,7 @@ impl Links {
     }
 
     pub fn reach(&self, to: GroupId, now: Millis) -> bool {
-        self.each.get(&to).is_none_or(|link| link.outbox.flows(now))
+        self.each.get(&to).is_none_or(|link| link.outbox.flows(now)) && !self.doubted.contains(&to)
     }
 
     pub fn acked(&self, to: GroupId) -> u64 {
@@ -103,6 +106,11 @@ impl Links {
     pub fn send_numbered(&mut self, to: GroupId, message: Message, out: &mut Output) -> u64 {
         self.send(to, message, out);
         self.with(to).outbox.last()
+    }
+
+    /// Says `message` once, outside the stream's order.
+    pub fn say_aside(&mut self, to: GroupId, message: Message, out: &mut Output) {
+        self.with(to).say(to, 0, message, out);
     }
 
     /// Says again what is on its way to each group in reach.

@@ -19,6 +19,22 @@ const RECORDS_PER_INPUT: usize = 4;
 const RECORDS_PER_ACTION: usize = 1;
 
 impl Exchange {
+    /// When any work is next due, but for the renewal of the lease, which never ends (T8).
+    pub fn work_timer(&self) -> Option<Millis> {
+        let due = [
+            self.upgrade_timer(),
+            self.purges.all().any(|purge| purge.scanning).then_some(self.cx.now),
+            self.cx.engine.next_timer(),
+            self.cx.waits.next_timer(self.cx.now),
+            self.claims.lines.next_timer(),
+            self.next_end(),
+            self.members.next_timer(),
+            self.accounts.next_timer(),
+            self.offers.next_expiry().map(|(time, _)| time),
+        ];
+        due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
+    }
+
     fn take_inputs(&mut self, inputs: &[(Seat, &Input)], ahead: &mut Ahead, out: &mut Output) {
         for (seat, input) in inputs {
             self.take_input(*seat, input, ahead, out);
@@ -29,9 +45,10 @@ impl Exchange {
     fn take_input(&mut self, seat: Seat, input: &Input, ahead: &mut Ahead, out: &mut Output) {
         match input {
             Input::Request { request, .. } => self.admit(request, ahead, out),
-            Input::Stream(extract) if !self.members.believes(&self.cx.genesis, &extract.header) => {
-            }
             Input::Stream(extract) => {
+                if !self.members.believes(&mut self.cx, extract, out) {
+                    return;
+                }
                 self.members.follow(&self.cx, &extract.header);
                 self.cx.clocks.hear(&extract.header.header);
                 self.hear_calls(extract);
@@ -221,18 +238,8 @@ impl Machine for Exchange {
     }
 
     fn next_timer(&self) -> Option<Millis> {
-        let due = [
-            self.upgrade_timer(),
-            self.purges.all().any(|purge| purge.scanning).then_some(self.cx.now),
-            self.cx.engine.next_timer(),
-            self.cx.waits.next_timer(self.cx.now),
-            self.claims.lines.next_timer(),
-            self.next_end(),
-            self.members.next_timer(),
-            self.accounts.next_timer(),
-            self.offers.next_expiry().map(|(time, _)| time),
-        ];
-        due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
+        let renewal = self.members.lease_timer().filter(|_| !self.upgrade.has_ended());
+        self.work_timer().into_iter().chain(renewal).min()
     }
 
     fn awaits_commit(&self) -> bool {

@@ -10,6 +10,7 @@ from .postcard import TIMES_ONCE, After, Flag, TimedFlag
 from .wire import (
     U8,
     U16,
+    U32,
     Digest,
     Extract,
     Id,
@@ -401,6 +402,13 @@ class Place:
     placed_at: int
 
 
+@struct
+class Pins:
+    asked: int
+    is_repeat: bool
+    lineages: tuple[tuple[U16, U32, Digest], ...] | None
+
+
 Message = (
     Ack
     | Fill
@@ -415,6 +423,7 @@ Message = (
     | Ladder
     | Upgraded
     | Place
+    | Pins
 )
 
 

@@ -89,7 +89,8 @@ impl Streams {
             (end.acknowledged, end.at) = (*ack, spot(at));
         }
         if *sequence == 0 {
-            require!(*message == Message::Ack, StreamOrder, "a message to {to} has no number");
+            let needs_none = matches!(message, Message::Ack | Message::Pins(_));
+            require!(needs_none, StreamOrder, "a message to {to} has no number");
             return Ok(false);
         }
         let hash = self.hasher.hash_one(message);

@@ -27,6 +27,7 @@ impl Core {
     pub fn recall(&mut self, roster: &Roster, confirmed_at: Option<Millis>) {
         roster.lineages().for_each(|lineage| self.adopt(lineage));
         (self.survey.settled, self.survey.confirmed_at) = (self.roster.clone(), confirmed_at);
+        self.survey.confirmed_since = None;
     }
 
     /// Takes the first frame from a peer whose key is not known to hold a seat. Only handovers are

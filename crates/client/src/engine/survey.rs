@@ -39,7 +39,7 @@ pub struct Survey {
     pub confirmed_at: Option<Millis>,
     /// The same by the monotonic clock, if that was in this run. Only the wall clock runs during a
     /// suspend, and only this one is never set back.
-    confirmed_since: Option<Micros>,
+    pub confirmed_since: Option<Micros>,
     /// The groups that answered in that round, unless a caller has asked for a new one.
     witnesses: Option<Vec<GroupId>>,
     is_wanted: bool,

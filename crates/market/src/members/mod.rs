@@ -4,6 +4,7 @@ mod disclosure;
 mod election;
 mod gap;
 mod inquiries;
+mod lease;
 mod rows;
 mod succession;
 mod tidings;
@@ -13,11 +14,12 @@ pub use disclosure::Disclosures;
 use election::Election;
 use gap::Gap;
 use harbourline_types::{
-    Approval, Candidate, Candidates, Digest, Genesis, GroupId, Handover, Height, Kinship,
+    Approval, Candidate, Candidates, Digest, Extract, Genesis, GroupId, Handover, Height, Kinship,
     Membership, Millis, Output, Reading, Replacement, Roster, SEATS, Seat, SignedHeader, Warrant,
     codec, group_of, lineage_digest,
 };
 use inquiries::Inquiries;
+use lease::Lease;
 use serde::{Deserialize, Serialize};
 use succession::Succession;
 use tidings::Tidings;
@@ -34,6 +36,7 @@ pub struct Members {
     gap: Gap,
     /// The other groups' handovers.
     pinned: Roster,
+    lease: Lease,
     pub(crate) inquiries: Inquiries,
     revision: u64,
     disclosures: Disclosures,
@@ -94,9 +97,19 @@ impl Members {
         self.inquiries.awaiting(seat)
     }
 
-    /// Whether another group's present members stand behind a header (T2).
-    pub(crate) fn believes(&self, genesis: &Genesis, header: &SignedHeader) -> bool {
-        self.pinned.warrant(genesis, header) == Warrant::Present
+    /// Whether another group's present members stand behind a stream's `extract` (T2), as far as this
+    /// ledger can be sure of those (T8). What it says of pins is heard first.
+    pub(crate) fn believes(
+        &mut self,
+        cx: &mut Context,
+        extract: &Extract,
+        out: &mut Output,
+    ) -> bool {
+        if self.pinned.warrant(&cx.genesis, &extract.header) != Warrant::Present {
+            return false;
+        }
+        self.lease.hear((&cx.genesis, cx.group, &self.pinned), extract, &mut cx.engine, out);
+        self.lease.holds(&cx.genesis, extract.header.header.group, out.time())
     }
 
     /// Pins the handovers of a header that is believed, before anything under it is acknowledged.
@@ -123,6 +136,7 @@ impl Members {
             self.tidings.get_or_insert_with(send);
         }
         self.note_pins(cx, out.time());
+        self.lease.tend(&cx.genesis, cx.group, &mut cx.engine, out);
     }
 
     fn note_pins(&mut self, cx: &Context, now: Millis) {
@@ -212,5 +226,9 @@ impl Members {
 
     pub(crate) fn next_timer(&self) -> Option<Millis> {
         self.inquiries.next_timer()
+    }
+
+    pub(crate) fn lease_timer(&self) -> Option<Millis> {
+        self.lease.next_timer()
     }
 }

@@ -24,7 +24,11 @@ fn newcomer(seat: u8, generation: u16) -> (SecretKey, Member) {
 
 impl Ledger {
     fn new() -> Ledger {
-        let (genesis, opening) = fixture::small_network(2, 1, 1);
+        Ledger::among(2)
+    }
+
+    fn among(groups: u16) -> Ledger {
+        let (genesis, opening) = fixture::small_network(groups, 1, 1);
         let origin = Origin { genesis, opening, group: OURS };
         let keys = Seat::ALL.map(|seat| fixture::peer_key(PeerId::new(OURS, seat)));
         Ledger { exchange: Machine::new(&origin), origin, keys, now: 1 }
@@ -270,15 +274,52 @@ fn a_stream_counts_only_while_all_three_of_its_signers_hold_their_seats() {
     assert_eq!(taken, [true, false]);
 }
 
-/// It may have missed two handovers, and a ledger has no lease (journal/bugs/ledger-has-no-lease.md).
-#[test]
-#[should_panic(expected = "keys that may be retired pass")]
-fn known_issue_a_group_that_has_long_heard_no_other_takes_a_stream_under_its_old_pins() {
-    let mut ledger = Ledger::new();
-    let first_keys = Succession::new(&ledger.origin.genesis, OTHER);
+/// One of six groups, which has heard nothing for longer than a lease, and the time of its question.
+fn long_cut_off() -> (Ledger, Millis) {
+    let mut ledger = Ledger::among(6);
     ledger.commit(&[]);
-    ledger.now += 2 * USUAL_HANDOVER_GAP;
-    assert!(!takes_stream(&mut ledger, &first_keys, &[]), "keys that may be retired pass");
+    ledger.now += USUAL_HANDOVER_GAP;
+    ledger.commit(&[]);
+    let asked = ledger.now;
+    (ledger, asked)
+}
+
+fn answer(ledger: &mut Ledger, (by, asked): (u16, Millis), pinned: &[Handover]) {
+    let lineage = group_of(pinned).map(|it| (it, pinned.len() as u32, lineage_digest(pinned)));
+    let pins = Pins { asked, is_repeat: false, lineages: Some(Vec::from_iter(lineage)) };
+    let sent = Envelope { to: OURS, sequence: 0, ack: 0, message: Message::Pins(pins.into()) };
+    let place = (GroupId(by), 1, 1);
+    let commit =
+        fixture::certify(&ledger.origin.genesis, place, Digest::ZERO, &[Record::Sent(sent)]);
+    ledger.commit(&[(0, Input::Stream(commit.extract(&[0])))]);
+}
+
+#[test]
+fn a_group_that_may_have_missed_two_handovers_takes_no_stream_until_half_of_the_others_agree() {
+    let (mut ledger, asked) = long_cut_off();
+    let signers = Succession::new(&ledger.origin.genesis, OTHER);
+    // The sender's own word, a repeat and the answer to an older question do not count.
+    for each in [(OTHER.0, asked), (2, asked), (2, asked), (3, asked - 1)] {
+        answer(&mut ledger, each, &[]);
+    }
+    assert!(!takes_stream(&mut ledger, &signers, &[]));
+    answer(&mut ledger, (3, asked), &[]);
+    assert!(takes_stream(&mut ledger, &signers, &[]));
+}
+
+#[test]
+fn a_group_that_knows_of_more_handovers_confirms_nothing_until_they_are_pinned() {
+    let (mut ledger, asked) = long_cut_off();
+    let retired = Succession::new(&ledger.origin.genesis, OTHER);
+    let mut real = retired.clone();
+    (0..2).for_each(|seat| real.replace(Seat(seat), 1));
+    answer(&mut ledger, (2, asked), &[]);
+    answer(&mut ledger, (3, asked), real.lineage());
+    assert!(!takes_stream(&mut ledger, &retired, &[]));
+    assert!(!takes_stream(&mut ledger, &real, real.lineage()));
+    answer(&mut ledger, (3, asked), real.lineage());
+    assert!(!takes_stream(&mut ledger, &retired, &[]));
+    assert!(takes_stream(&mut ledger, &real, &[]));
 }
 
 #[test]

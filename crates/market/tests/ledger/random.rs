@@ -124,7 +124,7 @@ impl Run {
         }
         self.s.finish();
         assert!(everyone().all(|(trader, group)| self.s.holds(trader, group).1 == 0));
-        assert!(self.s.groups.iter().all(|group| group.exchange.next_timer().is_none()));
+        assert!(self.s.groups.iter().all(|group| group.exchange.work_timer().is_none()));
     }
 }
 

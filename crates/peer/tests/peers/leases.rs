@@ -60,3 +60,31 @@ fn a_handover_holds_no_taker_up_until_a_stream_is_resent() {
         assert!(longest < 250, "{longest} ms, in phase {phase}");
     }
 }
+
+/// Two groups of five trade every 10 s, and reach no other. Their trader is given a lease of its own.
+#[test]
+fn on_the_small_side_fills_stop_opening_before_a_ledgers_lease_ends_and_go_on_after_the_healing() {
+    let mut net = Net::new(5, &[PeerId(0)], &Tuning::default());
+    let offers = [10, 20].map(|price| rest(&mut net, 0, Side::Sell, price, 1_000));
+    net.silent.extend((8..20).map(PeerId));
+    let run = |net: &mut Net, trader, action| {
+        net.run(10_000);
+        let (roster, now) = (net.client.roster().clone(), net.now().wall);
+        net.client.recall(&roster, Some(now));
+        act(net, trader, action).0
+    };
+    let buy = || order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
+    let refusal = (0..100).find_map(|_| {
+        let answer = run(&mut net, 1, buy());
+        answer.fills.is_empty().then(|| answer.refusal())
+    });
+    let left = net.genesis.roster_lease().saturating_sub(net.elapsed);
+    assert_eq!(refusal, Some(Some(harbourline_types::Reason::GroupUnreachable)));
+    assert!((10_000..40_000).contains(&left), "{left} ms before the end");
+    net.run(60_000);
+    assert_eq!(run(&mut net, 0, Action::Cancel { order: offers[1] }).refusal(), None);
+
+    net.silent.clear();
+    run(&mut net, 1, buy());
+    assert_eq!(run(&mut net, 1, buy()).fills.len(), 1);
+}

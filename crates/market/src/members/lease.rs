@@ -1,0 +1,158 @@
+//! For how long this ledger may go by its pins of each other group (T8).
+//!
+//! A group's second seat gets a new key only a gap after over half of the others have pinned its last.
+//! So this ledger is safe for a lease once half of them, itself among them, have pinned no more than it.
+
+use harbourline_commit::Engine;
+use harbourline_types::{
+    Digest, Envelope, Extract, Genesis, GroupId, Message, Millis, Output, Pins, Record, Roster,
+    codec, group_of, lineage_digest,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// No fill opens with a group whose lease has less than this left, so that none is cut off by its end.
+const WINDING_DOWN: Millis = 30_000;
+/// But a ledger that has been down first has this long to get its answers.
+const ANSWERS_WITHIN: Millis = 2_000;
+/// The least time between two questions to a group, with a lease left and with none.
+const REPEAT_AFTER: Millis = 10_000;
+const HURRY_AFTER: Millis = 400;
+/// At first it asks this many more groups than it needs.
+const SPARES: usize = 2;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lease {
+    /// By group, when the question was put that last confirmed its pins. Empty before the first commit.
+    confirmed: Vec<Millis>,
+    /// When the present question was first put, the one before it, and the last copy.
+    asked: Millis,
+    asked_before: Millis,
+    said_at: Millis,
+    /// When the next question is due, or the first copy of this one.
+    due: Option<Millis>,
+    /// Each group that has answered it, with those of which it has pinned something else or more.
+    answers: BTreeMap<GroupId, Vec<GroupId>>,
+}
+
+/// The answers that confirm a group's pins. With up to three groups, no handover needs fewer pins than all.
+fn needed(genesis: &Genesis) -> usize {
+    genesis.confirming_groups().saturating_sub(2)
+}
+
+impl Lease {
+    pub fn holds(&self, genesis: &Genesis, group: GroupId, now: Millis) -> bool {
+        let until = |at: &Millis| at.saturating_add(genesis.roster_lease());
+        self.confirmed.get(group.index()).is_none_or(|at| now < until(at))
+    }
+
+    /// A ledger that is idle renews its lease too, so that no taker waits for that.
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.due
+    }
+
+    /// Starts a commit.
+    pub fn tend(&mut self, genesis: &Genesis, me: GroupId, engine: &mut Engine, out: &mut Output) {
+        let now = out.time();
+        if needed(genesis) == 0 {
+            return;
+        }
+        if self.confirmed.is_empty() {
+            (self.confirmed, self.asked) = (vec![now; genesis.assets.len()], now);
+        }
+        let count = genesis.assets.len();
+        let others = (1..count).map(|step| GroupId(((me.index() + step) % count) as u16));
+        if now >= self.asked.saturating_add(genesis.roster_renewal()) {
+            (self.asked_before, self.asked, self.said_at) = (self.asked, now, now);
+            self.answers.clear();
+            let first = others.clone().take(needed(genesis) + 1 + SPARES);
+            first.for_each(|to| engine.send_pins(to, self.question(false), out));
+        }
+        let open = others.clone().filter(|group| self.confirmed[group.index()] < self.asked);
+        let soon = now.saturating_add(WINDING_DOWN.min(genesis.roster_renewal()));
+        let ending: Vec<_> = open.clone().filter(|it| !self.holds(genesis, *it, soon)).collect();
+        let rest = match ending.is_empty() {
+            true => REPEAT_AFTER.min(genesis.roster_renewal() / 4),
+            false => HURRY_AFTER,
+        };
+        if now >= self.said_at.saturating_add(rest) && open.clone().next().is_some() {
+            self.said_at = now;
+            let silent = others.filter(|it| self.answers.get(it).is_none_or(|odd| !odd.is_empty()));
+            silent.for_each(|to| engine.send_pins(to, self.question(true), out));
+        }
+        let may_repeat = self.said_at == self.asked && open.clone().next().is_some();
+        let wait = if may_repeat { rest } else { genesis.roster_renewal() };
+        self.due = Some(self.asked.saturating_add(wait));
+        let is_overdue = |group: &GroupId| {
+            self.confirmed[group.index()] < self.asked_before
+                || now >= self.asked.saturating_add(ANSWERS_WITHIN)
+        };
+        engine.doubt(ending.into_iter().filter(is_overdue).collect());
+    }
+
+    fn question(&self, is_repeat: bool) -> Pins {
+        Pins { asked: self.asked, is_repeat, lineages: None }
+    }
+
+    /// Answers a question in `extract`, or counts an answer. Its signers must be present by the pins.
+    pub fn hear(
+        &mut self,
+        (genesis, me, pinned): (&Genesis, GroupId, &Roster),
+        extract: &Extract,
+        engine: &mut Engine,
+        out: &mut Output,
+    ) {
+        let from = extract.header.header.group;
+        let (mut question, mut answer) = (None, None);
+        for pins in pins_in(extract, me).filter(|_| from != me && needed(genesis) > 0) {
+            match pins.lineages {
+                None => question = Some(pins),
+                Some(lineages) if pins.asked == self.asked => answer = Some(lineages),
+                Some(_) => {}
+            }
+        }
+        if let Some(question) = question {
+            let name = |it: &[_]| Some((group_of(it)?, it.len() as u32, lineage_digest(it)));
+            let lineages = Some(pinned.lineages().filter_map(name).collect());
+            engine.send_pins(from, Pins { lineages, ..question }, out);
+        }
+        if let Some(lineages) = answer {
+            self.answers.insert(from, unknown((genesis, me, pinned), &lineages));
+            self.count(genesis);
+        }
+    }
+
+    /// No group's word counts for itself.
+    fn count(&mut self, genesis: &Genesis) {
+        for (group, confirmed) in genesis.groups().zip(&mut self.confirmed) {
+            let agree =
+                self.answers.iter().filter(|(by, odd)| **by != group && !odd.contains(&group));
+            if agree.count() >= needed(genesis) {
+                *confirmed = self.asked;
+            }
+        }
+    }
+}
+
+fn pins_in(extract: &Extract, me: GroupId) -> impl Iterator<Item = Pins> {
+    extract.records.iter().filter_map(move |(_, bytes)| {
+        Envelope::numbers_in(bytes).filter(|(to, sequence, _)| (*to, *sequence) == (me, 0))?;
+        match codec::decode(bytes).ok()? {
+            Record::Sent(Envelope { message: Message::Pins(pins), .. }) => Some(*pins),
+            _ => None,
+        }
+    })
+}
+
+/// The other groups of which `lineages` name handovers that are not pinned here.
+fn unknown(
+    (genesis, me, pinned): (&Genesis, GroupId, &Roster),
+    lineages: &[(GroupId, u32, Digest)],
+) -> Vec<GroupId> {
+    let is_known = |(group, epoch, digest): &&(GroupId, u32, Digest)| {
+        let ours = pinned.lineage(*group).get(..*epoch as usize);
+        *group == me || ours.is_some_and(|ours| lineage_digest(ours) == *digest)
+    };
+    let told = lineages.iter().take(genesis.assets.len());
+    told.filter(|it| !is_known(it)).map(|(group, ..)| *group).collect()
+}
