@@ -33,6 +33,8 @@ pub struct Hold {
     pub is_of_offers: bool,
     /// Whether it goes on from a claim that was cut short (C11).
     pub goes_on: bool,
+    /// Whether its home has said that no claim of its order follows it (C11).
+    pub is_last: bool,
     /// Whether its home's line insists on waiting for it (M7).
     pub is_awaited: bool,
     /// The rank of the best price that its end may give back to the other half (M6).

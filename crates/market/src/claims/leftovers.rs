@@ -39,7 +39,7 @@ impl Desk<'_> {
     /// Keeps the place of a claim that is granted as much as one fill may hold.
     pub(super) fn keep_its_place(&mut self, fill: FillId) {
         let hold = &self.claims.holds[&fill];
-        if hold.open.kind == FillKind::Partial {
+        if hold.open.kind == FillKind::Partial && !hold.is_last {
             let leg = hold.first_leg();
             self.claims.lines.keep_first(leg.limit.market, (leg.claimant.order, fill), hold.came);
         }

@@ -85,6 +85,11 @@ impl Turn {
         matches!(self.holder, Holder::Place(it, _) | Holder::Kept(Kept { order: it, .. }) if it == order)
     }
 
+    /// Whether it is the place for the claim after `fill`, which has yet to end.
+    pub fn follows(&self, fill: FillId) -> bool {
+        matches!(self.holder, Holder::Place(_, Some(CutShort::InFill(it))) if it == fill)
+    }
+
     pub fn is_cut_short(&self) -> bool {
         matches!(self.holder, Holder::Place(_, Some(_)))
     }

@@ -32,14 +32,31 @@ impl Desk<'_> {
         }
     }
 
+    /// Tells the maker group, once, that an ioc ends with `fill`, so that it keeps no place for it (C11).
+    pub fn tell_last(&mut self, fill: FillId, out: &mut Output) {
+        let Some(hold) = self.claims.holds.get_mut(&fill) else { return };
+        let is_ioc = hold.open.kind == FillKind::Partial && hold.first_leg().offers.is_empty();
+        if is_ioc && !std::mem::replace(&mut hold.is_last, true) {
+            let leg = hold.first_leg();
+            let note = Note { left: vec![(leg.claimant.order, 0)], ..Note::default() };
+            self.cx.engine.send_note_to(self.cx.maker_of(leg), fill, note, out);
+        }
+    }
+
     /// A group may speak only of its own offers, and only if it makes a leg of the fill. One that only
-    /// pays may say that a sweep outranks its owner's others (S1). A home may say that it waits (M7).
+    /// pays may say that a sweep outranks its owner's others (S1). A home may say that it waits (M7),
+    /// or that an order will claim no more (C11).
     pub fn take_note(&mut self, from: GroupId, fill: FillId, note: Note, out: &mut Output) {
         if let Some(hold) =
             self.claims.holds.get_mut(&fill).filter(|_| fill.home == from && from != self.cx.group)
         {
-            hold.is_awaited = true;
-            self.claims.lines.stir(hold.first_leg().limit.market);
+            let (order, market) = (hold.first_leg().claimant.order, hold.first_leg().limit.market);
+            hold.is_awaited |= note.more;
+            if note.left == [(order, 0)] {
+                hold.is_last = true;
+                self.claims.lines.retain(market, |turn| !turn.follows(fill));
+            }
+            self.claims.lines.stir(market);
         }
         let hold = self.claims.holds.get(&fill).filter(|_| fill.home == self.cx.group);
         if hold.is_some_and(|hold| hold.open.legs.iter().any(|leg| self.cx.maker_of(leg) == from)) {

@@ -24,6 +24,7 @@ impl Claims {
                 came: Default::default(),
                 is_of_offers: false,
                 goes_on: false,
+                is_last: false,
                 is_awaited: false,
                 gives_back: None,
             })

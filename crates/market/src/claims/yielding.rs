@@ -94,7 +94,8 @@ impl Desk<'_> {
     }
 
     /// This group's claims that may leave offers with a rest: its match, and the arriving orders
-    /// that the other half, by its last word, cannot fill after the claims ahead of them.
+    /// that the other half, by its last word, cannot fill after the claims ahead of them. That word
+    /// may count the owner's other quote, so no replacement is sure: its old offer is gone.
     fn unsure_claims(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
         let (ladder, side) = (self.tops.their_ladder(market), self.cx.half(market).0);
         let mut taken: Lots = 0;
@@ -104,7 +105,7 @@ impl Desk<'_> {
             let left = within.last().map_or(0, |(_, lots)| lots.saturating_sub(taken));
             taken += left.min(own.limit.lots);
             let is_sure = left >= own.limit.lots && count < MAX_WEIGHED;
-            own.holds_offers.filter(|it| *it == Wait::Match || !is_sure).map(|_| (fill, own))
+            own.holds_offers.filter(|it| *it != Wait::Arrival || !is_sure).map(|_| (fill, own))
         })
     }
 

@@ -2,14 +2,17 @@
 
 use crate::claims::line::{CutShort, Holder, Turn, Wait};
 use crate::exchange::Exchange;
-use harbourline_types::{Height, MarketId, Millis, Output, Reason, Ticks};
+use harbourline_types::{FillId, Height, MarketId, Millis, Output, Reason, Ticks};
 
 impl Exchange {
     /// Serves the first in a market's line, and says whether that has left it.
     pub(crate) fn serve_first(&mut self, market: MarketId, out: &mut Output) -> bool {
         let Some(turn) = self.claims.lines.take_first(market) else { return false };
         let waits = match turn.holder {
-            Holder::Claim(fill) => self.try_serve(fill, true, out),
+            Holder::Claim(fill) => match self.other_line_before(fill, market) {
+                Some(other) => Some((other, Wait::Claim)),
+                None => self.try_serve(fill, true, out),
+            },
             Holder::Place(..) | Holder::Kept(_) => Some((market, Wait::Claim)),
         };
         match waits {
@@ -25,6 +28,16 @@ impl Exchange {
         self.claims.lines.go_on(market);
         self.offers.touch(market);
         true
+    }
+
+    /// Another of a sweep's markets here, whose line has a turn that is to go before it.
+    fn other_line_before(&self, fill: FillId, market: MarketId) -> Option<MarketId> {
+        let hold = self.claims.holds().get(&fill).filter(|hold| hold.owes_grant)?;
+        let is_before = |turn: &Turn| turn.number < hold.came.number || turn.is_cut_short();
+        let markets = self.cx.made_here(&hold.open).map(|leg| leg.limit.market);
+        markets
+            .filter(|it| *it != market)
+            .find(|it| self.claims.lines.first(*it).is_some_and(is_before))
     }
 
     /// Phase 2: serves the claims that the last commit had no room for. Markets take turns to be first.

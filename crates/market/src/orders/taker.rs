@@ -80,13 +80,17 @@ impl Exchange {
     }
 
     /// Ends the takers that have been stopped or cancelled and are in no fill, whatever they wait for.
+    /// For any other, the fill that it is in is its last.
     pub(crate) fn end_idle_takers(&mut self, out: &mut Output) {
         let stopped = self.purges.owners().into_iter().flat_map(|it| self.takers.of_owner(it));
         let stopped = stopped.filter(|it| self.purges.of_taker(Some(it)).next().is_some());
         let cancelled = self.cx.waits.causes().filter_map(|ForEnd(order)| self.takers.get(&order));
-        let idle = stopped.chain(cancelled).filter(|taker| taker.fill.is_none());
-        for order in idle.map(|taker| taker.party().order).collect::<BTreeSet<_>>() {
-            self.attempt(order, out);
+        let ending = stopped.chain(cancelled).map(|taker| (taker.fill, taker.party().order));
+        for (fill, order) in ending.collect::<BTreeSet<_>>() {
+            match fill {
+                None => self.attempt(order, out),
+                Some(fill) => self.desk().tell_last(fill, out),
+            }
             self.follow_through(out);
         }
     }

@@ -63,10 +63,10 @@ fn long_iocs_fill_in_order_in_few_fills_and_end_with_a_cancel_all() {
     let iocs: Vec<_> = (0..16).map(|_| s.place(1, buy(100, 2_000), Ioc)).collect();
     assert!(matches!(s.answer(iocs[5]), Record::Completed(it) if it.fills.len() == 2));
     assert!(iocs[..6].iter().map(|ioc| s.answers[ioc].0).is_sorted());
-    s.act(1, QUOTE, Action::CancelAll { market: None });
+    let stop = timed(&mut s, |s| s.act(1, QUOTE, Action::CancelAll { market: None }));
+    assert!(stop.0 < 30 && s.holds(1, QUOTE).1 == 0, "{stop:?}");
     assert!(s.outcome(iocs[15]).unwrap_or(0) < 2_000);
     s.finish();
-    assert_eq!(s.holds(1, QUOTE).1, 0);
 }
 
 #[test]

@@ -22,6 +22,7 @@ mod matching;
 mod members;
 mod odd;
 mod orders;
+mod overtaking;
 mod partner;
 mod passing;
 mod priority;

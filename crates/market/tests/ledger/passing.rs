@@ -113,7 +113,7 @@ impl<'a> Story<'a> {
             }
             Record::Sent(Envelope { message: Message::Note(fill, note), .. }) => {
                 self.fills.entry(*fill).or_default().has_waited |= *note == Note::default();
-                self.awaited.extend((fill.home == at.group).then_some(*fill));
+                self.awaited.extend((fill.home == at.group && note.more).then_some(*fill));
             }
             _ => {}
         }

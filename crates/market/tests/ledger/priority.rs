@@ -5,30 +5,30 @@ use harbourline_types::*;
 
 /// The makers' side and the takers', with prices `away` ticks from 100 to the makers' advantage.
 #[derive(Clone, Copy, Debug)]
-struct Sides(Side);
+pub struct Sides(Side);
 
-const BOTH_WAYS: [Sides; 2] = [Sides(Side::Sell), Sides(Side::Buy)];
+pub const BOTH_WAYS: [Sides; 2] = [Sides(Side::Sell), Sides(Side::Buy)];
 
 impl Sides {
-    fn price(self, away: i64) -> Ticks {
+    pub fn price(self, away: i64) -> Ticks {
         (if self.0 == Side::Sell { 100 + away } else { 100 - away }) as Ticks
     }
 
-    fn offer(self, away: i64, lots: Lots) -> Limit {
+    pub fn offer(self, away: i64, lots: Lots) -> Limit {
         Limit { side: self.0, ..buy(self.price(away), lots) }
     }
 
-    fn bid(self, away: i64, lots: Lots) -> Limit {
+    pub fn bid(self, away: i64, lots: Lots) -> Limit {
         Limit { side: self.0.opposite(), ..buy(self.price(away), lots) }
     }
 }
 
-fn prices_paid(s: &Script, order: ActionId) -> Vec<Ticks> {
+pub fn prices_paid(s: &Script, order: ActionId) -> Vec<Ticks> {
     let trades = s.settled(order.group).into_iter();
     trades.filter(|trade| trade.claimant.order == order).map(|trade| trade.price).collect()
 }
 
-fn quiet(groups: u16, traders: u32) -> Script {
+pub fn quiet(groups: u16, traders: u32) -> Script {
     let mut s = Script::new(groups, traders);
     (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
     s

@@ -1,0 +1,164 @@
+//! The limits of priority: which orders can still go before an earlier one, and what a wait costs others.
+
+use crate::harness::Conditions;
+use crate::priority::{BOTH_WAYS, Sides, prices_paid, quiet};
+use crate::script::*;
+use harbourline_types::*;
+
+fn replace(s: &mut Script, trader: u64, old: ActionId, limit: Limit) -> ActionId {
+    s.order(trader, Order { replaces: Some(old), ..Order::new(limit, Gtc) })
+}
+
+fn received_at(s: &Script, order: ActionId) -> Millis {
+    let group = &s.groups[order.group.index()];
+    let is_receipt = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == order);
+    let (at, _) = group.records.iter().find(|it| is_receipt(&it.1)).expect("it has a receipt");
+    group.history[at.height as usize - 1].header.header.time
+}
+
+/// Whether an ioc that is sent `after` a gtc passes it, if the bid that could fill the gtc is its
+/// owner's or is cancelled meanwhile. If so, the gtc must have been on its way still.
+fn passes_a_gtc(it: Sides, is_own: bool, after: Millis) -> bool {
+    let mut s = Script::new(2, 4);
+    s.rest(0, it.offer(50, 10));
+    let bid = s.rest(if is_own { 2 } else { 1 }, it.bid(0, 100));
+    let gtc = s.place(2, it.offer(0, 10), Gtc);
+    s.run_for(after.min(2));
+    if !is_own {
+        s.cancel(1, bid);
+    }
+    s.run_for(after.saturating_sub(2));
+    let ioc = s.place(3, it.bid(60, 1), Ioc);
+    s.finish();
+    assert_eq!(s.outcome(gtc), Ok(0));
+    let has_passed = prices_paid(&s, ioc) != [it.price(0)];
+    let trip = s.conditions.delay_ms.0;
+    assert!(!has_passed || received_at(&s, ioc) <= received_at(&s, gtc) + trip, "{after} ms");
+    has_passed
+}
+
+#[test]
+fn an_ioc_goes_before_a_gtc_only_if_it_was_placed_before_that_reached_its_group() {
+    for (it, is_own) in BOTH_WAYS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let passes = (0..16).filter(|after| passes_a_gtc(it, is_own, *after)).count();
+        assert!(passes > 0, "{it:?}, {is_own}: the race was not run");
+    }
+}
+
+#[test]
+fn no_order_passes_a_replacement_that_meets_its_owners_other_quote() {
+    for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (0..16).map(move |after| (it, after))) {
+        let mut s = Script::new(2, 4);
+        s.rest(0, it.offer(50, 10));
+        s.rest(2, it.bid(-1, 100));
+        let old = s.rest(2, it.offer(0, 10));
+        replace(&mut s, 2, old, it.offer(-1, 10));
+        s.run_for(after);
+        let ioc = s.place(3, it.bid(60, 1), Ioc);
+        s.finish();
+        let paid = prices_paid(&s, ioc);
+        assert!(paid == [it.price(0)] || paid == [it.price(-1)], "{paid:?}: {it:?}, {after} ms");
+    }
+}
+
+/// Each group is sent an ioc and then a large gtc, which takes one lot on arrival. So each ioc would wait
+/// for a gtc that stands behind the other ioc. Gives how many of the two pay the far price.
+fn pass_in_a_ring(replaces: bool) -> usize {
+    let mut s = Script::new(2, 4);
+    let old = BOTH_WAYS.map(|it| {
+        s.rest(0, it.offer(50, 10));
+        s.rest(1, it.offer(1, 1));
+        replaces.then(|| s.rest(2, it.offer(5, 100)))
+    });
+    let iocs = BOTH_WAYS.map(|it| (it, s.place(3, it.bid(60, 2), Ioc)));
+    for (it, replaces) in BOTH_WAYS.into_iter().zip(old) {
+        s.order(2, Order { replaces, ..Order::new(it.offer(-1, 100), Gtc) });
+    }
+    s.finish();
+    iocs.iter().filter(|(it, ioc)| prices_paid(&s, *ioc).contains(&it.price(50))).count()
+}
+
+/// In any one order of the four, an ioc comes before both gtcs.
+#[test]
+fn of_two_iocs_in_a_ring_only_one_goes_before_the_gtc_that_it_waits_for() {
+    assert_eq!(pass_in_a_ring(false), 1);
+}
+
+#[test]
+#[should_panic(expected = "fell between an offer and its replacement")]
+fn known_issue_an_ioc_passes_one_of_two_replacements_that_wait_for_each_other() {
+    assert_eq!(pass_in_a_ring(true), 0, "an ioc fell between an offer and its replacement");
+}
+
+/// An ioc waits for a gtc that takes on arrival. A later order of the ioc's side comes to rest
+/// meanwhile, across an offer that its group has yet to hear of.
+#[test]
+#[should_panic(expected = "a later order had the offer")]
+fn known_issue_a_match_goes_before_a_claim_that_waits() {
+    let mut s = Script::new(2, 6);
+    s.rest(0, sell(150, 10));
+    s.rest(1, buy(95, 1));
+    s.place(2, sell(95, 10), Gtc);
+    s.place(3, sell(100, 1), Gtc);
+    s.run_for(1);
+    let ioc = s.place(4, buy(160, 10), Ioc);
+    s.run_for(1);
+    s.place(5, buy(100, 1), Gtc);
+    s.finish();
+    assert_eq!(prices_paid(&s, ioc), [95, 100], "a later order had the offer");
+}
+
+#[test]
+#[should_panic(expected = "a later sweep had the offer")]
+fn known_issue_a_sweep_of_several_groups_goes_before_a_claim_that_waits_for_ties() {
+    let mut s = Script::with(4, 4, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
+    let [tied, _] = [100, 101].map(|price| s.rest(0, on(2, sell(price, 1))));
+    s.rest(0, on(4, sell(100, 1)));
+    for wait in [1_000, 0] {
+        s.sweep(1, &[(on(2, buy(100, 1)), &[tied]), (on(4, buy(1, 1)), &[])]);
+        s.run_for(wait);
+    }
+    let waiter = s.place(2, on(2, buy(101, 2)), Ioc);
+    s.sweep(3, &[(on(2, buy(101, 1)), &[]), (on(4, buy(100, 1)), &[])]);
+    assert_eq!(s.outcome(waiter), Ok(2), "a later sweep had the offer");
+}
+
+/// Both markets' asks are in the base group. A large ioc holds up each line, and the second for longer.
+#[test]
+fn a_sweep_that_has_waited_in_one_line_passes_no_older_order_in_another() {
+    let mut s = quiet(3, 3);
+    for (market, offers) in [(0, 2_001), (1, 5_000)] {
+        s.flood(0, Order::new(on(market, sell(100, 1)), Gtc), offers);
+    }
+    let large = [(0, 2_000), (1, 5_000)].map(|(at, lots)| s.place(1, on(at, buy(100, lots)), Ioc));
+    s.run_for(3);
+    let sweep = s.sweep(2, &[(on(0, buy(100, 1)), &[]), (on(1, buy(100, 1)), &[])]);
+    assert_eq!(large.map(|ioc| s.outcome(ioc)), [Ok(2_000), Ok(5_000)]);
+    assert_eq!(s.outcome(sweep), Err(Reason::NotEnoughOffered));
+    s.finish();
+}
+
+/// Offers' ends wait for the ioc, so a cancel that took it out of the line would make it a free option.
+#[test]
+fn an_ioc_that_is_cancelled_in_line_has_its_turn_and_holds_up_nobody_after_that() {
+    let mut s = quiet(2, 4);
+    s.flood(0, Order::new(sell(100, 1), Gtc), 8_000);
+    let orders = [(1, 4_000), (2, 3_000), (3, 1)];
+    let [_, cancelled, last] = orders.map(|(by, lots)| s.place(by, buy(100, lots), Ioc));
+    let cancel = s.cancel(2, cancelled);
+    assert_eq!([cancelled, last].map(|ioc| s.outcome(ioc)), [Ok(1_024), Ok(1)]);
+    let [cancelled, cancel, last] = [cancelled, cancel, last].map(|id| s.answers[&id].0);
+    assert!(cancel == cancelled && last <= cancelled + 1, "{cancelled}, {cancel}, {last}");
+    s.finish();
+}
+
+#[test]
+#[should_panic(expected = "others were refused")]
+fn known_issue_two_keys_hold_up_a_side_of_a_market_by_trading_small_offers() {
+    let mut s = quiet(2, 4);
+    s.rest(3, sell(101, 10));
+    s.flood(0, Order::new(sell(100, 1), Gtc), 9_000);
+    s.conditions.delay_ms = (200, 200);
+    let [_, other] = [(1, buy(100, 9_000)), (2, buy(101, 1))].map(|(by, it)| s.place(by, it, Ioc));
+    assert_eq!(s.outcome(other), Ok(1), "others were refused");
+}
