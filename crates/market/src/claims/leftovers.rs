@@ -4,7 +4,7 @@
 use crate::book::offer::rank;
 use crate::claims::Desk;
 use crate::claims::line::{CutShort, Holder};
-use crate::feeds::unheard::ANY_PRICE;
+use crate::feeds::unheard::{ANY_PRICE, Back};
 use harbourline_types::{FillId, FillKind, Lots, MarketId, Millis, Output, Reason, Trade};
 
 impl Desk<'_> {
@@ -70,7 +70,9 @@ impl Desk<'_> {
         if let Some(best) = lost.into_iter().chain(hold.gives_back).min() {
             let unheard = self.tops.unheard(market);
             hold.gives_back.into_iter().for_each(|rank| unheard.release(fill, rank));
-            unheard.give_back(best, has_ended_there);
+            let is_arrival = !is_own && hold.open.kind == FillKind::Partial;
+            let after = if is_arrival { hold.came.number } else { 0 };
+            unheard.give_back(Back { rank: best, after }, has_ended_there);
             self.offers.touch(market);
         }
         let turns = self.claims.lines.get_mut(market).map(|line| line.turns.iter_mut());

@@ -31,7 +31,7 @@ impl Desk<'_> {
     pub(super) fn cross_before(&self, hold: &Hold) -> Option<MarketId> {
         let would_pass = |leg: &&Leg| {
             let Limit { market, side, price, .. } = leg.limit;
-            let Some(older) = self.tops.best_before(self.cx, market, hold.came.tops) else {
+            let Some(older) = self.tops.best_before(self.cx, market, &hold.came) else {
                 return false;
             };
             let first = match leg.offers.is_empty() {
@@ -125,11 +125,16 @@ impl Desk<'_> {
 
     /// Tells the other group for which of this one's claims the market's line insists on waiting.
     pub fn tell_awaited(&mut self, market: MarketId, out: &mut Output) {
-        if !self.claims.lines.get(market).is_some_and(|line| self.insists(market, line.wait)) {
-            return;
-        }
-        let insists = |own: &OwnClaim| own.holds_offers.is_some_and(|it| self.insists(market, it));
-        let unsure = self.unsure_claims(market).filter(|(_, own)| insists(own)).map(|it| it.0);
+        let line = self.claims.lines.get(market).filter(|line| self.insists(market, line.wait));
+        let first = line.and_then(|line| self.claims.holds.get(&line.turns.front()?.claim()?));
+        let Some(first) = first else { return };
+        // To name a later order would have the other line give way where there is no ring.
+        let is_awaited = |(fill, own): &(FillId, &OwnClaim)| {
+            let mut offers = self.claims.holds[fill].reserved.iter().map(|it| &self.offers[it.0]);
+            own.holds_offers.is_some_and(|it| self.insists(market, it))
+                && offers.any(|offer| self.is_older((own, offer), first, first.first_leg()))
+        };
+        let unsure = self.unsure_claims(market).filter(is_awaited).map(|it| it.0);
         // A replacement may wait for its old offer's claim, however sure that is.
         let old = self.coming_in(market).filter_map(|(_, it)| self.offers.find(&it.old));
         let holders = old.flat_map(|slot| &self.offers[slot].activity().holders).copied();

@@ -2,9 +2,10 @@
 
 use crate::book::offer::rank;
 use crate::bounds::LAZY_TOP_MS;
+use crate::claims::hold::Came;
 use crate::context::Context;
 use crate::feeds::ladder::{self, Rungs};
-use crate::feeds::unheard::{ANY_PRICE, Unheard};
+use crate::feeds::unheard::{ANY_PRICE, Back, Unheard};
 use crate::waits::Timer;
 use harbourline_types::limits::MAX_RUNGS;
 use harbourline_types::{
@@ -61,7 +62,7 @@ impl Cross {
     /// The claim that was due has ended before the ledger saw it, so its offers come back.
     fn note_lapse(&mut self) {
         if std::mem::take(&mut self.is_due) {
-            self.unheard.give_back(ANY_PRICE, false);
+            self.unheard.give_back(Back { rank: ANY_PRICE, after: 0 }, false);
         }
     }
 
@@ -123,7 +124,8 @@ impl Tops {
 
     /// The same with the rests of its orders that this group has answered, which it has yet to tell.
     pub fn will_cross(&self, limit: &Limit) -> bool {
-        let rest = self.cross(limit.market).and_then(|it| it.unheard.best_from(ANY_PRICE + 1));
+        let rest =
+            self.cross(limit.market).and_then(|it| it.unheard.best_from(ANY_PRICE + 1, u64::MAX));
         let accepts = |rest| limit.side.accepts(limit.price, rank(limit.side.opposite(), rest));
         self.crosses(limit) || rest.is_some_and(accepts)
     }
@@ -133,13 +135,13 @@ impl Tops {
         self.heard
     }
 
-    /// The best price that the other half's offers from before the word `heard` can have now. Those
+    /// The best price that the other half's offers from before a claim `came` can have now. Those
     /// only leave, so it is the worst that it has told since, unless some have come back.
-    pub fn best_before(&self, cx: &Context, market: MarketId, heard: u64) -> Option<Ticks> {
+    pub fn best_before(&self, cx: &Context, market: MarketId, came: &Came) -> Option<Ticks> {
         let (cross, theirs) = (self.cross(market)?, cx.half(market).0.opposite());
-        let worst = cross.worst.get(cross.worst.partition_point(|(until, _)| *until <= heard));
+        let worst = cross.worst.get(cross.worst.partition_point(|(until, _)| *until <= came.tops));
         let told = worst.map_or(cross.their_rank(theirs), |(_, rank)| *rank);
-        let best = told.min(cross.unheard.best_from(ANY_PRICE).unwrap_or(NONE));
+        let best = told.min(cross.unheard.best_from(ANY_PRICE, came.number).unwrap_or(NONE));
         (best != NONE).then(|| rank(theirs, best))
     }
 

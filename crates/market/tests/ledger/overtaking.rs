@@ -84,6 +84,51 @@ fn of_two_iocs_in_a_ring_only_one_goes_before_the_gtc_that_it_waits_for() {
     assert_eq!(pass_in_a_ring(false), 1);
 }
 
+/// Both lines wait, but each for an order that is older than its first claim. The last order stands
+/// behind one line, and the other does not wait for it.
+#[test]
+fn no_ioc_passes_an_older_gtc_where_there_is_no_ring() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 6);
+        s.rest(0, it.bid(-50, 10));
+        s.rest(0, it.offer(50, 10));
+        s.rest(1, it.bid(-1, 1));
+        s.rest(1, it.offer(1, 1));
+        let orders = [
+            (2, it.offer(-1, 10), Gtc),
+            (3, it.bid(60, 2), Ioc),
+            (4, it.bid(1, 1_000), Gtc),
+            (5, it.offer(-60, 1), Ioc),
+            (2, it.offer(-1, 10), Gtc),
+        ];
+        let [.., ioc, _] = orders.map(|(by, limit, tif)| {
+            s.run_for(1);
+            s.place(by, limit, tif)
+        });
+        s.finish();
+        assert_eq!(prices_paid(&s, ioc), [it.price(1)], "{it:?}");
+    }
+}
+
+/// Each of those might have come to rest across the book, but only behind the ioc.
+#[test]
+fn later_orders_that_expire_in_line_do_not_hold_up_its_first_claim() {
+    for it in BOTH_WAYS {
+        let mut s = quiet(2, 4);
+        s.flood(0, Order::new(it.offer(0, 1), Gtc), 3_100);
+        s.conditions.delay_ms = (200, 200);
+        s.place(1, it.bid(0, 3_000), Ioc);
+        let ioc = s.place(2, it.bid(0, 1), Ioc);
+        for _ in 0..40 {
+            let expires_at = Some(s.now + 250);
+            s.order(3, Order { expires_at, ..Order::new(it.bid(0, 1), Gtc) });
+            s.run_for(100);
+        }
+        assert_eq!(s.outcome(ioc), Ok(1), "{it:?}");
+        s.finish();
+    }
+}
+
 #[test]
 #[should_panic(expected = "fell between an offer and its replacement")]
 fn known_issue_an_ioc_passes_one_of_two_replacements_that_wait_for_each_other() {
