@@ -41,6 +41,9 @@ I expected a sealed taker to lose nothing. That was wrong: only the first of a f
 cause of the floods' doubling is not known. The last column suggests that an idle taker pays for the signatures' wait for a ride, and not for the exchange. It was not kept, since it was timed on nothing else.
 Two floods no longer meet that test's bound, and are an expected failure.
 
+The drill `censors_do_not_slow_an_appeal` failed on some later commits, and passed on others. I ran it at eight other delays from 34 to 46 ms, with censors and without. The longest wait is either under 7.1 s, or 8.4 to 9.8 s.
+It was the longer one in 1 of those 16 runs at `e491091`, and in 4 at `f6689ca9`, three of them with no censor. So the step is older than this change, and is not the censors'. Its cause was not found.
+
 On real peers, `b9fb0234` was timed against `e491091` in three alternating pairs. It has this deletion and the lease, but also the ledger's other fixes, so the figures bound their cost and do not isolate it.
 
 | Taker's median and p99, ms | `e491091` | `b9fb0234` |

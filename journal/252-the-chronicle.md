@@ -34,7 +34,8 @@ On real peers it took 45,348 bytes for 497 commits, or 91 each, with the files' 
 With guesses gone, two present signers looked sound: one is honest, and signs only what is decided. But decided by whom? Let an honest member miss a handover. The retired key and a liar are two faults in its epoch,
 so they can lead it through rounds of their own, and it signs their headers. With three present signers two are honest, and one of those has certified the epoch's end. This is reasoned, and was not staged.
 
-So clients, `verify` and streams now ask for all three. What is on its way at a handover is said again, or asked for again. A saved file needs the network after one handover, where it needed it after two.
+So clients, `verify` and streams now ask for all three. What is on its way at a handover is said again, or asked for again. A saved file needs the network after one handover, where it needed it after two. So does each old commit that a client reads:
+after one handover a tester saw Python's `fetch_order` of 1,500 fills take 19 s for 0.8, and a statement 5.8 s for 0.3. A path to a signed root would spare those reads.
 At first, 2 of 9 simulated handovers under 100 takers a second held 37 of them for up to 563 ms, until the stream's own resending. Now the new epoch's first commit says again
 all that is on its way, and the longest wait in 18 handovers was 108 ms. A panel's witnesses keep the old rule, since a group that is cut off cannot say them again.
 
