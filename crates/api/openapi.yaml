@@ -1017,7 +1017,8 @@ components:
           description: The sums over all its trades, listed or not. Null for a sweep.
           required: [trades, cost, fee]
           properties: {trades: {type: integer}, cost: {$ref: "#/components/schemas/Money"}, fee: {$ref: "#/components/schemas/Money"}}
-        own_offers_cancelled: {description: "Others can still take them for the market's delay.", type: array, items: {$ref: "#/components/schemas/ActionId"}}
+        own_offers_cancelled: {description: "Own offers that gave way to the order, and have closed. The broker has read that from their group.", type: array, items: {$ref: "#/components/schemas/ActionId"}}
+        own_offers_ending: {description: "Own offers that gave way, and whose end the broker could not learn in time. Others can take them until they close.", type: array, items: {$ref: "#/components/schemas/ActionId"}}
     Fate:
       type: object
       required: [status]

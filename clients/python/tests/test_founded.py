@@ -40,7 +40,7 @@ SPEC += "cancel_delay_ms = 50\n"
 
 
 class Founded(Dev):
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, spec: str = SPEC) -> None:
         self.members = [folder / f"{symbol}-{n}" for symbol in ASSETS for n in range(4)]
         self._running: dict[Path, subprocess.Popen[bytes]] = {}
         with ExitStack() as held:
@@ -52,7 +52,7 @@ class Founded(Dev):
         bank = json.loads(run("key", "new", "--json", "--key", folder / "setup/carol.key"))
         rows = "".join(f"{bank['account']},{symbol},100000000\n" for symbol in ASSETS)
         (folder / "balances.csv").write_text("account,asset,amount\n" + rows)
-        (folder / "spec.toml").write_text(SPEC)
+        (folder / "spec.toml").write_text(spec)
         (folder / "http.txt").write_text("\n".join(f"http://{port}" for port in ports[12:]))
         for member, port in zip(self.members, ports, strict=False):
             asset = member.name.split("-")[0]

@@ -327,6 +327,15 @@ impl Gateway {
         Ok(self.fetcher().await?.add_request(answer).await?)
     }
 
+    /// Has `answer` tell which own offers its order cancelled, as far as that can be proved.
+    pub async fn await_own_offers(&self, answer: &mut Answer) {
+        if !answer.facts.own_offers_ending.is_empty()
+            && let Ok(client) = self.fetcher().await
+        {
+            client.await_own_offers(answer).await;
+        }
+    }
+
     /// The record of the request that admitted `order`.
     pub async fn admission(&self, order: ActionId) -> Result<Option<(RecordRef, Arc<Proven>)>> {
         Ok(self.fetcher().await?.admission(order).await?)

@@ -177,6 +177,12 @@ pub enum Event {
     },
     /// Where a group's commits admit the clients' kind of request, fetched at the end.
     Admissions(Vec<Admission>),
+    /// A broker's answer to `id` said that it had cancelled these offers of its owner's.
+    Cancelled {
+        id: Id,
+        offers: Vec<Id>,
+        back_us: u64,
+    },
 }
 
 /// A request of one action was admitted by its own group.

@@ -481,7 +481,7 @@ fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
     let own = dev.json("alice", "buy BTC/EUR 1 60000 --tif ioc --save own.json");
     assert_eq!(own["own_offers_cancelled"], json!([ask]));
     assert_eq!(
-        dev.json("alice", "verify own.json")["records"][0]["own_offers_cancelled"],
+        dev.json("alice", "verify own.json")["records"][0]["own_offers_ending"],
         json!([ask])
     );
 }

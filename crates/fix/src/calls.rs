@@ -122,7 +122,7 @@ impl Line {
             match self.client.send_signed_with(request.clone(), options_for(&request.request)).await
             {
                 Ok(sent) => sent.into_iter().for_each(|sent| {
-                    answers.spawn(async { (sent.id, sent.answer().await) });
+                    answers.spawn(async { (sent.id, sent.prompt_answer().await) });
                 }),
                 Err(error) => open.keys().for_each(|&id| {
                     answers.spawn(std::future::ready((id, Err(error.clone()))));

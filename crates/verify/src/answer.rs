@@ -150,7 +150,9 @@ impl Answer {
         if self.facts.signed.as_ref().is_some_and(|sent| sent.action != signed.action) {
             return Err(Misfit::OtherRequest);
         }
-        (self.facts, self.admitted) = (Facts::of(genesis, &told, Some(signed))?, Some(at));
+        let facts = Facts::of(genesis, &told, Some(signed))?;
+        let Facts { own_offers, own_offers_ending, .. } = self.facts.clone();
+        (self.facts, self.admitted) = (Facts { own_offers, own_offers_ending, ..facts }, Some(at));
         self.evidence.add(proven.clone());
         Ok(())
     }

@@ -129,8 +129,11 @@ pub struct Facts {
     pub totals: Option<Totals>,
     /// The order that it replaced, if that had traded or was about to.
     pub replaced: Option<Replaced>,
-    /// The owner's own offers that it cancelled in order to trade (O6).
+    /// The owner's own offers that it cancelled in order to trade (O6). The certificate cannot show
+    /// that, so a client moves each here once the offer's own group has.
     pub own_offers: Vec<ActionId>,
+    /// The others that gave way to it. Each can be taken until it closes, and may yet fill whole.
+    pub own_offers_ending: Vec<ActionId>,
 }
 
 /// What an action did.
@@ -223,7 +226,7 @@ impl Facts {
         let is_its_request = |signed: &Signed| (signed.id, signed.owner) == (id, owner);
         require(signed.as_ref().is_none_or(is_its_request), Misfit::OtherRequest)?;
         let trades = told.fills.iter().flat_map(|terms| charged(genesis, action, terms)).collect();
-        let (replaced, own_offers) = match told.effects {
+        let (replaced, own_offers_ending) = match told.effects {
             Some(effects) => (effects.replaced, effects.own_offers.clone()),
             None => (None, Vec::new()),
         };
@@ -237,7 +240,8 @@ impl Facts {
             trades,
             totals,
             replaced,
-            own_offers,
+            own_offers: Vec::new(),
+            own_offers_ending,
         })
     }
 

@@ -31,6 +31,7 @@ from .keys import Key, parse_key
 from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
 from .orders import read_orders
+from .own_offers import own_offers
 from .reader import Reader
 from .results import (
     TIME_IN_FORCE_NAMES,
@@ -200,12 +201,16 @@ class Client(Reader):
             ]
         )
         times = iter(await placed_at(self._brokers, [a for a in results if isinstance(a, Answer)]))
-        return [
+        placed = [
             views.placed(self.network, result, place, order.client_id, next(times))
             if isinstance(result, Answer)
             else await self._if_still_open(result)
             for order, place, result in zip(orders, places, results, strict=True)
         ]
+        own = await own_offers(
+            self, [id for it in placed if isinstance(it, Order) for id in it.ending_own]
+        )
+        return [own.of(it) if isinstance(it, Order) else it for it in placed]
 
     async def _if_still_open(self, error: HarbourlineError) -> Order | HarbourlineError:
         """A retry whose first answer is no longer kept gets the order as it is now."""
@@ -372,7 +377,8 @@ class Client(Reader):
         take = wire.Take(limit, self._action_id(offer), _fee(fee))
         answer = await self._one(self._payer(limit), take, client_id)
         (time,) = await placed_at(self._brokers, [answer])
-        return views.placed(self.network, answer, take, client_id, time)
+        own = await own_offers(self, answer.ending_own)
+        return own.of(views.placed(self.network, answer, take, client_id, time))
 
     async def sweep(
         self, legs: Sequence[Leg], *, fee: BrokerFee | None = None, client_id: str | None = None
@@ -384,7 +390,7 @@ class Client(Reader):
         sweep = wire.Sweep(tuple(parts), _fee(fee))
         answer = await self._one(self._home(parts), sweep, client_id)
         trades = views.answered_trades(self.network, answer, sweep.fee)
-        return Swept(trades, str(answer.id), answer.own_offers)
+        return Swept(trades, str(answer.id), *await own_offers(self, answer.ending_own))
 
     async def transfer(
         self,

@@ -38,8 +38,8 @@ class Answer:
     earlier_receipt: Ref | None = None
 
     @property
-    def own_offers(self) -> tuple[str, ...]:
-        """The owner's offers that gave way to the order (O6)."""
+    def ending_own(self) -> tuple[str, ...]:
+        """The owner's offers that gave way to the order. They can trade until they close (O6)."""
         return tuple(map(str, self.effects.own_offers)) if self.effects else ()
 
     @property

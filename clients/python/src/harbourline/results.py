@@ -131,8 +131,9 @@ class Order:
     that this one replaced had filled. If that is more than `amount`, so is `filled`.
     A leg of a sweep has the sweep's id, and in `sweep` the symbols of all its legs.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
-    account's own offers that gave way to it. `reason` says why the rest of an order that never
-    rests was released, unless no more was offered.
+    account's own offers that gave way to it and have closed. `ending_own` has those whose end could
+    not be learned in time. `reason` says why the rest of an order that never rests was released,
+    unless no more was offered.
     """
 
     id: str
@@ -157,6 +158,7 @@ class Order:
     in_doubt: tuple[str, ...] = ()
     sweep: tuple[str, ...] = ()
     reason: Reason | None = None
+    ending_own: tuple[str, ...] = ()
 
 
 @struct
@@ -195,9 +197,15 @@ class Listed(list[T]):
 class Swept(list[Trade]):
     """A sweep's trades, with its id and the account's own offers that gave way to it."""
 
-    def __init__(self, trades: Iterable[Trade], id: str, cancelled_own: tuple[str, ...]) -> None:
+    def __init__(
+        self,
+        trades: Iterable[Trade],
+        id: str,
+        cancelled_own: tuple[str, ...],
+        ending_own: tuple[str, ...] = (),
+    ) -> None:
         super().__init__(trades)
-        self.id, self.cancelled_own = id, cancelled_own
+        self.id, self.cancelled_own, self.ending_own = id, cancelled_own, ending_own
 
 
 @struct

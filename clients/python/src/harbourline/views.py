@@ -91,7 +91,7 @@ def placed(
         if old
         else None,
         totals=_totals(network, answer, action.limit),
-        cancelled_own=answer.own_offers,
+        ending_own=answer.ending_own,
         reason=done.reason if isinstance(done, r.Completed) else None,
     )
 

@@ -108,7 +108,10 @@ pub async fn submit(
     let app = &*call.app;
     let outcomes = posted.send(app, &caller, options).await?.into_iter();
     let outcomes = outcomes.map(|sent| sent.explained_from(explain_at));
-    let outcomes = join_all(outcomes.map(|sent| Outcome::wait(app, sent, deadline))).await;
+    let mut outcomes = join_all(outcomes.map(|sent| Outcome::wait(app, sent, deadline))).await;
+    for outcome in outcomes.iter_mut().filter(|_| is_readable) {
+        outcome.await_own_offers(app, deadline).await;
+    }
     let (is_light, slow_lane) = (Outcome::are_light(&outcomes), app.slow_lane.clone());
     let answer = async move {
         let mut sheet = Sheet::new(&call.app, is_readable);

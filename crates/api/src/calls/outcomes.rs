@@ -46,6 +46,14 @@ impl Outcome {
         }
     }
 
+    /// Waits for the own offers that gave way to its order (O6).
+    pub async fn await_own_offers(&mut self, app: &App, deadline: Instant) {
+        let answer = self.first.as_mut().or(self.ended.as_mut().ok());
+        if let Some(answer) = answer.filter(|it| !it.facts.own_offers_ending.is_empty()) {
+            let _ = timeout_at(deadline, app.gateway.await_own_offers(answer)).await;
+        }
+    }
+
     pub fn are_light(all: &[Outcome]) -> bool {
         let answers = all.iter().flat_map(|outcome| outcome.ended.iter().chain(&outcome.first));
         answers.map(|answer| answer.facts.trades.len()).sum::<usize>() <= FEW_TRADES
@@ -139,6 +147,7 @@ impl Sheet<'_> {
         if let Ok(mut answer) = Answer::assemble(genesis, (id, None), at, self.bundle.evidence()) {
             // Without its request an answer says less, and nothing that is untrue.
             let _ = timeout(limits::PAGE_TIME, gateway.add_request(&mut answer)).await;
+            let _ = timeout(limits::PAGE_TIME, gateway.await_own_offers(&mut answer)).await;
             return self.answer(&answer);
         }
         listed.retain(|at| matches!(self.bundle.get(*at), Ok((Record::Filled(_), _))));

@@ -53,6 +53,7 @@ impl Render {
             "released": order.released.and_then(size), "replaced": replaced,
             "totals": self.totals(facts, order),
             "own_offers_cancelled": facts.own_offers.iter().map(text).collect::<Value>(),
+            "own_offers_ending": facts.own_offers_ending.iter().map(text).collect::<Value>(),
         });
         merge(sizes, order.reason.map_or(json!({}), why))
     }

@@ -42,10 +42,12 @@ function summary({ status, result, might_run, error }, isFresh) {
   const isLong = result.paged || result.trades.length > TRADES_NAMED;
   const trades = isLong ? result.filled : result.trades.map(({ size, price }) => `${size} at ${price}`).join(", ");
   const own = result.own_offers_cancelled?.length;
+  const ending = result.own_offers_ending?.length;
   return [
     trades && `${result.status === "filled" ? "Filled" : "Traded"} ${trades}.`,
     ENDINGS[result.status]?.(result, isFresh) ?? result.status,
     own && `It cancelled ${own} of your own offers.`,
+    ending && `It is closing ${ending} of your own offers, which others can take until then.`,
   ].filter(Boolean).join(" ");
 }
 

@@ -49,6 +49,7 @@ export interface Result {
   resting?: string;
   released?: string;
   own_offers_cancelled?: string[];
+  own_offers_ending?: string[];
   order?: string;
   message?: string;
 }

@@ -22,12 +22,17 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
     }
 }
 
-/// The switch closes no offer before its time, and no offer that it covers outlasts a commit after that time.
+/// The longest delay for cancels among the markets in which `group` holds offers.
+fn longest_delay(view: &View, group: u16) -> u64 {
+    let own = view.genesis.markets.iter().filter(|it| [it.base, it.quote].contains(&group));
+    own.filter_map(|it| view.genesis.cancel_delays.get(&it.name)).copied().max().unwrap_or(0)
+}
+
+/// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after that time.
 /// In a troubled time, claims that came before a short setting may have held it up (J7).
 pub fn switch_fires(view: &View, tally: &mut Tally) {
     let (troubles, timings) = (Troubles::of(view), &view.genesis.timings);
-    let delay = view.genesis.cancel_delays.values().copied().max().unwrap_or(0);
-    let longest_hold = delay + timings.fill_deadline_ms + timings.claim_wait_ms / 2 * 3;
+    let longest_hold = timings.fill_deadline_ms + timings.claim_wait_ms / 2 * 3;
     // For each account and group, where its switch was armed and when it was then due.
     let mut switches = HashMap::<_, Vec<_>>::new();
     for (id, act) in &view.acts {
@@ -36,9 +41,10 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
         {
             let switch = switches.entry((act.request.owner, id.group)).or_default();
             let sent_ms = act.sent_us() / 1000;
-            let is_calm = troubles.is_calm(sent_ms, sent_ms + after_ms);
-            let latest = (*after_ms).max(if is_calm { delay } else { longest_hold });
-            switch.push((armed.at, armed.time + after_ms, armed.time + latest));
+            let delay = longest_delay(view, id.group);
+            let due = delay.max(*after_ms);
+            let held = if troubles.is_calm(sent_ms, sent_ms + due) { 0 } else { longest_hold };
+            switch.push((armed.at, armed.time + due, armed.time + due.max(delay + held)));
         }
     }
     switches.values_mut().for_each(|armings| armings.sort_unstable());
@@ -72,11 +78,7 @@ pub fn cancel_all_waits(view: &View, tally: &mut Tally) {
         }
     }
     for (id, offer) in &view.acts {
-        let (Some(order), Some(receipt)) = (offer.resting(), offer.receipt()) else { continue };
-        // A replacement that could not be placed has a receipt for nothing.
-        if matches!(receipt.record, Record::Escrowed { amount: 0, offer: None, .. }) {
-            continue;
-        }
+        let (Some(order), Some(_)) = (offer.resting(), offer.receipt()) else { continue };
         let Some((placed, _)) = offer.answers(*id).next() else { continue };
         let filled = offer.trades.last().filter(|_| offer.filled() >= order.limit.lots);
         let end = offer.close().map(|it| it.at).or(filled.map(|paid| paid.at));

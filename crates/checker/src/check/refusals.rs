@@ -1,9 +1,10 @@
 //! A refusal changes nothing, an answer tells all that its action did, and no money goes to nobody (O3, O10, O12).
 
-use super::view::View;
+use super::view::{Act, View};
 use super::{Tally, require};
+use crate::log::Event;
 use crate::signing::is_usable;
-use crate::wire::{Action, Cause, Id, Order, Record};
+use crate::wire::{Action, Cause, Id, Order, Reason, Record};
 
 fn closed_by(view: &View, order: Id) -> Option<Cause> {
     match view.acts.get(&order)?.close()?.record {
@@ -35,36 +36,84 @@ pub fn change_nothing(view: &View, tally: &mut Tally) {
     }
 }
 
-/// A replacement's answer says what the old order had filled, and its size counts that. The own offers that an answer lists have ended.
+/// An answer tells what its order did to its owner's other orders.
 pub fn tell_all(view: &View, tally: &mut Tally) {
+    for event in view.events {
+        let Event::Cancelled { id, offers, back_us } = event else { continue };
+        for offer in offers {
+            let close = view.acts.get(offer).and_then(Act::close);
+            require!(
+                tally,
+                close.is_some(),
+                "{id:?} lists {offer:?} as cancelled, and it never was"
+            );
+            let open_at = close.map_or(0, |it| view.timeline.moment(offer.group, it.time).earliest);
+            require!(
+                tally,
+                open_at <= back_us / 1000,
+                "{id:?} lists {offer:?} as cancelled too soon"
+            );
+        }
+    }
     for (id, act) in view.acts.iter().filter(|(_, act)| act.request.stamp.is_some()) {
-        let effects = act.effects();
-        for offer in effects.into_iter().flat_map(|(_, own_offers)| own_offers) {
+        for offer in act.effects().into_iter().flat_map(|(_, own_offers)| own_offers) {
             // Others may take all of it before it closes (O6).
             let is_filled = view.acts.get(offer).is_some_and(|it| it.size() == Some(it.filled()));
             let has_ended = closed_by(view, *offer).is_some() || is_filled;
-            require!(tally, has_ended, "{id:?} lists {offer:?} as cancelled, and it never ended");
+            require!(tally, has_ended, "{offer:?} gave way to {id:?}, and never ended");
         }
-        let Action::Place(Order { replaces: Some(old), limit, .. }) = act.action else { continue };
-        let is_answered = act.answers(*id).next().is_some();
-        if !is_answered || closed_by(view, *old) != Some(Cause::Replaced) {
-            continue;
-        }
-        let filled = view.acts[old].filled();
-        let told = effects.and_then(|(replaced, _)| replaced).filter(|it| it.order == *old);
-        let (least, most) = told.map_or((0, 0), |it| (it.filled, it.filled + it.reserved));
-        require!(
-            tally,
-            (least..=most).contains(&filled),
-            "{id:?} was told {told:?}, and the old order filled {filled}"
-        );
-        if act.request.counts_fills() {
-            let (size, left) = (act.size().unwrap_or_default(), limit.lots.saturating_sub(filled));
-            require!(tally, size <= left, "{id:?} may fill {size}, and its old order left {left}");
-            let counted = told.map_or(0, |it| it.counted);
-            require!(tally, counted <= filled, "{id:?} counts {counted}, and {filled} traded");
-        }
+        tell_of_replaced(view, (*id, act), tally);
     }
+}
+
+/// A replacement's answer says what the old order had filled, and its size counts just that.
+fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
+    let Action::Place(order @ Order { replaces: Some(old), limit, .. }) = act.action else {
+        return;
+    };
+    let has_replaced = closed_by(view, *old) == Some(Cause::Replaced);
+    require!(
+        tally,
+        has_replaced || !act.is_unplaced(),
+        "{id:?} escrowed nothing, and left {old:?}"
+    );
+    let Some((_, answer)) = act.answers(id).next().filter(|_| has_replaced) else { return };
+    let filled = view.acts[old].filled();
+    let told = act.effects().and_then(|(replaced, _)| replaced).filter(|it| it.order == *old);
+    let (least, reserved, counted) =
+        told.map_or((0, 0, 0), |it| (it.filled, it.reserved, it.counted));
+    require!(
+        tally,
+        (least..=least + reserved).contains(&filled),
+        "{id:?} was told {told:?}, and the old order filled {filled}"
+    );
+    let to_count = if act.request.counts_fills() { least } else { 0 };
+    require!(tally, counted == to_count, "{id:?} counts {counted}, and not {to_count}");
+    if !act.is_unplaced() {
+        let is_known = reserved == 0 && counted < limit.lots;
+        require!(tally, is_known, "{id:?} was placed, though it was told {told:?}");
+        return;
+    }
+    let has_cause = match answer.record {
+        Record::Completed { filled: 0, resting: 0, reason: Some(Some(reason)), .. } => match reason
+        {
+            Reason::InDoubt => reserved > 0,
+            Reason::AlreadyFilled => counted >= limit.lots,
+            Reason::Expired => order.expires_at.is_some_and(|time| time <= answer.time),
+            Reason::Stopped => view.acts.values().any(|it| may_stop(it, act)),
+            Reason::NotAuthorised => act.request.signer.is_some(),
+            // Its funds were promised, but the old offer's fills may have used some of them.
+            Reason::InsufficientFunds => filled > 0,
+            _ => false,
+        },
+        _ => false,
+    };
+    require!(tally, has_cause, "{id:?} was not placed, and has no cause: {:?}", answer.record);
+}
+
+fn may_stop(stop: &Act, order: &Act) -> bool {
+    matches!(stop.action, Action::CancelAll { .. } | Action::CancelAllAfter { .. })
+        && (stop.request.owner, stop.request.group) == (order.request.owner, order.request.group)
 }
 
 /// No transfer or fee is paid to an account for which no secret key can exist.

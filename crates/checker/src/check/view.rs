@@ -145,7 +145,7 @@ impl<'a> Act<'a> {
     }
 
     /// Whether it is a replacement that closed its old order, and then escrowed nothing (O3).
-    fn is_unplaced(&self) -> bool {
+    pub fn is_unplaced(&self) -> bool {
         let is_empty =
             |it: &Certified| matches!(it.record, Record::Escrowed { amount: 0, offer: None, .. });
         matches!(self.action, Action::Place(Order { replaces: Some(_), .. }))

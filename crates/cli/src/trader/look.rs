@@ -180,7 +180,10 @@ pub struct Fate {
 impl Fate {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), file) = (self.online.connect()?, self.save.prepare()?);
-        let standing = client.fate(self.id).await?;
+        let mut standing = client.fate(self.id).await?;
+        if let Some(answer) = &mut standing.answer {
+            client.await_own_offers(answer).await;
+        }
         note_doubt(standing.fate.in_doubt());
         self.online.print(show::standing(&genesis, self.id, &standing))?;
         match &standing.answer {

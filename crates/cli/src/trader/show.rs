@@ -239,6 +239,13 @@ impl<'a> Names<'a> {
             let offers = facts.own_offers.iter().map(ActionId::to_string).map(line);
             head = head.with("own_offers_cancelled", Report::list(offers));
         }
+        if !facts.own_offers_ending.is_empty() {
+            let text =
+                |id: &str| format!("  your own offer {id} gave way; it is open until it closes");
+            let offers = facts.own_offers_ending.iter().map(ActionId::to_string);
+            let offers = offers.map(|id| Report::new(text(&id), json!(id)));
+            head = head.with("own_offers_ending", Report::list(offers));
+        }
         head
     }
 

@@ -6,6 +6,7 @@ mod delay;
 mod follower;
 mod hub;
 mod old_transfers;
+mod own_offers;
 mod past;
 mod prove;
 mod reads;

@@ -163,11 +163,21 @@ impl Client {
         // A cancel's answer is filed under its order.
         let filed = if let Some(Action::Cancel { order }) = action { *order } else { id };
         let is_it = |record: &Record| record.is_answer() && record.subject() == Some(id);
+        self.find_mention(filed, is_it).await
+    }
+
+    /// Where a record is that is filed under the order `filed`, and `is_it`.
+    pub(super) async fn find_mention(
+        &self,
+        filed: ActionId,
+        is_it: impl Fn(&Record) -> bool,
+    ) -> Result<Option<RecordRef>, Error> {
         for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
             let mut next = Some(1);
             while let Some(height) = next {
                 let select = Select::Mentions { mention: Mention::Order(filed), seat };
-                let page = self.fetch_from(Fetch { group: id.group, height, select }, seat).await;
+                let fetch = Fetch { group: filed.group, height, select };
+                let page = self.fetch_from(fetch, seat).await;
                 let Some(Reply::Commits(page)) = unless_pruned(page)? else { break };
                 let mut records = page.iter().flat_map(|proven| proven.records());
                 if let Some((at, _)) = records.find(|(_, record)| is_it(record)) {

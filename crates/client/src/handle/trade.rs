@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 
 /// The pause between two questions about an earlier try that is still pending, or that a
 /// broker was too busy to fetch.
-const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
+pub(super) const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
 
 /// An action that is under way. Dropping this does not stop it.
 pub struct Sent {
@@ -35,7 +35,16 @@ impl Sent {
     /// longer has that, it gets an [`Effect::Duplicate`] that names the first.
     ///
     /// If a retry fails while an earlier try of this client has no outcome, this waits for that one.
-    pub async fn answer(mut self) -> Result<Answer, Error> {
+    /// It also waits for the own offers that gave way to an order: see [`Client::await_own_offers`].
+    pub async fn answer(self) -> Result<Answer, Error> {
+        let client = self.client.clone();
+        let mut answer = self.prompt_answer().await?;
+        client.await_own_offers(&mut answer).await;
+        Ok(answer)
+    }
+
+    /// The same, but it leaves those offers in `own_offers_ending`.
+    pub async fn prompt_answer(mut self) -> Result<Answer, Error> {
         let (client, earlier) = (self.client.clone(), self.earlier.take());
         match (self.own_answer().await, earlier) {
             (
@@ -49,7 +58,7 @@ impl Sent {
         }
     }
 
-    /// The same, but a used client id gives the group's word on that, whatever the first try did.
+    /// As [`Sent::prompt_answer`], but a used client id gives the group's word on that, whatever the first try did.
     pub async fn own_answer(self) -> Result<Answer, Error> {
         let id = self.id;
         match self.outcome().await? {
@@ -113,7 +122,9 @@ impl Client {
 
     /// The answer to `first`, which an earlier try sent, once it has one.
     pub async fn first_answer(&self, first: ActionId, fate: Fate) -> Result<Answer, Error> {
-        self.await_first((first, None), fate).await
+        let mut answer = self.await_first((first, None), fate).await?;
+        self.await_own_offers(&mut answer).await;
+        Ok(answer)
     }
 
     /// The same for `retry`, whose record is `duplicate`. If that certifies that both tries are one
