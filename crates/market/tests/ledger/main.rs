@@ -14,6 +14,7 @@ mod contests;
 mod crowds;
 mod delays;
 mod doctored;
+mod ending_limits;
 mod endings;
 mod gone;
 

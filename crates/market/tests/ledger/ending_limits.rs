@@ -1,0 +1,87 @@
+//! Where J7 and J9 fall short. Each expected failure first shows that it passes without its trigger.
+
+use crate::script::*;
+use harbourline_types::*;
+
+const DELAY: Millis = 200;
+/// All the base asset that a trader has, in lots.
+const ALL: Lots = FUNDS / 10;
+
+/// What an ioc gets of an offer that is cancelled after it, if `count` of its owner's stand before that.
+fn behind_own_offers(count: usize) -> Result<Lots, Reason> {
+    let mut s = Script::delaying((2, 2), DELAY);
+    s.flood(0, Order::new(sell(100, 1), Gtc), count);
+    let offer = s.rest(1, sell(101, 1));
+    s.conditions.delay_ms = (150, 150);
+    let ioc = s.place(0, buy(101, 1), Ioc);
+    s.run_for(20);
+    s.cancel(1, offer);
+    s.outcome(ioc)
+}
+
+#[test]
+#[should_panic(expected = "the cancel passed it")]
+fn known_issue_a_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links() {
+    assert_eq!(behind_own_offers(600), Ok(1));
+    assert_eq!(behind_own_offers(4_000), Ok(1), "the cancel passed it");
+}
+
+/// How long an ioc takes behind a replacement at `price`, which its owner stops before it can trade.
+fn wait_behind_stopped_replacement(price: Ticks) -> Millis {
+    let mut s = Script::delaying((2, 3), DELAY);
+    let old = s.rest(0, sell(200, 1));
+    s.rest(1, buy(100, 1));
+    s.act(0, BASE, Action::CancelAll { market: None });
+    s.run_for(2);
+    let new = s.order(0, Order { replaces: Some(old), ..Order::new(sell(price, 1), Gtc) });
+    let (began, ioc) = (s.now, s.place(2, sell(100, 1), Ioc));
+    assert_eq!(s.outcome(ioc), Ok(1));
+    let waited = s.now - began;
+    assert!(s.outcome(new).is_err());
+    waited
+}
+
+#[test]
+#[should_panic(expected = "held up at no cost")]
+fn known_issue_a_crossing_replacement_that_never_trades_holds_up_later_takers() {
+    assert!(wait_behind_stopped_replacement(101) < DELAY / 2);
+    assert!(wait_behind_stopped_replacement(100) < DELAY / 2, "held up at no cost");
+}
+
+/// What an ioc gets that is placed so long before the maker's switch lapses.
+fn before_a_lapse(lead: Millis) -> Result<Lots, Reason> {
+    let mut s = Script::delaying((2, 2), DELAY);
+    s.rest(0, sell(100, 1));
+    s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(2 * DELAY) });
+    s.run_for(2 * DELAY - lead);
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    s.outcome(ioc)
+}
+
+#[test]
+#[should_panic(expected = "the lapse passed it")]
+fn known_issue_a_switch_that_is_not_renewed_passes_an_earlier_order() {
+    assert_eq!(before_a_lapse(50), Ok(1));
+    assert_eq!(before_a_lapse(2), Ok(1), "the lapse passed it");
+}
+
+/// Whether a sweep that waits for the funds of a cancel fills, though a later ioc wants its bid.
+fn fills_behind_a_cancel(legs: usize) -> bool {
+    let mut s = Script::delaying((3, 3), DELAY);
+    let own = s.rest(0, sell(200, ALL));
+    s.rest(1, buy(100, 1));
+    s.rest(2, on(1, buy(50, 1)));
+    s.cancel(0, own);
+    s.run_for(50);
+    let sweep = s.sweep(0, &[(sell(100, 1), &[][..]), (on(1, sell(50, 1)), &[])][..legs]);
+    s.run_for(10);
+    s.place(2, sell(100, 1), Ioc);
+    s.outcome(sweep).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "a later order passed it")]
+fn known_issue_a_sweep_of_several_legs_has_no_place_while_it_waits_for_funds() {
+    assert!(fills_behind_a_cancel(1));
+    assert!(fills_behind_a_cancel(2), "a later order passed it");
+}

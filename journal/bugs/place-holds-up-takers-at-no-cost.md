@@ -1,0 +1,11 @@
+# A replacement that never trades can hold up later takers
+
+**Found by** reading the rule (J7, J9), and then shown in the ledger's tests. It is open.
+
+**How it shows.** A maker sends a cancel-all, and then replaces one of the offers that this ends by an order that crosses. A later ioc waits for the delay. The replacement is then refused, so its owner has paid nothing and can repeat this.
+
+**Cause.** The replacement keeps a place from its arrival (J9), and can still come to nothing. It needs only the funds for the best price's size. By the same rule its place holds cancels of the other half.
+
+**What a fix needs.** Refusing this one form leaves others: an expiry, or a second account that takes the old offer. Entry 248 has a design in which the replacement claims at once, and keeps no place.
+
+**Test.** Expected to fail: `market` `ending_limits::known_issue_a_crossing_replacement_that_never_trades_holds_up_later_takers`.
