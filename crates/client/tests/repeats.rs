@@ -287,3 +287,18 @@ async fn an_action_is_signed_again_only_if_it_lacked_nothing_but_a_citation() {
         assert_eq!(is_signed_again, runs, "{reason:?}: {result:?}");
     }
 }
+
+#[tokio::test]
+async fn an_arming_in_a_batch_is_signed_again_and_a_disarming_is_not() {
+    let served = Served::start(Manner::Honest).await;
+    let trader = Trader::new(fixture::trader_key(0));
+    for after_ms in [Some(9000), None] {
+        served.brokers().ledger.refuses_next = Some(Reason::Superseded);
+        let batch = vec![(Action::CancelAllAfter { after_ms }, Options::in_group(GroupId(1)))];
+        let sent = served.client.send(&trader, batch).await.unwrap().remove(0).unwrap();
+        let result = sent.answer().await;
+        let is_superseded =
+            matches!(result, Err(Error::Refused { reason: Reason::Superseded, .. }));
+        assert_eq!(is_superseded, after_ms.is_none(), "{result:?}");
+    }
+}

@@ -1,9 +1,10 @@
 //! Signs an action again if it failed only for what this client had yet to hear of its group.
 
-use super::{Client, Error};
-use crate::{Answer, Options, Trader};
+use super::{Client, Error, Sent};
+use crate::{Answer, Options, Outcome, Trader};
 use harbourline_types::{Action, Millis, Reason, limits::CITATION_MS};
 use std::time::Duration;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 /// Each failure tells the client what it lacked, so only a rival that keeps acting uses these up.
@@ -48,6 +49,43 @@ impl Client {
     }
 }
 
+impl Sent {
+    /// A task of its own does that, since the switch is needed whether or not anyone waits.
+    pub(super) fn armed_again_if_superseded(
+        mut self,
+        trader: Trader,
+        arming: (Action, Options),
+    ) -> Sent {
+        let (sender, outcome) = oneshot::channel();
+        let (client, earlier) = (self.client.clone(), self.earlier.take());
+        let last = Sent { outcome, earlier, client: client.clone(), ..self };
+        let tries = async move {
+            let mut sent = self;
+            for _ in 1..MOST_TRIES {
+                match sent.own_answer().await {
+                    Err(Error::Refused { reason: Reason::Superseded, .. }) => {}
+                    result => return result,
+                }
+                let again = client.dispatch(&trader, vec![arming.clone()]).await?;
+                sent = again.into_iter().next().ok_or(Error::Closed)??;
+            }
+            sent.own_answer().await
+        };
+        tokio::spawn(async move {
+            let answer = match tries.await {
+                Err(Error::Refused { answer, .. }) => Ok(answer),
+                result => result.map(Box::new),
+            };
+            _ = sender.send(answer.map(Outcome::Answered));
+        });
+        last
+    }
+}
+
+pub(super) fn is_arming(action: &Action) -> bool {
+    matches!(action, Action::CancelAllAfter { after_ms: Some(_) })
+}
+
 /// Whether `action` may be signed again, now that it can cite its `refusal`.
 fn lacked_only_a_citation(
     action: &Action,
@@ -63,7 +101,7 @@ fn lacked_only_a_citation(
             waited < CITATION_MS / 2 && signed_at.saturating_add(waited) <= refusal.time + JITTER_MS
         }
         // Another program has set the switch. It keeps its place among this client's own calls (O5).
-        Some(Reason::Superseded) => matches!(action, Action::CancelAllAfter { after_ms: Some(_) }),
+        Some(Reason::Superseded) => is_arming(action),
         _ => false,
     }
 }

@@ -1,6 +1,7 @@
 //! The calls that a trader signs.
 
 use super::past::unless_pruned;
+use super::resigning::is_arming;
 use super::tries::Earlier;
 use super::{Client, Error};
 use crate::{Answer, Effect, Options, Outcome, Signed, SubmitError, Trader, Unserved};
@@ -200,13 +201,21 @@ impl Client {
     }
 
     /// Sends a batch, with one signature for each group, and gives each action's id at once. Each
-    /// action succeeds or fails by itself.
+    /// action succeeds or fails by itself. An arming of the switch that another program's has
+    /// superseded is signed again, and its answer then has another id.
     pub async fn send(
         &self,
         trader: &Trader,
         actions: Vec<(Action, Options)>,
     ) -> Result<Vec<Result<Sent, SubmitError>>, Error> {
-        self.dispatch(trader, self.line_up(actions).await?).await
+        let actions = self.line_up(actions).await?;
+        let armings = Vec::from_iter(actions.iter().map(|it| is_arming(&it.0).then(|| it.clone())));
+        let sent = self.dispatch(trader, actions).await?.into_iter().zip(armings);
+        let follow = |(sent, arming): (Result<Sent, _>, _)| match arming {
+            Some(arming) => sent.map(|sent| sent.armed_again_if_superseded(trader.clone(), arming)),
+            None => sent,
+        };
+        Ok(sent.map(follow).collect())
     }
 
     pub(super) async fn dispatch(
