@@ -14,7 +14,7 @@ All is checked in the group that pays, where the key was looked up before. So a 
 | Changing rights | A new grant takes the old one's place, and must follow it (O5). A repeat moves that mark too, or a withheld wide grant could undo an acknowledged narrow one. | Revoke, then grant: no new ordering, but a bot stops at each renewal, and its waiting orders and streams end. |
 | A day | UTC by the group's time: one number, and easy to state. It allows twice the limit around midnight. | A bucket that refills also allows twice the limit in 24 hours, and nobody can tell what is left. |
 | Trading as a right | It can be withheld. | Always included: a daily limit would then bound nothing, since bad trades are not bounded. |
-| An expired key | Does and reads nothing, and is listed until revoked. | Still letting it cancel: a leaked key could then cancel for ever. Dropping it by itself: a withheld grant could bring it back. |
+| An expired key | Only cancels, reads nothing, and is listed until revoked. | Not letting it cancel, since a leaked key can then cancel until it is revoked. That was built first, and [stranded orders](bugs/expired-key-cannot-cancel.md). Dropping it by itself: a withheld grant could bring it back. |
 | Refusals | One reason for each missing right, since every old key gets the default rights at the upgrade. | `not_authorised` for all. |
 
 A quiet group's time stands still, so the gate judges an expiry by the member's clock. With the ledger's time, an expired key fetched history until the next commit.

@@ -205,7 +205,7 @@ impl Replay {
         let (request, actions) = (&signed.request, &mut self.actions);
         let delegate = request.signer.filter(|key| *key != request.owner);
         let rights = delegate.and_then(|key| actions.keys.rights(request.owner, key));
-        let rights = rights.filter(|it| it.expires_at.is_none_or(|end| self.time < end));
+        let has_expired = rights.and_then(|it| it.expires_at).is_some_and(|end| end <= self.time);
         let stranger = delegate.filter(|_| rights.is_none());
         let is_exact = self.rules.has(Rule::WholeAnswers) && request.group == self.group;
         let may_wait = is_exact && !self.rules.has(Rule::OwnDelays);
@@ -213,14 +213,14 @@ impl Replay {
             return Ok(());
         }
         for (position, (id, action)) in request.identified().enumerate() {
-            if skipped.contains(&(position as u8)) {
+            let is_cancel = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
+            if skipped.contains(&(position as u8)) || has_expired && !is_cancel {
                 continue;
             }
             let is_used = actions.ended.contains_key(&id) || actions.admitted.contains_key(&id);
             if is_exact && is_used {
                 let fault = fault!(AtMostOnce, "{id} is admitted a second time");
                 // Rules 2 did that to a delayed cancel, which moves no funds. The rest is still audited.
-                let is_cancel = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
                 if !is_cancel
                     || actions.ended.contains_key(&id)
                     || self.rules.has(Rule::OneAdmission)
@@ -261,7 +261,7 @@ impl Replay {
                 }
             }
         }
-        if stranger.is_none() {
+        if stranger.is_none() && !has_expired {
             actions.latest = Some(signed);
         }
         Ok(())

@@ -32,7 +32,7 @@ pub struct RightsOptions {
     /// Let it neither place nor cancel, so that it can lose no more than its daily limit
     #[arg(long, conflicts_with_all = ["may_name_offers", "fee_to"])]
     no_trading: bool,
-    /// End the grant after this long, such as 90d. The key's open orders stay, and it cannot cancel them
+    /// End the grant after this long, such as 90d. The key's open orders stay, and it can only cancel
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     expires_in: Option<Duration>,
 }
@@ -101,7 +101,11 @@ pub fn rows(
         [asset.symbol.clone(), key.checksummed(), may, used, end]
     };
     let with_rights = grants.value.iter().map(|Grant { key, rights, transferred }| {
-        let may = if rights.have_expired(now) { "nothing".into() } else { rights.in_words(&scale) };
+        let may = match (rights.have_expired(now), rights.trade) {
+            (true, true) => "cancel".into(),
+            (true, false) => "nothing".into(),
+            (false, _) => rights.in_words(&scale),
+        };
         let used = (rights.daily_limit > 0).then(|| scale.format(*transferred));
         row(key, may, used, rights.expires_at.map(time_text))
     });

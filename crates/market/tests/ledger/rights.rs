@@ -137,7 +137,7 @@ fn a_key_withdraws_or_transfers_within_its_daily_limit() {
 }
 
 #[test]
-fn a_key_does_nothing_once_its_grant_has_expired() {
+fn a_key_places_nothing_once_its_grant_has_expired() {
     let mut s = with_issuer(2);
     let ending = Rights { expires_at: Some(s.now + 5_000), ..Rights::default() };
     let quote = || Action::Place(Order::new(buy(1, 1), Gtc));
@@ -148,6 +148,34 @@ fn a_key_does_nothing_once_its_grant_has_expired() {
     assert_eq!(listed(&mut s)[0].rights, ending);
     assert_eq!(grant(&mut s, QUOTE, ending), Err(Reason::Expired));
     assert_eq!((grant(&mut s, QUOTE, Rights::default()), by_key(&mut s, quote())), (Ok(0), Ok(0)));
+    s.finish();
+}
+
+#[test]
+fn a_key_that_could_trade_cancels_after_its_expiry_until_it_is_revoked() {
+    let mut s = with_issuer(2);
+    let ending = Rights { expires_at: Some(s.now + 5_000), ..Rights::default() };
+    let [first, second, third] = [1, 2, 3].map(|price| s.rest(OWNER, buy(price, 1)));
+    let stop = || Action::CancelAll { market: None };
+    assert_eq!(grant(&mut s, QUOTE, ending), Ok(0));
+    s.run_for(5_000);
+    let replacement = Order { replaces: Some(third), ..Order::new(buy(4, 1), Gtc) };
+    let switches = [None, Some(60_000)].map(|after_ms| Action::CancelAllAfter { after_ms });
+    for action in switches.into_iter().chain([Action::Place(replacement)]) {
+        assert_eq!(by_key(&mut s, action), Err(Reason::NotAuthorised));
+    }
+    assert!(by_key(&mut s, Action::Cancel { order: first }).is_ok());
+    assert!(s.closed(first).is_some() && s.closed(second).is_none());
+    assert!(by_key(&mut s, stop()).is_ok());
+    assert!(s.closed(second).is_some() && s.closed(third).is_some());
+
+    s.act(OWNER, QUOTE, Action::RevokeKey { key: account(KEY) });
+    s.run_for(100);
+    assert_eq!(by_key(&mut s, stop()), Err(Reason::NotAuthorised));
+    let idle = Rights { trade: false, expires_at: Some(s.now + 5_000), ..ending };
+    assert_eq!(grant(&mut s, QUOTE, idle), Ok(0));
+    s.run_for(5_000);
+    assert_eq!(by_key(&mut s, stop()), Err(Reason::NotAuthorised));
     s.finish();
 }
 
