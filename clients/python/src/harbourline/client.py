@@ -268,6 +268,16 @@ class Client(Reader):
             raise OrderNotFound(f"no order of the last day has the client id {client_id!r}")
         return found[0]
 
+    async def _first_try(self, id: wire.Id, fate: r.Fate) -> str | None:
+        """If the group cannot say, a try with no outcome is looked for by its client id."""
+        if isinstance(fate, r.Answered) or not (name := self._sender.client_id_of(id)):
+            return await super()._first_try(id, fate)
+        market = next(it for it in self.network.markets if id.group in map(it.payer, wire.Side))
+        side = next(it for it in wire.Side if market.payer(it) == id.group)
+        holder = await self._holder(name, market, side)
+        holder = holder or await self._holder(name, market, side, bars=True)
+        return None if holder == str(id) else holder
+
     async def _holder(
         self, client_id: str, market: Market, side: wire.Side, *, bars: bool = False
     ) -> str | None:

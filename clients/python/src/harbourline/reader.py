@@ -157,19 +157,39 @@ class Reader:
 
         For a sweep it is the leg in `symbol`, or else the first that its home paid for.
         It waits for an order that may yet be placed, so `OrderNotFound` is final.
+        The id of a retry under a client id gives the order of its first try, if that is known.
         """
         order, began = self._action_id(id), Instant.now()
-        market, is_settled = None if symbol is None else self.network.market(symbol), False
+        market = None if symbol is None else self.network.market(symbol)
         asset = self.network.assets[order.group]
+        fate: r.Fate = r.NotYet()
         while not (found := await self._orders_under(order, asset, market)):
             # History is read once more after the fate, since the order may have run between them.
-            if is_settled:
+            if not isinstance(fate, r.NotYet | r.Pending):
+                if first := await self._first_try(order, fate):
+                    return await self.fetch_order(first, symbol)
                 raise OrderNotFound(f"this account has placed no order {id}")
             if not began.is_within(int(1000 * self._brokers.timeout)):
                 raise Unavailable(f"{id} has not been placed, and still may be")
-            is_settled = not isinstance(await self.fetch_fate(id), r.NotYet | r.Pending)
-            await asyncio.sleep(0 if is_settled else FIRST_PAUSE)
+            fate = await self.fetch_fate(id)
+            await asyncio.sleep(FIRST_PAUSE if isinstance(fate, r.NotYet | r.Pending) else 0)
         return (await self.fetch_trade_times(found[:1]))[0]
+
+    async def _first_try(self, id: Id, fate: r.Fate) -> str | None:
+        """The action that ran in place of `id`, which has placed nothing itself (O9)."""
+        if not isinstance(fate, r.Answered) or fate.open or fate.filled:
+            return None
+        at = fate.answer
+
+        def use(read: Read) -> r.Record:
+            if at not in read.evidence.records:
+                raise Forged("the answer is left out")
+            return read.evidence.records[at]
+
+        match await self._brokers.read(f"/v1/records/{at}", {}, use):
+            case r.Duplicate(same=True, owner=self._owner, first=first):
+                return str(first)
+        return None
 
     async def _orders_under(self, id: Id, asset: Asset, market: Market | None) -> list[Order]:
         held = await read_orders(self._brokers, self._owner, asset, id)

@@ -15,7 +15,16 @@ from .answers import Outcome
 from .balances import read_balances
 from .brokers import Brokers
 from .clock import Instant
-from .errors import BadRequest, CutOff, Forgotten, HarbourlineError, NeverRan, Refused, Unavailable
+from .errors import (
+    BadRequest,
+    CutOff,
+    Forgotten,
+    HarbourlineError,
+    NeverRan,
+    Private,
+    Refused,
+    Unavailable,
+)
 from .keys import Key, is_usable
 from .network import Asset, Domain
 from .postcard import encode
@@ -133,6 +142,11 @@ class Sender:
         """Whether a try under `client_id` has been sent, and has no outcome."""
         return Name(self._owner, self.signer, group, client_id) in self._tries
 
+    def client_id_of(self, id: wire.Id) -> str | None:
+        """The client id of an order that this key has sent, and that has no outcome."""
+        name = self._tries.name_of_order(id)
+        return name.text if name and name[:2] == (self._owner, self.signer) else None
+
     def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
         """It is not safe to sign anew while an earlier try under `client_id` may have run."""
         return self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)
@@ -182,11 +196,18 @@ class Sender:
         never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
         if tries == 1 and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
             return await self._run(items, sequence, tries + 1)
-        # A request's actions keep their order, so a part of one is not signed again.
-        if tries < _MOST_TRIES and all(
-            self._lacked_only_a_citation(signed, *each, signed_at) for each in enumerate(outcomes)
-        ):
+        if tries == _MOST_TRIES:
+            return outcomes
+        lacked = [
+            self._lacked_only_a_citation(signed, *it, signed_at) for it in enumerate(outcomes)
+        ]
+        if all(lacked):
             return await self._run(items, sequence, tries + 1)
+        # A request's actions keep their order, so no part of one is signed again but its last
+        # setting of the switch, on which the others do not depend.
+        settings = [n for n, item in enumerate(items) if isinstance(item[1], wire.CancelAllAfter)]
+        for last in (n for n in settings[-1:] if lacked[n] and _protects(items[n][1])):
+            (outcomes[last],) = await self._run([items[last]], sequence, tries + 1)
         return outcomes
 
     def _lacked_only_a_citation(
@@ -274,8 +295,10 @@ class Sender:
     async def _read_time(self, asset: Asset) -> None:
         """Any fresh read shows it. One that names the account would give away a hidden key."""
         if not self.sealers.hides:
-            await read_balances(self._brokers, self._owner, [asset])
-            return
+            # A key whose grant has expired reads nothing, and may still cancel (O7).
+            with suppress(Private):
+                await read_balances(self._brokers, self._owner, [asset])
+                return
         await self._brokers.read(
             "/v1/locks",
             {"asset": asset.symbol},

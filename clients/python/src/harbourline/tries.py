@@ -79,6 +79,12 @@ class Tries:
     def __contains__(self, name: Name) -> bool:
         return name in self._unknown
 
+    def name_of_order(self, id: wire.Id) -> Name | None:
+        tries = (it for line in self._unknown.values() for it in line)
+        near = (it for it in tries if it.signed.request.admit_by == id.admit_by)
+        orders = (it for it in near if isinstance(it.asked[0], wire.Place | wire.Take | wire.Sweep))
+        return next((it.name for it in orders if it.id == id), None)
+
     async def run(self, signed: SignedRequest, sending: Awaitable[list[Outcome]]) -> list[Outcome]:
         """The outcomes of `sending`, but for a failure that another try may undo or has undone."""
         tries = [self._enter(name, signed, position) for position, name in _names(signed.request)]
