@@ -90,6 +90,20 @@ def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
         network.stop(network.members)
 
 
+async def test_a_key_still_cancels_when_its_grant_has_expired(trader: NewTrader, dev: Dev) -> None:
+    owner, key = await trader(), hl.Key.generate()
+    one, _ = [await owner.create_order(MARKET, "limit", "buy", 1, 10) for _ in range(2)]
+    await owner.grant_key(key.public, expires_at=one.timestamp + 5_000)
+    await asyncio.sleep(5.5)
+    async with hl.Client(owner.network, dev.urls, key, account=owner.account) as bot:
+        assert (await bot.cancel_order(one.id)).id == one.id
+        assert len(await owner.fetch_open_orders()) == 1
+        await bot.cancel_all_orders(MARKET)
+        assert await owner.fetch_open_orders() == []
+        with pytest.raises(hl.Private):
+            await bot.fetch_balance()
+
+
 async def test_an_edit_that_waited_keeps_its_client_id_and_its_size(exchange: Any) -> None:
     maker, taker = await exchange(), await exchange()
     old = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
@@ -451,17 +465,3 @@ async def test_an_order_to_a_group_that_is_short_of_disk_is_told_so(
             # The other members take a moment to hear of it.
             while True:
                 await client.create_order(MARKET, "limit", "sell", "0.001", 9000)
-
-
-async def test_a_key_still_cancels_when_its_grant_has_expired(trader: NewTrader, dev: Dev) -> None:
-    owner, key = await trader(), hl.Key.generate()
-    one, _ = [await owner.create_order(MARKET, "limit", "buy", 1, 10) for _ in range(2)]
-    await owner.grant_key(key.public, expires_at=one.timestamp + 5_000)
-    await asyncio.sleep(5.5)
-    async with hl.Client(owner.network, dev.urls, key, account=owner.account) as bot:
-        assert (await bot.cancel_order(one.id)).id == one.id
-        assert len(await owner.fetch_open_orders()) == 1
-        await bot.cancel_all_orders(MARKET)
-        assert await owner.fetch_open_orders() == []
-        with pytest.raises(hl.Private):
-            await bot.fetch_balance()
