@@ -241,8 +241,10 @@ impl<'a> Planner<'a> {
             (false, true) => Some(CloseCause::SelfTrade),
             (_, false) => return Ok(false),
         };
-        // An earlier leg of a match may be trading with it. The next match will find it again.
-        if self.seen.get(&slot).is_some() {
+        // An earlier leg may be trading with it. Its rest can still give way in a match, but cannot be
+        // reserved to close. The next match will find that again.
+        let is_match = self.hold.open.kind == FillKind::Match;
+        if self.seen.get(&slot).is_some() && !(is_match && cause == Some(CloseCause::SelfTrade)) {
             return Err(Decision::Refuse(Reason::NotEnoughOffered));
         }
         if let Some(cause) = cause {

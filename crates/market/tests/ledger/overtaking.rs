@@ -129,6 +129,23 @@ fn later_orders_that_expire_in_line_do_not_hold_up_its_first_claim() {
     }
 }
 
+/// Two keys rest a cross in which each bid takes half of the other's offer, and the next meets the rest.
+#[test]
+fn a_match_goes_on_past_an_own_offer_that_an_earlier_leg_has_traded_with() {
+    let mut s = Script::new(2, 3);
+    s.conditions.repeats = 0.0;
+    s.cut.insert(BASE);
+    (0..12).for_each(|n| _ = s.place(n % 2, buy(100, 2), Gtc));
+    s.run_for(40);
+    (1..13).for_each(|n| _ = s.place(n % 2, sell(100, 1), Gtc));
+    s.run_for(40);
+    s.cut.clear();
+    s.finish();
+    assert_eq!((s.trades, s.matches), (12, 1));
+    let gave_way = |it: &&Record| matches!(it, Record::Closed(it) if it.filled == 1);
+    assert_eq!(s.records(QUOTE).filter(gave_way).count(), 11);
+}
+
 #[test]
 #[should_panic(expected = "fell between an offer and its replacement")]
 fn known_issue_an_ioc_passes_one_of_two_replacements_that_wait_for_each_other() {
