@@ -129,6 +129,27 @@ fn later_orders_that_expire_in_line_do_not_hold_up_its_first_claim() {
     }
 }
 
+/// Each gtc waits for the one before it, which is on the other side. So each would add a trip.
+#[test]
+fn a_chain_of_arriving_orders_gets_no_other_claim_refused() {
+    for it in BOTH_WAYS {
+        let mut s = quiet(2, 4);
+        s.rest(0, it.offer(50, 10));
+        s.rest(0, it.offer(1, 1));
+        s.rest(0, it.bid(-1, 1));
+        s.conditions.delay_ms = (200, 200);
+        for _ in 0..12 {
+            for (by, limit) in [(1, it.offer(-1, 5)), (2, it.bid(1, 5))] {
+                s.place(by, limit, Gtc);
+                s.run_for(2);
+            }
+        }
+        let ioc = s.place(3, it.bid(60, 1), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(1), "{it:?}");
+        s.finish();
+    }
+}
+
 /// Two keys rest a cross in which each bid takes half of the other's offer, and the next meets the rest.
 #[test]
 fn a_match_goes_on_past_an_own_offer_that_an_earlier_leg_has_traded_with() {
@@ -160,14 +181,15 @@ fn known_issue_a_match_goes_before_a_claim_that_waits() {
     let mut s = Script::new(2, 6);
     s.rest(0, sell(150, 10));
     s.rest(1, buy(95, 1));
+    let offer = s.place(3, sell(100, 1), Gtc);
     s.place(2, sell(95, 10), Gtc);
-    s.place(3, sell(100, 1), Gtc);
     s.run_for(1);
-    let ioc = s.place(4, buy(160, 10), Ioc);
+    s.place(4, buy(160, 10), Ioc);
     s.run_for(1);
-    s.place(5, buy(100, 1), Gtc);
+    let later = s.place(5, buy(100, 1), Gtc);
     s.finish();
-    assert_eq!(prices_paid(&s, ioc), [95, 100], "a later order had the offer");
+    let is_matched = |it: &Trade| (it.claimant.order, it.offer.order) == (offer, later);
+    assert!(!s.settled(BASE).iter().any(is_matched), "a later order had the offer");
 }
 
 #[test]
@@ -198,6 +220,19 @@ fn a_sweep_that_has_waited_in_one_line_passes_no_older_order_in_another() {
     assert_eq!(large.map(|ioc| s.outcome(ioc)), [Ok(2_000), Ok(5_000)]);
     assert_eq!(s.outcome(sweep), Err(Reason::NotEnoughOffered));
     s.finish();
+}
+
+#[test]
+#[should_panic(expected = "a later ioc had the offer")]
+fn known_issue_a_claim_goes_before_a_sweep_that_waits_in_another_line() {
+    let mut s = quiet(3, 4);
+    s.flood(0, Order::new(sell(100, 1), Gtc), 3_001);
+    s.rest(0, on(1, sell(100, 1)));
+    s.place(1, buy(100, 3_000), Ioc);
+    s.sweep(2, &[(buy(100, 1), &[]), (on(1, buy(100, 1)), &[])]);
+    s.run_for(15);
+    let later = s.place(3, on(1, buy(100, 1)), Ioc);
+    assert_eq!(s.outcome(later), Ok(0), "a later ioc had the offer");
 }
 
 /// Offers' ends wait for the ioc, so a cancel that took it out of the line would make it a free option.
