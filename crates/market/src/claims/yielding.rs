@@ -70,10 +70,19 @@ impl Desk<'_> {
         let passed = self.unsure_claims(leg.limit.market).filter(|(fill, own)| {
             self.claims.holds[fill].reserved.iter().any(|it| is_passed(own, it))
                 && !self.is_behind_place(leg.limit.market, *fill)
+                && !self.ends_chain(hold, (*fill, own))
         });
         let coming = || self.passes_replacement(hold, leg, last).then_some(Wait::Replacement);
         let waits = passed.filter_map(|(_, own)| own.holds_offers);
         waits.chain(std::iter::once_with(coming).flatten()).find(must_wait)
+    }
+
+    /// Whether a claim has waited long, and `fill` is a new gtc's that waits too. Arrivals on the two
+    /// sides can each wait for the one before, a trip at a time, until the whole line is refused.
+    fn ends_chain(&self, hold: &Hold, (fill, own): (FillId, &OwnClaim)) -> bool {
+        own.holds_offers == Some(Wait::Arrival)
+            && self.cx.now >= hold.came.time + self.cx.genesis.timings.longest_wait_ms() / 2
+            && self.cx.engine.has_waited(fill)
     }
 
     /// Whether an offer that `own` holds was here before a claim. A new order and a claim that have
