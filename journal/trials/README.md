@@ -154,3 +154,5 @@ The first run of each was on a starved machine. On six saturated cores the trial
 environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 
 `check-after-proposing.patch` applies to `bcfdb69`. It lost ([193](../193-small-gains-each-by-itself.md)).
+
+`line-experiments.patch` applies to `c8de5a9b`. It holds the variants of a market's line that [242](../242-limits-of-priority.md) compares, behind the numbers in the environment variable `K`.

@@ -1,8 +1,9 @@
 //! The limits of priority: which orders can still go before an earlier one, and what a wait costs others.
 
-use crate::harness::Conditions;
+use crate::harness::{Conditions, Player};
 use crate::priority::{BOTH_WAYS, Sides, prices_paid, quiet};
 use crate::script::*;
+use harbourline_trace::generate::Generator;
 use harbourline_types::*;
 
 fn replace(s: &mut Script, trader: u64, old: ActionId, limit: Limit) -> ActionId {
@@ -258,4 +259,22 @@ fn known_issue_two_keys_hold_up_a_side_of_a_market_by_trading_small_offers() {
     s.conditions.delay_ms = (200, 200);
     let [_, other] = [(1, buy(100, 9_000)), (2, buy(101, 1))].map(|(by, it)| s.place(by, it, Ioc));
     assert_eq!(s.outcome(other), Ok(1), "others were refused");
+}
+
+/// One market has 24,000 actions a second, and a round trip takes 800 ms.
+#[test]
+#[should_panic(expected = "refused with no fault")]
+fn known_issue_a_busy_market_on_slow_links_sometimes_refuses_its_line() {
+    let slow = Conditions { commit_ms: 200, delay_ms: (50, 250), seats: 4, ..Conditions::CALM };
+    for seed in 4..20 {
+        let spec = format!("assets=2,rate=24000,seconds=6,seed={seed}").parse().unwrap();
+        let generator = Generator::new(&spec).unwrap();
+        let mut player = Player::new(generator.setup(), Conditions { history: false, ..slow }, 1);
+        generator.for_each(|line| _ = player.play(&line));
+        player.net.run_for(5_000);
+        let refusals = player.net.answers.values().filter(|(_, answer)| {
+            matches!(answer, Record::Refused { reason: Reason::Contended, .. })
+        });
+        assert!(refusals.count() < 100, "a line was refused with no fault");
+    }
 }
