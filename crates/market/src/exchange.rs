@@ -73,6 +73,19 @@ impl Exchange {
             || self.accounts.settings_of(account).is_some_and(|it| it.lets_read(key, now))
     }
 
+    /// The expiry of a `key` that may read `account`, or the greatest time if it has none. With it,
+    /// this ledger's time, since a later grant may change it (A3).
+    pub fn reads_until(
+        &self,
+        account: &Account,
+        key: &PublicKey,
+    ) -> (harbourline_types::Millis, harbourline_types::Millis) {
+        let never = harbourline_types::Millis::MAX;
+        let settings = self.accounts.settings_of(account).filter(|it| !it.lets_read(key, never));
+        let ends = settings.and_then(|it| it.trading_key(key)?.rights.expires_at);
+        (ends.unwrap_or(never), self.cx.now)
+    }
+
     /// Whether the key that signed `leave` has since withdrawn its passes here (A2).
     pub fn has_withdrawn(&self, leave: &harbourline_types::Leave) -> bool {
         let withdrawal = self.accounts.settings_of(&leave.key).and_then(|it| it.passes_withdrawn);

@@ -8,7 +8,7 @@ use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::peer::Peer;
 use crate::routing::pairing::serves_from_commits;
-use crate::wire::{PeerMessage, PrivateRead};
+use crate::wire::{Expiry, PeerMessage, PrivateRead};
 use harbourline_market::Exchange;
 use harbourline_types::{
     Account, Asked, Credentials, Disclosure, Extract, Fetch, Input, Leave, Micros, Millis, Pass,
@@ -55,6 +55,20 @@ impl Waiting {
             (Grantors::Any(_), Question::Read(_)) => false,
         }
     }
+}
+
+/// For each account that is read by another key than its owner's, what `judge` gives as that key's
+/// expiry, and as of when.
+fn expiries(
+    PrivateRead { read, pass, .. }: &PrivateRead,
+    judge: impl Fn(&Account, &Account) -> (Millis, Millis),
+) -> Vec<(Account, Expiry)> {
+    let Some(key) = pass.as_ref().map(|pass| pass.leave.key) else { return Vec::new() };
+    let expiry = |account: &Account| {
+        let (ends, as_of) = judge(account, &key);
+        (*account, Expiry { key, ends, as_of })
+    };
+    read.query.accounts().iter().filter(|account| **account != key).map(expiry).collect()
 }
 
 #[derive(Default)]
@@ -104,7 +118,11 @@ impl Peer {
             pass.as_ref(),
             Asked::Read(read.id.group, &read.query, *follows),
         ) {
-            Ok(()) if self.sees_all(pass.as_ref()) => self.let_in(from, Question::Read(asked)),
+            Ok(()) if self.sees_all(pass.as_ref()) => {
+                let expiries = expiries(&asked, |_, _| (Millis::MAX, Millis::MAX));
+                self.tell_expiries(from, &asked, expiries);
+                self.let_in(from, Question::Read(asked));
+            }
             Ok(()) => self.judge(from, pass, accounts, Question::Read(asked)),
             Err(reason) => self.keep_out(from, Question::Read(asked), reason),
         }
@@ -220,12 +238,33 @@ impl Peer {
         let granted = Vec::from_iter(
             others.extract_if(.., |it| replica.is_caught_up() && it.is_granted(&ledger, now)),
         );
+        let ends = Vec::from_iter(granted.iter().map(|it| match &it.question {
+            Question::Read(asked) => expiries(asked, |owner, key| ledger.reads_until(owner, key)),
+            Question::Fetch { .. } => Vec::new(),
+        }));
         drop(ledger);
-        granted.into_iter().for_each(|it| self.let_in(it.from, it.question));
+        for (Waiting { from, question, .. }, expiries) in granted.into_iter().zip(ends) {
+            if let Question::Read(asked) = &question {
+                self.tell_expiries(from, asked, expiries);
+            }
+            self.let_in(from, question);
+        }
         for Waiting { from, grantors, question, .. } in others {
             match grantors {
                 Grantors::All(..) => self.not_granted(from, question),
                 Grantors::Any(_) => self.keep_out(from, question, Reason::Private),
+            }
+        }
+    }
+
+    /// Keeps each expiry that bounds a stream or an answer, and tells the broker.
+    fn tell_expiries(&mut self, to: PeerId, asked: &PrivateRead, all: Vec<(Account, Expiry)>) {
+        let (now, read) = (self.cx.now.monotonic, asked.read.id);
+        for (account, expiry) in all {
+            if asked.follows || expiry.ends < Millis::MAX {
+                self.shared.feeds.viewers.expiries.keep(now, read, account, expiry);
+                let message = PeerMessage::MayRead { read, account, expiry: expiry.into() };
+                self.cx.send(to, Priority::Urgent, &message);
             }
         }
     }
@@ -255,7 +294,7 @@ impl Peer {
                     && follows
                     && !serves_from_commits(from, cx.group())
                 {
-                    shared.feeds.viewers.open(cx.now.monotonic, (cx.group(), account), asker);
+                    shared.feeds.viewers.open(cx.now.monotonic, read.id, account, asker);
                 }
                 shared.admission.push(asker, Input::Read(read));
             }
@@ -279,12 +318,15 @@ impl Peer {
         }
     }
 
-    /// Whether `record` answers a read whose key may have been revoked since it was let in. Only
-    /// after a revocation is the ledger asked again, and waited for.
-    pub(crate) fn is_withheld(&self, record: &Record) -> bool {
+    /// Whether `record`, of a commit at `time`, answers a read whose key has expired or been revoked
+    /// since it was let in. Only after a revocation is the ledger asked again, and waited for.
+    pub(crate) fn is_withheld(&self, time: Millis, record: &Record) -> bool {
         let Some(answer) = record.reading() else { return false };
         let (viewers, ours) = (&self.shared.feeds.viewers, self.cx.group());
         answer.query.accounts().iter().any(|account| {
+            if viewers.expiries.of(answer.id, *account).is_some_and(|it| it.ends <= time) {
+                return true;
+            }
             viewers.revoked_at(&(ours, *account)).is_some() && {
                 let pass = self.shared.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
                 let now = self.member.replica.wall_time(self.cx.now.monotonic);

@@ -60,7 +60,7 @@ impl Peer {
         let cache = std::mem::take(&mut self.member.cache);
         let shares = Shares::among(&records);
         for (index, record) in (0..).zip(&records) {
-            if !self.is_withheld(record) {
+            if !self.is_withheld(time, record) {
                 self.deliver(
                     &cache,
                     Found { source: &source, shares: &shares, changed: None, index, record },

@@ -106,6 +106,21 @@ pub enum PeerMessage {
     },
     /// To the sender's own group: its signature on the export of the ledger that has ended (V3).
     Export(harbourline_types::Signature),
+    /// To a broker, ahead of the answer to a read that a granted key has made of `account` (A3).
+    MayRead {
+        read: ActionId,
+        account: harbourline_types::Account,
+        expiry: Box<Expiry>,
+    },
+}
+
+/// From which group time on `key` may see no commit, by the ledger at the time `as_of`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Expiry {
+    pub key: harbourline_types::PublicKey,
+    /// The greatest time there is, if its grant has no expiry.
+    pub ends: harbourline_types::Millis,
+    pub as_of: harbourline_types::Millis,
 }
 
 /// A read of accounts, as [`harbourline_types::ClientMessage::ReadAs`] has it.

@@ -248,6 +248,19 @@ fn known_issue_a_group_that_is_cut_off_cannot_replace_a_second_member() {
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2), "no second handover");
 }
 
+/// The one other group that is up has pinned the first handover (journal/bugs/lease-three-groups-*).
+#[test]
+#[should_panic(expected = "no second handover")]
+fn known_issue_one_group_of_three_that_is_down_bars_a_second_handover_of_the_same_seat() {
+    let mut ledger = Ledger::among(3);
+    ledger.approve(&[0, 1, 2], (3, 1));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+    ledger.hear_other();
+    ledger.now += 86_400_000;
+    ledger.approve(&[0, 1, 2], (3, 2));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3), "no second handover");
+}
+
 /// Whether the ledger acknowledges a message from `signers`, once it has pinned the `real` handovers.
 fn takes_stream(ledger: &mut Ledger, signers: &Succession, real: &[Handover]) -> bool {
     if !real.is_empty() {

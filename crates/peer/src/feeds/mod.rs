@@ -1,5 +1,6 @@
 //! Subscriptions to certified records, and what a peer does with the lists of gone offers.
 
+mod expiries;
 mod following;
 mod subscriptions;
 pub mod tombstones;

@@ -2,10 +2,13 @@
 //! stream for a while, so the stream needs no check of its own. Followers make that read anyway,
 //! every few seconds, to see that nothing is withheld.
 
+use super::expiries::Expiries;
 use crate::Map;
 use crate::outbox::Asker;
 use harbourline_flow::Generations;
-use harbourline_types::{Account, Action, GroupId, Header, Height, Micros, Record};
+use harbourline_types::{
+    Account, Action, ActionId, GroupId, Header, Height, Micros, Millis, PublicKey, Record,
+};
 use smallvec::SmallVec;
 
 /// How long one read keeps a stream open: over twice the WebSocket's gap between heartbeats.
@@ -18,6 +21,9 @@ struct View {
     until: Micros,
     /// The last commit that it shows.
     through: Height,
+    /// The granted key that opened it, if any. It shows no commit from that key's expiry on.
+    key: Option<PublicKey>,
+    ends: Millis,
 }
 
 #[derive(Default)]
@@ -26,18 +32,33 @@ pub struct Viewers {
     swept_at: Micros,
     /// The height at which each account last revoked a key, if that was lately.
     revoked: Generations<Map<(GroupId, Account), Height>>,
+    pub expiries: Expiries,
 }
 
 impl Viewers {
-    pub fn open(&mut self, now: Micros, account: (GroupId, Account), asker: Asker) {
-        let views = self.views.entry(account).or_default();
-        views.retain(|view| view.asker != asker);
-        views.push(View { asker, until: now + OPEN_FOR, through: Height::MAX });
+    /// Opens the stream that `read` has been permitted for. One asker may follow it by several keys.
+    pub fn open(&mut self, now: Micros, read: ActionId, account: Account, asker: Asker) {
+        let expiry = self.expiries.of(read, account);
+        let (key, ends) = expiry.map_or((None, Millis::MAX), |it| (Some(it.key), it.ends));
+        let views = self.views.entry((read.group, account)).or_default();
+        views.retain(|view| (view.asker, view.key) != (asker, key));
+        // In order, so that `of` can give each asker once.
+        let place = views.partition_point(|view| view.asker <= asker);
+        views.insert(place, View { asker, until: now + OPEN_FOR, through: Height::MAX, key, ends });
     }
 
-    /// If `record` revokes a key, each follower must read again to see any later commit.
-    pub fn note(&mut self, now: Micros, &Header { group, height, .. }: &Header, record: &Record) {
+    /// If `record` revokes a key, each follower must read again to see any later commit. If it sets
+    /// a key's expiry, that key's streams end no later.
+    pub fn note(&mut self, now: Micros, header: &Header, record: &Record) {
         let Record::Noted { owner, action, .. } = record else { return };
+        let &Header { group, height, .. } = header;
+        if let Some((key, rights)) = action.granted_rights()
+            && let Some(ends) = rights.expires_at
+        {
+            self.expiries.granted(now, header, (*owner, key), ends);
+            let views = self.views.get_mut(&(group, *owner)).into_iter().flatten();
+            views.filter(|view| view.key == Some(key)).for_each(|it| it.ends = it.ends.min(ends));
+        }
         if matches!(**action, Action::RevokeKey { .. }) {
             let (account, latest) =
                 ((group, *owner), self.revoked_at(&(group, *owner)).max(Some(height)));
@@ -64,14 +85,16 @@ impl Viewers {
         !self.views.is_empty()
     }
 
-    /// Those who may see the account's records of the commit at `height`.
+    /// Those who may see the account's records of this commit.
     pub fn of(
         &self,
         now: Micros,
-        account: &(GroupId, Account),
-        height: Height,
+        account: Account,
+        &Header { group, height, time, .. }: &Header,
     ) -> impl Iterator<Item = Asker> {
-        let views = self.views.get(account).into_iter().flatten();
-        views.filter(move |view| now < view.until && height <= view.through).map(|view| view.asker)
+        let views = self.views.get(&(group, account)).into_iter().flatten();
+        let open = views.filter(move |it| now < it.until && height <= it.through && time < it.ends);
+        let mut last = None;
+        open.map(|view| view.asker).filter(move |asker| last.replace(*asker) != Some(*asker))
     }
 }

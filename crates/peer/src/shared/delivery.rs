@@ -169,22 +169,26 @@ impl Shared {
         };
         let mut askers = Askers::new();
         viewers.note(now, header, record);
-        if let Some(Query::Balances(accounts)) = record.reading().map(|it| it.query)
+        if let Some(answer) = record.reading()
+            && let Query::Balances(accounts) = answer.query
             && let [account] = &accounts[..]
         {
             // An answer can come late, by another route than a revocation that followed it.
             let is_current = viewers.revoked_at(&(group, *account)).is_none_or(|at| at < height);
-            for client in
-                subscribers(account).into_iter().filter(|it| is_current && waiting.contains(it))
-            {
-                viewers.open(now, (group, *account), client);
+            // Another key than the owner's opens nothing until its expiry is known.
+            let pass = self.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
+            let is_bounded = pass.is_none_or(|pass| pass.leave.key == *account)
+                || viewers.expiries.of(answer.id, *account).is_some();
+            let opens = |it: &Asker| is_current && is_bounded && waiting.contains(it);
+            for client in subscribers(account).into_iter().filter(opens) {
+                viewers.open(now, answer.id, *account, client);
             }
         } else if viewers.are_any(now) {
             record.for_each_account(|account| {
                 let wants =
                     |it: &Asker| matches!(it, Asker::Peer(_)) || subscribers(account).contains(it);
                 if found.is_in_stream_of(account) {
-                    askers.extend(viewers.of(now, &(group, *account), height).filter(wants));
+                    askers.extend(viewers.of(now, *account, header).filter(wants));
                 }
             });
         }

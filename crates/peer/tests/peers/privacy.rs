@@ -297,6 +297,109 @@ fn a_key_reads_nothing_once_it_has_expired_though_its_group_is_quiet() {
     assert_eq!(fetch_as(&mut net, &reader(3, 0), fetch).unwrap_err(), PRIVATE);
 }
 
+/// The times of the commits that `session` has been sent anything of.
+fn commit_times(net: &Net, session: u64) -> Vec<u64> {
+    let extracts = net.heard[&session].iter().flat_map(|message| match message {
+        BrokerMessage::Extracts(extracts) => &extracts[..],
+        _ => &[],
+    });
+    extracts.map(|extract| extract.header.header.time).collect()
+}
+
+/// The owner and its key follow at every broker, and the key's grant ends among payments. It may
+/// read all the while, or have its grant `shortened` to that end only once it follows.
+fn follow_past_an_expiry(keeps_reading: bool, shortened: bool) {
+    let mut net = guarded();
+    let end = net.now().wall + 2_000;
+    let until =
+        |end| Action::grant(account(3), Rights { expires_at: Some(end), ..Rights::default() });
+    act(&mut net, 0, until(if shortened { end + 60_000 } else { end }));
+    net.run(300);
+    let topic = Topic { group: BASE, feed: Feed::Account(account(0)) };
+    let mut followers = Vec::new();
+    for broker in net.genesis.clone().peers() {
+        for key in [0, 3] {
+            let session = net.connect(broker);
+            net.say(broker, session, &[ClientMessage::Subscribe(topic)]);
+            followers.push((key, broker, session, pass(&net, key, broker)));
+        }
+    }
+    let read = |net: &mut Net, step: u64| {
+        for (_, broker, session, pass) in followers.iter().filter(|it| step == 0 || it.0 == 3) {
+            let read = free_read(100 * step + session, Query::Balances(vec![account(0)]));
+            let pass = Some(pass.clone().into());
+            net.say(*broker, *session, &[ClientMessage::ReadAs { read, pass, follows: true }]);
+        }
+    };
+    read(&mut net, 0);
+    net.run(300);
+    if shortened {
+        act(&mut net, 0, until(end));
+    }
+    let pay = |net: &mut Net| {
+        act(net, 2, Action::Transfer { to: account(0), amount: 1 });
+        net.run(300);
+    };
+    let before = net.now().wall;
+    pay(&mut net);
+    net.run(end - 20 - net.now().wall);
+    for step in 1..40 {
+        if keeps_reading {
+            read(&mut net, step);
+        }
+        net.run(1);
+    }
+    let after = net.now().wall;
+    pay(&mut net);
+    for &(key, broker, session, _) in &followers {
+        let times = commit_times(&net, session);
+        assert!(times.iter().any(|at| (before..end - 20).contains(at)), "{broker} has no stream");
+        let last = times.into_iter().max().unwrap();
+        match key {
+            0 => assert!(last >= after, "the owner's stream has ended at {broker}"),
+            _ => assert!(last < end, "{broker} sent a commit of {} ms too late", last - end),
+        }
+    }
+}
+
+#[test]
+fn an_open_stream_shows_no_commit_from_its_keys_expiry_on_at_any_broker() {
+    follow_past_an_expiry(false, false);
+}
+
+#[test]
+fn nor_do_reads_that_race_the_expiry() {
+    follow_past_an_expiry(true, false);
+}
+
+#[test]
+fn nor_does_a_stream_whose_key_is_given_an_earlier_expiry() {
+    follow_past_an_expiry(false, true);
+}
+
+#[test]
+fn an_expired_keys_broker_is_sent_nothing_more_until_the_key_is_granted_again() {
+    let mut net = guarded();
+    let grant = |net: &mut Net| {
+        let rights = Rights { expires_at: Some(net.now().wall + 2_000), ..Rights::default() };
+        act(net, 0, Action::grant(account(3), rights));
+        follow(net, &reader(3, 0));
+        assert_eq!(updates_from_a_payment(net), 1);
+    };
+    grant(&mut net);
+    net.run(2_000);
+    let heard = overhear(&mut net, BROKER);
+    assert_eq!(updates_from_a_payment(&mut net), 0);
+    let messages = heard.take().into_iter().flat_map(|frame| decode_frame(&frame).unwrap());
+    let extracts = messages.flat_map(|message| match message {
+        PeerMessage::Extracts(extracts) => extracts,
+        _ => Vec::new(),
+    });
+    let is_ours = |it| matches!(it, Record::Account(change) if change.account == account(0));
+    assert!(!extracts.into_iter().any(|it| it.decoded().any(|(_, record)| is_ours(record))));
+    grant(&mut net);
+}
+
 #[test]
 fn the_pass_of_one_call_opens_only_what_that_asks() {
     let mut net = guarded();
