@@ -9,7 +9,10 @@
 **Fix.** A stream now keeps its key and that key's expiry, and shows no commit dated from then on. The member that lets a read in sends the broker the expiry (`MayRead`), and a broker opens no stream for a granted key without it.
 A grant that brings an expiry forward does so for that key's open streams, and for reads under way. A read that is let in before the expiry, and answered after it, is withheld. The owner's streams are not touched.
 
-**Cost.** One message of about 130 bytes from member to broker, for each read by which a granted key follows an account, and for any read by a key that has an expiry. An owner's reads and all orders cost what they did.
+My first fix stopped there, and missed a third hop. The HTTP API has one session for all its callers, so an expired key still got what came for the owner.
+The broker now tells its client each key's expiry too (`Expiry`), and the client's library passes no later commit to that key's follower.
+
+**Cost.** For each read by which a granted key follows an account, one small message from member to broker, and one from broker to client. The first also goes for any other read by a key that has an expiry. An owner's reads and all orders cost what they did.
 
 **Not chosen.** These were reasoned, and not built.
 
@@ -19,4 +22,4 @@ A grant that brings an expiry forward does so for that key's open streams, and f
 | The ledger records each expiry, or puts it in a reading | It changes history's format, and every client and the auditor with it. |
 | Refuse a follower's read in the last 12 s | It tells a key that still has its rights that it has none. |
 
-**Test.** `peer` `privacy::an_open_stream_shows_no_commit_from_its_keys_expiry_on_at_any_broker`, and the three after it.
+**Test.** `peer` `privacy::an_open_stream_shows_no_commit_from_its_keys_expiry_on_at_any_broker`, and the three after it. For the HTTP API, `cli` `privacy::an_expired_key_gets_nothing_of_a_stream_that_the_owner_follows_at_the_same_broker`.

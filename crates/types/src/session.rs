@@ -141,4 +141,7 @@ pub enum BrokerMessage {
     /// Three members lack that history. The fourth may keep it, but is down or cannot give it now.
     /// A session of an older wire gets [`BrokerMessage::Busy`].
     Away { token: u64 },
+    /// This granted key may see no commit of the account's stream from the time `ends` on. It comes
+    /// before any such commit, for a session that passes one stream on to several keys (A3).
+    Expiry { topic: Topic, key: crate::PublicKey, ends: Millis },
 }

@@ -255,6 +255,30 @@ fn a_viewing_key_reads_and_follows_through_a_restart_until_it_is_revoked() {
     network.assert_private(&format!("balances {as_viewer}"));
 }
 
+/// All of a broker's HTTP callers share one session, which the owner's reads keep open.
+#[test]
+fn an_expired_key_gets_nothing_of_a_stream_that_the_owner_follows_at_the_same_broker() {
+    let (network, _) = traded(17476, |_, _| String::new());
+    let [seller, key] = ["seller", "stranger"].map(|key| network.public_key(key));
+    let pay = format!("transfer BTC 0.01 {key} --key seller");
+    network.ok(&format!("key grant {key} --key seller"));
+    let mut streams = ["seller".to_owned(), format!("stranger --account {seller}")]
+        .map(|key| network.caller("EUR-0", Some(&key)).follow(&seller));
+    streams.iter_mut().for_each(|it| assert_eq!(it.next().unwrap()["type"], "snapshot"));
+    network.ok(&pay);
+    streams.iter_mut().for_each(|it| assert_eq!(it.next().unwrap()["type"], "update"));
+
+    network.ok(&format!("key grant {key} --expires-in 2s --key seller"));
+    let read = format!("balances --asset BTC --key stranger --account {seller}");
+    eventually("the key to expire", || network.run(&read).err());
+    network.ok(&pay);
+    let [owners, keys] = streams.map(|mut stream| {
+        stream.find(|it| it["type"] != "update" || names(it, "transferred")).unwrap()
+    });
+    assert_eq!(owners["type"], "update");
+    assert_eq!(keys["error"]["code"], "private", "{keys}");
+}
+
 #[test]
 fn three_custodians_open_their_asset_to_an_auditor_or_to_all() {
     let (mut network, _) = traded(17484, |network, name| match name {

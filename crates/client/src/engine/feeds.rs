@@ -3,9 +3,14 @@
 use super::Core;
 use super::jobs::{Job, Work};
 use crate::{Event, Proven, Ticket};
-use harbourline_types::{ClientMessage, Feed, GroupId, PeerId, Record, Topic, io::Now};
+use harbourline_types::{
+    ClientMessage, Feed, GroupId, Millis, PeerId, PublicKey, Record, Topic, io::Now,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// How many keys' expiries are kept for one account, which has at most 16 such keys at a time.
+const MAX_EXPIRIES: usize = 64;
 
 #[derive(Default)]
 pub struct Feeds {
@@ -15,6 +20,8 @@ pub struct Feeds {
     source: Option<(PeerId, u32)>,
     /// How many of the reads that open a private account's stream have gone to that broker.
     openings: BTreeMap<Topic, u8>,
+    /// When the keys that follow each private account expire, in the order that this was heard.
+    expiries: BTreeMap<Topic, Vec<(PublicKey, Millis)>>,
 }
 
 impl Core {
@@ -34,6 +41,7 @@ impl Core {
             Some(_) => {
                 self.feeds.topics.remove(&topic);
                 self.feeds.openings.remove(&topic);
+                self.feeds.expiries.remove(&topic);
                 self.tell_source(ClientMessage::Unsubscribe(topic));
             }
             None => {}
@@ -62,6 +70,21 @@ impl Core {
             let count = self.feeds.openings.entry(topic).or_default();
             *count = count.saturating_add(1);
         }
+    }
+
+    pub(super) fn note_expiry(&mut self, from: PeerId, topic: Topic, key: PublicKey, ends: Millis) {
+        if self.feed_source() == Some(from) && self.is_subscribed(&topic) {
+            let known = self.feeds.expiries.entry(topic).or_default();
+            known.retain(|(other, _)| *other != key);
+            known.extend((ends < Millis::MAX).then_some((key, ends)));
+            known.drain(..known.len().saturating_sub(MAX_EXPIRIES));
+        }
+    }
+
+    /// Whether `key` may not see `topic`'s commit of this `time`, which came for another key (A3).
+    pub fn has_expired(&self, topic: &Topic, key: &PublicKey, time: Millis) -> bool {
+        let mut known = self.feeds.expiries.get(topic).into_iter().flatten();
+        known.any(|(other, ends)| other == key && *ends <= time)
     }
 
     /// Reports that a check has found `topic` behind. A broker cannot serve a private account until a

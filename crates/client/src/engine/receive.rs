@@ -110,6 +110,9 @@ impl Core {
                     unserved.push((peer, token, Excuse::Rejected(reason)))
                 }
                 BrokerMessage::Away { token } => unserved.push((peer, token, Excuse::Away)),
+                BrokerMessage::Expiry { topic, key, ends } => {
+                    self.note_expiry(peer, topic, key, ends)
+                }
                 BrokerMessage::Lineage(lineage) if self.learn_lineage(&lineage) => {}
                 BrokerMessage::Lineage(_) => self.caught_lying(peer),
                 BrokerMessage::Welcome { .. }

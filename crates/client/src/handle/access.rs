@@ -125,6 +125,14 @@ impl Client {
         })
     }
 
+    /// The key that signs this handle's passes.
+    pub(super) fn reading_key(&self) -> Option<PublicKey> {
+        Some(match self.access.reader.as_ref()? {
+            Reader::Key(trader) => trader.signer.unwrap_or(trader.owner),
+            Reader::Pass(pass) => pass.leave.key,
+        })
+    }
+
     fn showing(&self, access: Access) -> Client {
         Client { access, ..self.clone() }
     }

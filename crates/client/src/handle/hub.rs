@@ -3,7 +3,7 @@
 use super::tries::Tries;
 use super::{Error, LateFill, Sent};
 use crate::{Access, Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
-use harbourline_types::{ActionId, Reason, SignedRequest, Topic};
+use harbourline_types::{ActionId, PublicKey, Reason, SignedRequest, Topic};
 use hashbrown::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,13 +45,19 @@ struct Unopened {
     waiters: Vec<(ActionId, Waiter)>,
 }
 
+struct Subscriber {
+    sender: mpsc::Sender<Arc<Proven>>,
+    /// The key that it reads with.
+    key: Option<PublicKey>,
+}
+
 pub struct Hub {
     pub driver: Driver,
     pub tries: Tries,
     actions: HashMap<ActionId, Awaited>,
     seals: HashMap<Ticket, Unopened>,
     replies: HashMap<Ticket, oneshot::Sender<ReplyResult>>,
-    feeds: HashMap<Topic, Vec<mpsc::Sender<Arc<Proven>>>>,
+    feeds: HashMap<Topic, Vec<Subscriber>>,
     late_fills: broadcast::Sender<LateFill>,
 }
 
@@ -164,10 +170,15 @@ impl Hub {
         receiver
     }
 
-    pub fn subscribe(&mut self, topic: Topic, backlog: usize) -> mpsc::Receiver<Arc<Proven>> {
+    pub fn subscribe(
+        &mut self,
+        topic: Topic,
+        key: Option<PublicKey>,
+        backlog: usize,
+    ) -> mpsc::Receiver<Arc<Proven>> {
         let (sender, receiver) = mpsc::channel(backlog);
         self.driver.core().subscribe(topic);
-        self.feeds.entry(topic).or_default().push(sender);
+        self.feeds.entry(topic).or_default().push(Subscriber { sender, key });
         receiver
     }
 
@@ -201,8 +212,11 @@ impl Hub {
                 drop(self.late_fills.send(LateFill { order: id, fill }))
             }
             Event::Feed { topic, records } => {
-                for subscriber in self.feeds.get(&topic).into_iter().flatten() {
-                    drop(subscriber.try_send(records.clone()));
+                let (core, time) = (self.driver.core(), records.header().time);
+                for Subscriber { sender, key } in self.feeds.get(&topic).into_iter().flatten() {
+                    if !key.is_some_and(|key| core.has_expired(&topic, &key, time)) {
+                        drop(sender.try_send(records.clone()));
+                    }
                 }
             }
         }
@@ -221,7 +235,9 @@ impl Hub {
             .extract_if(|_, waiter| waiter.is_closed())
             .for_each(|(ticket, _)| core.forget(ticket));
         self.feeds.retain(|topic, subscribers| {
-            subscribers.extract_if(.., |s| s.is_closed()).for_each(|_| core.unsubscribe(*topic));
+            subscribers
+                .extract_if(.., |s| s.sender.is_closed())
+                .for_each(|_| core.unsubscribe(*topic));
             !subscribers.is_empty()
         });
     }

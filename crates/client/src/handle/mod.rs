@@ -249,7 +249,8 @@ impl Client {
         topic: Topic,
         backlog: usize,
     ) -> Result<mpsc::Receiver<Arc<Proven>>, Error> {
-        self.call(move |hub| hub.subscribe(topic, backlog)).await
+        let key = self.reading_key();
+        self.call(move |hub| hub.subscribe(topic, key, backlog)).await
     }
 
     /// The brokers that are connected, have caught up and answer pings.

@@ -69,6 +69,16 @@ impl Viewers {
         }
     }
 
+    /// Those who follow the account by `key`, each with the time at which that ends.
+    pub fn by_key(
+        &self,
+        account: &(GroupId, Account),
+        key: PublicKey,
+    ) -> impl Iterator<Item = (Asker, Millis)> {
+        let views = self.views.get(account).into_iter().flatten();
+        views.filter(move |view| view.key == Some(key)).map(|view| (view.asker, view.ends))
+    }
+
     pub fn revoked_at(&self, account: &(GroupId, Account)) -> Option<Height> {
         self.revoked.iter().find_map(|revoked| revoked.get(account)).copied()
     }

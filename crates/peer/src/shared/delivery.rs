@@ -9,7 +9,8 @@ use crate::outbox::links::Priority;
 use crate::routing::pairing::serves_from_commits;
 use crate::routing::watches::{Askers, of_read};
 use harbourline_types::{
-    Account, Feed, Header, PeerId, Query, Record, Share, Shares, Topic, Trade,
+    Account, BrokerMessage, Feed, Header, Millis, PeerId, PublicKey, Query, Record, Share, Shares,
+    Topic, Trade,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -57,6 +58,13 @@ impl Found<'_> {
             if filled.terms.trades.iter().any(|trade| trade.offer_is_taker));
         let count = if has_taking_offer { self.shares.count_of(self.index) } else { 0 };
         Share::indices_after(self.index).take(count)
+    }
+}
+
+/// A client may pass one stream on to several keys, as the HTTP API does.
+fn tell_expiry(cx: &mut Context, to: Asker, topic: Topic, (key, ends): (PublicKey, Millis)) {
+    if let Asker::Client(session) = to {
+        cx.outbox.sessions.send(session, BrokerMessage::Expiry { topic, key, ends });
     }
 }
 
@@ -131,7 +139,7 @@ impl Shared {
     /// answers those `waiting`.
     fn following(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         found @ Found { source, record, .. }: Found,
         (from, waiting): (PeerId, &Askers),
     ) -> Askers {
@@ -157,7 +165,7 @@ impl Shared {
     /// read of that account (A3).
     fn viewing(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         found @ Found { source, record, .. }: Found,
         waiting: &Askers,
     ) -> Askers {
@@ -169,19 +177,30 @@ impl Shared {
         };
         let mut askers = Askers::new();
         viewers.note(now, header, record);
+        if let Record::Noted { owner, action, .. } = record
+            && let Some((key, _)) = action.granted_rights()
+        {
+            for (asker, ends) in viewers.by_key(&(group, *owner), key) {
+                tell_expiry(cx, asker, Topic { group, feed: Feed::Account(*owner) }, (key, ends));
+            }
+        }
         if let Some(answer) = record.reading()
             && let Query::Balances(accounts) = answer.query
             && let [account] = &accounts[..]
         {
             // An answer can come late, by another route than a revocation that followed it.
             let is_current = viewers.revoked_at(&(group, *account)).is_none_or(|at| at < height);
-            // Another key than the owner's opens nothing until its expiry is known.
+            // Another key than the owner's is shown nothing until its expiry is known.
             let pass = self.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
-            let is_bounded = pass.is_none_or(|pass| pass.leave.key == *account)
-                || viewers.expiries.of(answer.id, *account).is_some();
-            let opens = |it: &Asker| is_current && is_bounded && waiting.contains(it);
-            for client in subscribers(account).into_iter().filter(opens) {
-                viewers.open(now, answer.id, *account, client);
+            let granted = pass.map(|pass| pass.leave.key).filter(|key| key != account);
+            let known = viewers.expiries.of(answer.id, *account).map(|it| (it.key, it.ends));
+            for client in subscribers(account).into_iter().filter(|it| waiting.contains(it)) {
+                if let Some(expiry) = known.or(granted.map(|key| (key, 0))) {
+                    tell_expiry(cx, client, Topic { group, feed: Feed::Account(*account) }, expiry);
+                }
+                if is_current && (known.is_some() || granted.is_none()) {
+                    viewers.open(now, answer.id, *account, client);
+                }
             }
         } else if viewers.are_any(now) {
             record.for_each_account(|account| {
