@@ -386,7 +386,8 @@ fn a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote() {
         admin::inject(&data, Fault::Lie(None)).unwrap();
         let rests = bid["result"]["status"] == "resting";
         if rests {
-            act(2, json!({ "type": "cancel", "order": bid["id"] }), "");
+            let cancel = act(2, json!({ "type": "cancel", "order": bid["id"] }), "");
+            println!("With peer {liar} lying, {bid} rested, and its cancel gave {cancel}");
         }
         rests
     };
