@@ -206,13 +206,16 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 239 [Counts that nobody can thin](239-counts-that-nobody-can-thin.md)
 - 240 [No claim passes an older order of its side](240-one-line-for-each-market.md)
 - 241 [An offer that claims is not passed](241-offers-that-claim.md)
+- 242 [What was left of priority](242-limits-of-priority.md)
 - 245 [Hold an offer's end, not the action](245-hold-the-end-not-the-action.md)
 - 246 [A replacement is placed once its old offer's fills have ended](246-a-replacement-counts-what-traded.md)
 - 247 [An offer that gives way to its owner stays open to others](247-an-offer-that-gives-way.md)
 - 248 [A taker that waits for an end keeps its place](248-a-place-for-a-taker-that-waits.md)
+- 249 [Ask before calling an offer cancelled](249-ask-before-calling-an-offer-cancelled.md)
 - 250 [No guessed signatures, and one set of rules in the replica](250-no-guessed-signatures.md)
 - 251 [A lease on the roster](251-a-lease-on-the-roster.md)
 - 252 [Every header is kept for good](252-the-chronicle.md)
+- 253 [A lease for ledgers](253-a-lease-for-ledgers.md)
 - 255 [Rights for keys](255-rights-for-keys.md)
 - 256 [A pass for one call, and passes that can be withdrawn](256-a-pass-for-one-call.md)
 - 257 [Dust and its payers](257-dust-and-its-payers.md)
