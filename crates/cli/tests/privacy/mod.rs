@@ -269,8 +269,8 @@ fn an_expired_key_gets_nothing_of_a_stream_that_the_owner_follows_at_the_same_br
     streams.iter_mut().for_each(|it| assert_eq!(it.next().unwrap()["type"], "update"));
 
     network.ok(&format!("key grant {key} --expires-in 2s --key seller"));
-    let read = format!("balances --asset BTC --key stranger --account {seller}");
-    eventually("the key to expire", || network.run(&read).err());
+    // The payment must come before the stream's own next read, which is refused anyway.
+    std::thread::sleep(Duration::from_millis(2_200));
     network.ok(&pay);
     let [owners, keys] = streams.map(|mut stream| {
         stream.find(|it| it["type"] != "update" || names(it, "transferred")).unwrap()
