@@ -17,6 +17,8 @@ The question has no number, because an answer in stream order would wait behind 
 A repeated question, and its answer, therefore go by all four.
 
 Dropping a stream would strand the fills under way with that group, on the small side, where no panel is in reach. So the group counts as out of reach for the lease's last 30 s.
+That was not enough, because two groups' leases can end minutes apart (`bugs/lease-strands-a-fill`). The one whose lease is ending now warns the other with each repeat.
+A numbered notice would go only once, but needs a second to take it back. A warning lapses by itself after 2 s. Its price is that an idle group near or past its lease's end commits every 0.4 s.
 
 I first set no timer, so that a quiet network would stay silent. A taker that came after 13 quiet minutes then waited 174 ms for 54, in simulated time. With the timer it waits no longer.
 

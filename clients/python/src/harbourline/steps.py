@@ -406,6 +406,7 @@ class Place:
 class Pins:
     asked: int
     is_repeat: bool
+    is_warning: bool
     lineages: tuple[tuple[U16, U32, Digest], ...] | None
 
 

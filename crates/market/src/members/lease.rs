@@ -18,6 +18,8 @@ const ANSWERS_WITHIN: Millis = 2_000;
 /// The least time between two questions to a group, with a lease left and with none.
 const REPEAT_AFTER: Millis = 10_000;
 const HURRY_AFTER: Millis = 400;
+/// For how long a warning counts. It is repeated with each question.
+const WARNED_FOR: Millis = 2_000;
 /// At first it asks this many more groups than it needs.
 const SPARES: usize = 2;
 
@@ -29,10 +31,12 @@ pub struct Lease {
     asked: Millis,
     asked_before: Millis,
     said_at: Millis,
-    /// When the next question is due, or the first copy of this one.
+    /// When the next question is due, or the next copy of this one.
     due: Option<Millis>,
     /// Each group that has answered it, with those of which it has pinned something else or more.
     answers: BTreeMap<GroupId, Vec<GroupId>>,
+    /// Each group whose own lease on this one is ending, and until when its warning counts.
+    warned: BTreeMap<GroupId, Millis>,
 }
 
 /// The answers that confirm a group's pins. With up to three groups, no handover needs fewer pins than all.
@@ -75,23 +79,35 @@ impl Lease {
             true => REPEAT_AFTER.min(genesis.roster_renewal() / 4),
             false => HURRY_AFTER,
         };
-        if now >= self.said_at.saturating_add(rest) && open.clone().next().is_some() {
-            self.said_at = now;
-            let silent = others.filter(|it| self.answers.get(it).is_none_or(|odd| !odd.is_empty()));
-            silent.for_each(|to| engine.send_pins(to, self.question(true), out));
-        }
-        let may_repeat = self.said_at == self.asked && open.clone().next().is_some();
-        let wait = if may_repeat { rest } else { genesis.roster_renewal() };
-        self.due = Some(self.asked.saturating_add(wait));
         let is_overdue = |group: &GroupId| {
             self.confirmed[group.index()] < self.asked_before
                 || now >= self.asked.saturating_add(ANSWERS_WITHIN)
         };
-        engine.doubt(ending.into_iter().filter(is_overdue).collect());
+        let mut doubted: Vec<_> = ending.into_iter().filter(is_overdue).collect();
+        let is_open = open.clone().next().is_some();
+        if now >= self.said_at.saturating_add(rest) && is_open {
+            self.said_at = now;
+            let silent = others.filter(|it| self.answers.get(it).is_none_or(|odd| !odd.is_empty()));
+            silent.for_each(|to| engine.send_pins(to, self.question(true), out));
+            self.warn(&doubted, engine, out);
+        }
+        let renewal = self.asked.saturating_add(genesis.roster_renewal());
+        let repeat = self.said_at.saturating_add(rest);
+        self.due = Some(if is_open { repeat.min(renewal) } else { renewal });
+        self.warned.retain(|_, until| now < *until);
+        doubted.extend(self.warned.keys());
+        engine.doubt(doubted);
+    }
+
+    /// A group in reach may have a later lease, and would open fills that this one could not hear of.
+    fn warn(&self, doubted: &[GroupId], engine: &mut Engine, out: &mut Output) {
+        for to in doubted.iter().filter(|it| self.answers.contains_key(it)) {
+            engine.send_pins(*to, Pins { is_warning: true, ..self.question(true) }, out);
+        }
     }
 
     fn question(&self, is_repeat: bool) -> Pins {
-        Pins { asked: self.asked, is_repeat, lineages: None }
+        Pins { asked: self.asked, is_repeat, is_warning: false, lineages: None }
     }
 
     /// Answers a question in `extract`, or counts an answer. Its signers must be present by the pins.
@@ -106,6 +122,9 @@ impl Lease {
         let (mut question, mut answer) = (None, None);
         for pins in pins_in(extract, me).filter(|_| from != me && needed(genesis) > 0) {
             match pins.lineages {
+                None if pins.is_warning => {
+                    self.warned.insert(from, out.time().saturating_add(WARNED_FOR));
+                }
                 None => question = Some(pins),
                 Some(lineages) if pins.asked == self.asked => answer = Some(lineages),
                 Some(_) => {}

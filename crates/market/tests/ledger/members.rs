@@ -299,7 +299,12 @@ fn long_cut_off() -> (Ledger, Millis) {
 
 fn answer(ledger: &mut Ledger, (by, asked): (u16, Millis), pinned: &[Handover]) {
     let lineage = group_of(pinned).map(|it| (it, pinned.len() as u32, lineage_digest(pinned)));
-    let pins = Pins { asked, is_repeat: false, lineages: Some(Vec::from_iter(lineage)) };
+    let pins = Pins {
+        asked,
+        is_repeat: false,
+        is_warning: false,
+        lineages: Some(Vec::from_iter(lineage)),
+    };
     let sent = Envelope { to: OURS, sequence: 0, ack: 0, message: Message::Pins(pins.into()) };
     let place = (GroupId(by), 1, 1);
     let commit =

@@ -85,6 +85,42 @@ fn on_the_small_side_fills_stop_opening_before_a_ledgers_lease_ends_and_go_on_af
     assert_eq!(run(&mut net, 0, Action::Cancel { order: offers[1] }).refusal(), None);
 
     net.silent.clear();
-    run(&mut net, 1, buy());
     assert_eq!(run(&mut net, 1, buy()).fills.len(), 1);
+}
+
+#[test]
+fn an_idle_group_that_was_cut_off_past_its_lease_fills_its_first_order_after_the_healing() {
+    let mut net = Net::new(5, &[PeerId(0)], &Tuning::default());
+    rest(&mut net, 0, Side::Sell, 10, 1_000);
+    net.run(1_000);
+    net.tap = Box::new(|wire, frame| match wire {
+        harbourline_fuzz::Wire::Peers { from, to } if (from.0 < 8) != (to.0 < 8) => Vec::new(),
+        _ => vec![frame],
+    });
+    net.run(net.genesis.roster_lease() + 20_000);
+    net.tap = Box::new(|_, frame| vec![frame]);
+    net.run(5_000);
+    let (roster, now) = (net.client.roster().clone(), net.now().wall);
+    net.client.recall(&roster, Some(now));
+    let buy = order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
+    assert_eq!(act(&mut net, 1, buy).0.fills.len(), 1);
+}
+
+/// The taker's group is away when it should renew, so its lease ends 100 s after the maker's.
+#[test]
+fn no_fill_opens_toward_a_group_whose_lease_on_the_home_has_ended() {
+    let mut net = Net::new(5, &[PeerId(0)], &Tuning::default());
+    rest(&mut net, 0, Side::Sell, 10, 1_000);
+    let renewal = net.genesis.roster_renewal();
+    net.silent.extend((4..8).map(PeerId));
+    net.run(renewal + 100_000);
+    net.silent.clear();
+    net.run(10_000);
+    net.silent.extend((8..20).map(PeerId));
+    net.run(4 * renewal + 10_000 - net.elapsed);
+    let (roster, now) = (net.client.roster().clone(), net.now().wall);
+    net.client.recall(&roster, Some(now));
+    let buy = order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
+    let refusal = act(&mut net, 1, buy).0.refusal();
+    assert_eq!(refusal, Some(harbourline_types::Reason::GroupUnreachable));
 }
