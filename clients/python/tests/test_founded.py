@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import json
+import os
 import shutil
 import socket
 import subprocess
@@ -43,11 +44,11 @@ class Founded(Dev):
     def __init__(self, folder: Path, spec: str = SPEC) -> None:
         self.members = [folder / f"{symbol}-{n}" for symbol in ASSETS for n in range(4)]
         self._running: dict[Path, subprocess.Popen[bytes]] = {}
+        # An address of its own, or another test's connection could take a port before its peer.
+        host = "127.{}.{}.200".format(*os.getpid().to_bytes(4)[2:])
         with ExitStack() as held:
-            sockets = [
-                held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(24)
-            ]
-            ports = [f"127.0.0.1:{each.getsockname()[1]}" for each in sockets]
+            sockets = [held.enter_context(socket.create_server((host, 0))) for _ in range(24)]
+            ports = [f"{host}:{each.getsockname()[1]}" for each in sockets]
         (folder / "setup").mkdir()
         bank = json.loads(run("key", "new", "--json", "--key", folder / "setup/carol.key"))
         rows = "".join(f"{bank['account']},{symbol},100000000\n" for symbol in ASSETS)

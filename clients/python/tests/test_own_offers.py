@@ -36,6 +36,15 @@ def key_file(client: hl.Client, path: Path) -> Path:
     return path
 
 
+def seat_of_broker(dev: Founded) -> str:
+    """A pass names its broker's seat, and seats do not follow the members' names."""
+    (listed,) = (
+        it for it in json.loads(dev.genesis.read_text())["assets"] if it["symbol"] == "EUR"
+    )
+    firms = [member["firm"] for member in listed["members"]]
+    return f"EUR/{firms.index(dev.members[5].name)}"
+
+
 async def by_http(dev: Founded, maker: hl.Client, headers: dict[str, str]) -> Any:
     place = maker._place(hl.OrderRequest(MARKET, "buy", 1, 1000, time_in_force="IOC"))
     signed = await maker.sign(maker._payer(place.limit), [place])
@@ -56,7 +65,7 @@ async def buy_own(way: str, dev: Founded, maker: hl.Client, key: Path) -> list[l
     if way == "command":
         told = json.loads(await command("buy", MARKET, 1, 1000, "--tif", "ioc", "--json", *signed))
     elif way == "http":
-        shown = (await command("pass", "EUR/1", "--for", "1h", *signed)).strip()
+        shown = (await command("pass", seat_of_broker(dev), "--for", "1h", *signed)).strip()
         told = await by_http(dev, maker, {"Authorization": f"Harbourline {shown}"})
     else:
         told = await by_http(dev, maker, {})

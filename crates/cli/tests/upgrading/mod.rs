@@ -91,7 +91,7 @@ fn as_soon_as(what: &str, holds: impl Fn() -> bool) {
 
 fn upgrade_through_power_cuts(mut rig: Rig) {
     let load = Load::start(&rig);
-    let [btc, eur, gold, witness] = rig::ASSETS.map(members);
+    let [btc, mut eur, gold, witness] = rig::ASSETS.map(members);
     let cut = |rig: &mut Rig, names: &[String]| {
         rig.kill(names);
         names.iter().for_each(|name| rig.start_old(name));
@@ -108,9 +108,14 @@ fn upgrade_through_power_cuts(mut rig: Rig) {
     cut(&mut rig, &btc);
 
     // Only one member of EUR had its signatures on disk, and another stays down.
-    as_soon_as("EUR to sign", || eur.iter().all(|it| rig.file(it, "signed").exists()));
+    // Three may leave without the fourth (V3), which is then the one that stays down.
+    let has_signed = |rig: &Rig, name: &str| rig.file(name, "signed").exists();
+    as_soon_as("EUR to sign", || eur.iter().filter(|it| has_signed(&rig, it)).count() >= 3);
     rig.kill(&eur);
-    eur[1..].iter().for_each(|name| fs::remove_file(rig.file(name, "signed")).unwrap());
+    eur.sort_by_key(|name| !has_signed(&rig, name));
+    for name in eur[1..].iter().filter(|name| has_signed(&rig, name)) {
+        fs::remove_file(rig.file(name, "signed")).unwrap();
+    }
     eur[..3].iter().for_each(|name| rig.start_old(name));
     as_soon_as("GOLD to sign", || gold.iter().any(|it| rig.file(it, "signed").exists()));
     cut(&mut rig, &gold);
