@@ -193,6 +193,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 
 - 216 [One program, one set of rules](216-one-set-of-rules.md)
 - 217 [Dependencies: pins, features and one TLS provider](217-dependencies.md)
+- 218 [Test suites side by side](218-suites-side-by-side.md)
+- 219 [What the right answers cost](219-what-the-right-answers-cost.md)
 - 220 [Rows between programs](220-rows-between-programs.md)
 - 221 [Fills that cross an upgrade](221-fills-that-cross-an-upgrade.md)
 - 230 [Citations in place of signers' clocks](230-citations-in-place-of-clocks.md)
