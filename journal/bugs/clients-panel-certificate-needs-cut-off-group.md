@@ -12,7 +12,7 @@ and fetch only what those lack. The HTTP API does so through the client, and Pyt
 
 **Cost.** Each open fill holds one more extract, and each such Decided is larger by that.
 The simulator's count of allocations for an action is now 6% above its last recorded figure on a quiet network and 11% on a busy one, so that figure in `crates/sim/tests/costs.rs` was raised. This fix's share of it was not measured alone.
-In three alternating pairs against `dd38be1`, a taker's p50 and p99 at `ee82e49b` were 61 and 104 ms in one room (47 and 84), and 697 and 998 between sites (519 and 598). That is about [what they were before](../../docs/performance.md#format-4-against-format-3). The runs took 7% more processor time than `dd38be1`'s.
+In three alternating pairs against `dd38be1`, a taker's p50 and p99 at `ee82e49b` were 61 and 104 ms in one room (47 and 84), and 697 and 998 between sites (519 and 598). That is about [what they were before](../219-what-the-right-answers-cost.md#format-4-against-format-3-as-the-manual-had-it). The runs took 7% more processor time than `dd38be1`'s.
 
 **Test.** `a_certificate_by_the_panel_needs_no_record_from_the_group_that_is_cut_off` in `crates/peer/tests/peers/panel.rs`. The three HTTP calls were tried by hand on real peers, with the home paused.
 

@@ -11,3 +11,5 @@ for as long as the other groups are away. Before T8 the two needed no panel (F9)
 After a partition, such a pair may trade up to 2 s later.
 
 **Test.** `peer` `no_fill_opens_toward_a_group_whose_lease_on_the_home_has_ended`.
+
+**Still open, by reading only, with no test.** A group that restarts with no lease on the small side opens fills for its first 2 s. Those stay in doubt until it reaches half of the groups.
