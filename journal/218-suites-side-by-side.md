@@ -16,7 +16,7 @@ The simulator's long loops of seeds use eight threads, and the soak's two cases 
 
 - Python's founded network picked free ports on 127.0.0.1 and let them go. Another test's outgoing connection could then take one, and the network never started. It now has a loopback address of its own.
 - A test of upgrades waited for all four members to hold the signed export. On a busy machine three left without the fourth, as V3 allows. It now waits for three, and the fourth is the one that stays down.
-- `a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote` saw a sealed bid rest, once, at a load of about 58. In 198 more runs on starved cores none rested, and one failed with no such bid. **It is not traced.** The test takes any bid that rests for
-  jumped, and one also rests if the ask's price has yet to arrive, or if the liar's late order from the round before has taken the ask. It now prints the bid and its cancel.
+- `a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote` failed twice beside other work, and 198 runs on starved cores did not show it. It took any bid that rests for jumped. The second failure's bid had not claimed,
+  since the ask's price had yet to arrive, and had ended 51 ms later, before its cancel. The test now counts a bid as jumped if it is still open after a second.
 - `a_pruned_log_stops_growing_and_reused_files_hide_their_past` failed in two runs of four beside the other lanes. By reading, a log moves to its next file only once another thread has prepared that, which a busy disk delays.
   The store's tests now run before the lanes, with the disk to themselves as before. Their limits are unchanged.

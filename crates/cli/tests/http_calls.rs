@@ -377,19 +377,20 @@ fn a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote() {
         let signed = api.sign(trader, json!({ "owner": account(trader), "actions": [action] }));
         api.call(1, &format!("/v1/requests{query}"), Some(&signed))["answers"][0].take()
     };
-    // The liar trades as trader 0. A bid that it has jumped rests.
+    // The liar trades as trader 0. A bid that it has jumped stays unfilled.
     let is_jumped = |liar: usize, query: &str| {
         let data = api.dir.path().join(format!("net/peers/{liar}"));
         act(1, order("sell", "0.01", "60000", json!({})), "");
         admin::inject(&data, Fault::Lie(Some(Lie::Jump))).unwrap();
         let bid = act(2, order("buy", "0.01", "60000", json!({})), query);
         admin::inject(&data, Fault::Lie(None)).unwrap();
-        let rests = bid["result"]["status"] == "resting";
-        if rests {
-            let cancel = act(2, json!({ "type": "cancel", "order": bid["id"] }), "");
-            println!("With peer {liar} lying, {bid} rested, and its cancel gave {cancel}");
+        if bid["result"]["status"] != "resting" {
+            return false;
         }
-        rests
+        // It also rests if the ask's price has yet to reach its group, but a match then fills it.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let cancel = act(2, json!({ "type": "cancel", "order": bid["id"] }), "");
+        cancel["result"]["status"] != "nothing_to_cancel"
     };
     let on_a_route = [4, 5, 6].repeat(2);
     assert!(!on_a_route.iter().any(|liar| is_jumped(*liar, "")), "an order was jumped");
