@@ -1,4 +1,4 @@
-//! Nothing ends an offer ahead of an order that was placed first (J7).
+//! No request ends an offer ahead of an order that was placed first (J7).
 //!
 //! What takes an offer back is checked at once, and from then on cannot fail or be withdrawn. The
 //! offer is *ending*, and can still be claimed. It closes once the `clock` has passed the end's

@@ -65,6 +65,24 @@ fn known_issue_a_switch_that_is_not_renewed_passes_an_earlier_order() {
     assert_eq!(before_a_lapse(2), Ok(1), "the lapse passed it");
 }
 
+/// No ledger can keep both of these and also serve the order above.
+#[test]
+fn a_switch_keeps_its_time_to_the_last_moment_either_way() {
+    let switch = Action::CancelAllAfter { after_ms: Some(2 * DELAY) };
+    for is_renewed in [false, true] {
+        let mut s = Script::delaying((2, 2), DELAY);
+        let offer = s.rest(0, sell(100, 1));
+        s.act(0, BASE, switch.clone());
+        s.run_for(2 * DELAY - 5);
+        assert_eq!(s.closed(offer), None);
+        if is_renewed {
+            s.act(0, BASE, switch.clone());
+        }
+        s.run_for(10);
+        assert_eq!(s.closed(offer).is_none(), is_renewed);
+    }
+}
+
 /// Whether a sweep that waits for the funds of a cancel fills, though a later ioc wants its bid.
 fn fills_behind_a_cancel(legs: usize) -> bool {
     let mut s = Script::delaying((3, 3), DELAY);
