@@ -8,6 +8,6 @@
 
 **Fix.** Before it says no, it reads the action's answer, and follows a `Duplicate` of the same action. If the group has forgotten the retry or never had it, a client that still waits for its outcome asks who holds the client id.
 
-**What is left.** Another client, or the same program after a restart, cannot tie a forgotten retry to its client id. It must use `fetch_order_by_client_id`.
+**What is left.** Another client, or the same program after a restart, cannot tie a forgotten retry to its client id. It [gets `OrderForgotten`](python-forgotten-retry-not-found.md), and must use `fetch_order_by_client_id`.
 
 **Test.** Python `test_last_resorts.py`.

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from ccxt import ExchangeError
 from conftest import Dev, NewTrader, ccxt_config
 
 import harbourline as hl
@@ -63,6 +64,26 @@ async def test_a_retry_with_no_outcome_finds_the_first_try_once_its_group_has_fo
         await client.submit(again)
     monkeypatch.setattr(client, "fetch_fate", forgotten)
     assert (await client.fetch_order(retry)).id == first
+
+
+async def test_a_forgotten_retry_of_another_program_is_not_called_not_found(
+    trader: NewTrader, dev: Dev
+) -> None:
+    client = await trader()
+    (first, signed), (retry, again) = await named_try(client), await named_try(client)
+    await client.submit(signed)
+    await client.submit(again)
+    async with asyncio.timeout(120):
+        while not isinstance(await client.fetch_fate(retry), r.Forgotten):  # noqa: ASYNC110
+            await asyncio.sleep(0.2)
+    async with hl.Client(client.network, dev.urls, client._sender._key) as restarted:
+        with pytest.raises(hl.OrderForgotten):
+            await restarted.fetch_order(retry)
+        assert (await restarted.fetch_order_by_client_id("once")).id == first
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, client)) as exchange:
+        with pytest.raises(ExchangeError) as unknown:
+            await exchange.fetch_order(retry, "BTC/EUR")
+    assert unknown.type is ExchangeError
 
 
 async def test_an_arming_in_a_batch_follows_another_programs(trader: NewTrader, dev: Dev) -> None:

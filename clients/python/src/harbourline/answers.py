@@ -80,7 +80,10 @@ def is_protective(request: wire.Request) -> bool:
 def forgotten(id: Id, action: Action) -> errors.Forgotten:
     """What it means that the owner's history has no answer to an action."""
     if isinstance(action, wire.Place | wire.Take | wire.Sweep | wire.Transfer | wire.Cancel):
-        return errors.Forgotten(f"{id} is over, and placed, filled and moved nothing")
+        return errors.Forgotten(
+            f"{id} is over, and placed, filled and moved nothing; "
+            "an earlier try under the same client id may have"
+        )
     return errors.Forgotten(f"{id} is over, and may have run; it is safe to send again")
 
 

@@ -21,6 +21,7 @@ from .errors import (
     MayHaveRun,
     NeverRan,
     NotKept,
+    OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
     Refused,
@@ -253,7 +254,8 @@ class Client(Reader):
         halves = {it.payer(side): (it, side) for it in markets for side in wire.Side}
 
         async def held_in(market: Market, side: wire.Side) -> list[Order]:
-            with suppress(OrderNotFound):
+            # The holder of a client id is no retry, so with no receipt it is no order.
+            with suppress(OrderNotFound, OrderForgotten):
                 # The first question lets this client's own tries end, before the second bars any.
                 holder = await self._holder(client_id, market, side)
                 if holder := holder or await self._holder(client_id, market, side, bars=True):

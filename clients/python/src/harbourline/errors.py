@@ -63,6 +63,13 @@ class OrderNotFound(HarbourlineError):
     """The group certified that a cancel found nothing open. The order may have filled."""
 
 
+class OrderForgotten(HarbourlineError):
+    """No order has that id, and the group no longer knows whether it was the id of a retry.
+
+    If it was sent under a client id, the first try may have run: ask `fetch_order_by_client_id`.
+    """
+
+
 class NeverRan(HarbourlineError):
     """The group certified that the action's time passed unused. It is safe to sign a new one."""
 
@@ -71,6 +78,7 @@ class Forgotten(HarbourlineError):
     """Too old for the ledger. The account's history shows that it placed and moved nothing.
 
     A cancel-all, a switch or a change of keys leaves no answer there, and so may have run.
+    So may an earlier try under its client id: keep that id when signing anew.
     """
 
 

@@ -16,7 +16,15 @@ from .brokers import FIRST_PAUSE, Brokers
 from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
-from .errors import BadRequest, Forged, HistoryAway, HistoryEnds, OrderNotFound, Unavailable
+from .errors import (
+    BadRequest,
+    Forged,
+    HistoryAway,
+    HistoryEnds,
+    OrderForgotten,
+    OrderNotFound,
+    Unavailable,
+)
 from .grants import Grant, grant_view
 from .kept import back_to
 from .keys import Key, parse_key
@@ -157,7 +165,8 @@ class Reader:
 
         For a sweep it is the leg in `symbol`, or else the first that its home paid for.
         It waits for an order that may yet be placed, so `OrderNotFound` is final.
-        The id of a retry under a client id gives the order of its first try, if that is known.
+        The id of a retry under a client id gives the order of its first try. Once nobody can
+        tell whether an id with no order was a retry's, it raises `OrderForgotten`.
         """
         order, began = self._action_id(id), Instant.now()
         market = None if symbol is None else self.network.market(symbol)
@@ -177,6 +186,8 @@ class Reader:
 
     async def _first_try(self, id: Id, fate: r.Fate) -> str | None:
         """The action that ran in place of `id`, which has placed nothing itself (O9)."""
+        if isinstance(fate, r.Forgotten):
+            raise OrderForgotten(f"{id} is no order, but if it had a client id, ask by that")
         if not isinstance(fate, r.Answered) or fate.open or fate.filled:
             return None
         at = fate.answer

@@ -63,7 +63,7 @@ pub enum Error {
     #[error("{id} was not admitted in time, and now never can be{}", hinted(.hint))]
     NeverRan { id: ActionId, proof: Arc<Proven>, hint: Option<Reason> },
     #[error(
-        "{0} is too old for its group to know; it placed, filled and moved nothing, but a cancel-all, a switch or a change of keys may have run"
+        "{0} is too old for its group to know; it placed, filled and moved nothing, but a cancel-all, a switch, a change of keys or an earlier try under its client id may have run"
     )]
     Forgotten(ActionId),
     /// Not a failure. Only a handle from [`Client::ending_at_overload`] gives this.

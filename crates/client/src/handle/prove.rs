@@ -161,8 +161,8 @@ impl Client {
         }
         let fate = self.fate_alone(question.order).await?;
         match fate.value {
-            Fate::NotYet | Fate::Never => return Err(ProofError::NoOrder.into()),
-            Fate::Pending { .. } => return Err(Error::Unresolved(question.order)),
+            Fate::Never => return Err(ProofError::NoOrder.into()),
+            Fate::NotYet | Fate::Pending { .. } => return Err(Error::Unresolved(question.order)),
             Fate::Answered { .. } | Fate::Forgotten => {}
         }
         let mut inquiry = Inquiry::new(self, is_public);

@@ -17,6 +17,7 @@ from ..errors import (
     HarbourlineError,
     HistoryAway,
     MayHaveRun,
+    OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
     Refused,
@@ -252,7 +253,7 @@ class Calls(Connection):
                     if first.status != "open":
                         return first
                     await asyncio.sleep(_BETWEEN_LOOKS)
-        except OrderNotFound:
+        except (OrderNotFound, OrderForgotten):
             return used
         except (HarbourlineError, TimeoutError):
             return used if isinstance(used, AlreadyRan) else MayHaveRun(used.first)

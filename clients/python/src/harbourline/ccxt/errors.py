@@ -37,6 +37,7 @@ _KINDS = {
     errors.MayHaveRun: ccxt.RequestTimeout,
     errors.BadRequest: ccxt.BadRequest,
     errors.OrderNotFound: ccxt.OrderNotFound,
+    errors.OrderForgotten: ccxt.ExchangeError,
     errors.DuplicateId: ccxt.DuplicateOrderId,
     errors.Private: ccxt.PermissionDenied,
     errors.NotKept: ccxt.ExchangeError,
