@@ -2,6 +2,7 @@
 
 mod replaying;
 
+use harbourline_types::{Genesis, MarketId, genesis::fitting_cancel_delay};
 use replaying::{EXAMPLE, Run, assert_succeeded, harbourline};
 use serde_json::json;
 
@@ -15,6 +16,20 @@ fn the_example_gives_its_stated_balances_and_a_history_that_passes_the_audit() {
         ["/peers", "/machines", "/actions", "/fills", "/ops/offer/filled", "/ops/cancel/sent"];
     assert_eq!(counts.map(|pointer| run.count(pointer)), [8, 1, 3, 1, 1, 1]);
     assert_succeeded(&harbourline().arg("audit").arg(run.path("dir")).output().unwrap());
+}
+
+#[test]
+fn as_founded_and_with_client_ids_the_example_gives_the_same_balances() {
+    let run = Run::new();
+    let replay = run.start(EXAMPLE, &["--as-founded", "--client-ids"]);
+    assert_succeeded(&replay.wait_with_output().unwrap());
+    run.assert_clean();
+    assert_eq!(run.json("balances")["1"], json!({"BTC": 400000, "EUR": 9976000}));
+    assert_eq!(run.count("/ops/cancel/refused"), 0);
+    let genesis = std::fs::read_to_string(run.path("dir/genesis.json")).unwrap();
+    let genesis = Genesis::from_json(&genesis).unwrap();
+    assert!(genesis.guards_accounts());
+    assert_eq!(genesis.cancel_delay(MarketId(0)), fitting_cancel_delay(0));
 }
 
 #[test]

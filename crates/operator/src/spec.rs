@@ -2,7 +2,7 @@
 
 use crate::descriptor::Descriptor;
 use anyhow::{Context, Result, anyhow, ensure};
-use harbourline_types::genesis::MAX_CANCEL_DELAY_MS;
+use harbourline_types::genesis::fitting_cancel_delay;
 use harbourline_types::{
     Account, Asset, Digest, Genesis, GenesisFile, Market, Member, SEATS, Timings, codec,
 };
@@ -52,11 +52,6 @@ struct MarketSpec {
 }
 
 impl Spec {
-    /// Longer than a claim takes from its opening to the offer's group, even if a member holds that up (J7).
-    fn fitting_cancel_delay(&self) -> u64 {
-        (50 + self.round_trip_ms.saturating_mul(4).min(1_000)).min(MAX_CANCEL_DELAY_MS)
-    }
-
     /// The network with no balances yet. Seats go by key, so the descriptors' order is no matter.
     pub fn unfunded(&self, descriptors: &[Descriptor]) -> Result<Genesis> {
         let assets = self.assets.iter().map(|asset| asset.seated(descriptors));
@@ -77,7 +72,7 @@ impl Spec {
         for market in &self.markets {
             let name = || format!("market {}/{}", market.base, market.quote);
             let in_atoms = market.in_atoms(&assets).with_context(name)?;
-            let delay = market.cancel_delay_ms.unwrap_or(self.fitting_cancel_delay());
+            let delay = market.cancel_delay_ms.unwrap_or(fitting_cancel_delay(self.round_trip_ms));
             if delay > 0 {
                 file.cancel_delays.insert(in_atoms.name.clone(), delay);
             }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use harbourline_audit::Witness;
-use harbourline_client::{Answer, Config, Driver, Event, Options, Outcome, Reply, Trader};
+use harbourline_client::{
+    Access, Answer, Config, Driver, Event, Options, Outcome, Reader, Reply, Trader,
+};
 use harbourline_types::{Action, Genesis, GroupId, PeerId, Query, Reading};
 use tokio::runtime::{Builder, Runtime};
 
@@ -23,6 +25,8 @@ pub struct Visitor {
     runtime: Runtime,
     /// The longest that it waits for the next answer.
     patience: Duration,
+    /// Who asks, where accounts are private.
+    pub reader: Option<Trader>,
     /// The headers under which it got its readings.
     pub witnesses: BTreeSet<Witness>,
 }
@@ -35,17 +39,19 @@ impl Visitor {
         patience: Duration,
     ) -> anyhow::Result<Visitor> {
         let (runtime, driver) = client(genesis, brokers.iter().copied().take(4).collect())?;
-        Ok(Visitor { driver, runtime, patience, witnesses: BTreeSet::new() })
+        Ok(Visitor { driver, runtime, patience, reader: None, witnesses: BTreeSet::new() })
     }
 
     /// Gets a certified reading for each query, in order.
     pub fn read(&mut self, queries: Vec<(GroupId, Query)>) -> anyhow::Result<Vec<Reading>> {
         let mut readings = vec![None; queries.len()];
+        let access = Access { reader: self.reader.clone().map(Reader::Key), ..Access::default() };
         let (mut unsent, mut awaited) = ((0..).zip(queries), 0);
         loop {
             for (tag, (group, query)) in unsent.by_ref().take(READS_AT_ONCE - awaited) {
                 let (now, options) = (self.driver.now(), Options { tag, ..Options::default() });
-                self.driver.core().read(now, group, query, options)?;
+                let ticket = self.driver.core().read(now, group, query, options)?;
+                self.driver.core().show(ticket, &access);
                 awaited += 1;
             }
             if awaited == 0 {

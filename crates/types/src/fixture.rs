@@ -15,6 +15,8 @@ fn key(role: &str, number: u64) -> SecretKey {
 
 /// The name of a test network whose groups have little free room, so that it can be filled (O13).
 pub const CROWDED: &str = "crowded";
+/// Ends the name of a test network whose accounts are private, as a real network's are (A1).
+pub const AS_FOUNDED: &str = "-as-founded";
 
 /// The key of a test network's peer.
 pub fn peer_key(peer: PeerId) -> SecretKey {

@@ -10,6 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The longest delay for cancels that a market may choose.
 pub const MAX_CANCEL_DELAY_MS: Millis = 1_000;
 
+/// A new market's delay for cancels. It is longer than a claim takes from its opening to the offer's
+/// group, even if a member holds that up (J7).
+pub fn fitting_cancel_delay(round_trip_ms: Millis) -> Millis {
+    (50 + round_trip_ms.saturating_mul(4).min(1_000)).min(MAX_CANCEL_DELAY_MS)
+}
+
 /// What `genesis.json` says. Its hash is the network's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -69,8 +69,9 @@ class Brokers:
         self._vouching = Vouching(network, self._roster, self._true_digest)
 
     def read_as(self, key: Key, account: bytes | None) -> None:
-        """Has `key` sign a pass for each call about an account. A test network needs none."""
-        if not self.network.genesis.test_network:
+        """Has `key` sign a pass for each call about an account. Most test networks need none."""
+        genesis = self.network.genesis
+        if not genesis.test_network or genesis.name.endswith("-as-founded"):
             self._passes = Passes(self.network, self.transport, (key, account), self._hear_groups)
             self.transport.passes = self._passes
 

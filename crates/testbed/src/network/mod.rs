@@ -19,7 +19,7 @@ use anyhow::{Context, bail, ensure};
 use harbourline_node::admin::{self, Delay};
 use harbourline_peer::sampling::Sighting;
 use harbourline_trace::site_of;
-use harbourline_types::PeerId;
+use harbourline_types::{PeerId, PublicKey};
 
 pub use founding::{
     FIX_FILE, GENESIS_FILE, URLS_FILE, clear_folder, found, opening, publish, publish_urls,
@@ -49,6 +49,8 @@ pub struct Settings {
     /// A `harbourline-node` for all but the `liars` to run, in place of this program.
     pub node_program: Option<PathBuf>,
     pub liars: BTreeSet<PeerId>,
+    /// A key that they all let read every account.
+    pub auditor: Option<PublicKey>,
 }
 
 /// Distance between peers that run side by side.

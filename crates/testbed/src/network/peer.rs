@@ -78,6 +78,7 @@ impl Peer {
         let mut file = Config::new(dir.join(GENESIS_FILE), key, data.clone());
         (file.listen, file.http) = (Some(listeners.link), listeners.http);
         file.tuning = toml::from_str(&settings.tuning)?;
+        file.auditors.extend(settings.auditor);
         file.save(&config)?;
         let delay = settings.sites.map(|sites| Fault::Delay(sites.delay_from(id)));
         let allow_faults = settings.allow_faults || delay.is_some();

@@ -1,5 +1,6 @@
 //! `harbourline replay`: runs a trace on real peers, on one machine or many.
 
+mod as_founded;
 mod auditing;
 mod balances;
 mod causes;
@@ -23,7 +24,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail};
 use harbourline_audit::{self as audit, Scope};
 use harbourline_console::{eprintln, println};
-use harbourline_trace::Source;
+use harbourline_trace::{Setup, Source};
 use harbourline_types::{Opening, PeerId};
 use serde::Serialize;
 
@@ -94,9 +95,30 @@ pub struct Args {
     /// Have each client follow the books of the first N markets, and report how stale they get.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub follow: u16,
+    /// Run as a real network does: accounts are private, and markets delay cancels as new ones do.
+    #[arg(long)]
+    pub as_founded: bool,
+    /// The longest round trip between peers, from which that delay follows. By default it is twice
+    /// --site-delay-ms, or none.
+    #[arg(long, value_name = "MS", requires = "as_founded")]
+    pub round_trip_ms: Option<u16>,
+    /// Give each order and transfer a client id, and the time of its first try.
+    #[arg(long)]
+    pub client_ids: bool,
     /// For experiments: a line of TOML for the `tuning` table of every peer's config.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tuning: Vec<String>,
+}
+
+impl Args {
+    /// The network to found for a trace's.
+    fn founding(&self, traced: &Setup) -> Setup {
+        let between_sites = 2 * u64::from(self.site_delay_ms.unwrap_or(0));
+        match self.as_founded {
+            true => as_founded::setup(traced, self.round_trip_ms.map_or(between_sites, u64::from)),
+            false => traced.clone(),
+        }
+    }
 }
 
 /// Fails unless every action was answered and the audit passed.
@@ -178,7 +200,7 @@ impl<'a> Replay<'a> {
         addresses.sort();
         let (addresses, urls): (Vec<String>, String) =
             addresses.into_iter().map(|(_, at)| at).unzip();
-        let genesis = network::found(dir, &plan.setup, &opening, &addresses, None)?;
+        let genesis = network::found(dir, &args.founding(&plan.setup), &opening, &addresses, None)?;
         let allow_faults = args.allow_faults || !plan.faults.is_empty();
         let (count, peers) = (args.sites.get(), plan.setup.peers());
         let sites = args.site_delay_ms.map(|delay_ms| Sites { count, peers, delay_ms });
@@ -187,6 +209,7 @@ impl<'a> Replay<'a> {
             tuning: args.tuning.join("\n"),
             sites,
             node_program: args.node_program.clone(),
+            auditor: args.as_founded.then(|| as_founded::auditor().account()),
             liars: faults::liars(&plan.faults),
         };
         let mut network = Network::start(dir, own.iter().copied().zip(listeners), &settings)?;
@@ -205,7 +228,13 @@ impl<'a> Replay<'a> {
     fn play(&mut self, start: Start) -> anyhow::Result<(Results, Usage)> {
         let (plan, audit::Network { genesis, opening }) = (self.plan, &self.founded);
         let load = Load {
-            translator: Translator { plan, genesis, opening, start: start.wall },
+            translator: Translator {
+                plan,
+                genesis,
+                opening,
+                start: start.wall,
+                client_ids: self.args.client_ids,
+            },
             genesis,
             start: start.instant,
             batch: self.args.batch_ms.map(|ms| Duration::from_millis(ms.into())),
@@ -233,6 +262,7 @@ impl<'a> Replay<'a> {
         let audit::Network { genesis, opening } = &self.founded;
         if self.hosts.is_first() {
             let mut visitor = Visitor::new(genesis, &self.network.peers(), self.patience())?;
+            visitor.reader = Some(as_founded::auditor());
             let (deadline, mut quiet_polls) = (Instant::now() + self.patience(), 0);
             while quiet_polls < 2 && Instant::now() < deadline {
                 quiet_polls = if visitor.open_fills()? == 0 { quiet_polls + 1 } else { 0 };

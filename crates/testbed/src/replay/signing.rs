@@ -22,6 +22,7 @@ pub struct Translator<'a> {
     pub opening: &'a Opening,
     /// The wall-clock time at which the trace starts.
     pub start: Millis,
+    pub client_ids: bool,
 }
 
 impl Translator<'_> {
@@ -50,11 +51,15 @@ impl Translator<'_> {
         let broker = Some(PeerId(self.plan.setup.broker_of(trader) as u16));
         let admit_by = Some(self.admit_by(line.at_us));
         let quote = self.plan.makers.contains(trader.into());
-        Some((
-            trader,
-            action,
-            Options { broker, group, number, admit_by, quote, ..Options::default() },
-        ))
+        let naming = self.naming(number, line.at_us);
+        Some((trader, action, Options { broker, group, admit_by, quote, ..naming }))
+    }
+
+    /// The choices that the id of the trace's action `number` covers.
+    fn naming(&self, number: Option<u64>, at_us: u64) -> Options {
+        let client_id = number.filter(|_| self.client_ids).map(Into::into);
+        let first_tried = client_id.map(|_| self.start + at_us / 1000);
+        Options { number, client_id, first_tried, ..Options::default() }
     }
 
     /// The client's usual horizon, rounded up so that actions due together can share a signature.
@@ -67,7 +72,8 @@ impl Translator<'_> {
         let group = self.genesis.markets[offer.market as usize].paying_group(side(offer.side));
         let owner = self.opening.accounts[offer.trader as usize];
         let request = Request::new(owner, group, self.admit_by(at_us), Vec::new());
-        request.id_for(id, &Action::Place(self.order(&offer, at_us)), [])
+        let extras: Vec<_> = self.naming(Some(id), at_us).extras().collect();
+        request.id_for(id, &Action::Place(self.order(&offer, at_us)), &extras)
     }
 
     fn order(&self, offer: &Offer, at_us: u64) -> Order {
