@@ -1,11 +1,12 @@
-# The checker saw a claim pass a better offer
+# The checker saw a match pass a better offer
 
-**It is open, and is not traced.** It has no expected failure.
+**It was the checker's fault.** The ledger was right.
 
-**How it shows.** One run of `harbourline-check run --assets 4 --traders 8 --seed 4 --seconds 20 --rate 8 --operators --spread --delay-ms 10`, at `35e76c3`, broke "best offer first" once in 64 checks.
-Every other promise held. The test had deleted its record. That check held in 5 of 5 more runs.
+**How it showed.** `harbourline-check run --assets 4 --traders 8 --seed 4 --seconds 20 --rate 8 --operators --spread --delay-ms 10` broke "best offer first" in 1 run of 8. With `--rate 40` and other seeds, 8 of 16 did.
 
-**What is known.** The claimant's admit-by time was 13 s before that of the offer which it passed, so it was probably an older order in a match.
+**Cause.** In one match, a leg took one lot of an offer. The next leg was its owner's, so the offer gave way (O6), and the legs behind went past it, as they would on an instant exchange.
+A later ioc took another lot before the offer closed, which J7 allows. The checker took that claim as proof that the offer had been free for the match.
 
-**A guess.** An offer that has given way to its owner's order is in no match, though others' claims can still take it (O6). The checker takes a later claim on an offer as proof that it was free, and does not know that rule.
-If that is not the cause, the ledger passed a better offer. The checker is unchanged until a record shows which.
+**Fix.** The checker lets a match, and nothing else, pass an offer whose claims show that it had given way. That explains all 76 flags in the nine saved records. Its tests of forged records still find a passed offer.
+
+**A wrong turn.** The first flag was left untraced since five more runs passed. Five times the rate made it common.

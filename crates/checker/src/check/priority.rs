@@ -6,7 +6,7 @@
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
-use crate::wire::{Action, Claim, FillId, Id, Key, Limit, Order, Record, Ref, Side, Tif};
+use crate::wire::{Action, Claim, FillId, Id, Key, Limit, Order, Reason, Record, Ref, Side, Tif};
 use std::collections::{BTreeMap, HashMap};
 
 /// An offer whose claims are known.
@@ -53,6 +53,12 @@ impl<'a> Rung<'a> {
         })
     }
 
+    /// Whether it had given way to an order of its owner's by then, and so was in no match (O6).
+    fn gave_way_before(&self, claim: Ref) -> bool {
+        let own = Claim::Refused(Reason::SelfTrade);
+        self.results().any(|(at, _, result)| at < claim && result == own)
+    }
+
     /// Whether someone else's claim could have had some of it, all the way to the end of the commit at `height`.
     fn is_free_for(&self, owner: Key, height: u64) -> bool {
         let took = self.act.trades.iter().filter(|paid| paid.trade.offer.order != self.id);
@@ -69,6 +75,12 @@ impl<'a> Rung<'a> {
         }
         false
     }
+}
+
+/// Whether an order claimed in `fill` after it had its answer, which only a match does.
+fn is_match(id: Id, act: &Act, fill: FillId) -> bool {
+    let Some(answer) = act.find(|record| record.answers() == Some(id)) else { return false };
+    act.resting().is_some() && act.trades.iter().any(|it| it.fill == fill && it.at > answer.at)
 }
 
 /// Each half of each book, best first.
@@ -109,6 +121,7 @@ pub fn best_first(view: &View, tally: &mut Tally) {
                 let is_free = |rung: &&Rung| {
                     rung.passive_from.is_some_and(|from| from.height < at.height)
                         && rung.is_free_for(act.request.owner, at.height)
+                        && !(rung.gave_way_before(at) && is_match(id, act, fill))
                 };
                 let passed = book[..place].iter().find(is_free).map(|rung| rung.id);
                 // It counts only if the claim had a choice.

@@ -2,11 +2,18 @@
 
 use super::view::View;
 use super::{Tally, require};
-use crate::log::{Asker, Event, Reply};
-use crate::wire::{Record, Trade};
+use crate::log::{Asker, Call, Event, Reply};
+use crate::wire::{Id, Record, Trade};
 
 fn is_refusal(error: &str) -> bool {
     error.contains("\"private\"") || error.contains("\"bad_pass\"")
+}
+
+/// A post shows no pass. Once its action is forgotten (O1), nothing else may prove that it is the owner's.
+fn is_stale_repeat(id: Id, call: &Call) -> bool {
+    const REMEMBERED_MS: u64 = 20_000;
+    call.back_us / 1000 > id.admit_by + REMEMBERED_MS
+        && matches!(&call.reply, Reply::Unknown(error) if error.contains("\"private\""))
 }
 
 /// No outsider is shown an account, no history has a trade of strangers (A8), and nobody with a right to an answer is refused it.
@@ -41,6 +48,7 @@ pub fn kept(view: &View, tally: &mut Tally) {
                     require!(tally, !refused, "{asker:?} asked for {path} at {sent_us}: {error}");
                 }
             }
+            Event::Posted { id, call, .. } if is_stale_repeat(*id, call) => {}
             Event::Posted { call, .. } | Event::Read { call, .. } => {
                 if let Reply::Unknown(error) = &call.reply {
                     require!(tally, !is_refusal(error), "an owner was refused: {call:?}");
