@@ -11,6 +11,8 @@ pub struct Settings {
     /// When the switch fires.
     pub switch: Option<Millis>,
     switch_set: SwitchSet,
+    /// Where another session set the switch, if the last one has renewed it without having seen that.
+    unseen_setting: Height,
     /// Each session's latest change of each key, in the order in which they ran. One session's are
     /// ordered exactly, so another's must not stand in for them.
     changes: Vec<Change>,
@@ -88,9 +90,12 @@ impl Settings {
     pub fn order_switch(&mut self, seen: Height, new: SwitchSet) -> bool {
         let last = self.switch_set;
         let renews = self.switch.is_some() && new.after_ms == last.after_ms;
-        let holds = new.by.follows(last.by).unwrap_or(seen >= last.height || renews);
+        let in_sequence = new.by.follows(last.by);
+        let to_cite = if in_sequence.is_some() { self.unseen_setting } else { last.height };
+        let holds = in_sequence != Some(false) && (seen >= to_cite || renews);
         if holds {
             self.switch_set = new;
+            self.unseen_setting = if seen < to_cite { to_cite } else { 0 };
         }
         holds
     }

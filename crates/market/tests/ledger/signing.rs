@@ -188,6 +188,20 @@ fn a_revocation_beats_every_grant_that_has_not_seen_it() {
 }
 
 #[test]
+fn a_late_renewal_does_not_let_its_session_undo_an_arming_that_it_has_not_seen() {
+    for undoing in [DISARM, switch(600_000)] {
+        let mut s = Script::new(2, 1);
+        let [first, second, undoing] =
+            [switch(60_000), switch(60_000), undoing].map(|it| sign(&mut s, (1, 0), vec![it]));
+        assert_eq!(act(&mut s, 2, switch(60_000)), Ok(0));
+        assert_eq!((run(&mut s, &first), run(&mut s, &second)), (Ok(0), Ok(0)));
+        assert_eq!(run(&mut s, &undoing), Err(Reason::Superseded));
+        assert_eq!(act(&mut s, 1, DISARM), Ok(0));
+        s.finish();
+    }
+}
+
+#[test]
 fn a_disarming_must_have_seen_the_arming() {
     let mut s = Script::new(2, 1);
     let held = sign(&mut s, (1, 20_000), vec![DISARM]);
