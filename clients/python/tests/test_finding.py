@@ -51,3 +51,15 @@ async def test_each_leg_of_a_sweep_that_failed_is_in_its_own_market(trader: NewT
         found = await taker.fetch_order(refusal.value.id, leg.symbol)
         assert (found.symbol, found.amount, found.filled) == (leg.symbol, leg.amount, 0)
         assert found.status == "canceled"
+
+
+async def test_a_sweep_is_found_by_name_in_a_market_that_its_home_is_no_part_of(
+    trader: NewTrader,
+) -> None:
+    maker, taker = await trader(), await trader()
+    for leg in LEGS:
+        await maker.create_order(leg.symbol, "limit", "buy", leg.amount, leg.price)
+    swept = await taker.sweep(LEGS, client_id="basket")
+    for leg in LEGS:
+        found = await taker.fetch_order_by_client_id("basket", leg.symbol)
+        assert (found.id, found.symbol, found.status) == (swept.id, leg.symbol, "closed")

@@ -250,8 +250,12 @@ class Client(Reader):
         """
         with suppress(OrderNotFound):
             return await self.fetch_open_order(client_id, symbol)
-        markets = self.network.markets if symbol is None else [self.network.market(symbol)]
+        wanted, markets = (
+            None if symbol is None else self.network.market(symbol),
+            self.network.markets,
+        )
         halves = {it.payer(side): (it, side) for it in markets for side in wire.Side}
+        near = {wanted.payer(side) for side in wire.Side} if wanted else set(halves)
 
         async def held_in(market: Market, side: wire.Side) -> list[Order]:
             # The holder of a client id is no retry, so with no receipt it is no order.
@@ -259,11 +263,14 @@ class Client(Reader):
                 # The first question lets this client's own tries end, before the second bars any.
                 holder = await self._holder(client_id, market, side)
                 if holder := holder or await self._holder(client_id, market, side, bars=True):
-                    return [await self.fetch_order(holder, symbol)]
+                    order = await self.fetch_order(holder, symbol)
+                    return [order] if not wanted or order.symbol == wanted.symbol else []
             return []
 
-        found = await _any_found([held_in(*half) for half in halves.values()])
-        found = [it for it in found if symbol is None or it.symbol == markets[0].symbol]
+        found = await _any_found([held_in(*halves[group]) for group in near])
+        # A sweep's client id is held by its home, which need be no part of the market.
+        if not found and (far := halves.keys() - near):
+            found = await _any_found([held_in(*halves[group]) for group in far])
         if len(found) > 1:
             raise BadRequest(f"{len(found)} orders have the client id {client_id!r}")
         if not found:
