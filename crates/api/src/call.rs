@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Query as QueryString, RawPathParams};
 use axum::http::{header, request::Parts};
 use axum::response::{IntoResponse, Response};
-use harbourline_types::{GroupId, Market, MarketId, Pass, Query, Tag, limits::MAX_PAGE};
+use harbourline_types::{GroupId, MarketId, Pair, Pass, Query, Tag, limits::MAX_PAGE};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -148,7 +148,7 @@ impl Call {
         Ok(groups)
     }
 
-    pub fn market(&self) -> Result<(MarketId, &Market)> {
+    pub fn market(&self) -> Result<(MarketId, Pair)> {
         Ok(self.app.genesis.find_market(&self.required::<String>("market")?)?)
     }
 

@@ -240,7 +240,7 @@ impl Draft {
             "request": BASE64_STANDARD.encode(codec::encode(request)),
             "message": BASE64_STANDARD.encode(request.message(genesis.id())),
             "ids": request.identified().map(|(id, _)| text(id)).collect::<Value>(),
-            "asset": genesis.assets[request.group.index()].symbol,
+            "asset": genesis[request.group].symbol,
             "admit_by": request.admit_by,
         })
     }
@@ -261,7 +261,7 @@ impl Draft {
             let action = draft.build(genesis, Some(group))?;
             let admitting = admitting_group(genesis, &action, Some(group))?;
             if admitting != group {
-                let [this, other] = [admitting, group].map(|g| &genesis.assets[g.index()].symbol);
+                let [this, other] = [admitting, group].map(|g| &genesis[g].symbol);
                 let message = format!("an action for {this} cannot be in a request for {other}");
                 return Err(Code::WrongGroup.because(message));
             }

@@ -84,7 +84,7 @@ impl<'a> Reader<'a> {
         };
         let count = std::iter::from_fn(|| copy.next_if(is_false)).count();
         if count > 0 {
-            let symbol = &self.genesis.assets[group.index()].symbol;
+            let symbol = &self.genesis[group].symbol;
             eprintln!(
                 "warning: one copy of {symbol}'s history has {count} commits that are not that group's"
             );

@@ -98,8 +98,7 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
 }
 
 fn print_totals(genesis: &Genesis, group: &GroupReport) {
-    let (asset, Totals { free, escrowed, holders }) =
-        (&genesis.assets[group.group.index()], group.totals);
+    let (asset, Totals { free, escrowed, holders }) = (&genesis[group.group], group.totals);
     let [supply, total, free, escrowed] = [asset.supply.into(), free + escrowed, free, escrowed]
         .map(|atoms| asset.scale().format_wide(atoms));
     println!(

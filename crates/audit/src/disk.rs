@@ -43,7 +43,7 @@ impl Network {
         let mut files = files.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
         let mut opening = Opening::default();
         for group in genesis.groups().filter(|group| scope.covers(*group)) {
-            let symbol = &genesis.assets[group.index()].symbol;
+            let symbol = &genesis[group].symbol;
             let missing = || format!("give the opening balances of {symbol} with --opening");
             if files.iter().all(|file| file.balances(group).is_none()) {
                 files.push(OpeningFile::read(&fetch(symbol).with_context(missing)?, &genesis)?);

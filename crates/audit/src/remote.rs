@@ -192,8 +192,7 @@ impl Broker {
         group: GroupId,
         known: &[Digest],
     ) -> Result<Option<Pinned>> {
-        let (nonce, symbol) =
-            (Tag(rand::random()), &verifier.genesis().assets[group.index()].symbol);
+        let (nonce, symbol) = (Tag(rand::random()), &verifier.genesis()[group].symbol);
         let listed = known.iter().map(Digest::to_string).collect::<Vec<_>>().join(",");
         let query = [("asset", &**symbol), ("known", &listed), ("nonce", &nonce.to_string())];
         let extracts = self.extracts("/v1/handovers", &query).with_context(|| no_answer(symbol))?;
@@ -214,8 +213,7 @@ impl Broker {
     fn heads(&self, genesis: &Arc<Genesis>, roster: &Roster, scope: &Scope) -> Result<Vec<Header>> {
         let nonce = Tag(rand::random());
         let groups = || genesis.groups().filter(|group| scope.covers(*group));
-        let symbols: Vec<_> =
-            groups().map(|group| &*genesis.assets[group.index()].symbol).collect();
+        let symbols: Vec<_> = groups().map(|group| &*genesis[group].symbol).collect();
         let query = [("nonce", &*nonce.to_string()), ("assets", &symbols.join(","))];
         let extracts =
             self.extracts("/v1/groups", &query[..if scope.distrusted.is_empty() { 1 } else { 2 }])?;
@@ -224,7 +222,7 @@ impl Broker {
         let fresh = extracts.iter().filter(|extract| extract.decoded().any(|(_, r)| is_ours(r)));
         let fresh: Vec<_> = fresh.map(|extract| &extract.header).collect();
         let head = |group: GroupId| {
-            let symbol = &genesis.assets[group.index()].symbol;
+            let symbol = &genesis[group].symbol;
             let found = fresh.iter().find(|signed| signed.header.group == group);
             let signed = found.with_context(|| no_answer(symbol))?;
             ensure!(
@@ -244,7 +242,7 @@ impl RemoteHistory<'_> {
     /// One or more commits, at the heights from `from` on. They are verified here, so that what
     /// the broker spoils is not held against the group.
     fn page(&self, head: &Header, from: Height) -> Result<Vec<StoredCommit>> {
-        let symbol = &self.genesis.assets[head.group.index()].symbol;
+        let symbol = &self.genesis[head.group].symbol;
         let limit = (head.height - from + 1).min(MAX_PAGE.into());
         let [height, most] = [from, limit].map(|number| number.to_string());
         let query =

@@ -10,7 +10,7 @@ use std::sync::Arc;
 fn limit(genesis: &Genesis, (payer, maker): (u16, u16), lots: u64) -> Limit {
     let ends = (GroupId(payer.min(maker)), GroupId(payer.max(maker)));
     let market = genesis.markets.iter().position(|market| (market.base, market.quote) == ends);
-    let market = MarketId(market.expect("every two groups share a market") as u16);
+    let market = MarketId(market.expect("every two groups share a market") as u64);
     Limit { market, side: if payer < maker { Side::Sell } else { Side::Buy }, price: 100, lots }
 }
 

@@ -71,7 +71,7 @@ impl Line {
     }
 
     pub fn symbol(&self, asset: GroupId) -> &str {
-        &self.client.genesis().assets[asset.index()].symbol
+        &self.client.genesis()[asset].symbol
     }
 
     pub fn denial(&self, asset: GroupId) -> String {

@@ -31,17 +31,17 @@ impl Labels {
 
 pub fn report(wire: &mut Wire, genesis: &Genesis, labels: &[Labels], commit: &AccountCommit) {
     let header = commit.proven.header();
-    let (asset, time) = (&genesis.assets[header.group.index()], time_text(header.time));
+    let (asset, time) = (&genesis[header.group], time_text(header.time));
     for (_, trade) in commit.trades(genesis) {
         let label = labels.iter().find_map(|labels| labels.lock().get(&trade.order).cloned());
         let (order_id, name) = label.unzip();
-        let market = &genesis.markets[trade.id.market.index()];
+        let market = genesis.pair(trade.id.market);
         let scales = genesis.scales(market);
         let report = Message::new(TRADE_CAPTURE_REPORT)
             .with(TRADE_REPORT_ID, trade.id)
             .with(EXEC_ID, trade.id)
             .with(PREVIOUSLY_REPORTED, 'N')
-            .with(SYMBOL, &market.name)
+            .with(SYMBOL, genesis.market_name(trade.id.market).unwrap_or_default())
             .with(LAST_QTY, scales.size.format(trade.lots))
             .with(LAST_PX, scales.price.format(trade.price))
             .with_any(TRADE_DATE, time.split('-').next())

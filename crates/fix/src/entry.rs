@@ -80,7 +80,7 @@ impl Trading {
     }
 
     pub fn payer(&self, limit: &Limit) -> GroupId {
-        self.genesis.markets[limit.market.index()].paying_group(limit.side)
+        self.genesis.pair(limit.market).paying_group(limit.side)
     }
 
     /// A cancel or a replacement.

@@ -218,7 +218,7 @@ impl Feed {
 
     fn refresh(&self, book: &Book, trades: &[Level]) -> Result<Message, Rejection> {
         let genesis = self.line.client.genesis();
-        let market = &genesis.markets[self.market.index()];
+        let market = genesis.pair(self.market);
         let (scales, mut entries) = (genesis.scales(market), Vec::new());
         for (kind, levels) in [(BID, &book.bids[..]), (OFFER, &book.asks), (TRADE, trades)] {
             let fits = !self.wants(kind) || kind == TRADE || levels.len() <= MOST_LEVELS as usize;
@@ -228,7 +228,7 @@ impl Feed {
         }
         let start = Message::new(MARKET_DATA_SNAPSHOT)
             .with(MD_REQ_ID, &self.request.0)
-            .with(SYMBOL, &market.name)
+            .with(SYMBOL, genesis.market_name(self.market).unwrap_or_default())
             .with(NO_MD_ENTRIES, entries.len());
         Ok(entries.into_iter().fold(start, |refresh, (kind, level)| {
             (refresh.with(MD_ENTRY_TYPE, kind))

@@ -84,7 +84,7 @@ impl Trading {
             Some("1") => {
                 terms::allow_only(request, &[&own, &[SYMBOL, SIDE]])?;
                 let id = terms::market(&self.genesis, request)?;
-                let market = &self.genesis.markets[id.index()];
+                let market = self.genesis.pair(id);
                 let groups = match request.get(SIDE) {
                     Some(_) => vec![market.paying_group(terms::side(request)?)],
                     None => vec![market.base, market.quote],
@@ -169,7 +169,7 @@ impl Trading {
         match result {
             Ok(closed) => all.closed += u64::from(closed),
             Err(Failure { text, .. }) => {
-                let text = format!("{}: {text}", self.genesis.assets[group.index()].symbol);
+                let text = format!("{}: {text}", self.genesis[group].symbol);
                 let refusal = Cause::MassCancelFailed.because(&text);
                 let left = self.left_by(&wire.state, &all, group);
                 let reject =

@@ -145,7 +145,7 @@ impl Order {
         time: Millis,
     ) -> Message {
         let Terms { name, limit, tif, expires_at, account } = &self.terms;
-        let market = &genesis.markets[limit.market.index()];
+        let market = genesis.pair(limit.market);
         let scales = genesis.scales(market);
         let tif_code = match (tif, expires_at) {
             (TimeInForce::Ioc, _) => 3,
@@ -161,7 +161,7 @@ impl Order {
             .with(EXEC_TYPE, exec_type)
             .with(ORD_STATUS, self.status())
             .with_any(ACCOUNT, account.as_ref())
-            .with(SYMBOL, &market.name)
+            .with(SYMBOL, genesis.market_name(limit.market).unwrap_or_default())
             .with(SIDE, side_code(limit.side))
             .with(ORDER_QTY, scales.size.format(limit.lots))
             .with(ORD_TYPE, 2)

@@ -169,7 +169,7 @@ impl Trading {
             |it: &Replacement| !it.awaits_receipt() || it.terms.limit.lots > order.filled;
         let goes_on = is_replaced(&order) && order.replacement.as_ref().is_some_and(adds_size);
         let is_filled = order.leaves() == 0 && !goes_on;
-        let scales = self.genesis.scales(&self.genesis.markets[order.terms.limit.market.index()]);
+        let scales = self.genesis.scales(self.genesis.pair(order.terms.limit.market));
         let mut report = (order.report(&self.genesis, 'F', &id, time))
             .with(LAST_QTY, scales.size.format(lots))
             .with(LAST_PX, scales.price.format(price))

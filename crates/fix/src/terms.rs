@@ -141,7 +141,7 @@ impl Terms {
             return Err(Cause::Unsupported.at(ORD_TYPE, text));
         }
         let (market, side) = (market(genesis, request)?, side(request)?);
-        let scales = genesis.scales(&genesis.markets[market.index()]);
+        let scales = genesis.scales(genesis.pair(market));
         let [lots, price] =
             [(ORDER_QTY, scales.size, Cause::Quantity), (PRICE, scales.price, Cause::Other)].map(
                 |(tag, scale, cause)| match request.get(tag).map(|text| scale.parse(text)) {

@@ -105,7 +105,7 @@ pub fn cost(genesis: &Genesis, state: &State, step: &Step) -> Atoms {
     let Task::Place { order, replaces, .. } = step.task else { return 0 };
     let Some(order) = state.open_order(order) else { return 0 };
     let escrow = |Terms { limit, .. }: &Terms| {
-        let (market, lots) = (&genesis.markets[limit.market.index()], limit.lots);
+        let (market, lots) = (genesis.pair(limit.market), limit.lots);
         market.cost(limit.side, limit.price, lots.saturating_sub(order.filled)).unwrap_or(0)
     };
     let old = if replaces { escrow(&order.terms) } else { 0 };
@@ -118,7 +118,7 @@ fn level(limit: &Limit) -> (MarketId, bool, Ticks) {
 
 /// The group of the asset that an order receives, which holds the offers that it could take.
 fn other_group(genesis: &Genesis, limit: &Limit) -> GroupId {
-    genesis.markets[limit.market.index()].paying_group(limit.side.opposite())
+    genesis.pair(limit.market).paying_group(limit.side.opposite())
 }
 
 /// The terms that a step would place, unless its order has ended.

@@ -7,7 +7,7 @@ use harbourline_types::{
     SweepLeg, Ticks, TimeInForce, Topic, fixture::trader_key,
 };
 
-pub fn limit(market: u16, side: Side, price: Ticks, lots: Lots) -> Limit {
+pub fn limit(market: u64, side: Side, price: Ticks, lots: Lots) -> Limit {
     Limit { market: MarketId(market), side, price, lots }
 }
 

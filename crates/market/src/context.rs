@@ -10,8 +10,8 @@ use crate::money;
 use crate::waits::Waits;
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Action, ActionId, Atoms, Fee, Form, Genesis, GroupId, Input, Leg, Limit, Lots, Market,
-    MarketId, Millis, Open, Output, Party, Reason, Request, Rules, Side, limits, participants,
+    Action, ActionId, Atoms, Fee, Form, Genesis, GroupId, Input, Leg, Limit, Lots, MarketId,
+    Millis, Open, Output, Pair, Party, Reason, Request, Rules, Side, limits, participants,
 };
 use std::sync::Arc;
 
@@ -34,13 +34,13 @@ pub struct Context {
 
 impl Context {
     /// A market that has already been checked against the genesis file.
-    pub fn market(&self, market: MarketId) -> &Market {
-        crate::money::known(&self.genesis, market)
+    pub fn market(&self, market: MarketId) -> Pair {
+        self.genesis.pair(market)
     }
 
     /// The side of this group's offers in one of its markets, and the group with the other half.
     pub fn half(&self, market: MarketId) -> (Side, GroupId) {
-        let Market { base, quote, .. } = *self.market(market);
+        let Pair { base, quote, .. } = self.market(market);
         if base == self.group { (Side::Sell, quote) } else { (Side::Buy, base) }
     }
 
@@ -50,7 +50,7 @@ impl Context {
     }
 
     pub fn markets_served(&self) -> Vec<MarketId> {
-        (0..self.genesis.markets.len() as u16).map(MarketId).filter(|it| self.serves(*it)).collect()
+        self.genesis.founding_markets().filter(|it| self.serves(*it)).collect()
     }
 
     /// The group that holds the escrow for a limit.

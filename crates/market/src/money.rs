@@ -1,18 +1,13 @@
 //! What an order costs, and what it must keep in escrow (O2).
 
-use harbourline_types::{Atoms, Fee, Genesis, Limit, Market, MarketId, Reason, limits};
-
-/// A market that has already been checked against the genesis file.
-pub fn known(genesis: &Genesis, market: MarketId) -> &Market {
-    &genesis.markets[market.index()]
-}
+use harbourline_types::{Atoms, Fee, Genesis, Limit, Pair, Reason, limits};
 
 /// The fee on a payment, rounded down.
 pub fn fee_on(paid: Atoms, fee: Option<&Fee>) -> Atoms {
     fee.map_or(0, |fee| fee.on(paid))
 }
 
-fn checked_escrow(market: &Market, limit: &Limit, fee: Option<&Fee>) -> Option<Atoms> {
+fn checked_escrow(market: Pair, limit: &Limit, fee: Option<&Fee>) -> Option<Atoms> {
     let cost = market.cost(limit.side, limit.price, limit.lots)?;
     cost.checked_add(fee_on(cost, fee))
 }
@@ -20,7 +15,7 @@ fn checked_escrow(market: &Market, limit: &Limit, fee: Option<&Fee>) -> Option<A
 /// The escrow for `limit`, which is part or all of one that passed [`check`]. Fees round down, so
 /// what filling some lots takes off it always covers their cost and their fee.
 pub fn escrow(genesis: &Genesis, limit: &Limit, fee: Option<&Fee>) -> Atoms {
-    checked_escrow(known(genesis, limit.market), limit, fee).expect("the whole cost was checked")
+    checked_escrow(genesis.pair(limit.market), limit, fee).expect("the whole cost was checked")
 }
 
 /// Checks a signed limit and fee.

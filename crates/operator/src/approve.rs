@@ -238,7 +238,7 @@ impl OwnPeer {
         ensure!(epoch < limits::MAX_EPOCHS, "the group has used all its epochs");
         let mut after = Seat::ALL.map(|each| self.network.member(PeerId::new(group, each)).clone());
         after[seat.seat().index()] = member.clone();
-        let warnings = check::shared_seats(&genesis.assets[group.index()].symbol, &after);
+        let warnings = check::shared_seats(&genesis[group].symbol, &after);
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(())
     }

@@ -42,7 +42,7 @@ pub fn describe(genesis: &Genesis, opening: Option<&OpeningFile>) -> String {
         }
     }
     for market in &genesis.markets {
-        let scales = genesis.scales(market);
+        let scales = genesis.scales(market.pair());
         let (name, size, price) = (&market.name, scales.size.format(1), scales.price.format(1));
         lines.push(format!("market {name}: size step {size}, price step {price}"));
     }
@@ -53,7 +53,7 @@ pub fn describe(genesis: &Genesis, opening: Option<&OpeningFile>) -> String {
             format!("accounts with opening balances: {}", all.accounts.len())
         }
         Some(OpeningFile::Part(part)) => {
-            let symbol = &genesis.assets[part.asset.index()].symbol;
+            let symbol = &genesis[part.asset].symbol;
             format!("accounts with opening balances in {symbol}: {}", part.opening.accounts.len())
         }
         None => format!("{OPENING_FILE} is not here, so the balances were not checked"),

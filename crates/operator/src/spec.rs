@@ -130,7 +130,7 @@ impl MarketSpec {
         ensure!(lot > 0, "size_step is zero");
         let name = format!("{}/{}", base_asset.symbol, quote_asset.symbol);
         let finest = Market { name, base, quote, lot, tick: 1 };
-        let tick = assets.scales(&finest).price.parse(&self.price_step);
+        let tick = assets.scales(finest.pair()).price.parse(&self.price_step);
         let tick = tick.context("price_step times size_step must be whole atoms of the quote")?;
         Ok(Market { tick, ..finest })
     }

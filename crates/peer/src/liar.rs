@@ -80,7 +80,7 @@ impl Misbehaviour for Liar {
         let page = |owner| Query::OpenOrders { owner, after: None, limit: limits::MAX_PAGE };
         let pages = owners.into_iter().cycle().take(BLOAT_READS).map(page);
         let requests = (0..BLOAT_REQUESTS as u64).map(|n| {
-            let nothing = Action::CancelAll { market: Some(MarketId(u16::MAX)) };
+            let nothing = Action::CancelAll { market: Some(MarketId::LAST) };
             let actions = (0..).zip(vec![nothing; limits::MAX_ACTIONS]).collect();
             let request = Request::new(key.public(), me.group(), now.wall + 5_000 + n, actions);
             Input::Request { request: request.sign(network, &key).into(), broker: me }

@@ -103,7 +103,7 @@ pub fn costs(actions: u64, rate: u64, heap: Heap) -> Result<BTreeMap<&'static st
 
 /// Half are offers, a third cancel one, and a sixth take. All markets have group 0 on one side.
 fn draw(plan: &Plan, rng: &mut Rng, at: Micros, offers: &mut Vec<(u64, ActionId)>) -> Act {
-    let market = MarketId(rng.random_range(0..GROUPS - 1));
+    let market = MarketId(rng.random_range(0..GROUPS - 1).into());
     let (side, resting, taking) =
         if rng.random() { (Side::Buy, 9, 11) } else { (Side::Sell, 11, 9) };
     let place = |price, tif| order(Limit { market, side, price, lots: 1 }, tif);

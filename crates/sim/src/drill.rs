@@ -59,7 +59,7 @@ fn trade(
     for (at, market, rests) in offers.chain(takers).collect::<Vec<_>>() {
         let side = if (market % 2 == 0) == rests { Side::Sell } else { Side::Buy };
         let (lots, tif) = if rests { (2_000, TimeInForce::Gtc) } else { (1, TimeInForce::Ioc) };
-        let action = order(Limit { market: MarketId(market), side, price: 1, lots }, tif);
+        let action = order(Limit { market: MarketId(market.into()), side, price: 1, lots }, tif);
         let mut act = Act::new(&plan, at, (u64::from(rests), None), action, GroupId(0));
         act.broker = PeerId(rng.random_range(0..4 * GROUPS));
         act.client = act.broker.index() % CLIENTS;
@@ -69,7 +69,8 @@ fn trade(
     remembering_signatures(|| world.run_until(plan.healed_at + after + 13 * SECOND)).unwrap();
     let takers = world.sent.iter().filter(|sent| sent.at >= 2 * SECOND).map(|sent| {
         let (ended, outcome) = sent.ended.as_ref().expect("every order is answered");
-        let hot = matches!(&sent.act.action, Action::Place(o) if o.limit.market.0 < HOT_MARKETS);
+        let hot =
+            matches!(&sent.act.action, Action::Place(o) if o.limit.market.0 < HOT_MARKETS.into());
         let filled = matches!(outcome, Outcome::Answered(answer) if !answer.fills.is_empty());
         let forgotten = matches!(outcome, Outcome::Forgotten);
         Taker {

@@ -65,7 +65,7 @@ pub fn soak(away: Away, minutes: u64, mut sample: impl FnMut(Footprint)) -> Resu
 /// An offer that expires, and an order that takes it. A group that is away is sent no orders, but
 /// others go on trying to trade with it.
 fn trade(world: &mut World, rng: &mut Rng, away: Away, at: Micros) {
-    let market = MarketId(pick_market(rng));
+    let market = MarketId(pick_market(rng).into());
     for (owner, side, tif) in [(0, Side::Sell, TimeInForce::Gtc), (1, Side::Buy, TimeInForce::Ioc)]
     {
         let mut action = order(Limit { market, side, price: 10, lots: 1 }, tif);

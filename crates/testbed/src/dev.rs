@@ -177,7 +177,7 @@ fn demonstrate(genesis: &Arc<Genesis>, save_to: Option<PathBuf>) -> anyhow::Resu
     for extract in &certificate.evidence {
         let header = &extract.header.header;
         let seats = extract.header.signatures.iter().map(|(seat, _)| seat.to_string());
-        let symbol = &genesis.assets[header.group.index()].symbol;
+        let symbol = &genesis[header.group].symbol;
         println!(
             "  {symbol} group: commit {}, signed by members {}",
             header.height,

@@ -1,6 +1,6 @@
 //! Amounts, sizes and prices as people write them. Conversion is exact, or it is an error.
 
-use crate::{Asset, Genesis, GroupId, Limit, Market, MarketId, Side};
+use crate::{Asset, Genesis, GroupId, Limit, MarketId, Pair, Side};
 use num_bigint::BigUint;
 use num_integer::Integer;
 
@@ -153,9 +153,9 @@ impl Genesis {
     }
 
     /// The market with this name, in any letter case.
-    pub fn find_market(&self, name: &str) -> Result<(MarketId, &Market), UnknownName> {
-        let market = MarketId(find("market", name, self.markets.iter().map(|m| &m.name))?);
-        Ok((market, &self.markets[market.index()]))
+    pub fn find_market(&self, name: &str) -> Result<(MarketId, Pair), UnknownName> {
+        let market = MarketId(find("market", name, self.markets.iter().map(|m| &m.name))?.into());
+        Ok((market, self.pair(market)))
     }
 
     /// The limit for `size` of the base asset at `price`, both as decimals.
@@ -177,8 +177,8 @@ impl Genesis {
     }
 
     /// The scales of `market`, which must be one of this network's.
-    pub fn scales(&self, market: &Market) -> MarketScales {
-        let [base, quote] = [market.base, market.quote].map(|group| &self.assets[group.index()]);
+    pub fn scales(&self, market: Pair) -> MarketScales {
+        let [base, quote] = [market.base, market.quote].map(|group| &self[group]);
         let [per_base, per_quote] = [base, quote].map(|asset| power_of_ten(asset.decimals.into()));
         let unit = format!("{} per {}", quote.symbol, base.symbol);
         MarketScales {
@@ -191,7 +191,7 @@ impl Genesis {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Opening, fixture};
+    use crate::{Market, Opening, fixture};
     use proptest::{prelude::*, test_runner::RngSeed};
 
     fn network(decimals: [u8; 2], lot: u64, tick: u64) -> Genesis {
@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn errors_name_the_cause() {
         let genesis = network([8, 2], 100_000, 1);
-        let price = genesis.scales(&genesis.markets[0]).price;
+        let price = genesis.scales(genesis.markets[0].pair()).price;
         let error = |text| price.parse(text).unwrap_err().to_string();
         assert_eq!(error("60005"), "the price 60005 is not a multiple of 10 EUR per BTC");
         assert!(error("184467440737095516160").contains("largest, 184467440737095516150"));
@@ -230,7 +230,7 @@ mod tests {
     #[test]
     fn a_step_with_no_decimal_form_is_a_fraction() {
         let genesis = network([0, 0], 3, 10);
-        let price = genesis.scales(&genesis.markets[0]).price;
+        let price = genesis.scales(genesis.markets[0].pair()).price;
         assert_eq!(price.format(2), "20/3");
         assert_eq!(price.parse("10"), Ok(3));
     }
@@ -246,7 +246,7 @@ mod tests {
             steps: u64,
         ) {
             let genesis = network(decimals, lot, tick);
-            let MarketScales { size, price } = genesis.scales(&genesis.markets[0]);
+            let MarketScales { size, price } = genesis.scales(genesis.markets[0].pair());
             for scale in [size, price, genesis.assets[0].scale()] {
                 prop_assert_eq!(scale.parse(&scale.format(steps)), Ok(steps));
             }

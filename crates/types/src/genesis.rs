@@ -1,8 +1,8 @@
 //! The genesis file: a network's assets, members, markets and timings.
 
 use crate::{
-    Account, Atoms, Committee, Digest, GroupId, Lots, MarketId, Member, Millis, NetworkId, PeerId,
-    SEATS, Side, Ticks, codec, limits,
+    Account, Atoms, Committee, Digest, GroupId, MarketId, Member, Millis, NetworkId, Pair, PeerId,
+    SEATS, codec, limits,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,7 +48,7 @@ pub struct Asset {
     pub members: [Member; SEATS],
 }
 
-/// `lots` at `price` swap `lots * lot` base atoms for `lots * price * tick` quote atoms.
+/// A founding market: a [`Pair`] with a name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Market {
@@ -60,20 +60,8 @@ pub struct Market {
 }
 
 impl Market {
-    /// The group of the asset that an order on `side` gives, which holds its escrow (O2).
-    pub fn paying_group(&self, side: Side) -> GroupId {
-        match side {
-            Side::Buy => self.quote,
-            Side::Sell => self.base,
-        }
-    }
-
-    /// What `side` gives for `lots` at `price`, or `None` on overflow.
-    pub fn cost(&self, side: Side, price: Ticks, lots: Lots) -> Option<Atoms> {
-        match side {
-            Side::Buy => lots.checked_mul(price)?.checked_mul(self.tick),
-            Side::Sell => lots.checked_mul(self.lot),
-        }
+    pub fn pair(&self) -> Pair {
+        Pair { base: self.base, quote: self.quote, lot: self.lot, tick: self.tick }
     }
 }
 
@@ -162,6 +150,13 @@ impl std::ops::Deref for Genesis {
     }
 }
 
+impl std::ops::Index<GroupId> for Genesis {
+    type Output = Asset;
+    fn index(&self, group: GroupId) -> &Asset {
+        self.asset(group).expect("the group was checked")
+    }
+}
+
 impl Genesis {
     /// Checks `file` and names the network.
     pub fn new(file: GenesisFile) -> Result<Genesis, GenesisError> {
@@ -195,18 +190,50 @@ impl Genesis {
         self.assets.get(group.index())
     }
 
-    pub fn market(&self, market: MarketId) -> Option<&Market> {
-        self.markets.get(market.index())
+    fn founding_market(&self, market: MarketId) -> Option<&Market> {
+        self.markets.get(usize::try_from(market.0).ok()?)
+    }
+
+    /// What `market` trades. Only its groups know whether it is open (L2).
+    pub fn market(&self, market: MarketId) -> Option<Pair> {
+        let is_known = |it: &Pair| self.asset(it.base).and(self.asset(it.quote)).is_some();
+        let stated = || Some(market.terms()?.pair).filter(is_known);
+        self.founding_market(market).map(Market::pair).or_else(stated)
+    }
+
+    /// As [`Genesis::market`], for one that has been checked.
+    pub fn pair(&self, market: MarketId) -> Pair {
+        self.market(market).expect("the market was checked")
+    }
+
+    /// The name in the genesis file, or `BASE/QUOTE`.
+    pub fn market_name(&self, market: MarketId) -> Option<String> {
+        let Pair { base, quote, .. } = self.market(market)?;
+        let usual = || format!("{}/{}", self[base].symbol, self[quote].symbol);
+        Some(self.founding_market(market).map_or_else(usual, |it| it.name.clone()))
+    }
+
+    /// The markets of the genesis file.
+    pub fn founding_markets(&self) -> impl Iterator<Item = MarketId> + Clone + use<> {
+        (0..self.markets.len() as u64).map(MarketId)
     }
 
     /// How long a cancel waits in `market` before it takes effect (J7).
     pub fn cancel_delay(&self, market: MarketId) -> Millis {
-        self.market(market).and_then(|it| self.cancel_delays.get(&it.name)).copied().unwrap_or(0)
+        match self.founding_market(market) {
+            Some(founded) => self.cancel_delays.get(&founded.name).copied().unwrap_or(0),
+            None => market.terms().map_or(0, |terms| terms.cancel_delay_ms),
+        }
     }
 
     /// The longest such wait in the markets of `group`.
     pub fn longest_cancel_delay(&self, group: GroupId) -> Millis {
         self.longest_cancel_delays.get(group.index()).copied().unwrap_or(0)
+    }
+
+    /// The groups of the genesis file. They alone are the panel.
+    pub fn founders(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.assets.len() as u16).map(GroupId)
     }
 
     /// Every group, in order.

@@ -50,10 +50,6 @@ number!(
     GroupId(u16)
 );
 number!(
-    /// A market: a position in the genesis file.
-    MarketId(u16)
-);
-number!(
     /// A member's place in its group, 0 to 3. One that was decoded may be out of range.
     Seat(u8)
 );
@@ -61,6 +57,21 @@ number!(
     /// A peer: 4 × its group + its seat.
     PeerId(u16)
 );
+
+/// A market: a position in the genesis file, or the [terms](MarketId::terms) of one listed since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MarketId(pub u64);
+
+impl MarketId {
+    /// Sorts after every market.
+    pub const LAST: MarketId = MarketId(u64::MAX);
+}
+
+impl fmt::Display for MarketId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 impl Seat {
     /// The four seats.

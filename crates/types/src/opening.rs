@@ -45,7 +45,7 @@ impl OpeningPart {
     }
 
     fn lacks(&self, genesis: &Genesis, wanted: &str) -> GenesisError {
-        let symbol = &genesis.assets[self.asset.index()].symbol;
+        let symbol = &genesis[self.asset].symbol;
         GenesisError(format!("{OPENING_FILE} has only the balances of {symbol}, not of {wanted}"))
     }
 }
@@ -103,9 +103,7 @@ impl OpeningFile {
             OpeningFile::Whole(opening) => Ok(opening),
             OpeningFile::Divisible(opening) => Ok(opening.of(asset)),
             OpeningFile::Part(part) if part.asset == asset => Ok(part.opening),
-            OpeningFile::Part(part) => {
-                Err(part.lacks(genesis, &genesis.assets[asset.index()].symbol))
-            }
+            OpeningFile::Part(part) => Err(part.lacks(genesis, &genesis[asset].symbol)),
         }
     }
 }

@@ -33,13 +33,13 @@ impl Panel {
     }
 
     pub fn full(genesis: &Genesis) -> Panel {
-        Panel { groups: genesis.groups().collect() }
+        Panel { groups: genesis.founders().collect() }
     }
 
     /// The first [`DRAWN_GROUPS`] groups, with participants last, in order of the BLAKE3 hash of
     /// `parties` and then the group, all as little-endian 16-bit numbers.
     fn drawn(genesis: &Genesis, parties: &[GroupId]) -> Panel {
-        let mut groups: Vec<GroupId> = genesis.groups().collect();
+        let mut groups: Vec<GroupId> = genesis.founders().collect();
         groups.sort_by_cached_key(|group| {
             let name: Vec<u8> =
                 parties.iter().chain([group]).flat_map(|g| g.0.to_le_bytes()).collect();

@@ -62,7 +62,7 @@ fn leg(app: &App, trades: &[Trade]) -> Option<Value> {
     };
     let lots: u128 = trades.iter().map(|trade| u128::from(trade.lots)).sum();
     Some(json!({
-        "leg": leg, "market": market.name, "side": side, "claimant": render::party(&claimant),
+        "leg": leg, "market": render.market(id), "side": side, "claimant": render::party(&claimant),
         "size": render.size(id, lots), "pays": money(side)?, "gets": money(side.opposite())?,
     }))
 }

@@ -33,7 +33,8 @@ pub async fn depth(call: Call) -> Result<Response> {
         tokio::try_join!(half(market.quote, "bids_after"), half(market.base, "asks_after"))?;
     let mut bundle = Bundle::from(&first);
     bundle.add(second.at, &second.proven);
-    call.proven(json!({ "market": market.name, "bids": bids, "asks": asks }), bundle).await
+    call.proven(json!({ "market": call.app.render.market(id), "bids": bids, "asks": asks }), bundle)
+        .await
 }
 
 /// Shows `take` the deltas that list a market's trades, newest first, until it declines one or the

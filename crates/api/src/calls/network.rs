@@ -23,7 +23,7 @@ pub async fn network(call: Call) -> Result<Response> {
         })
     });
     let markets = genesis.markets.iter().enumerate().map(|(position, market)| {
-        let id = MarketId(position as u16);
+        let id = MarketId(position as u64);
         json!({
             "name": market.name, "id": id,
             "base": render.symbol(market.base), "quote": render.symbol(market.quote),

@@ -79,7 +79,7 @@ impl Render {
         let own = Party { order, owner };
         let [taker, maker] = if is_taker { [own, counterparty] } else { [counterparty, own] };
         let fields = json!({
-            "id": text(id), "fill": text(id.fill), "market": market.name, "order": text(order),
+            "id": text(id), "fill": text(id.fill), "market": self.market(id.market), "order": text(order),
             "side": side, "role": if is_taker { "taker" } else { "maker" },
             "taker_side": if is_taker { side } else { side.opposite() },
             "taker": super::party(&taker), "maker": super::party(&maker),

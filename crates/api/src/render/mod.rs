@@ -12,13 +12,33 @@ use harbourline_types::{
     Member, Millis, OpenOrder, Party, Print, Scale, Seat, SignedHeader, Trade,
 };
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, RwLock};
 
 pub struct Render {
     genesis: Arc<Genesis>,
-    markets: Vec<OnceLock<MarketScales>>,
-    assets: Vec<OnceLock<Scale>>,
+    markets: Memo<MarketId, MarketScales>,
+    assets: Memo<GroupId, Scale>,
+}
+
+/// Keeps what is slow to work out. Anyone can make up a market's id, so it starts afresh when full.
+struct Memo<K, V>(RwLock<BTreeMap<K, Arc<V>>>);
+
+impl<K: Ord, V> Memo<K, V> {
+    const ROOM: usize = 1 << 16;
+
+    fn get(&self, key: K, make: impl FnOnce() -> V) -> Arc<V> {
+        if let Some(known) = self.0.read().expect("nothing panics under the lock").get(&key) {
+            return known.clone();
+        }
+        let made = Arc::new(make());
+        let mut all = self.0.write().expect("nothing panics under the lock");
+        if all.len() == Self::ROOM {
+            all.clear();
+        }
+        all.entry(key).or_insert(made).clone()
+    }
 }
 
 pub fn text(value: impl Display) -> Value {
@@ -51,26 +71,25 @@ pub fn member(seat: Seat, member: &Member) -> Value {
 
 impl Render {
     pub fn new(genesis: Arc<Genesis>) -> Render {
-        let markets = vec![OnceLock::new(); genesis.markets.len()];
-        Render { markets, assets: vec![OnceLock::new(); genesis.assets.len()], genesis }
+        Render { markets: Memo(RwLock::default()), assets: Memo(RwLock::default()), genesis }
     }
 
-    pub fn scales(&self, id: MarketId) -> Option<&MarketScales> {
+    pub fn scales(&self, id: MarketId) -> Option<Arc<MarketScales>> {
         let market = self.genesis.market(id)?;
-        Some(self.markets[id.index()].get_or_init(|| self.genesis.scales(market)))
+        Some(self.markets.get(id, || self.genesis.scales(market)))
     }
 
     pub fn symbol(&self, group: GroupId) -> Option<&str> {
         self.genesis.asset(group).map(|asset| asset.symbol.as_str())
     }
 
-    pub fn market(&self, id: MarketId) -> Option<&str> {
-        self.genesis.market(id).map(|market| market.name.as_str())
+    pub fn market(&self, id: MarketId) -> Option<String> {
+        self.genesis.market_name(id)
     }
 
     pub fn amount(&self, group: GroupId, atoms: impl Into<u128>) -> Option<String> {
         let asset = self.genesis.asset(group)?;
-        Some(self.assets[group.index()].get_or_init(|| asset.scale()).format_wide(atoms.into()))
+        Some(self.assets.get(group, || asset.scale()).format_wide(atoms.into()))
     }
 
     pub fn size(&self, market: MarketId, lots: impl Into<u128>) -> Option<String> {

@@ -14,7 +14,7 @@ pub(super) struct Bond {
 impl Replay {
     /// The most that this group may ask as a bond.
     pub(super) fn largest_bond(&self) -> Atoms {
-        let supply = self.genesis.assets[self.group.index()].supply;
+        let supply = self.genesis[self.group].supply;
         if self.rules.has(Rule::PaidRoom) { limits::bond_for(supply) } else { 0 }
     }
 

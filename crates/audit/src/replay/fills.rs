@@ -150,7 +150,7 @@ impl Replay {
             part.reserved += lots;
             Ok(part.limit)
         })?;
-        let with = self.genesis.markets[limit.market.index()].paying_group(limit.side.opposite());
+        let with = self.genesis.pair(limit.market).paying_group(limit.side.opposite());
         self.fill(fill).reservations.push(Reservation { order: id, part, lots, with });
         Ok(())
     }

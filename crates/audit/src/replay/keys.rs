@@ -50,7 +50,7 @@ impl Replay {
             held.ok_or_else(|| fault!(Signed, "{id} runs, though its key is no longer granted"))?;
         let (named, fee) = match action {
             Action::Transfer { to, amount } => {
-                let reserve = self.genesis.assets[self.group.index()].reserve;
+                let reserve = self.genesis[self.group].reserve;
                 if !(rights.withdraw && reserve == Some(*to)) {
                     let day = self.time / DAY_MS;
                     let before = if spent.0 == day { spent.1 } else { 0 };

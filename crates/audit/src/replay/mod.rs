@@ -163,7 +163,7 @@ impl Replay {
             Record::Trickled { id, from, to, amount } => {
                 self.transferred(id, from, to, amount)?;
                 require!(amount < self.largest_bond(), TrueRecords, "{id} is too large to pool");
-                let reserve = self.genesis.assets[self.group.index()].reserve;
+                let reserve = self.genesis[self.group].reserve;
                 let is_lost = reserve == Some(to) && self.rules >= keys::SINCE;
                 require!(!is_lost, TrueRecords, "the withdrawal {id} is kept from the issuer");
                 self.accounts.trickle(&from, &to, amount)

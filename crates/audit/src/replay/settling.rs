@@ -86,7 +86,7 @@ impl Replay {
 
     /// Moves this group's asset for one trade.
     fn trade(&mut self, id: FillId, fill: &mut Fill, trade: &Trade) -> Check {
-        let market = &self.genesis.markets[trade.market.index()];
+        let market = self.genesis.pair(trade.market);
         let (payer, payee, side) = match market.paying_group(trade.side) == self.group {
             true => (trade.claimant, trade.offer, trade.side),
             false => (trade.offer, trade.claimant, trade.side.opposite()),

@@ -31,7 +31,7 @@ pub fn at(group: u16, height: Height, index: u32) -> RecordRef {
     RecordRef { group: GroupId(group), height, index }
 }
 
-pub fn limit(market: u16, side: Side, price: Ticks, lots: Lots) -> Limit {
+pub fn limit(market: u64, side: Side, price: Ticks, lots: Lots) -> Limit {
     Limit { market: MarketId(market), side, price, lots }
 }
 

@@ -200,7 +200,7 @@ impl Place {
         }
         let mut expires_at = None;
         if let Some(lifetime) = self.expires_in {
-            let now = client.time(genesis.markets[limit.market.index()].paying_group(side)).await?;
+            let now = client.time(genesis.pair(limit.market).paying_group(side)).await?;
             expires_at = Some(now.saturating_add(lifetime.as_millis() as u64));
         }
         let (replaces, fee) = (self.replaces, self.fee.fee());

@@ -166,7 +166,7 @@ impl Statement {
         let (account, assets) = (self.online.signer.account()?, self.assets.groups(&genesis)?);
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         for part in statement.assets.iter().filter(|part| part.is_pruned) {
-            let (symbol, omitted) = (&genesis.assets[part.asset.index()].symbol, part.omitted());
+            let (symbol, omitted) = (&genesis[part.asset].symbol, part.omitted());
             let why = match part.is_away {
                 true => format!("only a custodian of {symbol} that is away may keep"),
                 false => format!("{symbol}'s custodians no longer keep"),
@@ -237,7 +237,7 @@ impl Verify {
 fn check_accusation(genesis: &Arc<Genesis>, accusation: &Accusation) -> Result<Report> {
     let member = accusation.culprit(&mut harbourline_types::Verifier::new(genesis.clone()))?;
     let head = &accusation.evidence.block().head;
-    let seat = format!("{}/{}", genesis.assets[head.group.index()].symbol, head.author);
+    let seat = format!("{}/{}", genesis[head.group].symbol, head.author);
     let (firm, key, epoch, round) = (member.firm, member.key, head.epoch, head.round);
     let offence = match accusation.evidence {
         Evidence::Equivocation(_) => "signed two blocks",

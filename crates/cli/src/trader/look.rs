@@ -29,9 +29,8 @@ impl Markets {
     pub fn run(self) -> Result<()> {
         let genesis = self.offline.genesis()?;
         let rows = genesis.markets.iter().map(|market| {
-            let scales = genesis.scales(market);
-            let [base, quote] =
-                [market.base, market.quote].map(|g| genesis.assets[g.index()].symbol.clone());
+            let scales = genesis.scales(market.pair());
+            let [base, quote] = [market.base, market.quote].map(|g| genesis[g].symbol.clone());
             [market.name.clone(), base, quote, scales.size.format(1), scales.price.format(1)]
         });
         self.offline
@@ -58,7 +57,7 @@ impl Holdings {
         self.online.print_each(&genesis, read.each, |balances| {
             note_doubt(balances.iter().flat_map(|(_, balance)| balance.in_doubt()));
             let rows = balances.iter().filter_map(|(group, balance)| {
-                let (asset, balance) = (&genesis.assets[group.index()], balance.value);
+                let (asset, balance) = (&genesis[*group], balance.value);
                 let [free, escrowed] =
                     [balance.free, balance.escrowed].map(|n| asset.scale().format(n));
                 let is_shown = !self.assets.is_all() || balance.free > 0 || balance.escrowed > 0;
@@ -78,7 +77,7 @@ impl Holdings {
         });
         self.online.print_each(&genesis, results.collect(), |granted| {
             let rows = granted.iter().flat_map(|(group, (grants, viewers))| {
-                super::rights::rows(&genesis.assets[group.index()], grants, viewers)
+                super::rights::rows(&genesis[*group], grants, viewers)
             });
             Report::table(["asset", "key", "may", "transferred_today", "expires"], rows)
         })

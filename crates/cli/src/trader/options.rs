@@ -128,7 +128,7 @@ impl Online {
     ) -> Result<()> {
         let (mut answered, mut failures) = (Vec::new(), Vec::<(String, Vec<&str>)>::new());
         for (group, result) in results {
-            let symbol = &genesis.assets[group.index()].symbol;
+            let symbol = &genesis[group].symbol;
             match result.map_err(|error| error.to_string()) {
                 Ok(value) => answered.push((group, value)),
                 Err(why) => match failures.iter_mut().find(|failure| failure.0 == why) {

@@ -30,7 +30,7 @@ fn asset_and_height(text: &str) -> Result<(String, Height)> {
 fn check_citations(genesis: &Genesis, request: &Request) -> Result<()> {
     let uncited = request.payers(genesis).find(|payer| request.seen.get(*payer).is_none());
     if let Some(group) = uncited.filter(|_| request.needs_heights()) {
-        let asset = &genesis.assets[group.index()].symbol;
+        let asset = &genesis[group].symbol;
         bail!(
             "these actions must cite a recent commit of {asset}: add --seen {asset}=HEIGHT, with the \
              middle number of the `at` in any read of that asset, such as /v1/balances"

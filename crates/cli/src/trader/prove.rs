@@ -110,8 +110,8 @@ fn trades(genesis: &Genesis, names: &mut Names, finding: &Finding) -> Report {
         let mut report = limit(names, &format!("trade {}:", trade.id), &traded)
             .with("id", Report::new("", trade.id.to_string().into()));
         if let Some(atoms) = trade.fee.filter(|fee| *fee > 0) {
-            let (fee, symbol) = names
-                .amount(genesis.markets[traded.market.index()].paying_group(trade.side), atoms);
+            let (fee, symbol) =
+                names.amount(genesis.pair(traded.market).paying_group(trade.side), atoms);
             report = report.with("fee", Report::new(format!("  fee {fee} {symbol}"), fee.into()));
         }
         if let Some(grant) = grants.get(n) {

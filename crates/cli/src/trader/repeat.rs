@@ -105,7 +105,8 @@ impl Try<'_> {
 /// An order for `group` that is refused if its client id is free, and so leaves that free.
 fn expired_order(genesis: &Genesis, group: GroupId) -> Option<Action> {
     let (market, side) = (0..).zip(&genesis.markets).find_map(|(number, market)| {
-        let side = [Side::Buy, Side::Sell].into_iter().find(|it| market.paying_group(*it) == group);
+        let side =
+            [Side::Buy, Side::Sell].into_iter().find(|it| market.pair().paying_group(*it) == group);
         Some((MarketId(number), side?))
     })?;
     let order = Order::new(Limit { market, side, price: 1, lots: 1 }, TimeInForce::PostOnly);

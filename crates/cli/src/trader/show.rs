@@ -37,7 +37,7 @@ impl<'a> Names<'a> {
 
     /// The market, side, size and price.
     pub fn limit(&mut self, limit: &Limit) -> [String; 4] {
-        let name = self.genesis.market(limit.market).map(|market| market.name.clone());
+        let name = self.genesis.market_name(limit.market);
         let price = self.scales(limit.market).map(|scales| scales.price.format(limit.price));
         let size = self.size(Some(limit.market), limit.lots);
         [name.unwrap_or_default(), limit.side.to_string(), size, price.unwrap_or_default()]
@@ -45,7 +45,7 @@ impl<'a> Names<'a> {
 
     /// An amount of an asset, and its symbol.
     pub fn amount(&self, group: GroupId, atoms: Atoms) -> (String, &'a str) {
-        let asset = &self.genesis.assets[group.index()];
+        let asset = &self.genesis[group];
         (asset.scale().format(atoms), &asset.symbol)
     }
 
@@ -75,7 +75,7 @@ impl<'a> Names<'a> {
             json["time"] = time.into();
         }
         if let Some(atoms) = trade.fee {
-            let paying = self.genesis.markets[id.market.index()].paying_group(side);
+            let paying = self.genesis.pair(id.market).paying_group(side);
             let (fee, symbol) = self.amount(paying, atoms);
             if atoms > 0 {
                 text += &format!("\n  fee    {fee} {symbol}");
@@ -198,15 +198,17 @@ impl<'a> Names<'a> {
                 let (amount, symbol) = self.amount(signed.id.group, amount);
                 format!("transfer {amount} {symbol} to {}", to.checksummed())
             }
-            Action::CancelAll { market } => match market.and_then(|id| self.genesis.market(id)) {
-                Some(market) => format!("cancel all in {}", market.name),
-                None => "cancel all".to_owned(),
-            },
+            Action::CancelAll { market } => {
+                match market.and_then(|id| self.genesis.market_name(id)) {
+                    Some(name) => format!("cancel all in {name}"),
+                    None => "cancel all".to_owned(),
+                }
+            }
             Action::CancelAllAfter { after_ms: Some(ms) } => format!("cancel all after {ms} ms"),
             Action::CancelAllAfter { after_ms: None } => "disarm the switch".to_owned(),
             Action::GrantKey { key } => format!("grant the key {}", key.checksummed()),
             Action::GrantRights { key, ref rights } => {
-                let words = rights.in_words(&self.genesis.assets[signed.id.group.index()].scale());
+                let words = rights.in_words(&self.genesis[signed.id.group].scale());
                 let until = rights
                     .expires_at
                     .map(|end| format!(" until {}", harbourline_client::time_text(end)));
@@ -372,8 +374,7 @@ pub fn revoked(genesis: &Genesis, answers: Vec<(GroupId, Answer)>) -> Report {
 }
 
 pub fn done_in(genesis: &Genesis, done: &str, answers: Vec<(GroupId, Answer)>) -> Report {
-    let symbols: Vec<_> =
-        answers.iter().map(|(g, _)| genesis.assets[g.index()].symbol.as_str()).collect();
+    let symbols: Vec<_> = answers.iter().map(|(g, _)| genesis[*g].symbol.as_str()).collect();
     Report::new(
         format!("{} in {}", done.replace('_', " "), symbols.join(", ")),
         json!({ "status": done, "assets": symbols }),
@@ -400,7 +401,7 @@ pub fn proved(genesis: &Genesis, proved: &Proved, mut unchecked: Vec<&str>) -> R
             let time = Report::new(format!("  at {time}"), time.into());
             let owner =
                 Report::new(format!("  account {}", facts.owner.checksummed()), json!(facts.owner));
-            let group = &genesis.assets[facts.id.group.index()].symbol;
+            let group = &genesis[facts.id.group].symbol;
             let group = Report::new(format!("  said by the {group} group"), json!(group));
             let head = names
                 .head(facts, None)
@@ -431,7 +432,7 @@ pub fn not_shown(gaps: Vec<&str>) -> Report {
 
 pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
     let rows = statement.assets.iter().map(|part| {
-        let (asset, closing) = (&genesis.assets[part.asset.index()], &part.closing);
+        let (asset, closing) = (&genesis[part.asset], &part.closing);
         let [free, escrowed] =
             [closing.value.free, closing.value.escrowed].map(|n| asset.scale().format(n));
         let first = part.commits.first();

@@ -100,7 +100,7 @@ pub async fn check(
 }
 
 fn symbol(genesis: &Genesis, group: GroupId) -> &str {
-    &genesis.assets[group.index()].symbol
+    &genesis[group].symbol
 }
 
 /// As [`Client::in_history`]. A countersigned header is in no history, but what it says must be.

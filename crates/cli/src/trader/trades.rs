@@ -50,7 +50,7 @@ fn row(genesis: &Genesis, names: &mut Names, settled: &SettledTrade) -> [String;
         Limit { market: trade.id.market, side: trade.side, price: trade.price, lots: trade.lots };
     let [market, side, size, price] = names.limit(&limit);
     let [gives, gets] = [trade.side, trade.side.opposite()]
-        .map(|side| genesis.markets[limit.market.index()].paying_group(side));
+        .map(|side| genesis.pair(limit.market).paying_group(side));
     let ((paid, paid_in), (received, received_in)) =
         (names.amount(gives, trade.paid), names.amount(gets, trade.received));
     let fee = trade.fee.map(|fee| names.amount(gives, fee).0).unwrap_or_default();
@@ -83,7 +83,7 @@ impl Trades {
         let page =
             client.trades(account, &assets, start.unwrap_or(Start::Latest), self.limit).await?;
         let [pruned, away] = [&page.pruned, &page.away]
-            .map(|all| Vec::from_iter(all.iter().map(|g| &genesis.assets[g.index()].symbol)));
+            .map(|all| Vec::from_iter(all.iter().map(|g| &genesis[*g].symbol)));
         for symbol in &away {
             eprintln!(
                 "warning: only a member that is away may keep earlier trades paid in {symbol}"

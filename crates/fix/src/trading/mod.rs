@@ -192,7 +192,7 @@ impl Trading {
 
     fn reject_overdue(&self, wire: &mut Wire, now: Millis) {
         let refusal = |group: GroupId| {
-            let asset = &self.genesis.assets[group.index()].symbol;
+            let asset = &self.genesis[group].symbol;
             let why = match self.is_moving(group, now) {
                 true => "has too many of the session's orders before it",
                 false => {

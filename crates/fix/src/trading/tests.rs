@@ -566,7 +566,7 @@ fn an_order_that_is_short_waits_for_what_an_ioc_or_a_mass_cancel_gives_back() {
     for earlier in [order("x", 2, "1", 60) + "|59=3", "35=q|11=x|530=1|55=A0/A1|54=2".into()] {
         let mut rig = Rig::new();
         // The ioc can be paid for, and then nothing more.
-        let cost = rig.trading.genesis.markets[0].cost(Side::Sell, 600, 10).unwrap();
+        let cost = rig.trading.genesis.markets[0].pair().cost(Side::Sell, 600, 10).unwrap();
         rig.trading.funds.free.insert(BASE, if earlier.starts_with("35=D") { cost } else { 1 });
         let first = rig.ask(&earlier).ask(&order("y", 2, "1", 60)).admit(BASE);
         if matches!(first.2, Action::Place(_)) {
@@ -614,7 +614,7 @@ fn only_an_order_that_needs_more_funds_waits_for_what_a_replacement_may_save() {
 fn a_replacement_of_the_same_cost_is_never_short_and_keeps_no_taker_back() {
     let (mut rig, _) = Rig::resting();
     let ioc = |name| order(name, 2, "0.1", 50) + "|59=3";
-    let lot = rig.trading.genesis.markets[0].cost(Side::Sell, 1, 1).unwrap();
+    let lot = rig.trading.genesis.markets[0].pair().cost(Side::Sell, 1, 1).unwrap();
     rig.trading.funds.promised.clear();
     rig.trading.funds.free.insert(BASE, 2 * lot);
     let [_, b, _] = rig.ask(&ioc("x")).ask(&replace("b", "a", "1", 61)).ask(&ioc("y")).sign(BASE);
@@ -655,7 +655,7 @@ fn a_bid_that_only_looks_short_is_overtaken_by_nothing_that_it_may_fund() {
     for (side, group) in [(2, BASE), (1, QUOTE)] {
         let (mut rig, ioc) =
             (Rig::new(), |name, side, price| order(name, side, "1", price) + "|59=3");
-        let cost = rig.trading.genesis.markets[0].cost(Side::Sell, 600, 10).unwrap();
+        let cost = rig.trading.genesis.markets[0].pair().cost(Side::Sell, 600, 10).unwrap();
         rig.trading.funds.free.extend([(BASE, cost), (QUOTE, 0)]);
         let [refused] = rig.ask(&ioc("early", 1, 50)).sign(QUOTE);
         rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds));
@@ -973,7 +973,7 @@ fn an_order_that_waits_for_a_stalled_group_holds_up_only_its_own_market() {
             continue;
         }
         let apart = rig.admit(GroupId(2));
-        assert!(matches!(&apart.2, Action::Place(it) if it.limit.market.index() == 2));
+        assert!(matches!(&apart.2, Action::Place(it) if it.limit.market.0 == 2));
         let [] = rig.answer(&apart, 0).sign(GroupId(2));
         let [held, _] = rig.answer(&stop, 0).sign(GroupId(2));
         assert!(matches!(&held.2, Action::Place(it) if it.tif == types::TimeInForce::PostOnly));

@@ -29,7 +29,7 @@ impl Keyed for Bond {
 impl Accounts {
     /// What the issuer still holds belongs to no trader, so it does not raise the bond.
     pub fn bond(&self, cx: &Context) -> Atoms {
-        let asset = &cx.genesis.assets[cx.group.index()];
+        let asset = &cx.genesis[cx.group];
         let unissued = asset.reserve.map_or(0, |reserve| self.balance(&reserve).free);
         limits::bond_for(asset.supply - unissued)
     }

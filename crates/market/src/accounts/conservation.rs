@@ -54,7 +54,7 @@ impl Accounts {
             assert_eq!((balance.escrowed, *open_orders), owed, "account {number}");
             total += balance.free + balance.escrowed;
         }
-        assert_eq!(total, cx.genesis.assets[cx.group.index()].supply);
+        assert_eq!(total, cx.genesis[cx.group].supply);
     }
 }
 

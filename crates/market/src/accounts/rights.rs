@@ -92,7 +92,7 @@ impl TradingKey {
 impl Context {
     /// The issuer's account in this group's asset.
     pub fn reserve(&self) -> Option<Account> {
-        self.genesis.assets[self.group.index()].reserve
+        self.genesis[self.group].reserve
     }
 }
 

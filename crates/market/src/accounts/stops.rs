@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 const SESSIONS: usize = 4;
 
 /// No network has this market. Its stops stand for revocations by owners that have no settings.
-const KEYS: MarketId = MarketId(u16::MAX);
+const KEYS: MarketId = MarketId(u16::MAX as u64);
 
 /// A request's place among its session's. Every offer has one, so it is packed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,7 +50,7 @@ pub struct Offer {
 }
 
 // A group holds millions.
-const _: () = assert!(size_of::<Offer>() <= 96);
+const _: () = assert!(size_of::<Offer>() <= 104);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Flags(u8);

@@ -82,7 +82,9 @@ pub struct Offers {
     by_owner: Owners,
     /// Only offers that are not yet closing.
     by_expiry: BTreeMap<Expiry, Slot>,
-    books: Vec<Book>,
+    books: BTreeMap<MarketId, Book>,
+    /// Stands for the book of a market that has had no offer.
+    no_book: Book,
     /// What joins the offers at one price.
     queued: Links,
     /// The markets that need a look before the commit ends.
@@ -98,8 +100,7 @@ pub struct Offers {
 impl Offers {
     /// Indexes `stored`, whose offers must all be in real markets.
     pub fn new(cx: &Context, stored: Stored, saved: SavedOffers) -> Offers {
-        let (SavedOffers(published, withdrawn_through), markets) =
-            (saved, cx.genesis.markets.len());
+        let SavedOffers(published, withdrawn_through) = saved;
         let mut offers = Offers {
             genesis: cx.genesis.clone(),
             group: cx.group,
@@ -107,27 +108,29 @@ impl Offers {
             by_id: std::iter::repeat_with(Index::default).take(PERIODS).collect(),
             by_owner: Owners::default(),
             by_expiry: BTreeMap::new(),
-            books: std::iter::repeat_with(Book::default).take(markets).collect(),
+            books: BTreeMap::new(),
+            no_book: Book::default(),
             queued: Links::default(),
             touched: BTreeSet::new(),
             stirred: VecDeque::new(),
             withdrawn_through,
             escrow_change: 0,
         };
-        let mut by_market = vec![Vec::new(); markets];
+        let mut by_market = BTreeMap::<_, Vec<_>>::new();
         for (position, offer) in stored.table.iter() {
             offers.index(Slot(position), offer);
-            by_market[offer.market.index()].push(Slot(position));
+            by_market.entry(offer.market).or_default().push(Slot(position));
         }
-        for (market, slots) in by_market.into_iter().enumerate() {
+        for (market, slots) in by_market {
             let place = |slot| ((offers[slot].priority(), slot), offers[slot].standing());
             let mut places: Vec<_> = slots.into_iter().map(place).collect();
             places.sort_unstable_by_key(|(placed, _)| *placed);
+            let book = offers.books.entry(market).or_default();
             for (placed, standing) in places {
-                offers.books[market].add(&mut offers.queued, placed, standing);
+                book.add(&mut offers.queued, placed, standing);
             }
         }
-        offers.books.iter_mut().for_each(|book| book.restore_published(Levels::new()));
+        offers.books.values_mut().for_each(|book| book.restore_published(Levels::new()));
         published
             .into_iter()
             .for_each(|(market, old)| offers.book_mut(market).restore_published(old));
@@ -136,8 +139,8 @@ impl Offers {
 
     /// What [`Offers::new`] needs to make this table again.
     pub fn save(&self) -> (SavedOffers, impl Iterator<Item = Bytes> + use<>) {
-        let changed = self.books.iter().zip(0..=u16::MAX).filter(|(b, _)| !b.published.is_empty());
-        let published = changed.map(|(book, market)| (MarketId(market), book.published.clone()));
+        let changed = self.books.iter().filter(|(_, b)| !b.published.is_empty());
+        let published = changed.map(|(market, book)| (*market, book.published.clone()));
         let Stored { table: offers, vacant } = self.stored.clone();
         let tables = table(Section::Offers, offers.into_cells())
             .chain(table(Section::Vacant, vacant.into_cells()));
@@ -192,11 +195,11 @@ impl Offers {
     }
 
     pub fn book(&self, market: MarketId) -> &Book {
-        &self.books[market.index()]
+        self.books.get(&market).unwrap_or(&self.no_book)
     }
 
     pub fn book_mut(&mut self, market: MarketId) -> &mut Book {
-        &mut self.books[market.index()]
+        self.books.entry(market).or_default()
     }
 
     fn placed_free(&self, market: MarketId) -> impl Iterator<Item = Placed> + Clone {
@@ -297,7 +300,7 @@ impl Offers {
         let slot = self.stored.vacant.pop().unwrap_or_else(|| Slot(self.stored.table.push(None)));
         self.index(slot, &offer);
         self.touched.insert(offer.market);
-        let book = &mut self.books[offer.market.index()];
+        let book = self.books.entry(offer.market).or_default();
         book.add(&mut self.queued, (offer.priority(), slot), offer.standing());
         *self.stored.table.cell(slot.0) = Some(offer);
         slot
@@ -326,7 +329,7 @@ impl Offers {
         let after = offer.standing();
         if before != after {
             self.touched.insert(offer.market);
-            self.books[offer.market.index()].restand(
+            self.books.entry(offer.market).or_default().restand(
                 &mut self.queued,
                 (offer.priority(), slot),
                 before,
@@ -358,7 +361,7 @@ impl Offers {
         }
         self.touched.insert(offer.market);
         let (before, after) = (offer.standing(), Standing::default());
-        self.books[offer.market.index()].restand(
+        self.books.entry(offer.market).or_default().restand(
             &mut self.queued,
             (offer.priority(), slot),
             before,

@@ -130,7 +130,7 @@ mod tests {
 
     fn place(slot: Slot) -> (Shelf, Key) {
         let shelf =
-            Shelf { market: MarketId(slot.0 as u16 % 3), is_stopped: slot.0.is_multiple_of(5) };
+            Shelf { market: MarketId(slot.0 as u64 % 3), is_stopped: slot.0.is_multiple_of(5) };
         (shelf, key(slot))
     }
 
@@ -149,7 +149,8 @@ mod tests {
                 owner
             });
             let after = random.random_bool(0.5).then(|| key(Slot(random.random_range(0..300))));
-            let market = random.random_bool(0.5).then(|| MarketId(random.random_range(0..4)));
+            let market =
+                random.random_bool(0.5).then(|| MarketId(random.random_range(0..4u16).into()));
             let pick = Pick { market, skips_stopped: random.random() };
             let expected = model.iter().filter(|((key, slot), of)| {
                 **of == owner && Some(*key) > after && pick.has(place(*slot).0)

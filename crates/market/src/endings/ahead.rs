@@ -109,7 +109,7 @@ impl Exchange {
         let markets = markets.into_iter();
         let waiting = markets.filter_map(|it| self.first_claim_in((it, 0), ending, ahead)).min();
         let queued = ahead.queued.get_or_insert_with(|| self.queued_claims());
-        let own = queued.range((owner, MarketId(0))..=(owner, MarketId(u16::MAX)));
+        let own = queued.range((owner, MarketId(0))..=(owner, MarketId::LAST));
         own.filter(|((_, it), _)| is_meant(*it)).map(|(_, since)| *since).chain(waiting).min()
     }
 

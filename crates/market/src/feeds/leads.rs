@@ -18,7 +18,7 @@ impl Leads {
 
     /// Those of one market, or of all.
     pub fn of(&self, market: Option<MarketId>) -> Vec<Lead> {
-        let (first, last) = market.map_or((MarketId(0), MarketId(u16::MAX)), |it| (it, it));
+        let (first, last) = market.map_or((MarketId(0), MarketId::LAST), |it| (it, it));
         let mut merged = BTreeMap::<Millis, Millis>::new();
         for (&(_, ms), &time) in self.0.range((first, 0)..=(last, Millis::MAX)) {
             let latest = merged.entry(ms).or_default();

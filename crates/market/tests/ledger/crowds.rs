@@ -17,7 +17,7 @@ fn crowded(expires_at: impl Fn(Millis) -> Option<Millis>, count: usize) -> Scrip
 
 /// How many commits a read of a book takes, which must then list only trader 1's ask.
 fn commits_to_read(s: &mut Script, market: u16) -> Millis {
-    let (began, market) = (s.now, MarketId(market));
+    let (began, market) = (s.now, MarketId(market.into()));
     let book = s.read(BASE, Query::Book { market, after: None, levels: 9 });
     assert!(
         matches!(book, Reading::Book { levels, .. } if levels == [Level { price: 10, lots: 1 }])
@@ -26,7 +26,9 @@ fn commits_to_read(s: &mut Script, market: u16) -> Millis {
 }
 
 fn stop(s: &mut Script, markets: &[Option<u16>]) {
-    let stops = markets.iter().map(|market| Action::CancelAll { market: market.map(MarketId) });
+    let stops = markets
+        .iter()
+        .map(|market| Action::CancelAll { market: market.map(|it| MarketId(it.into())) });
     let request = s.request(0, BASE, stops.collect());
     s.submit(0, &request);
     s.run_for(1);

@@ -66,8 +66,7 @@ fn a_hint_cannot_open_a_match_that_the_books_do_not_show() {
     let mut s = Script::new(2, 2);
     let (sell, buy) = (s.rest(0, sell(101, 1)), s.rest(1, buy(100, 1)));
     for market in [0, 7].map(MarketId) {
-        let hint =
-            Match { id: ActionId::new(BASE, 0, &account(0), market.0.into()), market, buy, sell };
+        let hint = Match { id: ActionId::new(BASE, 0, &account(0), market.0), market, buy, sell };
         s.send(BASE, Input::Match(hint.clone()));
         let answer = s.answer(hint.id);
         assert!(matches!(

@@ -42,7 +42,7 @@ impl Dice<'_> {
     }
 
     fn payer(&self, limit: &Limit, side: Side) -> GroupId {
-        self.genesis.markets[limit.market.index()].paying_group(side)
+        self.genesis.pair(limit.market).paying_group(side)
     }
 
     /// A limit that the request's group pays for.

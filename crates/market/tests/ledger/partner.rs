@@ -44,7 +44,7 @@ impl Liar {
 
     fn limit(&mut self, market: u16, side: Side) -> Limit {
         let (price, lots) = (self.rng.random_range(99..102), self.rng.random_range(1..9));
-        Limit { market: MarketId(market), side, price, lots }
+        Limit { market: MarketId(market.into()), side, price, lots }
     }
 
     fn trade(&mut self) {
@@ -66,7 +66,7 @@ impl Liar {
         let kinds = [FillKind::Partial, FillKind::Whole, FillKind::Match];
         let kind = kinds.choose(&mut self.rng).unwrap().clone();
         let count = if kind == FillKind::Match { self.rng.random_range(1..4) } else { 1 };
-        let market = MarketId(to.0 + 1);
+        let market = MarketId(u64::from(to.0) + 1);
         let mut leg = |_| Leg {
             claimant: self.party(false),
             limit: Limit { market, ..buy(self.number(101), self.number(5)) },

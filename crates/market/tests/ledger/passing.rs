@@ -124,7 +124,7 @@ impl<'a> Story<'a> {
     }
 
     fn group_of(&self, market: MarketId, side: Side) -> GroupId {
-        self.net.genesis.markets[market.index()].paying_group(side)
+        self.net.genesis.pair(market).paying_group(side)
     }
 
     /// The legs of all claims but matches, and those that chose their offers when they queued.

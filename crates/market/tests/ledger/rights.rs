@@ -246,13 +246,13 @@ fn a_failing_sweep_does_not_hide_the_book_from_a_keys_order() {
         let [empty, other] = ["A1/A2", "A1/A3"].map(|name| s.genesis.find_market(name).unwrap().0);
         assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
         s.rest(MAKER, sell(50, 9));
-        s.rest(MAKER, on(other.0, buy(1, 1)));
+        s.rest(MAKER, on(other.0 as u16, buy(1, 1)));
         (lead % 2 == 0).then(|| s.rest(ISSUER, sell(900, 1)));
         s.run_for(200);
-        s.sweep(ISSUER, &[(buy(50, 9), &[]), (on(empty.0, sell(1, 1)), &[])]);
+        s.sweep(ISSUER, &[(buy(50, 9), &[]), (on(empty.0 as u16, sell(1, 1)), &[])]);
         s.run_for(lead);
         let leg = |limit| SweepLeg { limit, offers: Vec::new() };
-        let legs = vec![leg(buy(900, 1)), leg(on(other.0, sell(1, 1)))];
+        let legs = vec![leg(buy(900, 1)), leg(on(other.0 as u16, sell(1, 1)))];
         let place = |tif| Action::Place(Order::new(buy(900, 1), tif));
         let action = tif.map_or(Action::Sweep { legs, fee: None }, place);
         let request = s.request(OWNER, QUOTE, vec![action]);

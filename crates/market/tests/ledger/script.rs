@@ -24,7 +24,7 @@ pub fn sell(price: Ticks, lots: Lots) -> Limit {
 }
 
 pub fn on(market: u16, limit: Limit) -> Limit {
-    Limit { market: MarketId(market), ..limit }
+    Limit { market: MarketId(market.into()), ..limit }
 }
 
 pub fn account(trader: u64) -> Account {
@@ -239,7 +239,7 @@ impl Net {
             group.records.iter().for_each(|it| it.1.for_each_account(|a| _ = accounts.insert(*a)));
             let balances = accounts.iter().map(|a| group.exchange.balance(a));
             let total: Atoms = balances.map(|balance| balance.free + balance.escrowed).sum();
-            assert_eq!(total, self.genesis.assets[id.index()].supply, "group {id}");
+            assert_eq!(total, self.genesis[id].supply, "group {id}");
         }
         let report = self.audit();
         assert_eq!((report.fills, report.open_fills), (self.trades, 0), "{}", report.verdict());

@@ -62,7 +62,7 @@ pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i6
     }
     let is_alive = |group: GroupId| quickest(all[group.index()], group).is_some();
     for other in genesis.groups().filter(|it| *it != group && is_alive(*it) && is_alive(group)) {
-        let symbol = &genesis.assets[other.index()].symbol;
+        let symbol = &genesis[other].symbol;
         if let Some(why) = failure(members, other) {
             found.push(format!(
                 "it cannot reach {symbol} ({why}), so their fills fail; check the network between them"
@@ -92,7 +92,7 @@ pub fn of_peer(genesis: &Genesis, members: &[Row], peer: PeerId, reference: i64)
     let row = &members[peer.seat().index()];
     let failed =
         row.answers.iter().filter(|(of, it)| it.is_err() && quickest(members, **of).is_some());
-    let symbols = Vec::from_iter(failed.map(|(group, _)| &*genesis.assets[group.index()].symbol));
+    let symbols = Vec::from_iter(failed.map(|(group, _)| &*genesis[*group].symbol));
     let ways = (!symbols.is_empty())
         .then(|| format!("it could not read {}, though other members could", symbols.join(", ")));
     let clock = row.clock_error(reference).map(ahead_or_behind);

@@ -210,7 +210,7 @@ impl Group {
         let most = |field: fn(&Status) -> u64| reports().map(field).max().unwrap_or(0);
         let unheard = (0..).zip(&peers).filter(|(_, row)| row.status.is_none()).map(|row| row.0);
         Group {
-            asset: network.genesis.assets[group.index()].symbol.clone(),
+            asset: network.genesis[group].symbol.clone(),
             epoch: network.roster.epoch(group),
             ready: reports().filter(|status| status.ready).count(),
             working: reports().filter(|status| status.working).count(),

@@ -11,7 +11,7 @@ pub fn check(world: &World, records: &Records) -> Result<()> {
     let mut settled_at = BTreeMap::new();
     for (at, _, record) in records.iter().filter(|(at, ..)| is_sound(world, &[at.group])) {
         let Record::Filled(filled) = record else { continue };
-        let market = &world.plan.network.genesis.markets[filled.terms.trades[0].market.index()];
+        let market = world.plan.network.genesis.pair(filled.terms.trades[0].market);
         let with = if market.base == at.group { market.quote } else { market.base };
         if filled.stage != FillStage::Certified {
             settled_at.insert((filled.terms.fill, at.group, with), at.height);

@@ -157,8 +157,7 @@ fn unrest(
         Action::Place(order) => Some(order.limit.market),
         _ => None,
     });
-    let halves =
-        |id: MarketId| [genesis.markets[id.index()].base, genesis.markets[id.index()].quote];
+    let halves = |id: MarketId| [genesis.pair(id).base, genesis.pair(id).quote];
     let markets: BTreeSet<_> = markets.filter(|id| is_sound(world, &halves(*id))).collect();
     let books = markets.iter().flat_map(|&market| {
         halves(market).map(|group| (group, Query::Book { market, after: None, levels: 1 }))

@@ -23,7 +23,7 @@ struct Trader<'a> {
 /// Adds one of the stories, in the first market.
 pub(super) fn draw(plan: &mut Plan, rng: &mut Rng) {
     let (market, side) = (MarketId(0), pick(rng, &[Side::Buy, Side::Sell]));
-    let group = plan.network.genesis.markets[0].paying_group(side);
+    let group = plan.network.genesis.markets[0].pair().paying_group(side);
     let (now, owner) = (rng.random_range(SECOND..2 * SECOND), rng.random_range(1..TRADERS.into()));
     let limit = Limit { market, side, price: 100, lots: 6 };
     let mut trader = Trader { plan, rng, now, owner, limit, group };

@@ -17,7 +17,7 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng) {
     let placed: Vec<_> = plan.calls.iter().filter_map(placed).collect();
     let Limit { market, side, .. } = placed[0].1;
     let (side, price) = if side == Side::Buy { (Side::Sell, 90) } else { (Side::Buy, 110) };
-    let pays = plan.network.genesis.markets[market.index()].paying_group(side);
+    let pays = plan.network.genesis.pair(market).paying_group(side);
     let gift = Action::Transfer { to: trader_key(SPENDER).public(), amount: 5_000 };
     let mut calls = vec![(SECOND / 4, 1, gift)];
     for _ in 0..rng.random_range(1..4) {

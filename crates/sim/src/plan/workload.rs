@@ -179,8 +179,7 @@ pub(super) fn draw_rivals_of_two_homes(plan: &mut Plan, rng: &mut Rng, traded: u
         let sweep = Action::Sweep { legs: legs.to_vec(), fee: None };
         writer.now = 3 * SECOND + round * 200 * MILLISECOND;
         let racers = legs.map(|SweepLeg { limit, .. }| {
-            let home =
-                writer.plan.network.genesis.markets[limit.market.index()].paying_group(limit.side);
+            let home = writer.plan.network.genesis.pair(limit.market).paying_group(limit.side);
             let owner = writer.trader();
             writer.act_in(home, (owner, None), sweep.clone())
         });
@@ -413,7 +412,7 @@ impl Writer<'_> {
     }
 
     fn act_by(&mut self, owner: u64, signer: Option<u64>, action: Action) -> ActionId {
-        let asset = self.plan.network.genesis.markets[self.markets[0].index()].base;
+        let asset = self.plan.network.genesis.pair(self.markets[0]).base;
         self.act_in(asset, (owner, signer), action)
     }
 

@@ -55,7 +55,7 @@ impl World<'_> {
     }
 
     fn read_after(&mut self, client: usize, terms: &Terms, trade: &Trade) {
-        let market = &self.plan.network.genesis.markets[trade.market.index()];
+        let market = self.plan.network.genesis.pair(trade.market);
         let (pays, makes) =
             (market.paying_group(trade.side), market.paying_group(trade.side.opposite()));
         let Trade { claimant, offer, market, .. } = *trade;
@@ -98,7 +98,7 @@ impl World<'_> {
     }
 
     fn spend_proceeds(&mut self, client: usize, trades: &[Trade]) {
-        let market = &self.plan.network.genesis.markets[trades[0].market.index()];
+        let market = self.plan.network.genesis.pair(trades[0].market);
         let gets = trades[0].side.opposite();
         let amount = trades.iter().filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
         let action = Action::Transfer { to: trader_key(1).public(), amount };

@@ -20,7 +20,7 @@ impl World<'_> {
             return;
         }
         let (group, seat, genesis) = (peer.group(), peer.seat(), &self.plan.network.genesis);
-        let founder = genesis.assets[group.index()].members[seat.index()].clone();
+        let founder = genesis[group].members[seat.index()].clone();
         let member = Member { key: successor(peer).public(), ..founder };
         for by in Seat::ALL.into_iter().filter(|by| *by != seat) {
             let process = &self.processes[PeerId::new(group, by).index()];

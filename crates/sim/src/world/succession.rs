@@ -139,7 +139,7 @@ impl World<'_> {
         for (owner, side) in [(0, Side::Sell), (1, Side::Buy)] {
             let action =
                 order(Limit { market: MarketId(0), side, price: 100, lots: 1 }, TimeInForce::Gtc);
-            let group = self.plan.network.genesis.markets[0].paying_group(side);
+            let group = self.plan.network.genesis.markets[0].pair().paying_group(side);
             let id = ActionId { admit_by: 0, group, tag: Tag([0; 16]) };
             let (broker, number) = (PeerId::new(group, Seat(0)), u64::MAX);
             let act = Act {

@@ -69,7 +69,8 @@ impl Translator<'_> {
 
     fn id_of(&self, id: u64) -> ActionId {
         let NamedOffer { at_us, offer } = self.plan.offer(id);
-        let group = self.genesis.markets[offer.market as usize].paying_group(side(offer.side));
+        let group =
+            self.genesis.markets[offer.market as usize].pair().paying_group(side(offer.side));
         let owner = self.opening.accounts[offer.trader as usize];
         let request = Request::new(owner, group, self.admit_by(at_us), Vec::new());
         let extras: Vec<_> = self.naming(Some(id), at_us).extras().collect();
@@ -110,7 +111,7 @@ fn side(side: trace::Side) -> Side {
 }
 
 fn limit(market: u32, on: trace::Side, price: u64, lots: u64) -> Limit {
-    Limit { market: MarketId(market as u16), side: side(on), price, lots }
+    Limit { market: MarketId(market as u64), side: side(on), price, lots }
 }
 
 /// The keys of the traders who acted lately.

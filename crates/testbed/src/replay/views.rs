@@ -11,7 +11,7 @@ use super::tally::Waits;
 pub fn follow(core: &mut Core, genesis: &Genesis, markets: u16) {
     for (id, market) in (0..markets).zip(&genesis.markets) {
         for group in [market.base, market.quote] {
-            core.subscribe(Topic { group, feed: Feed::Market(MarketId(id)) });
+            core.subscribe(Topic { group, feed: Feed::Market(MarketId(id.into())) });
         }
     }
 }

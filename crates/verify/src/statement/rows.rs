@@ -109,7 +109,7 @@ pub fn of<'a>(
     layout: Layout,
 ) -> impl Iterator<Item = Row> + 'a {
     statement.assets.iter().flat_map(move |part| {
-        let scale = genesis.assets[part.asset.index()].scale();
+        let scale = genesis[part.asset].scale();
         let (group, account, claiming) = (part.asset, statement.account, HashMap::new());
         let mut sheet =
             Sheet { genesis, group, account, scale, layout, claiming, named: HashMap::new() };
@@ -160,7 +160,7 @@ impl Sheet<'_> {
     fn blank(&self, proven: &Proven, sequence: u64) -> Row {
         Row {
             time: crate::time_text(proven.header().time),
-            asset: text(&self.genesis.assets[self.group.index()].symbol),
+            asset: text(&self.genesis[self.group].symbol),
             sequence: sequence.to_string(),
             ..Row::default()
         }
@@ -237,7 +237,7 @@ impl Sheet<'_> {
         let Some(market) = self.genesis.market(limit.market) else { return row };
         let scales = self.genesis.scales(market);
         Row {
-            market: text(&market.name),
+            market: text(&self.genesis.market_name(limit.market).unwrap_or_default()),
             side: limit.side.to_string(),
             size: number(scales.size.format(limit.lots)),
             price: number(scales.price.format(limit.price)),
@@ -382,7 +382,7 @@ impl Sheet<'_> {
     fn trades(&self, filled: &Filled, blank: &Row) -> Vec<Row> {
         let row = |trade: OwnTrade| {
             let OwnTrade { id, side, price, lots, .. } = trade;
-            let pays = self.genesis.markets[id.market.index()].paying_group(side) == self.group;
+            let pays = self.genesis.pair(id.market).paying_group(side) == self.group;
             let role = if trade.is_taker { "taker" } else { "maker" };
             let row = Row {
                 time: trade.time.map_or_else(|| blank.time.clone(), crate::time_text),

@@ -293,7 +293,7 @@ impl Tale {
         let Order { limit, fee, .. } = order.ok_or("only a plain order has totals")?;
         let worst = u128::from(limit.price) * u128::from(done.filled);
         promise!(is_within(limit, totals.cost.into(), worst), "the totals keep the limit");
-        let lot = CORPUS.genesis.markets[limit.market.index()].lot;
+        let lot = CORPUS.genesis.pair(limit.market).lot;
         let paid = if limit.side == Side::Buy { totals.cost } else { done.filled * lot };
         promise!(totals.fee <= fee.map_or(0, |fee| fee.on(paid)), "the totals keep the fee");
         Ok(())

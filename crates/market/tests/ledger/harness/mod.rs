@@ -266,8 +266,7 @@ impl Net {
                     }
                 }
                 Record::Filled(filled) if filled.stage != FillStage::Certified => {
-                    let is_base =
-                        |trade: &&Trade| self.genesis.markets[trade.market.index()].base == id;
+                    let is_base = |trade: &&Trade| self.genesis.pair(trade.market).base == id;
                     self.trades += filled.terms.trades.iter().filter(is_base).count() as u64;
                 }
                 _ => {}

@@ -20,7 +20,7 @@ pub struct Player {
 
 fn limit(market: u32, side: trace::Side, price: u64, lots: u64) -> Limit {
     let side = if side == trace::Side::Buy { Side::Buy } else { Side::Sell };
-    Limit { market: MarketId(market as u16), side, price, lots }
+    Limit { market: MarketId(market as u64), side, price, lots }
 }
 
 fn network(setup: &Setup) -> (Arc<Genesis>, Arc<Opening>) {
@@ -85,8 +85,7 @@ impl Player {
     }
 
     fn translate(&self, op: &Op) -> (u32, GroupId, Action) {
-        let payer =
-            |limit: &Limit| self.net.genesis.markets[limit.market.index()].paying_group(limit.side);
+        let payer = |limit: &Limit| self.net.genesis.pair(limit.market).paying_group(limit.side);
         match *op {
             Op::Offer(offer) => {
                 let tif = match offer.tif {

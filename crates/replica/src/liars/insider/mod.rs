@@ -238,7 +238,7 @@ impl<M: Machine> Inside<'_, M> {
     /// Orders what needs no sight of the order in a seal that `author` has.
     fn answer_seal(&mut self, insider: &mut Insider, author: Seat) {
         let group = self.order.committee().group();
-        let nothing = Action::CancelAll { market: Some(MarketId(u16::MAX)) };
+        let nothing = Action::CancelAll { market: Some(MarketId::LAST) };
         if insider.lie == Lie::JumpBurying && author == self.cx.me {
             for _ in 0..BURYING {
                 let junk = self.sign(insider, group, vec![nothing.clone(); limits::MAX_ACTIONS]);
