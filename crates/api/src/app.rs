@@ -1,7 +1,9 @@
 //! What the calls of one lane share.
 
 use crate::error::{Code, Result};
-use crate::{AskStatus, Limits, Setup, chain, gateway::Gateway, limits, render::Render, stream};
+use crate::{
+    AskStatus, Host, Limits, Setup, chain, gateway::Gateway, limits, render::Render, stream,
+};
 use bytes::Bytes;
 use futures_util::future::select_all;
 use harbourline_types::{Genesis, GroupId, Millis, Pass, PeerId};
@@ -66,8 +68,12 @@ impl App {
         let gateway = |brokers| {
             Gateway::new(genesis.clone(), brokers, (*peer, host.clone()), roster_file.clone())
         };
+        let first = match host {
+            Host::Peer(_) => vec![*peer],
+            Host::Seatless { brokers, .. } => brokers.clone(),
+        };
         Arc::new(App {
-            gateway: gateway(vec![*peer]),
+            gateway: gateway(first),
             every_peer: gateway(genesis.peers().collect()),
             render: Render::new(genesis.clone()).into(),
             deltas: Default::default(),
@@ -158,7 +164,7 @@ mod tests {
             listener: None,
             admin_listener: None,
             proxies: Vec::new(),
-            host: crate::Host::Peer(genesis.assets[0].members[0].clone()),
+            host: Host::Peer(genesis.assets[0].members[0].clone()),
             genesis,
             opening_file: Default::default(),
             peer: PeerId(0),

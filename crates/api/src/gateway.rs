@@ -164,7 +164,7 @@ impl Gateway {
     ) -> Gateway {
         let (local, seeds) = match host {
             Host::Peer(member) => (Some((peer, member)), Vec::new()),
-            Host::Trader { seeds } => (None, seeds),
+            Host::Seatless { seeds, .. } => (None, seeds),
         };
         let config = Config {
             brokers,

@@ -54,6 +54,7 @@ pub struct Setup {
     pub opening_file: PathBuf,
     /// Where its clients of the peer share their lease on the roster (T3).
     pub roster_file: Option<PathBuf>,
+    /// [`harbourline_types::SEATLESS`] if there is none.
     pub peer: PeerId,
     pub host: Host,
     pub status: AskStatus,
@@ -65,8 +66,8 @@ pub struct Setup {
 pub enum Host {
     /// The peer itself, with its key and an address at which this machine reaches it.
     Peer(Member),
-    /// A trader, who turns to other brokers if the peer fails. `seeds` are as in the client's config.
-    Trader { seeds: Vec<String> },
+    /// A trader or a firm with no seat, who turns to other peers if these fail. Both are as in the client's config.
+    Seatless { brokers: Vec<PeerId>, seeds: Vec<String> },
 }
 
 /// The running API.

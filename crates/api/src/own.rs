@@ -6,7 +6,7 @@
 use crate::addresses::Addresses;
 use crate::{Host, Limits, Setup, lanes::Lanes, open_door, routes};
 use harbourline_client::Config;
-use harbourline_types::{Genesis, OPENING_FILE, PeerId};
+use harbourline_types::{Genesis, OPENING_FILE, SEATLESS};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::{io, path::Path, sync::Arc};
 
@@ -25,8 +25,8 @@ pub fn spawn_page(
         genesis,
         opening_file: genesis_file.with_file_name(OPENING_FILE),
         roster_file: client.roster_file,
-        peer: client.brokers.first().copied().unwrap_or(PeerId(0)),
-        host: Host::Trader { seeds: client.seeds },
+        peer: SEATLESS,
+        host: Host::Seatless { brokers: client.brokers, seeds: client.seeds },
         status: Arc::new(|| None),
         limits: Limits::default(),
     };

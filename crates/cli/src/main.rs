@@ -26,6 +26,8 @@ enum Command {
     Node(harbourline_node::Args),
     #[command(flatten)]
     Operator(harbourline_operator::Command),
+    /// Serve the HTTP and WebSocket API for a firm that holds no seat
+    Broker(harbourline_node::broker::Args),
     /// Run a FIX 4.4 gateway
     Fix(harbourline_fix::Args),
     /// Start a small funded network on this machine
@@ -46,6 +48,7 @@ fn main() -> ExitCode {
         Command::Trader(command) => trader::run(*command),
         Command::Node(args) => return harbourline_node::run_with_liars(args),
         Command::Operator(command) => harbourline_operator::run(command),
+        Command::Broker(args) => harbourline_node::broker::run(args),
         Command::Fix(args) => harbourline_fix::run(args),
         Command::Dev(args) => harbourline_testbed::dev::run(args),
         Command::Replay(args) => harbourline_testbed::replay::run(args),

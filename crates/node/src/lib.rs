@@ -4,6 +4,7 @@
 //! threads of their own, which sleep unless there is work.
 
 pub mod admin;
+pub mod broker;
 mod clock;
 mod config;
 mod delay;

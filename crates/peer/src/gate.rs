@@ -98,7 +98,7 @@ impl Peer {
         asked: Asked,
     ) -> Result<(), Reason> {
         let Some(pass) = pass.filter(|_| !self.sees_all(None)) else { return Ok(()) };
-        if !pass.leave.is_current(self.member.replica.wall_time(self.cx.now.monotonic)) {
+        if !pass.is_current(self.member.replica.wall_time(self.cx.now.monotonic)) {
             return Err(Reason::BadPass);
         }
         self.shared.admission.check_pass(&mut self.cx, (Asker::Peer(from), from), pass, asked)

@@ -11,6 +11,9 @@ use std::sync::Arc;
 /// The furthest ahead that a pass may end.
 pub const LONGEST_PASS_MS: Millis = 24 * 3_600_000;
 
+/// The `broker` of a pass for one that holds no seat, and so asks through any peer.
+pub const SEATLESS: PeerId = PeerId(u16::MAX);
+
 /// A key's leave for one broker to read on its behalf.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Leave {
@@ -22,7 +25,7 @@ pub struct Leave {
     pub scope: Scope,
 }
 
-/// All but `One` are for a caller who tells the broker the secret with their hash. Custodians never see
+/// All but `One` are for a caller who tells the broker the secret with their [`pass_lock`]. Custodians never see
 /// the secret, so one cannot take the pass back to the broker and read other assets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Scope {
@@ -36,7 +39,35 @@ pub enum Scope {
     AnySince(Digest, Seen),
 }
 
+/// What a scope says of its secret. For [`SEATLESS`] that is the key which signs each [`Bearer::Relay`].
+pub fn pass_lock(broker: PeerId, secret: &Tag) -> Digest {
+    if broker == SEATLESS { Digest(relay_key(secret).public().0) } else { Digest::of(&secret.0) }
+}
+
+fn relay_key(secret: &Tag) -> SecretKey {
+    SecretKey::from_seed(Digest::of(&[b"relay".as_slice(), &secret.0].concat()).0)
+}
+
+/// What that key signs, to let `peer` carry one message.
+fn relayed(
+    network: &NetworkId,
+    key: PublicKey,
+    (peer, until): (PeerId, Millis),
+    asked: Asked,
+) -> Vec<u8> {
+    let leave =
+        Leave { key, account: None, broker: peer, until, scope: Scope::One(asked.digest()) };
+    Domain::Pass.message(network, &leave)
+}
+
 impl Scope {
+    fn lock(&self) -> Option<Digest> {
+        match self {
+            Scope::One(_) => None,
+            Scope::Any(lock) | Scope::Only(lock, _) | Scope::AnySince(lock, _) => Some(*lock),
+        }
+    }
+
     pub fn of_secret(secret: &Tag) -> Scope {
         Scope::Any(Digest::of(&secret.0))
     }
@@ -67,13 +98,24 @@ pub struct Withdrawal {
 pub struct Pass {
     pub leave: Leave,
     pub signature: Signature,
-    /// If its [`Scope`] calls for one. The broker takes it off.
-    pub secret: Option<Tag>,
+    pub bearer: Bearer,
+}
+
+/// What shows that a pass was given to whoever sends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Bearer {
+    /// It comes from the peer that it names.
+    Named,
+    /// The secret that its [`Scope`] calls for. The broker takes it off.
+    Secret(Tag),
+    /// A seatless broker's leave for one peer to carry one message, until then.
+    Relay(Millis, Signature),
 }
 
 impl Leave {
     pub fn sign(self, network: &NetworkId, key: &SecretKey, secret: Option<Tag>) -> Pass {
-        Pass { signature: key.sign(&Domain::Pass.message(network, &self)), leave: self, secret }
+        let bearer = secret.map_or(Bearer::Named, Bearer::Secret);
+        Pass { signature: key.sign(&Domain::Pass.message(network, &self)), leave: self, bearer }
     }
 
     pub fn is_current(&self, now: Millis) -> bool {
@@ -106,13 +148,38 @@ impl Pass {
         self.leave.key.verify(&Domain::Pass.message(network, &self.leave), &self.signature)
     }
 
-    /// Whether it has the secret, if its scope calls for one.
-    pub fn is_whole(&self) -> bool {
-        match &self.leave.scope {
-            Scope::One(_) => true,
-            Scope::Any(hash) | Scope::Only(hash, _) | Scope::AnySince(hash, _) => {
-                self.secret.is_some_and(|secret| Digest::of(&secret.0) == *hash)
+    pub fn is_current(&self, now: Millis) -> bool {
+        self.leave.is_current(now) && !matches!(self.bearer, Bearer::Relay(until, _) if until < now)
+    }
+
+    /// Takes the secret off, and says whether it was what the scope calls for.
+    pub fn unlock(&mut self) -> bool {
+        let Bearer::Secret(secret) = self.bearer else {
+            return self.leave.broker == SEATLESS || self.leave.scope.lock().is_none();
+        };
+        self.bearer = Bearer::Named;
+        self.leave.scope.lock().is_none_or(|it| it == Digest::of(&secret.0))
+    }
+
+    /// The pass as it goes `to` a peer, with a message that may be asked until then. One for
+    /// [`SEATLESS`] keeps its secret back, so that the peer can ask nothing else.
+    pub fn carried(&self, network: &NetworkId, to: (PeerId, Millis), asked: Asked) -> Pass {
+        let (SEATLESS, Bearer::Secret(secret)) = (self.leave.broker, self.bearer) else {
+            return self.clone();
+        };
+        let key = relay_key(&secret);
+        let signature = key.sign(&relayed(network, key.public(), to, asked));
+        Pass { bearer: Bearer::Relay(to.1, signature), ..self.clone() }
+    }
+
+    /// Whether `peer` is the one that may bring this message.
+    pub fn is_for(&self, network: &NetworkId, peer: PeerId, asked: Asked) -> bool {
+        match (self.leave.broker, self.bearer, self.leave.scope.lock()) {
+            (SEATLESS, Bearer::Relay(until, signature), Some(lock)) => {
+                let key = PublicKey(lock.0);
+                key.verify(&relayed(network, key, (peer, until), asked), &signature)
             }
+            (named, ..) => named == peer,
         }
     }
 }

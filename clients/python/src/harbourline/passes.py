@@ -20,6 +20,7 @@ _LASTS_MS, _REUSED_FOR_MS = 120_000, 30_000
 _MOST_AHEAD_MS = 1_200_000
 _CLOCKS_GOOD_FOR_MS = 3_600_000
 _MOST_KEPT = 1024
+_SEATLESS = 2**16 - 1
 
 
 @struct
@@ -34,7 +35,7 @@ class AnyQuestion:
 
 @struct
 class OneQuestion:
-    """From a caller who tells the broker the secret with this hash."""
+    """From a caller who tells the broker the secret with this lock."""
 
     secret: Digest
     question: Question
@@ -54,6 +55,13 @@ class Pass:
     leave: Leave
     signature: Signature
     secret: Tag | None
+
+
+def _lock(broker: int, secret: bytes) -> bytes:
+    """A broker with no seat signs with a key that the secret gives, for each peer that it asks."""
+    if broker != _SEATLESS:
+        return blake3(secret).digest()
+    return bytes.fromhex(Key(blake3(b"relay" + secret).digest()).public)
 
 
 class Passes:
@@ -120,7 +128,7 @@ class Passes:
 
     def _sign(self, broker: int, question: Question, refused: Instant | None = None) -> str:
         key, secret = bytes.fromhex(self._key.public), os.urandom(16)
-        account, scope = self._account, OneQuestion(blake3(secret).digest(), question)
+        account, scope = self._account, OneQuestion(_lock(broker, secret), question)
         until = self._now(groups_of(question), refused) + _LASTS_MS
         leave = Leave(key, None if account == key else account, broker, until, scope)
         signature = self._key.sign(self._network.message(Domain.PASS, leave))

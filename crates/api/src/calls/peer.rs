@@ -14,6 +14,9 @@ pub async fn health(call: Call) -> Result<&'static str> {
 }
 
 pub async fn ready(call: Call) -> Result<&'static str> {
+    if call.app.peer == harbourline_types::SEATLESS {
+        return call.app.gateway.unless_unconfirmed().await.map(|()| "ready\n");
+    }
     let status = call.app.status().await?;
     let why = status["problems"][0].as_str().unwrap_or("it is catching up");
     let refusal = || Code::CatchingUp.because(format!("the peer is not ready: {why}"));

@@ -35,7 +35,8 @@ async function start() {
   /** @type {Network} */
   const network = await insist("network", (why) => report(`Waiting: ${why}`, "bad"));
   noteNetwork(network);
-  byId("network").textContent = `${network.name} · ${network.id.slice(0, 8)} · broker ${network.broker}`;
+  const broker = network.broker === 0xffff ? "seatless" : network.broker;
+  byId("network").textContent = `${network.name} · ${network.id.slice(0, 8)} · broker ${broker}`;
   byId("market").append(...network.markets.map(({ name }, n) => new Option(name, String(n))));
   ["market", "interval"].forEach(remember);
 

@@ -5,13 +5,13 @@ use super::report::Report;
 use anyhow::{Result, ensure};
 use clap::Args;
 use harbourline_client::{Error, time_text};
-use harbourline_types::{LONGEST_PASS_MS, Millis, Tag};
+use harbourline_types::{GroupId, LONGEST_PASS_MS, Millis, SEATLESS, Tag};
 use serde_json::json;
 use std::time::{Duration, SystemTime};
 
 #[derive(Args)]
 pub struct Pass {
-    /// The broker whose HTTP API you call: its seat, such as BTC/0, or `broker` from its /v1/network
+    /// The broker whose HTTP API you call: its seat, such as BTC/0, or `seatless`, or `broker` from its /v1/network
     #[arg(value_name = "BROKER")]
     at: String,
     /// How long it lasts, up to 23h. `key revoke` of the key that signs it, even your own, ends it sooner
@@ -31,11 +31,13 @@ impl Pass {
     pub async fn run(self) -> Result<()> {
         ensure!(self.lasts <= LONGEST, "a pass lasts 23h at most");
         let (genesis, trader) = (self.online.offline.genesis()?, self.online.signer.trader()?);
-        let numbered = genesis.peers().find(|peer| peer.to_string() == self.at);
+        let numbered = genesis.peers().chain([SEATLESS]).find(|peer| peer.to_string() == self.at);
+        let numbered = numbered.or((self.at == "seatless").then_some(SEATLESS));
         let broker =
             numbered.map_or_else(|| harbourline_node::parse_seat(&genesis, &self.at), Ok)?;
         let client = self.online.connect()?.0.with_timeout(TIME_WITHIN);
-        let (time, secret) = (client.time(broker.group()).await, Tag(rand::random()));
+        let group = if broker == SEATLESS { GroupId(0) } else { broker.group() };
+        let (time, secret) = (client.time(group).await, Tag(rand::random()));
         let now = time.as_ref().copied().or_else(own_time)?;
         let to @ (_, until) = (broker, now + self.lasts.as_millis() as Millis);
         let pass = match time {

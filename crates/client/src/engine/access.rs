@@ -53,7 +53,7 @@ impl Trader {
         self.pass_for(network, (broker, until), secret, Scope::Any)
     }
 
-    /// The same, with the `scope` that the secret's hash gives.
+    /// The same, with the `scope` that the secret's lock gives.
     pub fn pass_for(
         &self,
         network: &harbourline_types::NetworkId,
@@ -62,7 +62,13 @@ impl Trader {
         scope: impl FnOnce(Digest) -> Scope,
     ) -> Pass {
         let (key, account) = (self.key.public(), self.signer.map(|_| self.owner));
-        let leave = Leave { key, account, broker, until, scope: scope(Digest::of(&secret.0)) };
+        let leave = Leave {
+            key,
+            account,
+            broker,
+            until,
+            scope: scope(harbourline_types::pass_lock(broker, &secret)),
+        };
         leave.sign(network, &self.key, Some(secret))
     }
 }
@@ -126,13 +132,16 @@ impl Core {
         asked: Asked,
         names_owner: bool,
     ) -> Option<Pass> {
+        let until =
+            (self.group_time(self.now, group) / PASS_SPAN_MS + 2).saturating_mul(PASS_SPAN_MS);
         let Trader { owner, signer, key } = match reader {
             Reader::Key(trader) => trader,
             // What a call's pass does not cover, other credentials may open.
-            Reader::Pass(pass) => return reader.allows(asked).then(|| Pass::clone(pass)),
+            Reader::Pass(pass) => {
+                let carried = || pass.carried(self.genesis.id(), (broker, until), asked);
+                return reader.allows(asked).then(carried);
+            }
         };
-        let until =
-            (self.group_time(self.now, group) / PASS_SPAN_MS + 2).saturating_mul(PASS_SPAN_MS);
         let account = signer.and(names_owner.then_some(*owner));
         let scope = Scope::One(asked.digest());
         let leave = Leave { key: signer.unwrap_or(*owner), account, broker, until, scope };

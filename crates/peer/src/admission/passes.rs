@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::history::bytes_of;
 use crate::outbox::Asker;
 use harbourline_flow::Generations;
-use harbourline_types::{Asked, Credentials, Extract, Pass, PeerId, Reason};
+use harbourline_types::{Asked, Bearer, Credentials, Extract, Pass, PeerId, Reason};
 
 /// What checking a signature alone costs against a rate, in actions.
 const CHECK_COST: u64 = 50;
@@ -35,17 +35,22 @@ impl Admission {
         asked: Asked,
     ) -> Result<(), Reason> {
         let fits = pass.leave.scope.fits(cx.genesis.assets.len());
-        if pass.leave.broker != broker || !fits || !pass.leave.covers(asked) {
+        let is_relayed = matches!(pass.bearer, Bearer::Relay(..));
+        if is_relayed && !self.charge(cx, from, Traffic::Fetches, CHECK_COST) {
+            return Err(Reason::RateLimited);
+        }
+        if !fits || !pass.leave.covers(asked) || !pass.is_for(cx.genesis.id(), broker, asked) {
             return Err(Reason::BadPass);
         }
-        if !self.passes.iter().any(|known| known.contains(pass)) {
+        let pass = Pass { bearer: Bearer::Named, ..pass.clone() };
+        if !self.passes.iter().any(|known| known.contains(&pass)) {
             if !self.charge(cx, from, Traffic::Fetches, CHECK_COST) {
                 return Err(Reason::RateLimited);
             }
             if !pass.is_signed(cx.genesis.id()) {
                 return Err(Reason::BadPass);
             }
-            self.passes.with_room(|newer| newer.len() >= REMEMBERED).insert(pass.clone());
+            self.passes.with_room(|newer| newer.len() >= REMEMBERED).insert(pass);
         }
         Ok(())
     }
@@ -70,9 +75,7 @@ impl Admission {
         pass: &mut Pass,
         asked: Asked,
     ) -> Result<(), Reason> {
-        let is_whole = pass.is_whole();
-        pass.secret = None;
-        is_whole.then_some(()).ok_or(Reason::BadPass)?;
+        pass.unlock().then_some(()).ok_or(Reason::BadPass)?;
         self.check_pass(cx, (client, cx.id), pass, asked)
     }
 }

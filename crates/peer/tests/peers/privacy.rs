@@ -7,9 +7,9 @@ use harbourline_peer::wire::{PeerMessage, PrivateRead, decode_frame};
 use harbourline_types::fixture::{peer_key, trader_key};
 use harbourline_types::question::Question;
 use harbourline_types::{
-    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Disclosure, Extract, Fate,
-    Feed, Fetch, FillId, Input, Mention, Pass, Reason, Record, RecordRef, Request, Rights, Scope,
-    Select, Stamp, Step, Terms, Topic, Which, codec, merkle,
+    Account, Asked, Bearer, BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Disclosure,
+    Extract, Fate, Feed, Fetch, FillId, Input, Mention, Pass, Reason, Record, RecordRef, Request,
+    Rights, SEATLESS, Scope, Select, Stamp, Step, Terms, Topic, Which, codec, merkle,
 };
 use std::collections::BTreeMap;
 use std::{cell::RefCell, rc::Rc, sync::Arc};
@@ -179,7 +179,7 @@ fn a_stranger_at_the_owners_broker_gets_nothing_and_moves_no_route() {
     let topic = Topic { group: BASE, feed: Feed::Account(account(0)) };
     net.say(BROKER, stranger, &[ClientMessage::Subscribe(topic)]);
     // A custodian has seen the owner's pass, but not its secret.
-    let overheard = Pass { secret: None, ..pass(&net, 0, BROKER) };
+    let overheard = Pass { bearer: Bearer::Named, ..pass(&net, 0, BROKER) };
     for (n, pass) in (0..).zip([None, Some(pass(&net, 2, BROKER)), Some(overheard)]) {
         for (m, query) in
             (0..).zip(account_queries().into_iter().chain([Query::Balances(vec![account(0)])]))
@@ -205,6 +205,38 @@ fn a_stranger_at_the_owners_broker_gets_nothing_and_moves_no_route() {
     let refused =
         net.heard[&stranger].iter().filter(|it| matches!(it, BrokerMessage::Rejected { .. }));
     assert_eq!((refused.count(), counter(&net, BROKER, "route_moves")), (18, moves));
+}
+
+#[test]
+fn a_seatless_brokers_pass_lets_one_peer_carry_one_message_for_a_while() {
+    let mut net = guarded();
+    trade(&mut net);
+    let given = pass(&net, 0, SEATLESS);
+    let access = Access { reader: Some(Reader::Pass(given.clone().into())), ..Access::default() };
+    assert!(matches!(balance_as(&mut net, &access), Ok(Reply::Reading(..))));
+
+    let [query, other] = [Query::Balances, Query::Holdings].map(|read| read(vec![account(0)]));
+    let (network, now) = (*net.genesis.id(), net.now().wall);
+    let carried =
+        |pass: &Pass, to, query| pass.carried(&network, to, Asked::Read(BASE, query, false));
+    let guessed = Pass { bearer: Bearer::Secret(Tag([2; 16])), ..given.clone() };
+    let to = (BROKER, now + 30_000);
+    let passes = [
+        carried(&given, to, &query),
+        carried(&given, to, &other),
+        carried(&given, (RIVAL, to.1), &query),
+        carried(&given, (BROKER, now - 1), &query),
+        carried(&guessed, to, &query),
+        Pass { bearer: Bearer::Named, ..given.clone() },
+        given,
+    ];
+    for (n, pass) in (0..).zip(passes) {
+        let (stranger, read) = (net.connect(BROKER), free_read(n, query.clone()));
+        let asking = ClientMessage::ReadAs { read, pass: Some(pass.into()), follows: false };
+        net.say(BROKER, stranger, &[asking]);
+        net.run(500);
+        assert_eq!(names_a_trader(&codec::encode(&net.heard[&stranger])), n == 0, "pass {n}");
+    }
 }
 
 #[test]
