@@ -31,9 +31,10 @@ impl Labels {
 
 pub fn report(wire: &mut Wire, genesis: &Genesis, labels: &[Labels], commit: &AccountCommit) {
     let header = commit.proven.header();
-    let (asset, time) = (&genesis[header.group], time_text(header.time));
+    let asset = &genesis[header.group];
     for (_, trade) in commit.trades(genesis) {
         let label = labels.iter().find_map(|labels| labels.lock().get(&trade.order).cloned());
+        let time = time_text(trade.time.unwrap_or(header.time));
         let (order_id, name) = label.unzip();
         let market = genesis.pair(trade.id.market);
         let scales = genesis.scales(market);

@@ -47,7 +47,8 @@ fn fix_sessions_read_a_private_account_with_their_keys() {
     stranger.send("35=q|11=all|530=7|60=20270101-00:00:00");
     stranger.until("35=r|531=0");
     network.ok("buy BTC/EUR 0.01 60000 --tif fok --key buyer");
-    assert_eq!(bot.until("150=F|39=2").get(17), risk.until("35=AE|11=a").get(17));
+    let (report, copy) = (bot.until("150=F|39=2"), risk.until("35=AE|11=a"));
+    assert_eq!([17, 60].map(|tag| report.get(tag)), [17, 60].map(|tag| copy.get(tag)));
 
     // In a fill with another maker, the session is shown only its share, with the taker's trade ids.
     let rival = network.json("key new --key rival --json")["account"].as_str().unwrap().to_owned();
