@@ -86,10 +86,22 @@ impl Exchange {
         (ends.unwrap_or(never), self.cx.now)
     }
 
-    /// Whether the key that signed `leave` has since withdrawn its passes here (A2).
-    pub fn has_withdrawn(&self, leave: &harbourline_types::Leave) -> bool {
+    /// Whether the key of `leave` may read `account`, and neither has ended that pass here (A2).
+    pub fn honours(
+        &self,
+        leave: &harbourline_types::Leave,
+        account: &Account,
+        now: harbourline_types::Millis,
+    ) -> bool {
         let withdrawal = self.accounts.settings_of(&leave.key).and_then(|it| it.passes_withdrawn);
-        withdrawal.is_some_and(|it| leave.is_ended_by(self.cx.group, it))
+        let revocation = self
+            .accounts
+            .settings_of(account)
+            .filter(|_| leave.key != *account)
+            .and_then(|it| it.revoked.of(&leave.key));
+        let mut ends = withdrawal.into_iter().chain(revocation);
+        self.may_read(account, &leave.key, now)
+            && !ends.any(|it| leave.is_ended_by(self.cx.group, it))
     }
 
     pub(crate) fn desk(&mut self) -> Desk<'_> {

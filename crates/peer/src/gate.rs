@@ -28,26 +28,24 @@ enum Question {
 /// Whose grants a question needs.
 enum Grantors {
     /// With the pass, which may have been withdrawn.
-    All(Vec<Account>, Leave),
+    All(Vec<Account>),
     /// It is served as the first of these that has granted the key.
     Any(Vec<Account>),
 }
 
-/// A question that stands if `grantors` have granted `key`.
+/// A question that stands if `grantors` have granted the key of `leave`.
 struct Waiting {
     from: PeerId,
-    key: Account,
+    leave: Leave,
     grantors: Grantors,
     question: Question,
 }
 
 impl Waiting {
     fn is_granted(&mut self, ledger: &Exchange, now: Millis) -> bool {
-        let has_granted = |account: &Account| ledger.may_read(account, &self.key, now);
+        let has_granted = |account: &Account| ledger.honours(&self.leave, account, now);
         match (&self.grantors, &mut self.question) {
-            (Grantors::All(accounts, leave), _) => {
-                !ledger.has_withdrawn(leave) && accounts.iter().all(has_granted)
-            }
+            (Grantors::All(accounts), _) => accounts.iter().all(has_granted),
             (Grantors::Any(owners), Question::Fetch { sight, .. }) => {
                 sight.account = owners.iter().copied().find(has_granted);
                 sight.account.is_some()
@@ -159,8 +157,8 @@ impl Peer {
             }
             (_, Some(pass)) => pass.leave.account.unwrap_or(pass.leave.key),
         };
-        let key = pass.filter(|pass| pass.leave.account.is_none()).map(|pass| pass.leave.key);
-        let question = question(Sight { account: Some(account), key, ..sight });
+        let leave = pass.filter(|it| it.leave.account.is_none()).map(|it| it.leave.clone().into());
+        let question = question(Sight { account: Some(account), leave, ..sight });
         self.judge(from, credentials.pass, vec![account], question);
     }
 
@@ -206,8 +204,8 @@ impl Peer {
         if !leave.is_lasting() && accounts.iter().all(|account| *account == key) {
             self.let_in(from, question);
         } else {
-            let grantors = Grantors::All(accounts, leave);
-            self.await_ledger(Waiting { from, key, grantors, question });
+            let grantors = Grantors::All(accounts);
+            self.await_ledger(Waiting { from, leave, grantors, question });
         }
     }
 
@@ -224,9 +222,9 @@ impl Peer {
     /// Judges the questions of granted keys. The end of a commit always brings a turn.
     pub(crate) fn tend_gate(&mut self) {
         for foreign in std::mem::take(&mut self.member.searches.foreign) {
-            let Foreign { asker: from, token, fetch, sight, key, owners } = foreign;
+            let Foreign { asker: from, token, fetch, sight, leave, owners } = foreign;
             let question = Question::Fetch { token, fetch, sight };
-            self.await_ledger(Waiting { from, key, grantors: Grantors::Any(owners), question });
+            self.await_ledger(Waiting { from, leave, grantors: Grantors::Any(owners), question });
         }
         let (gate, replica) = (&mut self.shared.gate, &self.member.replica);
         let can_wait = self.cx.now.monotonic < gate.waiting_since + LONGEST_WAIT;
@@ -276,7 +274,7 @@ impl Peer {
                 if !matches!(fetch.select, Select::Account { .. })
                     && self.member.replica.is_caught_up() =>
             {
-                let sight = Sight { account: None, key: None, ..sight };
+                let sight = Sight { account: None, leave: None, ..sight };
                 self.let_in(from, Question::Fetch { token, fetch, sight });
             }
             _ => self.keep_out(from, question, Reason::Private),
@@ -331,10 +329,8 @@ impl Peer {
                 let pass = self.shared.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
                 let now = self.member.replica.wall_time(self.cx.now.monotonic);
                 let may_read = |Pass { leave, .. }: &Pass| {
-                    leave.key == *account && !leave.is_lasting() || {
-                        let ledger = self.member.replica.machine();
-                        !ledger.has_withdrawn(leave) && ledger.may_read(account, &leave.key, now)
-                    }
+                    leave.key == *account && !leave.is_lasting()
+                        || self.member.replica.machine().honours(leave, account, now)
                 };
                 !self.sees_all(pass) && !pass.is_some_and(may_read)
             }

@@ -114,8 +114,8 @@ impl Record {
 pub struct Sight {
     pub is_whole: bool,
     pub account: Option<Account>,
-    /// The key of a pass that names no account. A record's own owners may have granted it.
-    pub key: Option<PublicKey>,
+    /// A pass that names no account. A record's own owners may have granted its key.
+    pub leave: Option<Box<crate::Leave>>,
     pub actions: BTreeSet<ActionId>,
     pub places: BTreeSet<RecordRef>,
     /// Shares of fills that the asker holds. Each opens the same trades in the fill's other groups.

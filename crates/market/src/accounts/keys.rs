@@ -49,7 +49,8 @@ impl Accounts {
         let (trades, may_trade) = (held.is_some(), rights.is_some());
         let is_new = is_added || rights != held.map(|it| it.rights);
         let of_its_kind = if may_trade { known.keys.len() } else { known.viewers.len() };
-        if is_new && may_trade && held.is_some_and(|it| !it.was_granted_before(signed)) {
+        let last = held.or(known.revoked.as_it_was(key)).filter(|it| Some(it.rights) != rights);
+        if may_trade && last.is_some_and(|it| !it.was_granted_before(signed)) {
             return Err(Reason::Superseded);
         }
         if trades && !may_trade {
@@ -83,7 +84,8 @@ impl Accounts {
         let action = if let Some(rights) = rights {
             settings.viewers.retain(|viewer| viewer != key);
             if settings.trading_key(key).is_none() {
-                settings.keys.push(TradingKey::new(*key));
+                let before = settings.revoked.as_it_was(key).cloned();
+                settings.keys.push(before.unwrap_or(TradingKey::new(*key)));
             }
             let held = settings.keys.iter_mut().filter(|it| it.key == *key);
             held.for_each(|it| it.grant(rights, signed, height));
@@ -117,13 +119,15 @@ impl Accounts {
         signed: Signing,
         out: &Output,
     ) -> Result<bool, Reason> {
+        let is_backed = self.is_backed(cx, self.key(account));
         let settings = self.settings_mut(account);
         let was_granted = settings.has_granted(key);
         if was_granted && settings.has_later_change(key, signed.serial) {
             return Err(Reason::Superseded);
         }
-        settings.keys.retain(|granted| granted.key != *key);
-        settings.viewers.retain(|granted| granted != key);
+        if was_granted {
+            settings.revoke(key, Withdrawal { height: out.height(), time: cx.now }, is_backed);
+        }
         self.settings_kept -= u32::from(was_granted);
         self.note_change(
             cx,

@@ -7,6 +7,7 @@ pub mod dust;
 mod keys;
 mod opening;
 pub mod requests;
+mod revoked;
 pub mod rights;
 mod rows;
 mod saving;

@@ -41,6 +41,18 @@ impl Accounts {
                 let withdrawal = Withdrawal { height, time };
                 self.settings_mut(AccountNo(owner)).passes_withdrawn = Some(withdrawal);
             }
+            Row::Revocation { owner, key, height, time } if owner < self.len() => {
+                let (revoked, at) =
+                    (&mut self.settings_mut(AccountNo(owner)).revoked, Withdrawal { height, time });
+                match key.as_deref() {
+                    Some(&(key, transferred)) => {
+                        let mut key = TradingKey::new(key);
+                        key.transferred = transferred;
+                        revoked.keys.push((key, at));
+                    }
+                    None => revoked.dropped = Some(at),
+                }
+            }
             Row::Bond { action, owner, amount, until } if owner < self.len() => {
                 let bond = Bond { key: (&action).into(), owner: AccountNo(owner), amount };
                 self.bonds.put(until, bond);
@@ -64,8 +76,15 @@ impl Accounts {
 }
 
 fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
-    let Settings { keys: trading, viewers, switch, grants_owed_until, passes_withdrawn, .. } =
-        settings;
+    let Settings {
+        keys: trading,
+        viewers,
+        switch,
+        grants_owed_until,
+        passes_withdrawn,
+        revoked,
+        ..
+    } = settings;
     let keys = trading.iter().map(|it| it.key).collect();
     let row = SettingsRow { owner, keys, viewers, switch, grants_owed_until };
     let rights = trading.into_iter().map(|TradingKey { key, rights, transferred, .. }| {
@@ -73,5 +92,15 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
     });
     let withdrawal =
         passes_withdrawn.map(|Withdrawal { height, time }| Row::Withdrawal { owner, height, time });
-    [Row::Settings(row.into())].into_iter().chain(rights).chain(withdrawal).collect()
+    let named =
+        revoked.keys.into_iter().map(|(it, at)| (Some((it.key, it.transferred).into()), at));
+    let revocations = named
+        .chain(revoked.dropped.map(|at| (None, at)))
+        .map(|(key, Withdrawal { height, time })| Row::Revocation { owner, key, height, time });
+    [Row::Settings(row.into())]
+        .into_iter()
+        .chain(rights)
+        .chain(withdrawal)
+        .chain(revocations)
+        .collect()
 }

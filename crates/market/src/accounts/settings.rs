@@ -1,5 +1,6 @@
 //! What an owner has set for its account, and what keeps an earlier request from undoing that (O5).
 
+use crate::accounts::revoked::Revoked;
 use crate::accounts::rights::TradingKey;
 use crate::accounts::stops::{Serial, Signing};
 use harbourline_types::{Height, Millis, PublicKey};
@@ -26,6 +27,7 @@ pub struct Settings {
     pub grants_owed_until: Millis,
     /// The owner's last withdrawal of the passes that its own key has signed (A2).
     pub passes_withdrawn: Option<harbourline_types::Withdrawal>,
+    pub revoked: Revoked,
 }
 
 /// The switch's last setting.
@@ -113,6 +115,14 @@ impl Settings {
     pub fn bars_grant(&self, key: &PublicKey, signed: Signing) -> bool {
         signed.seen < self.dropped_through
             || self.changes_of(key).any(|change| !signed.follows(change.by, change.revoked_at))
+    }
+
+    /// Takes a granted key off both lists.
+    pub fn revoke(&mut self, key: &PublicKey, at: harbourline_types::Withdrawal, is_backed: bool) {
+        let held = self.keys.extract_if(.., |it| it.key == *key).next();
+        self.viewers.retain(|it| it != key);
+        let most = if is_backed { MAX_REMEMBERED } else { MAX_REMEMBERED_UNBACKED };
+        self.revoked.note(held.unwrap_or(TradingKey::new(*key)), at, most);
     }
 
     /// Notes a change that runs now.

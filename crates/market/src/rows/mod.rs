@@ -138,6 +138,13 @@ pub enum Row {
     },
     /// As [`Row::Offer`], if its `escrowed_at` is so many milliseconds after its receipt (M2).
     OfferAhead(Box<OfferRow>, u32),
+    /// Where and when the owner revoked a key, or with none some key, and what it had transferred (O7).
+    Revocation {
+        owner: Holder,
+        key: Option<Box<(PublicKey, (u64, Atoms))>>,
+        height: Height,
+        time: Millis,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

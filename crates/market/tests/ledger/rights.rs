@@ -126,6 +126,8 @@ fn a_key_withdraws_or_transfers_within_its_daily_limit() {
     assert_eq!(outcomes, [Ok(0), Ok(0), over, Ok(0), over]);
 
     let raised = Rights { daily_limit: 110, withdraw: false, ..withdrawing };
+    let revocation = s.act(OWNER, QUOTE, Action::RevokeKey { key: account(KEY) });
+    assert_eq!(s.outcome(revocation), Ok(0));
     assert_eq!(grant(&mut s, QUOTE, raised), Ok(0));
     assert_eq!(listed(&mut s), [Grant { key: account(KEY), rights: raised, transferred: 100 }]);
     assert_eq!([11, 10].map(|amount| by_key(&mut s, pay(ISSUER, amount))), [over, Ok(0)]);

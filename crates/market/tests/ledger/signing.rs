@@ -202,6 +202,17 @@ fn a_late_renewal_does_not_let_its_session_undo_an_arming_that_it_has_not_seen()
 }
 
 #[test]
+fn a_late_revocation_does_not_let_its_session_undo_a_grant_that_it_has_not_seen() {
+    let (mut s, key) = (Script::new(2, 1), account(1));
+    let wide = Action::grant(key, Rights { daily_limit: 100, ..Rights::default() });
+    let [revocation, wide] =
+        [Action::RevokeKey { key }, wide].map(|it| sign(&mut s, (1, 0), vec![it]));
+    assert_eq!(act(&mut s, 2, Action::GrantKey { key }), Ok(0));
+    assert_eq!((run(&mut s, &revocation), run(&mut s, &wide)), (Ok(0), Err(Reason::Superseded)));
+    s.finish();
+}
+
+#[test]
 fn a_disarming_must_have_seen_the_arming() {
     let mut s = Script::new(2, 1);
     let held = sign(&mut s, (1, 20_000), vec![DISARM]);

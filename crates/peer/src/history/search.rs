@@ -68,7 +68,7 @@ pub struct Foreign {
     pub token: u64,
     pub fetch: Fetch,
     pub sight: Sight,
-    pub key: Account,
+    pub leave: harbourline_types::Leave,
     pub owners: Vec<Account>,
 }
 
@@ -196,9 +196,9 @@ impl Searches {
 
     fn deny(&mut self, cx: &mut Context, search: Search) {
         let Search { asker, token, height, select, mut sight, owners, .. } = search;
-        if let Some(key) = sight.key.take() {
+        if let Some(leave) = sight.leave.take() {
             let fetch = Fetch { group: cx.group(), height, select };
-            self.foreign.push(Foreign { asker, token, fetch, sight, key, owners });
+            self.foreign.push(Foreign { asker, token, fetch, sight, leave: *leave, owners });
         } else {
             let denial = PeerMessage::Denied { token, reason: Reason::Private };
             cx.send(asker, Priority::Urgent, &denial);

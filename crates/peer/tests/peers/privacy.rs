@@ -317,6 +317,24 @@ fn an_owner_withdraws_its_lasting_passes_and_can_sign_another_at_once() {
 }
 
 #[test]
+fn a_revoked_keys_lasting_pass_stays_ended_when_the_key_is_granted_again() {
+    let (mut net, key) = (guarded(), account(3));
+    let offer = trade(&mut net);
+    let in_base = Vec::from_iter(all_fetches(offer).into_iter().filter(|it| it.group == BASE));
+    act(&mut net, 0, Action::GrantViewingKey { key });
+    let earlier = holding(&net, 3, Scope::Any);
+    assert!(!opened(&mut net, &earlier, in_base.clone()).is_empty());
+    let (revoked, _) = act(&mut net, 0, Action::RevokeKey { key });
+    act(&mut net, 0, Action::GrantViewingKey { key });
+    assert_eq!(balance_as(&mut net, &earlier).unwrap_err(), Unserved::Rejected(Reason::BadPass));
+    assert_eq!(opened(&mut net, &earlier, in_base), BTreeMap::new());
+    let since = |hash| Scope::AnySince(hash, [(BASE, revoked.at.height)].into_iter().collect());
+    for access in [holding(&net, 3, since), reader(3, 0)] {
+        balance_as(&mut net, &access).unwrap();
+    }
+}
+
+#[test]
 fn a_key_reads_nothing_once_it_has_expired_though_its_group_is_quiet() {
     let mut net = guarded();
     let rights = Rights { expires_at: Some(net.now().wall + 2_000), ..Rights::default() };
