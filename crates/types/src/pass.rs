@@ -102,14 +102,14 @@ pub struct Pass {
 }
 
 /// What shows that a pass was given to whoever sends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Bearer {
     /// It comes from the peer that it names.
     Named,
     /// The secret that its [`Scope`] calls for. The broker takes it off.
     Secret(Tag),
     /// A seatless broker's leave for one peer to carry one message, until then.
-    Relay(Millis, Signature),
+    Relay(Millis, Box<Signature>),
 }
 
 impl Leave {
@@ -164,20 +164,20 @@ impl Pass {
     /// The pass as it goes `to` a peer, with a message that may be asked until then. One for
     /// [`SEATLESS`] keeps its secret back, so that the peer can ask nothing else.
     pub fn carried(&self, network: &NetworkId, to: (PeerId, Millis), asked: Asked) -> Pass {
-        let (SEATLESS, Bearer::Secret(secret)) = (self.leave.broker, self.bearer) else {
+        let (SEATLESS, Bearer::Secret(secret)) = (self.leave.broker, &self.bearer) else {
             return self.clone();
         };
-        let key = relay_key(&secret);
+        let key = relay_key(secret);
         let signature = key.sign(&relayed(network, key.public(), to, asked));
-        Pass { bearer: Bearer::Relay(to.1, signature), ..self.clone() }
+        Pass { bearer: Bearer::Relay(to.1, signature.into()), ..self.clone() }
     }
 
     /// Whether `peer` is the one that may bring this message.
     pub fn is_for(&self, network: &NetworkId, peer: PeerId, asked: Asked) -> bool {
-        match (self.leave.broker, self.bearer, self.leave.scope.lock()) {
+        match (self.leave.broker, &self.bearer, self.leave.scope.lock()) {
             (SEATLESS, Bearer::Relay(until, signature), Some(lock)) => {
                 let key = PublicKey(lock.0);
-                key.verify(&relayed(network, key, (peer, until), asked), &signature)
+                key.verify(&relayed(network, key, (peer, *until), asked), signature)
             }
             (named, ..) => named == peer,
         }
