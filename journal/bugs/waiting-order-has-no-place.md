@@ -1,11 +1,11 @@
 # An order that waits with no place can be passed
 
-**Found by** reading the rule (J7, J9), and then shown in the ledger's tests. It is open.
+**Found by** reading the rule (J7, J9), and then shown in the ledger's tests.
 
 **How it shows.** A sweep of two legs waits for the funds that its owner's cancel frees. A later ioc takes its bid meanwhile. With one leg it keeps a place, and fills.
 
-**Cause.** A place is for one market, and is kept only behind an end (J9). An order that waits for a fill's proceeds has none either, nor has a gtc replacement that comes to cross during its delay. Those two have no test.
+**Cause.** A place was for one market.
 
-**What a fix needs.** A place for each leg, from each group that pays. Places in several lines can form rings, which one market's rule for ties does not break.
+**Fix.** A sweep keeps a place for each leg that its home pays for (J9). [290](../290-who-may-go-before-a-claim-that-waits.md) says why an order that has yet to own its funds can have none.
 
-**Test.** Expected to fail: `market` `ending_limits::known_issue_a_sweep_of_several_legs_has_no_place_while_it_waits_for_funds`.
+**Test.** `market` `ending_limits::a_sweep_of_several_legs_keeps_its_places_while_it_waits_for_funds`.

@@ -210,12 +210,15 @@ impl Whole<'_> {
         Ok(())
     }
 
-    /// C2: only a claim that names an offer may pass a better one.
+    /// C2: only a claim that names an offer may pass a better one. M2: a match may pass a newer one.
     fn jumps(&self, group: &Group) -> Option<Violation> {
         group.summary.evidence.jumps.iter().find_map(|jump| {
             let home = self.groups.get(&jump.fill.home)?;
             let unseen = self.live && jump.fill.sequence >= home.summary.evidence.next_fill;
-            let allowed = unseen || home.named.contains(&(jump.fill.sequence, jump.offer.tag));
+            let is_match = home.summary.evidence.matches.binary_search(&jump.fill.sequence).is_ok();
+            let allowed = unseen
+                || is_match && jump.is_open_to_matches
+                || home.named.contains(&(jump.fill.sequence, jump.offer.tag));
             let (fill, offer, passed) = (jump.fill, jump.offer, jump.passed);
             let fault = || fault!(Priority, "fill {fill} reserved {offer} ahead of {passed}");
             (!allowed).then(|| fault().at(jump.at))

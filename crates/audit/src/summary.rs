@@ -48,6 +48,8 @@ pub(crate) struct Evidence {
     pub certificates: Vec<(RecordRef, Filled)>,
     /// The offers named by the claims of the fills that this group opened.
     pub named: Vec<(u64, Tag)>,
+    /// The numbers of this group's matches, ascending.
+    pub matches: Vec<u64>,
     /// By the number of a fill that this group opened, part of the digest of the answer it led to.
     pub answers: BTreeMap<u64, u64>,
     /// Above the sequence number of every fill that this group opened.
@@ -140,4 +142,6 @@ pub(crate) struct Jump {
     pub fill: FillId,
     pub offer: ActionId,
     pub passed: ActionId,
+    /// Whether a match may do so too, since only newer offers were passed (M2).
+    pub is_open_to_matches: bool,
 }

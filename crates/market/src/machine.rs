@@ -174,6 +174,7 @@ impl Exchange {
         for market in self.offers.touched().clone() {
             self.desk().match_if_due(market, out);
             self.follow_through(out);
+            self.desk().tell_news(market, out);
         }
         for market in self.offers.take_touched() {
             let best = self.desk().best_to_tell(market);

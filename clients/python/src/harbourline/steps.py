@@ -373,10 +373,34 @@ class Rung:
 
 
 @struct
+class OfOffers:
+    price: int
+    ahead_ms: tuple[U32, ...]
+
+
+@struct
+class Ended:
+    pass
+
+
+@struct
+class Awaited:
+    replacement: bool
+
+
+@struct
+class Elders:
+    price: int | None
+
+
+ClaimNews = OfOffers | Ended | Awaited | Elders
+
+
+@struct
 class Ladder:
     market: U16
     rungs: tuple[Rung, ...]
-    arriving: Id | None
+    news: tuple[tuple[int, ClaimNews], ...]
 
 
 @struct

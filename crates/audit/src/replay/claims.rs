@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 
 /// The first rules under which an offer's end counts its claims.
 const COUNTED_SINCE: Rules = Rules(5);
+/// The first under which a match leaves offers to the claims that wait in a line.
+const LINES_SINCE: Rules = Rules(5);
 
 /// The claims so far on one offer.
 #[derive(Default)]
@@ -70,7 +72,8 @@ impl Replay {
         let ClaimResult::Reserved(lots) = result else { return Ok(()) };
         // A claim that queued chose its offers when it arrived.
         if !waited && let Some(passed) = self.ahead_of(&offer) {
-            self.evidence.jumps.push(Jump { at, fill, offer, passed });
+            let is_open_to_matches = self.rules >= LINES_SINCE && self.is_behind_only_newer(&offer);
+            self.evidence.jumps.push(Jump { at, fill, offer, passed, is_open_to_matches });
         }
         self.reserve(fill, offer, 0, lots)
     }

@@ -105,6 +105,7 @@ impl Replay {
         let fresh = fill.home == self.group && fill.sequence >= self.evidence.next_fill;
         require!(fresh, AtMostOnce, "fill {fill} is not this group's next");
         self.evidence.next_fill = fill.sequence.saturating_add(1);
+        self.evidence.matches.extend((open.kind == FillKind::Match).then_some(fill.sequence));
         for (position, leg) in open.legs.iter().enumerate() {
             let id = leg.claimant.order;
             if open.kind == FillKind::Match

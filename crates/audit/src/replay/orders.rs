@@ -206,6 +206,15 @@ impl Replay {
         }
     }
 
+    /// Whether each live offer that is ahead of `id` came after it.
+    pub(super) fn is_behind_only_newer(&self, id: &ActionId) -> bool {
+        let Some(rank) = self.orders.get(id).and_then(Order::rank) else { return false };
+        self.orders.servable.range((rank.0, 0, 0)..rank).all(|(ahead, other)| {
+            let order = &self.orders.open[other];
+            ahead.2 > rank.2 || self.is_dead(order) || self.switch_may_be_overdue(&order.owner)
+        })
+    }
+
     /// Whether the order has expired or been stopped. It may be some commits until it is closed.
     fn is_dead(&self, order: &Order) -> bool {
         order.expires_at <= self.time || self.stops.cover(order)

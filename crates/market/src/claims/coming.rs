@@ -60,13 +60,7 @@ impl Desk<'_> {
             let old = self.offers.find(&it.old).map(|slot| self.offers[slot].activity());
             it.since < hold.came.mark
                 && *self.accounts.key(it.owner) != leg.claimant.owner
-                && old.is_none_or(|old| {
-                    old.obstacles.is_empty()
-                        && !old
-                            .holders
-                            .iter()
-                            .any(|fill| self.is_behind_place(leg.limit.market, *fill))
-                })
+                && old.is_none_or(|old| old.obstacles.is_empty())
         })
     }
 }

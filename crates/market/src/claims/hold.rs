@@ -1,8 +1,9 @@
 //! What this group holds for one fill: reservations, and places in offers' queues.
 
 use crate::book::offer::Slot;
+use crate::claims::line::Wait;
 use crate::tables::{Key, Mark};
-use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open};
+use harbourline_types::{ActionId, FillKind, Leg, Lots, MarketId, Millis, Note, Open};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -29,31 +30,31 @@ pub struct Hold {
     pub in_the_way_since: Option<Millis>,
     /// When its claim on this group's offers came.
     pub came: Came,
-    /// Whether that is for offers, which rest with what they do not get.
+    /// Whether it is for offers, which rest with what they do not get, and their home has yet to tell that.
     pub is_of_offers: bool,
     /// Whether it goes on from a claim that was cut short (C11).
     pub goes_on: bool,
     /// Whether its home has said that no claim of its order follows it (C11).
     pub is_last: bool,
-    /// Whether its home's line insists on waiting for it (M7).
-    pub is_awaited: bool,
-    /// The rank of the best price that its end may give back to the other half (M6).
-    pub gives_back: Option<u64>,
+    /// Why its home's line waits for it (M7).
+    pub awaited: Option<Wait>,
+    /// For each leg that is an offer's, how far its time is ahead of its receipt (M2).
+    pub ahead_ms: Vec<u32>,
+    /// For a market in whose line it has stood, a rank that no older offer of its side betters (M6).
+    pub elders: Vec<(MarketId, u64)>,
 }
 
-/// A moment, by the order of claims, by the time, by this group's records, and by the best prices
-/// that it has been told.
+/// A moment, by the order of claims, by the time, and by this group's records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Came {
     pub number: u64,
     pub time: Millis,
     pub mark: Mark,
-    pub tops: u64,
 }
 
 impl Default for Came {
     fn default() -> Came {
-        Came { number: 0, time: 0, mark: Mark::FIRST, tops: 0 }
+        Came { number: 0, time: 0, mark: Mark::FIRST }
     }
 }
 
@@ -73,6 +74,22 @@ impl Hold {
     /// Whether its order's answer must list offers of which only a note tells the home (O10).
     pub fn needs_note_heard(&self) -> bool {
         !self.own.is_empty() && self.open.kind != FillKind::Match
+    }
+
+    /// When the order of the leg at `position` had its receipt, by its home's time.
+    pub fn received_at(&self, position: u16) -> Millis {
+        let ahead = self.ahead_ms.get(usize::from(position)).copied().unwrap_or(0);
+        self.open.legs[usize::from(position)].escrowed_at.saturating_sub(ahead.into())
+    }
+
+    pub fn elders_in(&self, market: MarketId) -> u64 {
+        self.elders.iter().find(|it| it.0 == market).map_or(0, |it| it.1)
+    }
+
+    pub fn bound_elders(&mut self, market: MarketId, change: impl FnOnce(u64) -> u64) {
+        let rank = change(self.elders_in(market));
+        self.elders.retain(|it| it.0 != market);
+        self.elders.push((market, rank));
     }
 
     pub fn age(&self) -> Age {

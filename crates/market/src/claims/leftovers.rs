@@ -3,36 +3,97 @@
 
 use crate::book::offer::rank;
 use crate::claims::Desk;
-use crate::claims::line::{CutShort, Holder};
-use crate::feeds::unheard::{ANY_PRICE, Back};
-use harbourline_types::{FillId, FillKind, Lots, MarketId, Millis, Output, Reason, Trade};
+use crate::claims::line::{CutShort, Holder, Wait};
+use crate::feeds::unheard::{ANY_PRICE, Rest};
+use harbourline_types::{
+    ClaimNews, FillId, FillKind, Height, Ladder, Lots, MarketId, Millis, Output, Reason, Ticks,
+    Trade, limits,
+};
 
 impl Desk<'_> {
-    /// Notes the best of a claim's offers that `trades` leave with a rest.
-    pub(super) fn note_rest(&mut self, fill: FillId, trades: &[Trade]) {
+    /// Notes what `trades` leave of a claim's offers: the best, and each that is older than all better ones.
+    pub(super) fn note_rests(&mut self, fill: FillId, trades: &[Trade]) {
         let hold = &self.claims.holds[&fill];
-        let mut trades = trades.iter().peekable();
-        let short = (0..).zip(&hold.open.legs).filter(|_| hold.is_of_offers).find(|(at, leg)| {
-            let own = std::iter::from_fn(|| trades.next_if(|trade| trade.leg == *at));
-            own.map(|trade| trade.lots).sum::<Lots>() < leg.limit.lots
-        });
-        if let Some((_, leg)) = short {
-            self.expect_back(fill, rank(leg.limit.side, leg.limit.price));
+        let (mut trades, mut least) = (trades.iter().peekable(), (u64::MAX, Millis::MAX));
+        for (at, leg) in (0..).zip(&hold.open.legs).filter(|_| hold.is_of_offers) {
+            let own = std::iter::from_fn(|| trades.next_if(|trade| trade.leg == at));
+            let lots = leg.limit.lots - own.map(|trade| trade.lots).sum::<Lots>();
+            if lots == 0 || hold.received_at(at) >= least.1 {
+                continue;
+            }
+            let after = match hold.open.kind {
+                FillKind::Match => self.last_turn_before(leg.limit.market, hold.received_at(at)),
+                _ => hold.came.number,
+            };
+            if after < std::mem::replace(&mut least, (after, hold.received_at(at))).0 {
+                let rank = rank(leg.limit.side, leg.limit.price);
+                self.tops.unheard(leg.limit.market).add(Rest { fill: fill.sequence, rank, after });
+            }
         }
     }
 
     /// This group gives up its own claim, and cannot know what the other has reserved for it.
     pub(super) fn note_doomed(&mut self, fill: FillId) {
-        if self.claims.holds[&fill].open.kind.sweep().is_none() {
-            self.expect_back(fill, ANY_PRICE);
+        let hold = &self.claims.holds[&fill];
+        if hold.open.kind.sweep().is_none() {
+            self.tops.unheard(hold.first_leg().limit.market).doom(fill);
         }
     }
 
-    fn expect_back(&mut self, fill: FillId, rank: u64) {
-        let hold = self.claims.hold_mut(fill);
-        if hold.gives_back.is_none() {
-            hold.gives_back = Some(rank);
-            self.tops.unheard(hold.first_leg().limit.market).hold(fill, rank);
+    /// Changes what is known of the older orders of the claims in line that came `after` a turn.
+    fn bound_elders(&mut self, market: MarketId, after: u64, change: impl Fn(u64) -> u64) {
+        for fill in self.claims.lines.claims(market) {
+            let hold = self.claims.holds.get_mut(&fill).filter(|it| it.came.number > after);
+            hold.into_iter().for_each(|hold| hold.bound_elders(market, &change));
+        }
+    }
+
+    /// Older orders only leave, so a price that gets better is none of theirs.
+    pub fn take_top(&mut self, market: MarketId, price: Option<Ticks>) {
+        let before = self.tops.their_rank(self.cx, market);
+        self.tops.take_top(market, price);
+        if self.tops.their_rank(self.cx, market) < before {
+            self.bound_elders(market, 0, |known| known.max(before));
+        }
+        self.offers.touch(market);
+        self.claims.lines.stir(market);
+    }
+
+    pub fn take_ladder(&mut self, Ladder { market, rungs, news }: Ladder) {
+        self.tops.take_rungs(market, rungs);
+        news.into_iter().for_each(|(fill, news)| self.take_news(market, fill, news));
+    }
+
+    fn take_news(&mut self, market: MarketId, fill: u64, news: ClaimNews) {
+        let (side, home) = self.cx.half(market);
+        let rank = |price| rank(side.opposite(), price);
+        match (news, self.claims.holds.get_mut(&FillId { home, sequence: fill })) {
+            // The claim takes this back as it comes. One that is given up on its way never does.
+            (ClaimNews::OfOffers { price, mut ahead_ms }, _) => {
+                ahead_ms.truncate(limits::MAX_TRADES);
+                self.tops.cross_mut(market).their_ahead_ms = ahead_ms;
+                self.tops.unheard(market).add(Rest { fill, rank: rank(price), after: 0 });
+            }
+            (ClaimNews::Ended, hold) => {
+                hold.into_iter().for_each(|hold| hold.is_of_offers = false);
+                for rest in self.tops.unheard(market).take(fill) {
+                    self.bound_elders(market, rest.after, |known| known.min(rest.rank));
+                }
+            }
+            (ClaimNews::Awaited { replacement }, Some(hold)) => {
+                hold.awaited = Some(if replacement { Wait::Replacement } else { Wait::Arrival });
+            }
+            (ClaimNews::Elders(price), Some(hold)) => {
+                hold.bound_elders(market, |known| known.max(price.map_or(u64::MAX, rank)));
+            }
+            (_, None) => {}
+        }
+    }
+
+    pub fn take_answer(&mut self, market: MarketId, height: Height) {
+        self.tops.question(market).answered = height;
+        if self.tops.unheard(market).doomed_at.take_if(|at| *at <= height).is_some() {
+            self.bound_elders(market, 0, |_| ANY_PRICE);
         }
     }
 
@@ -50,30 +111,20 @@ impl Desk<'_> {
         &mut self,
         fill: FillId,
         (aborted, has_refused): (Option<Reason>, bool),
-        held_ms: Millis,
+        out: &Output,
     ) {
         let Some(hold) = self.claims.holds.get(&fill) else { return };
-        let limit = hold.first_leg().limit;
-        let (market, is_own) = (limit.market, fill.home == self.cx.group);
+        let (market, is_lost) = (hold.first_leg().limit.market, aborted.is_some() && !has_refused);
         if hold.open.kind.sweep().is_some() {
             return;
-        }
-        let lost = match aborted {
-            Some(_) if is_own && !has_refused => Some(ANY_PRICE),
-            Some(_) if hold.is_of_offers => Some(rank(limit.side, limit.price)),
-            _ => None,
-        };
-        let has_ended_there = aborted.is_none()
-            && !is_own
-            && !hold.needs_note_heard()
-            && held_ms < self.cx.genesis.timings.fill_deadline_ms;
-        if let Some(best) = lost.into_iter().chain(hold.gives_back).min() {
-            let unheard = self.tops.unheard(market);
-            hold.gives_back.into_iter().for_each(|rank| unheard.release(fill, rank));
-            let is_arrival = !is_own && hold.open.kind == FillKind::Partial;
-            let after = if is_arrival { hold.came.number } else { 0 };
-            unheard.give_back(Back { rank: best, after }, has_ended_there);
+        } else if fill.home == self.cx.group {
+            self.tops.unheard(market).end_own(fill, is_lost, out.height());
+            if hold.is_of_offers {
+                self.tops.add_news(market, fill.sequence, ClaimNews::Ended);
+            }
             self.offers.touch(market);
+        } else if is_lost {
+            self.note_rests(fill, &[]);
         }
         let turns = self.claims.lines.get_mut(market).map(|line| line.turns.iter_mut());
         for turn in turns.into_iter().flatten().take_while(|turn| turn.is_cut_short()) {
@@ -86,9 +137,17 @@ impl Desk<'_> {
         self.claims.lines.stir(market);
     }
 
+    /// Tells the other group what it has yet to hear of this group's claims.
+    pub fn tell_news(&mut self, market: MarketId, out: &mut Output) {
+        if self.tops.cross(market).is_some_and(|cross| !cross.news.is_empty()) {
+            self.tell_ladder(market, out);
+        }
+    }
+
     /// Asks the other group for its word, if a fill has ended in this commit and that has not come.
     pub fn ask_after_ends(&mut self, market: MarketId, out: &mut Output) {
-        let mut must_ask = self.tops.close_ends(self.cx, market, out.height());
+        let doomed_at = self.tops.unheard(market).doomed_at;
+        let mut must_ask = doomed_at.is_some_and(|at| at > self.tops.question(market).asked);
         let turns = self.claims.lines.get_mut(market).map(|line| line.turns.iter_mut());
         for turn in turns.into_iter().flatten().take_while(|turn| turn.is_cut_short()) {
             if let Holder::Place(_, Some(stage @ CutShort::Ended)) = &mut turn.holder {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub enum Wait {
     /// A commit with room for it (B2), or its market cleared of dead offers (O11).
     Room,
-    /// The claim for which its place is kept (C11).
+    /// The claim for which its place is kept (C11, J9), or its turn in another of its markets.
     Claim,
     /// Older orders of its own side, which cross what it would take (M6).
     Cross,
@@ -156,16 +156,10 @@ impl Lines {
         line.wait = Wait::Claim;
     }
 
-    /// Gives a claim the place that was kept for its order, and returns that as it was.
-    pub fn fill_place(
-        &mut self,
-        market: MarketId,
-        (order, fill): (ActionId, FillId),
-        until: Millis,
-    ) -> Option<Turn> {
-        let turn = self.get_mut(market)?.turns.iter_mut().find(|turn| turn.is_kept_for(order))?;
-        let place = std::mem::replace(turn, Turn { holder: Holder::Claim(fill), until, ..*turn });
-        self.stir(market);
+    /// Takes out the place that was kept for an order, since its claim has come.
+    pub fn take_place(&mut self, market: MarketId, order: ActionId) -> Option<Turn> {
+        let place = *self.get(market)?.turns.iter().find(|turn| turn.is_kept_for(order))?;
+        self.retain(market, |turn| !turn.is_kept_for(order));
         Some(place)
     }
 

@@ -9,8 +9,8 @@ use crate::feeds::ladder;
 use crate::feeds::tops::Cross;
 use crate::waits::Timer;
 use harbourline_types::{
-    ActionId, FillId, FillKind, Leg, MarketId, Match, Millis, Open, Output, Query, Reading, Reason,
-    Record, Side, limits,
+    FillId, FillKind, Leg, MarketId, Match, Millis, Open, Output, Query, Reading, Reason, Record,
+    Side, limits,
 };
 
 /// The least time between a match that failed and one that a hint opens.
@@ -102,21 +102,21 @@ impl Desk<'_> {
         for leg in &open.legs {
             if self.cx.payer_of(&leg.limit) == self.cx.group {
                 self.let_resting_go_first(leg.limit.market, out);
-                self.tell_ladder(leg.limit.market, None, out);
+                self.tell_ladder(leg.limit.market, out);
             }
         }
     }
 
     /// Tells the other group what this half has on offer, ahead of what is sent next.
-    pub fn tell_ladder(&mut self, market: MarketId, arriving: Option<ActionId>, out: &mut Output) {
-        if self.is_held_off(market) {
+    pub fn tell_ladder(&mut self, market: MarketId, out: &mut Output) {
+        if self.is_held_off(market) && self.tops.cross_mut(market).news.is_empty() {
             return;
         }
         let book = self.offers.book(market);
         let levels = self.best_live(market).into_iter().flat_map(|best| book.open_levels(best));
         let levels = levels.take(limits::MAX_RUNGS * 4).filter(|(_, lots)| *lots > 0);
         let rungs = ladder::rungs(self.cx.half(market).0, levels);
-        self.tops.tell_ladder(self.cx, (market, arriving), rungs, out);
+        self.tops.tell_ladder(self.cx, market, rungs, out);
         self.offers.touch(market);
     }
 
@@ -129,7 +129,7 @@ impl Desk<'_> {
             self.match_if_due(market, out);
         } else {
             // Claims there wait for as long as the old price stands.
-            self.tell_ladder(market, None, out);
+            self.tell_ladder(market, out);
         }
         fill.is_some()
     }

@@ -16,6 +16,7 @@ mod queue;
 mod reserving;
 mod rival_sweeps;
 mod rivals;
+mod seniority;
 pub mod serving;
 mod sharing;
 pub mod shelter;
@@ -29,7 +30,7 @@ use crate::book::offers::Offers;
 use crate::claims::allowance::ClaimWork;
 use crate::claims::coming::Coming;
 use crate::claims::hold::Hold;
-use crate::claims::line::Lines;
+use crate::claims::line::{Lines, Wait};
 use crate::claims::rivals::Rivals;
 use crate::claims::shelter::Shelter;
 use crate::claims::yielding::OwnClaim;
@@ -37,9 +38,11 @@ use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
 use crate::purges::Purges;
-use crate::tables::Key;
+use crate::tables::{Key, Mark};
 use crate::takers::Takers;
-use harbourline_types::{FillId, Filled, GroupId, MarketId, Note, Open, Party, limits};
+use harbourline_types::{
+    FillId, Filled, GroupId, Limit, MarketId, Note, Open, Output, Party, limits,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -48,7 +51,7 @@ use std::sync::Arc;
 pub struct Claims {
     holds: BTreeMap<FillId, Box<Hold>>,
     pub lines: Lines,
-    /// This group's own claims but for sweeps, by market and in the order in which they were sent.
+    /// The claims that this group pays for, by market and in the order in which they were sent.
     own: BTreeMap<(MarketId, FillId), OwnClaim>,
     /// The replacements that wait to be placed, by market and the rank of their price.
     coming: BTreeMap<(MarketId, u64, Key), Coming>,
@@ -93,14 +96,19 @@ impl Claims {
     }
 
     /// Notes that this group has locked funds for `fill`.
-    pub fn hold_funds(&mut self, fill: FillId, open: Arc<Open>) {
+    pub fn hold_funds(&mut self, cx: &Context, fill: FillId, open: Arc<Open>, out: &Output) {
         self.hold(fill, open).locked = true;
-        self.note_own(fill, false);
+        self.note_own(cx, fill, None, out);
     }
 
-    fn note_own(&mut self, fill: FillId, is_of_offers: bool) {
-        let own = OwnClaim::of(&self.holds[&fill], is_of_offers);
-        self.own.extend(own.map(|own| ((own.limit.market, fill), own)));
+    fn note_own(&mut self, cx: &Context, fill: FillId, holds_offers: Option<Wait>, out: &Output) {
+        let limits = self.holds[&fill].open.legs.iter().map(|leg| leg.limit);
+        for limit in limits.filter(|limit| cx.payer_of(limit) == cx.group) {
+            let (none, since) = (Limit { lots: 0, ..limit }, Mark::next(out));
+            let new = OwnClaim { limit: none, since, holds_offers, replaces_since: None };
+            let own = self.own.entry((limit.market, fill)).or_insert(new);
+            own.limit.lots = own.limit.lots.saturating_add(limit.lots);
+        }
     }
 
     fn own_in(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
@@ -118,7 +126,7 @@ impl Claims {
     pub fn end(&mut self, fill: FillId) -> Option<Box<Hold>> {
         let hold = self.holds.remove(&fill)?;
         assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
-        self.own.remove(&(hold.first_leg().limit.market, fill));
+        hold.open.legs.iter().for_each(|leg| _ = self.own.remove(&(leg.limit.market, fill)));
         Some(hold)
     }
 }

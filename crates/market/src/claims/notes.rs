@@ -44,14 +44,13 @@ impl Desk<'_> {
     }
 
     /// A group may speak only of its own offers, and only if it makes a leg of the fill. One that only
-    /// pays may say that a sweep outranks its owner's others (S1). A home may say that it waits (M7),
-    /// or that an order will claim no more (C11).
+    /// pays may say that a sweep outranks its owner's others (S1). A home may say that an order
+    /// will claim no more (C11).
     pub fn take_note(&mut self, from: GroupId, fill: FillId, note: Note, out: &mut Output) {
         if let Some(hold) =
             self.claims.holds.get_mut(&fill).filter(|_| fill.home == from && from != self.cx.group)
         {
             let (order, market) = (hold.first_leg().claimant.order, hold.first_leg().limit.market);
-            hold.is_awaited |= note.more;
             if note.left == [(order, 0)] {
                 hold.is_last = true;
                 self.claims.lines.retain(market, |turn| !turn.follows(fill));

@@ -4,16 +4,27 @@
 //! settled. Until it closes, others' claims can take it. A post-only offer that would take is reserved.
 
 use crate::book::offer::Slot;
+use crate::bounds::MAX_OWN_OFFERS;
 use crate::claims::Desk;
 use crate::claims::plan::{Decision, MAX_DEAD, Plan};
 use harbourline_types::{
     ClaimResult, CloseCause, FillId, FillKind, GroupId, Leg, Note, Output, Reason,
 };
 
-/// The most offers that give way to a claim. One that takes what there is goes on in another fill.
+/// The most offers that give way in one plan. A claim that takes what there is goes on with another.
 pub const MAX_ASIDE: usize = MAX_DEAD / 2;
 
 impl Desk<'_> {
+    /// Whether a book claim has met a whole batch of its owner's offers, and its fill has time for more.
+    pub(super) fn may_go_past(&self, fill: FillId, decision: Decision, plan: &Plan) -> bool {
+        let hold = &self.claims.holds[&fill];
+        let has_time = |since| self.cx.now < since + self.cx.genesis.timings.longest_wait_ms();
+        (decision, plan.is_cut, plan.evicted.len()) == (Decision::Grant, true, MAX_ASIDE)
+            && hold.open.kind == FillKind::Partial
+            && hold.first_leg().offers.is_empty()
+            && self.cx.engine.undecided_since(fill).is_some_and(has_time)
+    }
+
     /// Tells a claim's home of the offers that give way to it. They end if the fill settles.
     pub(super) fn evict(
         &mut self,
@@ -31,7 +42,9 @@ impl Desk<'_> {
         let own_offers = evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
         let is_partial = self.claims.holds[&fill].open.kind == FillKind::Partial;
         let counting_from = is_partial.then_some(fill.sequence);
-        self.send_note(fill, Note { own_offers, counting_from, ..Note::default() }, out);
+        if self.claims.holds[&fill].own.len() < MAX_OWN_OFFERS {
+            self.send_note(fill, Note { own_offers, counting_from, ..Note::default() }, out);
+        }
         let leg = self.claims.holds[&fill].first_leg();
         if let ([_], [(slot, _)]) = (&leg.offers[..], &evicted[..]) {
             self.feeds.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
@@ -44,7 +57,7 @@ impl Desk<'_> {
         }
         plan.offers.sort_by_key(|(slot, _)| self.offers[*slot].priority());
         let hold = self.claims.hold_mut(fill);
-        hold.own = evicted.iter().map(|(slot, _)| self.offers[*slot].key).collect();
+        hold.own.extend(evicted.iter().map(|(slot, _)| self.offers[*slot].key));
         hold.locked = true;
     }
 

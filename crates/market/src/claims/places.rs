@@ -20,7 +20,7 @@ pub struct OwnPlace {
     pub order: ActionId,
     pub owner: AccountNo,
     pub height: Height,
-    time: Millis,
+    pub time: Millis,
     /// The number of the last fill that was opened before it.
     last_fill: u64,
 }
@@ -34,6 +34,10 @@ impl Claims {
     pub fn is_behind(&self, fill: FillId, place: &OwnPlace) -> bool {
         (fill.home, fill.sequence > place.last_fill) == (place.order.group, true)
             && self.holds[&fill].open.kind != FillKind::Match
+    }
+
+    pub(super) fn first_place(&self, market: MarketId) -> Option<&OwnPlace> {
+        self.places.0.get(&market)?.first()
     }
 
     pub fn own_places(&self) -> impl Iterator<Item = (MarketId, &OwnPlace)> {
@@ -57,8 +61,16 @@ impl Desk<'_> {
     /// Whether an arriving offer's claim may stand behind one of this group's places. No claim here
     /// may wait for it (M7), since that would hold up the end which the place waits for.
     pub(super) fn is_behind_place(&self, market: MarketId, fill: FillId) -> bool {
-        let first = self.claims.places.0.get(&market).and_then(|places| places.first());
-        first.is_some_and(|place| self.claims.is_behind(fill, place))
+        self.claims.first_place(market).is_some_and(|place| self.claims.is_behind(fill, place))
+    }
+
+    /// Whether it stands behind one whose end is not yet due, and so is held up by no claim.
+    pub(super) fn is_behind_delay(&self, market: MarketId, fill: FillId, height: Height) -> bool {
+        let delay = self.cx.genesis.cancel_delay(market);
+        self.claims.first_place(market).is_some_and(|place| {
+            self.claims.is_behind(fill, place)
+                && (self.cx.now < place.time + delay || height == place.height)
+        })
     }
 
     /// Keeps a place for an order of this group that will claim within `limit`.

@@ -4,8 +4,10 @@ use crate::book::offer::{Offer, Slot};
 use crate::book::offers::Claimant;
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
+use crate::claims::line::Wait;
 use crate::claims::own_offers::MAX_ASIDE;
 use crate::tables::Lookup;
+use crate::waits::ForTies;
 use harbourline_types::{
     CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Trade,
 };
@@ -36,6 +38,8 @@ pub struct Reach {
 pub struct Plan {
     /// Whether it ended for want of reach.
     pub is_cut: bool,
+    /// Whether a match has left out offers for the sake of older claims (M2).
+    pub leaves_offers: bool,
     /// Offers that were looked at besides those below.
     pub searched: usize,
     pub trades: Vec<Trade>,
@@ -64,6 +68,8 @@ pub(super) struct Planner<'a> {
     dead: usize,
     /// Whether a leg has walked on only because other fills hold what would be enough for it.
     has_spares: bool,
+    /// Whether the market's line waits for this match, so that no leg is left out for its sake (M2).
+    is_awaited: bool,
     pub reach: Reach,
 }
 
@@ -98,6 +104,7 @@ impl<'a> Planner<'a> {
                 false => self.walk(position, leg, free.clone()),
             };
             match found {
+                Err(Decision::Queue) => continue,
                 // A match never waits. Its home opens the next.
                 Err(Decision::Defer(_)) if is_match => {}
                 Err(Decision::Defer(market)) => return Decision::Defer(market),
@@ -121,7 +128,7 @@ impl<'a> Planner<'a> {
         }
         // Offers that give way need a fill to close them, even one with no trade (O6).
         let is_free = |(slot, _): &(Slot, _)| self.desk.offers[*slot].standing().free;
-        let closes = self.plan.evicted.iter().any(is_free);
+        let closes = !self.hold.own.is_empty() || self.plan.evicted.iter().any(is_free);
         if closes || !self.plan.trades.is_empty() { Decision::Grant } else { otherwise }
     }
 
@@ -183,7 +190,7 @@ impl<'a> Planner<'a> {
             {
                 break;
             }
-            if self.gives_way(leg, slot, offer)? {
+            if self.leaves_to_elder((position, leg), offer)? || self.gives_way(leg, slot, offer)? {
                 continue;
             }
             self.has_spares |= passed >= leg.limit.lots;
@@ -220,6 +227,32 @@ impl<'a> Planner<'a> {
     /// A take of an offer that is all reserved may have its refusal already (C9), so it must change nothing.
     fn may_be_refused_at_home(&self, leg: &Leg, offer: &Offer) -> bool {
         self.hold.open.kind == FillKind::Partial && leg.offers.len() == 1 && offer.unreserved() == 0
+    }
+
+    /// Whether a match leaves out `offer` for an older order's sake. The error leaves out the leg.
+    fn leaves_to_elder(
+        &mut self,
+        (position, leg): (u16, &Leg),
+        offer: &Offer,
+    ) -> Result<bool, Decision> {
+        let is_taker = self.is_newer(leg, offer);
+        let has_elder = match is_taker {
+            _ if self.hold.open.kind != FillKind::Match => false,
+            true => self.desk.has_elder_there(offer, leg),
+            false => {
+                !self.is_awaited && self.desk.has_elder_here(self.hold.received_at(position), offer)
+            }
+        };
+        if !has_elder {
+            return Ok(false);
+        }
+        self.plan.searched += 1;
+        self.plan.leaves_offers |= is_taker;
+        match is_taker {
+            _ if self.plan.searched > MAX_DEAD => Err(Decision::Defer(offer.market)),
+            true => Ok(true),
+            false => Err(Decision::Queue),
+        }
     }
 
     /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).
@@ -323,7 +356,17 @@ impl Desk<'_> {
         let reach = self.reach(hold);
         let planner = || {
             let (plan, seen) = Default::default();
-            Planner { desk: self, fill, hold, plan, seen, dead: 0, has_spares: false, reach }
+            Planner {
+                desk: self,
+                fill,
+                hold,
+                plan,
+                seen,
+                dead: 0,
+                has_spares: false,
+                is_awaited: false,
+                reach,
+            }
         };
         let attempt = |with_held| {
             let mut planner = planner();
@@ -336,6 +379,16 @@ impl Desk<'_> {
         };
         if reach.offers == 0 {
             return (reach.past_it, Plan::default());
+        }
+        if hold.open.kind == FillKind::Match {
+            let ((decision, plan), market) = (attempt(false), hold.first_leg().limit.market);
+            let is_awaited = self.claims.lines.waits_for(market, Wait::Cross)
+                && !self.cx.waits.has(ForTies(market));
+            if decision == Decision::Grant || !is_awaited {
+                return (decision, plan);
+            }
+            let mut planner = Planner { is_awaited, ..planner() };
+            return (planner.what_there_is(), planner.plan);
         }
         // Free size is usually enough, and then the claim need not walk past all that is reserved.
         let is_queued = hold.wait_until.is_some();

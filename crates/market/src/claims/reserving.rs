@@ -2,8 +2,11 @@
 
 use crate::book::offer::Slot;
 use crate::claims::hold::Hold;
+use crate::claims::line::Wait;
 use crate::claims::{Claims, Desk};
-use harbourline_types::{FillId, FillKind, GroupId, Leg, Lots, Open, Output, Reason};
+use harbourline_types::{
+    ClaimNews, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason,
+};
 use std::sync::Arc;
 
 impl Claims {
@@ -25,8 +28,9 @@ impl Claims {
                 is_of_offers: false,
                 goes_on: false,
                 is_last: false,
-                is_awaited: false,
-                gives_back: None,
+                awaited: None,
+                ahead_ms: Vec::new(),
+                elders: Vec::new(),
             })
         })
     }
@@ -55,10 +59,16 @@ impl Desk<'_> {
             }
         };
         let open = Arc::new(Open::new(kind, slots.iter().map(leg).collect()));
-        self.tell_ladder(open.legs[0].limit.market, Some(open.legs[0].claimant.order), out);
-        let fill = self.cx.engine.open(open.clone(), out)?;
-        self.claims.hold(fill, open);
-        self.claims.note_own(fill, true);
+        let (Limit { market, price, .. }, number) =
+            (open.legs[0].limit, self.cx.engine.last_opened() + 1);
+        let ahead_ms = slots.iter().map(|slot| self.offers[*slot].ahead_ms).collect();
+        self.tops.add_news(market, number, ClaimNews::OfOffers { price, ahead_ms });
+        self.tell_ladder(market, out);
+        let opened = self.cx.engine.open(open.clone(), out);
+        let fill = opened.inspect_err(|_| self.tops.add_news(market, number, ClaimNews::Ended))?;
+        let wait = if open.kind == FillKind::Match { Wait::Match } else { Wait::Arrival };
+        self.claims.hold(fill, open).is_of_offers = true;
+        self.claims.note_own(self.cx, fill, Some(wait), out);
         slots.iter().for_each(|slot| self.reserve(fill, *slot, self.offers[*slot].unreserved()));
         Ok(fill)
     }

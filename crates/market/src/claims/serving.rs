@@ -1,6 +1,7 @@
 //! Serves other groups' claims on this group's offers, in certified order (C1, F2).
 
 use crate::book::offer::Slot;
+use crate::bounds::CLAIM_WORK_PER_COMMIT;
 use crate::claims::Desk;
 use crate::claims::hold::Came;
 use crate::claims::line::Wait;
@@ -14,21 +15,23 @@ use std::sync::Arc;
 pub enum Judged {
     /// It has its answer, or waits outside its line for ties.
     Out,
-    Waits(MarketId, Wait),
+    Waits(Wait),
     Due(Decision, Plan),
 }
 
 impl Desk<'_> {
     /// Notes that `fill` claims this group's offers, and has no answer yet.
     pub fn await_grant(&mut self, fill: FillId, open: Arc<Open>, out: &Output) {
-        let mut is_of_offers = open.kind == FillKind::Match;
-        for leg in self.cx.made_here(&open).take(if is_of_offers { 1 } else { usize::MAX }) {
-            is_of_offers |= self.tops.take_claim(leg.limit.market, leg.claimant.order);
-        }
+        let market = open.legs[0].limit.market;
+        let is_of_offers = open.kind.sweep().is_none()
+            && !self.tops.unheard(market).take(fill.sequence).is_empty();
         let (number, time) = (self.claims.lines.next_number(), self.cx.now);
-        let came = Came { number, time, mark: Mark::next(out), tops: self.tops.heard() };
+        let came = Came { number, time, mark: Mark::next(out) };
         let hold = self.claims.hold(fill, open);
         (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);
+        if is_of_offers {
+            hold.ahead_ms = std::mem::take(&mut self.tops.cross_mut(market).their_ahead_ms);
+        }
     }
 
     /// Decides on a claim. One that has had its wait for ties gets no second one.
@@ -45,19 +48,20 @@ impl Desk<'_> {
             self.turn_down(fill, Reason::AbortBudget, out);
             return Judged::Out;
         }
-        let mut planned = self.plan_in_turn(fill);
+        let mut planned = self.plan_past_own_offers(fill, out);
         if let Err((market, Wait::Cross)) = planned {
             self.match_now(market, out);
-            planned = self.plan_in_turn(fill);
+            planned = self.plan_past_own_offers(fill, out);
         }
         let (mut decision, mut plan) = match planned {
             Ok(planned) => planned,
-            Err((market, wait)) => return Judged::Waits(market, wait),
+            Err((_, wait)) => return Judged::Waits(wait),
         };
         self.survey_waiters(&plan);
         self.note_harm(fill, decision, &plan);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
             self.allow_for_wait(fill, out);
+            self.tell_rank(fill, out);
             return Judged::Out;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
             if decision == Decision::Queue && self.may_wait(fill, &plan).is_some() {
@@ -69,6 +73,24 @@ impl Desk<'_> {
         }
         self.evict(fill, decision, &mut plan, out);
         Judged::Due(decision, plan)
+    }
+
+    /// Sets its owner's offers aside a batch at a time, so that they cost a claim no further fill (O6).
+    fn plan_past_own_offers(
+        &mut self,
+        fill: FillId,
+        out: &mut Output,
+    ) -> Result<(Decision, Plan), (MarketId, Wait)> {
+        loop {
+            let (decision, mut plan) = self.plan_in_turn(fill)?;
+            if !self.may_go_past(fill, decision, &plan) {
+                return Ok((decision, plan));
+            }
+            self.evict(fill, decision, &mut plan, out);
+            if self.claims.work.all >= CLAIM_WORK_PER_COMMIT / 2 {
+                return Err((self.claims.holds[&fill].first_leg().limit.market, Wait::Room));
+            }
+        }
     }
 
     /// What a claim gets, or what it must wait for in a market's line.
@@ -103,6 +125,7 @@ impl Desk<'_> {
         if plan.give_way != GiveWay::default() {
             self.cx.engine.send_give_way(fill, std::mem::take(&mut plan.give_way), out);
         }
+        let left_in = plan.leaves_offers.then(|| self.claims.holds[&fill].first_leg().limit.market);
         match decision {
             Decision::Grant => self.grant(fill, plan, out),
             Decision::Queue if is_queued => {}
@@ -110,6 +133,7 @@ impl Desk<'_> {
             Decision::Defer(_) => unreachable!("such a claim waits in line"),
             Decision::Refuse(reason) => self.turn_down(fill, reason, out),
         }
+        left_in.into_iter().for_each(|market| self.tell_elders(market));
     }
 
     fn grant(&mut self, fill: FillId, plan: Plan, out: &mut Output) {
@@ -132,7 +156,7 @@ impl Desk<'_> {
         if self.claims.holds[&fill].needs_note_heard() {
             self.cx.engine.follow_home(fill);
         }
-        self.note_rest(fill, &plan.trades);
+        self.note_rests(fill, &plan.trades);
         if plan.is_cut {
             self.keep_its_place(fill);
         }
@@ -151,7 +175,7 @@ impl Desk<'_> {
             }
         }
         self.withdraw(fill, reason, out);
-        self.note_rest(fill, &[]);
+        self.note_rests(fill, &[]);
         self.send_note(fill, self.sizes_named(fill), out);
         self.cx.engine.refuse(fill, reason, out);
     }

@@ -23,6 +23,8 @@ const ALLOWANCE_MS: Millis = 2_000;
 const MOST_DEBT_MS: Millis = 12_000;
 /// More waiters than this are taken to want every offer within the widest of their limits.
 const WAITERS_COMPARED: usize = 64;
+/// Past so many pairs of its offers and waiters, a sweep is taken to be in a waiter's way.
+const PAIRS_COMPARED: usize = 4096;
 /// No book claim passes a tied offer for a price that is worse by more than this part of it.
 const FAR_PART: u64 = 20;
 
@@ -131,11 +133,13 @@ impl Desk<'_> {
                 found < wanted.fold(0, Lots::saturating_add)
             }
         };
-        if self.cx.is_spanning(&hold.open) {
+        let is_spanning = self.cx.is_spanning(&hold.open);
+        if is_spanning && !self.would_pass_waiter(fill, decision, plan) {
             return false;
         }
         let tied = is_short().then(|| self.cx.made_here(&hold.open).find(is_tied)).flatten();
         let tied = tied.map(|leg| leg.limit.market).or_else(|| self.passes_far(fill, plan));
+        let tied = tied.filter(|_| !is_spanning);
         let tied = tied.and_then(|market| Some((market, self.end_of_shelter(fill, market)?)));
         let (market, waiter) = match (tied, self.behind_waiters(hold, plan)) {
             (Some((market, until)), _) => {
@@ -154,6 +158,22 @@ impl Desk<'_> {
             self.claims.work.waiters_limit.insert(market, limit);
         }
         true
+    }
+
+    /// Whether a sweep that need not die would be granted an offer which a waiter could take. It ties
+    /// offers elsewhere while it waits, so it is held against each waiter, and not their widest limit.
+    fn would_pass_waiter(&self, fill: FillId, decision: Decision, plan: &Plan) -> bool {
+        let offers = plan.offers.iter().map(|(slot, _)| &self.offers[*slot]);
+        let pairs = offers.flat_map(|offer| {
+            self.cx.waits.waiters(ForTies(offer.market)).map(move |it| (it.fill, offer))
+        });
+        let could_take = |(count, (waiter, offer)): (usize, (FillId, &Offer))| {
+            count >= PAIRS_COMPARED
+                || self.leg_for(waiter, offer.key.id(self.cx.group), offer.limit(0)).is_some()
+        };
+        decision == Decision::Grant
+            && !self.crowds_waiters(fill, decision, plan)
+            && pairs.enumerate().any(could_take)
     }
 
     /// `None` if the claim has had its time to wait (C10). One is judged again if the commit that ended

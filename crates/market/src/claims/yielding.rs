@@ -4,10 +4,10 @@
 use crate::book::offer::{Offer, Priority, Slot};
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
-use crate::claims::line::Wait;
+use crate::claims::line::{Holder, Wait};
 use crate::claims::plan::Plan;
 use crate::tables::Mark;
-use harbourline_types::{FillId, FillKind, Leg, Limit, Lots, MarketId, Note, Output};
+use harbourline_types::{ClaimNews, FillId, Leg, Limit, Lots, MarketId, Output};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -16,6 +16,8 @@ use std::collections::BTreeSet;
 pub struct OwnClaim {
     /// The best price of its legs, and all their lots.
     pub limit: Limit,
+    /// When it was sent.
+    pub since: Mark,
     /// Set if offers claim, which says what waiting for them is called.
     pub holds_offers: Option<Wait>,
     /// If it is a replacement's, when that was admitted.
@@ -31,7 +33,7 @@ impl Desk<'_> {
     pub(super) fn cross_before(&self, hold: &Hold) -> Option<MarketId> {
         let would_pass = |leg: &&Leg| {
             let Limit { market, side, price, .. } = leg.limit;
-            let Some(older) = self.tops.best_before(self.cx, market, &hold.came) else {
+            let Some(older) = self.tops.best_before(self.cx, market, hold) else {
                 return false;
             };
             let first = match leg.offers.is_empty() {
@@ -69,7 +71,8 @@ impl Desk<'_> {
         let must_wait = |wait: &Wait| !self.lets_other_go_first(hold, leg.limit.market, *wait);
         let passed = self.unsure_claims(leg.limit.market).filter(|(fill, own)| {
             self.claims.holds[fill].reserved.iter().any(|it| is_passed(own, it))
-                && !self.is_behind_place(leg.limit.market, *fill)
+                && !(own.holds_offers == Some(Wait::Arrival)
+                    && self.is_behind_place(leg.limit.market, *fill))
                 && !self.ends_chain(hold, (*fill, own))
         });
         let coming = || self.passes_replacement(hold, leg, last).then_some(Wait::Replacement);
@@ -126,10 +129,28 @@ impl Desk<'_> {
     }
 
     fn lets_other_go_first(&self, first: &Hold, market: MarketId, wait: Wait) -> bool {
-        let is_awaited = |fill| self.claims.holds.get(&fill).is_some_and(|it| it.is_awaited);
-        wait != Wait::Match
-            && (self.is_home(market) || wait == Wait::Arrival)
-            && (first.is_awaited || self.claims.lines.claims(market).any(is_awaited))
+        let is_awaited = |fill| self.claims.holds.get(&fill).is_some_and(|it| it.awaited.is_some());
+        match wait {
+            Wait::Arrival => {
+                first.awaited.is_some() || self.claims.lines.claims(market).any(is_awaited)
+            }
+            _ => first.awaited == Some(wait) && self.is_home(market),
+        }
+    }
+
+    /// The first replacement's claim in a line for which the other group's line waits, if this line waits
+    /// for that one in turn: for a replacement, for a place whose end it holds up, or by way of a sweep.
+    pub fn claim_in_ring(&self, market: MarketId) -> Option<FillId> {
+        let line = self.claims.lines.get(market)?;
+        let waits_for_other = match (line.wait, line.turns.front()?.holder) {
+            (Wait::Replacement, _) => self.is_home(market),
+            (Wait::Claim, Holder::Claim(sweep)) => !self.has_just_opened(sweep),
+            (_, holder) => matches!(holder, Holder::Kept(_)),
+        };
+        let is_awaited = |fill: &FillId| {
+            self.claims.holds.get(fill).is_some_and(|it| it.awaited == Some(Wait::Replacement))
+        };
+        waits_for_other.then(|| self.claims.lines.claims(market).find(is_awaited))?
     }
 
     /// Tells the other group for which of this one's claims the market's line insists on waiting.
@@ -143,17 +164,22 @@ impl Desk<'_> {
             own.holds_offers.is_some_and(|it| self.insists(market, it))
                 && offers.any(|offer| self.is_older((own, offer), first, first.first_leg()))
         };
-        let unsure = self.unsure_claims(market).filter(is_awaited).map(|it| it.0);
+        let unsure =
+            self.unsure_claims(market).filter(is_awaited).map(|it| (it.0, it.1.holds_offers));
         // A replacement may wait for its old offer's claim, however sure that is.
         let old = self.coming_in(market).filter_map(|(_, it)| self.offers.find(&it.old));
         let holders = old.flat_map(|slot| &self.offers[slot].activity().holders).copied();
-        let arrivals = unsure.chain(holders.filter(|fill| fill.home == self.cx.group));
-        for fill in arrivals.collect::<Vec<_>>() {
-            if !std::mem::replace(&mut self.claims.hold_mut(fill).is_awaited, true) {
-                let note = Note { more: true, ..Note::default() };
-                self.cx.engine.send_note_to(self.cx.half(market).1, fill, note, out);
+        let holders = holders.filter(|fill| fill.home == self.cx.group);
+        let all = unsure.chain(holders.map(|fill| (fill, Some(Wait::Replacement))));
+        let all = all.filter(|(fill, _)| !self.is_behind_delay(market, *fill, out.height()));
+        for (fill, wait) in all.collect::<Vec<_>>() {
+            let told = &mut self.claims.hold_mut(fill).awaited;
+            if *told != Some(Wait::Replacement) && std::mem::replace(told, wait) != wait {
+                let replacement = wait == Some(Wait::Replacement);
+                self.tops.add_news(market, fill.sequence, ClaimNews::Awaited { replacement });
             }
         }
+        self.tell_news(market, out);
     }
 
     /// Notes this group's claims that are out of time, and gives its book claims that were opened
@@ -182,17 +208,5 @@ impl Desk<'_> {
         }
         late.iter().chain(&behind).for_each(|fill| self.note_doomed(*fill));
         behind
-    }
-}
-
-impl OwnClaim {
-    /// `None` for a sweep.
-    pub fn of(hold: &Hold, is_of_offers: bool) -> Option<OwnClaim> {
-        let lots = hold.open.legs.iter().map(|leg| leg.limit.lots).fold(0, Lots::saturating_add);
-        let wait = if hold.open.kind == FillKind::Match { Wait::Match } else { Wait::Arrival };
-        let limit = Limit { lots, ..hold.first_leg().limit };
-        let own =
-            OwnClaim { limit, holds_offers: is_of_offers.then_some(wait), replaces_since: None };
-        hold.open.kind.sweep().is_none().then_some(own)
     }
 }

@@ -5,7 +5,8 @@ use crate::claims::places::OwnPlace;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::Key;
-use harbourline_types::{Action, Order, Output, Party, TimeInForce};
+use harbourline_types::{Action, Limit, MarketId, Order, Output, Party, TimeInForce};
+use std::collections::BTreeMap;
 
 impl Exchange {
     /// Whether `order` would claim if it ran now.
@@ -23,17 +24,20 @@ impl Exchange {
         let Some(owner) = owner.filter(|it| self.endings.has_any(*it, out.height())) else {
             return;
         };
-        let limit = match action {
-            Action::Take { limit, .. } => limit,
-            Action::Place(order) if self.claims_at_once(order) => &order.limit,
-            Action::Sweep { legs, .. } if legs.len() == 1 => &legs[0].limit,
-            _ => return,
-        };
+        if matches!(action, Action::Place(order) if !self.claims_at_once(order)) {
+            return;
+        }
         let (genesis, balance) = (&self.cx.genesis, self.accounts.balance(&party.owner));
-        if money::check(genesis, limit, None).is_ok()
-            && self.cx.payer_of(limit) == self.cx.group
-            && money::escrow(genesis, limit, None) <= balance.free + balance.escrowed
-        {
+        if action.limits().any(|limit| money::check(genesis, limit, None).is_err()) {
+            return;
+        }
+        let (mut cost, mut wanted) = (0, BTreeMap::<MarketId, Limit>::new());
+        for limit in action.limits().filter(|limit| self.cx.payer_of(limit) == self.cx.group) {
+            cost = money::escrow(genesis, limit, None).saturating_add(cost);
+            let sum = wanted.entry(limit.market).or_insert(Limit { lots: 0, ..*limit });
+            sum.lots = sum.lots.saturating_add(limit.lots);
+        }
+        for limit in wanted.values().filter(|_| cost <= balance.free + balance.escrowed) {
             self.desk().keep_place((party.order, owner), limit, out);
         }
     }

@@ -2,17 +2,17 @@
 
 use crate::book::offer::rank;
 use crate::bounds::LAZY_TOP_MS;
-use crate::claims::hold::Came;
+use crate::claims::hold::Hold;
 use crate::context::Context;
 use crate::feeds::ladder::{self, Rungs};
-use crate::feeds::unheard::{ANY_PRICE, Back, Unheard};
+use crate::feeds::unheard::{ANY_PRICE, Unheard};
 use crate::waits::Timer;
 use harbourline_types::limits::MAX_RUNGS;
 use harbourline_types::{
-    ActionId, FillId, Height, Ladder, Limit, Lots, MarketId, Millis, Output, Side, Ticks,
+    ClaimNews, FillId, Height, Ladder, Limit, Lots, MarketId, Millis, Output, Side, Ticks,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The pause after a match that cleared nothing. It doubles with each further one, up to the cap.
 const FIRST_PAUSE_MS: Millis = 20;
@@ -32,15 +32,13 @@ pub struct TopQuestion {
 pub struct Cross {
     their_top: Option<Ticks>,
     their_ladder: Rungs,
-    /// The offer of theirs that it last said was about to claim, and whether that has yet to come.
-    arriving: Option<ActionId>,
-    is_due: bool,
-    /// While claims wait: each earlier price that is worse than all since, as a rank, with the
-    /// number of the word that replaced it.
-    worst: VecDeque<(u64, u64)>,
     unheard: Unheard,
     told: Option<Ticks>,
     told_ladder: Rungs,
+    /// What the next ladder is to say of this group's claims.
+    pub news: Vec<(u64, ClaimNews)>,
+    /// How far the times of the legs that were last announced are ahead of their receipts.
+    pub their_ahead_ms: Vec<u32>,
     /// When a worse price than `told` must go out.
     tell_by: Option<Millis>,
     /// The open match that may have left out offers which cross. No other opens until it has ended.
@@ -59,19 +57,6 @@ impl Cross {
         self.their_top.map_or(NONE, |price| rank(theirs, price))
     }
 
-    /// The claim that was due has ended before the ledger saw it, so its offers come back.
-    fn note_lapse(&mut self) {
-        if std::mem::take(&mut self.is_due) {
-            self.unheard.give_back(Back { rank: ANY_PRICE, after: 0 }, false);
-        }
-    }
-
-    /// Offers as good as `back` have come back there. They are older than the claims that wait.
-    fn count_back(&mut self, theirs: Side, back: Option<u64>) {
-        let least = back.map_or(NONE, |back| back.max(self.their_rank(theirs)));
-        self.worst.iter_mut().for_each(|(_, rank)| *rank = least.min(*rank));
-    }
-
     fn is_bettered_by(&self, side: Side, best: Option<u64>) -> bool {
         best.is_some_and(|best| self.told.is_none_or(|told| best < rank(side, told)))
     }
@@ -81,8 +66,6 @@ impl Cross {
 pub struct Tops {
     crosses: BTreeMap<MarketId, Cross>,
     questions: BTreeMap<MarketId, TopQuestion>,
-    /// How many best prices this group has been told, in all markets.
-    heard: u64,
     /// Markets whose other group has asked for our best price in this commit, and at which of its heights.
     #[serde(skip)]
     wanted: BTreeMap<MarketId, Height>,
@@ -124,24 +107,23 @@ impl Tops {
 
     /// The same with the rests of its orders that this group has answered, which it has yet to tell.
     pub fn will_cross(&self, limit: &Limit) -> bool {
-        let rest =
-            self.cross(limit.market).and_then(|it| it.unheard.best_from(ANY_PRICE + 1, u64::MAX));
-        let accepts = |rest| limit.side.accepts(limit.price, rank(limit.side.opposite(), rest));
-        self.crosses(limit) || rest.is_some_and(accepts)
+        let rests = self.cross(limit.market).map_or(&[][..], |it| it.unheard.rests());
+        self.crosses(limit)
+            || rests.iter().any(|it| it.rank <= rank(limit.side.opposite(), limit.price))
     }
 
-    /// Numbers the moment between two of the other groups' words.
-    pub fn heard(&self) -> u64 {
-        self.heard
+    /// The rank of the other half's best price, by its last word.
+    pub fn their_rank(&self, cx: &Context, market: MarketId) -> u64 {
+        self.cross(market).map_or(NONE, |it| it.their_rank(cx.half(market).0.opposite()))
     }
 
-    /// The best price that the other half's offers from before a claim `came` can have now. Those
-    /// only leave, so it is the worst that it has told since, unless some have come back.
-    pub fn best_before(&self, cx: &Context, market: MarketId, came: &Came) -> Option<Ticks> {
+    /// The best price that the other half's offers from before the claim of `hold` can have now.
+    pub fn best_before(&self, cx: &Context, market: MarketId, hold: &Hold) -> Option<Ticks> {
         let (cross, theirs) = (self.cross(market)?, cx.half(market).0.opposite());
-        let worst = cross.worst.get(cross.worst.partition_point(|(until, _)| *until <= came.tops));
-        let told = worst.map_or(cross.their_rank(theirs), |(_, rank)| *rank);
-        let best = told.min(cross.unheard.best_from(ANY_PRICE, came.number).unwrap_or(NONE));
+        let told = cross.their_rank(theirs).max(hold.elders_in(market));
+        let rests = cross.unheard.rests().iter().filter(|it| it.after < hold.came.number);
+        let unknown = cross.unheard.has_any_price().then_some(ANY_PRICE);
+        let best = rests.map(|it| it.rank).chain(unknown).fold(told, u64::min);
         (best != NONE).then(|| rank(theirs, best))
     }
 
@@ -153,41 +135,20 @@ impl Tops {
         &mut self.cross_mut(market).unheard
     }
 
-    /// Takes the other group's word. No claim that came before the word `waited_from` still waits.
-    pub fn take_top(
-        &mut self,
-        cx: &Context,
-        market: MarketId,
-        price: Option<Ticks>,
-        waited_from: Option<u64>,
-    ) {
-        self.heard += 1;
-        let (heard, theirs) = (self.heard, cx.half(market).0.opposite());
+    pub fn take_top(&mut self, market: MarketId, price: Option<Ticks>) {
         let cross = self.cross_mut(market);
-        cross.worst.push_back((heard, cross.their_rank(theirs)));
         if std::mem::replace(&mut cross.their_top, price) != price {
             cross.pause = 0;
         }
-        let (now, from) = (cross.their_rank(theirs), waited_from.unwrap_or(heard));
-        cross.worst.truncate(cross.worst.partition_point(|(_, rank)| *rank > now));
-        cross.worst.drain(..cross.worst.partition_point(|(until, _)| *until <= from));
-        cross.unheard.hear();
     }
 
-    pub fn take_ladder(&mut self, Ladder { market, mut rungs, arriving }: Ladder) {
+    pub fn add_news(&mut self, market: MarketId, fill: u64, news: ClaimNews) {
+        self.cross_mut(market).news.push((fill, news));
+    }
+
+    pub fn take_rungs(&mut self, market: MarketId, mut rungs: Rungs) {
         rungs.truncate(MAX_RUNGS);
-        let cross = self.cross_mut(market);
-        cross.note_lapse();
-        (cross.their_ladder, cross.arriving, cross.is_due) = (rungs, arriving, arriving.is_some());
-    }
-
-    /// Notes that the claim of `order` has come, and says whether it was announced as an offer's.
-    pub fn take_claim(&mut self, market: MarketId, order: ActionId) -> bool {
-        let cross = self.cross_mut(market);
-        let is_announced = cross.arriving == Some(order);
-        cross.is_due &= !is_announced;
-        cross.note_lapse();
-        is_announced
+        self.cross_mut(market).their_ladder = rungs;
     }
 
     /// Asks for the other half's best price, once in a commit.
@@ -195,22 +156,6 @@ impl Tops {
         if std::mem::replace(&mut self.question(market).asked, out.height()) < out.height() {
             cx.engine.ask_top(cx.half(market).1, market, out);
         }
-    }
-
-    pub fn take_answer(&mut self, cx: &Context, market: MarketId, height: Height) {
-        self.question(market).answered = height;
-        let cross = self.cross_mut(market);
-        let back = cross.unheard.take_answer(height);
-        cross.count_back(cx.half(market).0.opposite(), back);
-    }
-
-    /// Says whether this commit has ended a fill about whose offers the other group must be asked.
-    pub fn close_ends(&mut self, cx: &Context, market: MarketId, height: Height) -> bool {
-        let Some(cross) = self.crosses.get_mut(&market) else { return false };
-        cross.note_lapse();
-        let (back, must_ask) = cross.unheard.close_ends(height);
-        cross.count_back(cx.half(market).0.opposite(), back);
-        must_ask
     }
 
     /// M3: a better price goes out at once, since it may cross. A worse one costs at most a claim
@@ -245,18 +190,19 @@ impl Tops {
     pub fn tell_ladder(
         &mut self,
         cx: &mut Context,
-        (market, arriving): (MarketId, Option<ActionId>),
+        market: MarketId,
         mut rungs: Rungs,
         out: &mut Output,
     ) {
         let ((side, other), cross) = (cx.half(market), self.cross_mut(market));
         let price = rungs.first().map(|(price, _)| *price);
         let is_told = price == cross.told && !cx.engine.holds_top(other, market);
-        if arriving.is_some() || !is_told || !ladder::still_holds(side, &cross.told_ladder, &rungs)
-        {
+        let has_news = !cross.news.is_empty();
+        if has_news || !is_told || !ladder::still_holds(side, &cross.told_ladder, &rungs) {
             ladder::understate(&mut rungs);
             (cross.told, cross.tell_by, cross.told_ladder) = (price, None, rungs.clone());
-            cx.engine.send_ladder(other, Ladder { market, rungs, arriving }, out);
+            let news = std::mem::take(&mut cross.news);
+            cx.engine.send_ladder(other, Ladder { market, rungs, news }, out);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Leads each claim to its answer in certified order, and closes the offers that must give way (C1, O6).
 
 use crate::book::offer::Slot;
+use crate::claims::hold::Hold;
 use crate::claims::line::{Holder, Turn, Wait};
 use crate::claims::serving::Judged;
 use crate::endings::End;
@@ -19,23 +20,45 @@ impl Exchange {
         if open.kind == FillKind::Match {
             return self.serve_match(fill, market, out);
         }
-        let (turn, lines) = (self.turn_of(fill), &mut self.claims.lines);
-        if let Some(place) = lines.fill_place(market, (order, fill), turn.until) {
-            return self.claims.go_on_from(fill, &place);
+        let markets = self.markets_claimed(fill);
+        let mut places = Vec::new();
+        for market in &markets {
+            places.extend(self.claims.lines.take_place(*market, order));
+        }
+        if let Some(place) = places.iter().min_by_key(|place| place.number) {
+            self.claims.go_on_from(fill, place);
         }
         let desk = self.desk();
-        let has_line = |market: &MarketId| !desk.has_enough_for_all(*market, &open);
-        let market = desk.cx.made_here(&open).map(|leg| leg.limit.market).find(has_line);
-        match market {
-            Some(market) => self.claims.lines.join(market, turn, Wait::Room),
-            None => self.serve(fill, out),
+        if places.is_empty() && markets.iter().all(|it| desk.has_enough_for_all(*it, &open)) {
+            self.serve(fill, out);
+        } else {
+            self.join_lines(fill, Wait::Claim);
+        }
+    }
+
+    /// The markets in which a claim wants this group's offers.
+    pub(super) fn markets_claimed(&self, fill: FillId) -> Vec<MarketId> {
+        let legs =
+            self.claims.holds().get(&fill).into_iter().flat_map(|it| self.cx.made_here(&it.open));
+        let mut markets: Vec<_> = legs.map(|leg| leg.limit.market).collect();
+        markets.sort_unstable();
+        markets.dedup();
+        markets
+    }
+
+    /// All of a group's lines are in the one order of their turns' numbers, so they form no ring.
+    fn join_lines(&mut self, fill: FillId, wait: Wait) {
+        let turn = self.turn_of(fill);
+        for market in self.markets_claimed(fill) {
+            self.claims.lines.join(market, turn, wait);
         }
     }
 
     fn turn_of(&self, fill: FillId) -> Turn {
-        let came = self.claims.holds()[&fill].came;
+        let Hold { came, goes_on, .. } = *self.claims.holds()[&fill];
         let until = came.time.saturating_add(self.cx.genesis.timings.longest_in_line_ms());
-        Turn { holder: Holder::Claim(fill), number: came.number, since: came.time, until }
+        let number = if goes_on { 0 } else { came.number };
+        Turn { holder: Holder::Claim(fill), number, since: came.time, until }
     }
 
     /// A match goes before the claims that must still wait, but gets nothing between two fills of one order.
@@ -46,7 +69,7 @@ impl Exchange {
         } else {
             self.serve(fill, out);
         }
-        self.desk().tell_ladder(market, None, out);
+        self.desk().tell_ladder(market, out);
     }
 
     /// Gives a claim its answer, if it has none and there is one to give.
@@ -60,30 +83,29 @@ impl Exchange {
         let is_behind = |market: &MarketId| {
             self.claims.lines.first(*market).is_some_and(|it| it.number < hold.came.number)
         };
-        let market = self.cx.made_here(&hold.open).map(|leg| leg.limit.market).find(is_behind);
-        match market.map(|market| (market, self.turn_of(fill))) {
-            Some((market, turn)) => self.claims.lines.join(market, turn, Wait::Room),
-            None => self.serve_or_defer(fill, false, out),
+        if self.markets_claimed(fill).iter().any(is_behind) {
+            self.join_lines(fill, Wait::Claim);
+        } else {
+            self.serve_or_defer(fill, false, out);
         }
     }
 
     fn serve_or_defer(&mut self, fill: FillId, may_wait: bool, out: &mut Output) {
-        if let Some((market, wait)) = self.try_serve(fill, may_wait, out) {
-            let turn = self.turn_of(fill);
-            self.claims.lines.join(market, turn, wait);
+        if let Some(wait) = self.try_serve(fill, may_wait, out) {
+            self.join_lines(fill, wait);
         }
     }
 
-    /// Returns what the claim must wait for, and in which market, if it must.
+    /// Returns what the claim must wait for, if it must.
     pub(super) fn try_serve(
         &mut self,
         fill: FillId,
         may_wait: bool,
         out: &mut Output,
-    ) -> Option<(MarketId, Wait)> {
+    ) -> Option<Wait> {
         match self.desk().judge(fill, may_wait, out) {
             Judged::Out => {}
-            Judged::Waits(market, wait) => return Some((market, wait)),
+            Judged::Waits(wait) => return Some(wait),
             Judged::Due(decision, plan) => self.desk().carry_out(fill, decision, plan, out),
         }
         None

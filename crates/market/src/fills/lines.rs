@@ -2,42 +2,47 @@
 
 use crate::claims::line::{CutShort, Holder, Turn, Wait};
 use crate::exchange::Exchange;
-use harbourline_types::{FillId, Height, MarketId, Millis, Output, Reason, Ticks};
+use harbourline_types::{FillId, Height, MarketId, Millis, Output, Reason};
 
 impl Exchange {
-    /// Serves the first in a market's line, and says whether that has left it.
+    /// Serves the first in a market's line, and says whether a claim has left it.
     pub(crate) fn serve_first(&mut self, market: MarketId, out: &mut Output) -> bool {
         let Some(turn) = self.claims.lines.take_first(market) else { return false };
-        let waits = match turn.holder {
-            Holder::Claim(fill) => match self.other_line_before(fill, market) {
-                Some(other) => Some((other, Wait::Claim)),
-                None => self.try_serve(fill, true, out),
-            },
-            Holder::Place(..) | Holder::Kept(_) => Some((market, Wait::Claim)),
-        };
-        match waits {
-            Some((other, wait)) if other == market || wait == Wait::Room => {
-                self.claims.lines.put_back(market, turn, wait);
-                self.offers.touch(market);
-                return false;
-            }
-            // A sweep holds up only the market in which it waits, so lines never wait in a ring.
-            Some((other, wait)) => self.claims.lines.join(other, turn, wait),
-            None => {}
-        }
-        self.claims.lines.go_on(market);
+        let wait = turn.claim().map_or(Some(Wait::Claim), |it| self.serve_in_turn(it, market, out));
         self.offers.touch(market);
-        true
+        match wait {
+            Some(wait) => self.claims.lines.put_back(market, turn, wait),
+            None => self.claims.lines.go_on(market),
+        }
+        wait.is_none() || self.break_ring(market, out)
     }
 
-    /// Another of a sweep's markets here, whose line has a turn that is to go before it.
-    fn other_line_before(&self, fill: FillId, market: MarketId) -> Option<MarketId> {
-        let hold = self.claims.holds().get(&fill).filter(|hold| hold.owes_grant)?;
-        let is_before = |turn: &Turn| turn.number < hold.came.number || turn.is_cut_short();
-        let markets = self.cx.made_here(&hold.open).map(|leg| leg.limit.market);
-        markets
-            .filter(|it| *it != market)
-            .find(|it| self.claims.lines.first(*it).is_some_and(is_before))
+    /// Serves a claim that has been first in `market`, if it is first in all its other markets too.
+    fn serve_in_turn(&mut self, fill: FillId, market: MarketId, out: &mut Output) -> Option<Wait> {
+        let mut others = self.markets_claimed(fill);
+        others.retain(|other| *other != market);
+        let is_behind =
+            |it: &MarketId| self.claims.lines.first(*it).is_some_and(|it| it.claim() != Some(fill));
+        if self.claims.holds().get(&fill)?.owes_grant && others.iter().any(is_behind) {
+            return Some(Wait::Claim);
+        }
+        let wait = self.try_serve(fill, true, out);
+        for other in others {
+            match wait.zip(self.claims.lines.get_mut(other)) {
+                Some((wait, line)) => line.wait = wait,
+                None => self.claims.lines.retain(other, |turn| turn.claim() != Some(fill)),
+            }
+        }
+        wait
+    }
+
+    /// M7: if the two groups' lines wait for each other, serves the claim here that the other waits
+    /// for. Says whether it did.
+    fn break_ring(&mut self, market: MarketId, out: &mut Output) -> bool {
+        let Some(fill) = self.desk().claim_in_ring(market) else { return false };
+        let is_served = self.try_serve(fill, true, out).is_none();
+        self.claims.lines.retain(market, |turn| !is_served || turn.claim() != Some(fill));
+        is_served
     }
 
     /// Phase 2: serves the claims that the last commit had no room for. Markets take turns to be first.
@@ -52,17 +57,8 @@ impl Exchange {
         }
     }
 
-    pub(super) fn take_top(&mut self, market: MarketId, price: Option<Ticks>) {
-        let mut waiting = self.claims.lines.claims(market);
-        let first = waiting.find_map(|fill| self.claims.holds().get(&fill));
-        self.tops.take_top(&self.cx, market, price, first.map(|hold| hold.came.tops));
-        drop(waiting);
-        self.offers.touch(market);
-        self.claims.lines.stir(market);
-    }
-
     pub(super) fn take_top_answer(&mut self, market: MarketId, height: Height) {
-        self.tops.take_answer(&self.cx, market, height);
+        self.desk().take_answer(market, height);
         let is_over = |turn: &Turn| match turn.holder {
             Holder::Place(_, Some(CutShort::Asked(asked))) => asked <= height,
             _ => false,

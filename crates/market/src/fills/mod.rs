@@ -23,13 +23,13 @@ impl Exchange {
             Event::Settle { with, filled } => self.settle(with, filled, out),
             Event::Release { fill, with, reason } => self.release(fill, with, reason, out),
             Event::Ended { fill, aborted, held_ms, has_refused } => {
-                self.desk().note_end(fill, (aborted, has_refused), held_ms);
+                self.desk().note_end(fill, (aborted, has_refused), out);
                 self.end(fill, aborted, held_ms, out);
             }
             Event::Note { from, fill, note } => self.desk().take_note(from, fill, note, out),
             Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
-            Event::Top { market, price, .. } => self.take_top(market, price),
-            Event::Ladder(ladder) => self.tops.take_ladder(*ladder),
+            Event::Top { market, price, .. } => self.desk().take_top(market, price),
+            Event::Ladder(ladder) => self.desk().take_ladder(*ladder),
             Event::Place(place) => self.desk().take_place(place),
             Event::TopWanted { market, height } => {
                 self.tops.want(market, height);

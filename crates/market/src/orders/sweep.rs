@@ -81,7 +81,7 @@ impl Exchange {
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);
         self.desk().go_ahead_of(&open, out);
-        self.claims.hold_funds(fill, open);
+        self.claims.hold_funds(&self.cx, fill, open, out);
         self.cx.engine.fund(fill, out);
         Ok(())
     }

@@ -70,7 +70,7 @@ impl Exchange {
         self.desk().go_ahead_of(&open, out);
         match self.cx.engine.open(open.clone(), out) {
             Ok(fill) => {
-                self.claims.hold_funds(fill, open);
+                self.claims.hold_funds(&self.cx, fill, open, out);
                 let taker = self.takers.get_mut(&order);
                 taker.fill = Some(fill);
                 taker.attempts += 1;

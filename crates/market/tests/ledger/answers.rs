@@ -224,13 +224,14 @@ fn an_ioc_that_is_ended_between_two_fills_says_by_what() {
     }
 }
 
-/// An ioc finds `first` offers of `maker`'s and no others. Or there is one more, but its second fill
+/// An ioc finds so many `own` offers, and as many others as a fill holds. Or there is one more, but its second fill
 /// is aborted. Only then has its answer a reason.
-fn abort_the_second_fill(maker: u64, first: usize) {
+fn abort_the_second_fill(own: usize) {
     let answer = |is_cut| {
         let mut s = Script::new(5, 2);
         (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
-        s.flood(maker, Order::new(sell(100, 1), Gtc), first);
+        s.flood(0, Order::new(sell(100, 1), Gtc), own);
+        s.flood(1, Order::new(sell(100, 1), Gtc), limits::MAX_TRADES);
         s.rest(1, sell(if is_cut { 100 } else { 200 }, 1));
         let ioc = s.place(0, buy(100, 2_000), Ioc);
         let opened = |s: &Script| s.groups[1].exchange.engine().undecided_since(SECOND).is_some();
@@ -249,12 +250,12 @@ fn abort_the_second_fill(maker: u64, first: usize) {
 
 #[test]
 fn an_aborted_ioc_that_had_already_traded_says_that_it_was_aborted() {
-    abort_the_second_fill(1, 1_024);
+    abort_the_second_fill(0);
 }
 
 #[test]
 fn an_aborted_ioc_that_had_cancelled_own_offers_says_that_it_was_aborted() {
-    abort_the_second_fill(0, 300);
+    abort_the_second_fill(300);
 }
 
 #[test]

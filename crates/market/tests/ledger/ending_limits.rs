@@ -20,8 +20,7 @@ fn behind_own_offers(count: usize) -> Result<Lots, Reason> {
 }
 
 #[test]
-#[should_panic(expected = "the cancel passed it")]
-fn known_issue_a_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links() {
+fn no_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links() {
     assert_eq!(behind_own_offers(600), Ok(1));
     assert_eq!(behind_own_offers(4_000), Ok(1), "the cancel passed it");
 }
@@ -98,8 +97,7 @@ fn fills_behind_a_cancel(legs: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a later order passed it")]
-fn known_issue_a_sweep_of_several_legs_has_no_place_while_it_waits_for_funds() {
+fn a_sweep_of_several_legs_keeps_its_places_while_it_waits_for_funds() {
     assert!(fills_behind_a_cancel(1));
     assert!(fills_behind_a_cancel(2), "a later order passed it");
 }

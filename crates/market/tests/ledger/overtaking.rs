@@ -169,33 +169,68 @@ fn a_match_goes_on_past_an_own_offer_that_an_earlier_leg_has_traded_with() {
 }
 
 #[test]
-#[should_panic(expected = "fell between an offer and its replacement")]
-fn known_issue_an_ioc_passes_one_of_two_replacements_that_wait_for_each_other() {
+fn no_ioc_passes_either_of_two_replacements_that_wait_for_each_other() {
     assert_eq!(pass_in_a_ring(true), 0, "an ioc fell between an offer and its replacement");
 }
 
 /// An ioc waits for a gtc that takes on arrival. A later order of the ioc's side comes to rest
 /// meanwhile, across an offer that its group has yet to hear of.
 #[test]
-#[should_panic(expected = "a later order had the offer")]
-fn known_issue_a_match_goes_before_a_claim_that_waits() {
+fn no_match_goes_before_a_claim_that_waits() {
     let mut s = Script::new(2, 6);
     s.rest(0, sell(150, 10));
     s.rest(1, buy(95, 1));
     let offer = s.place(3, sell(100, 1), Gtc);
     s.place(2, sell(95, 10), Gtc);
     s.run_for(1);
-    s.place(4, buy(160, 10), Ioc);
+    let ioc = s.place(4, buy(160, 10), Ioc);
     s.run_for(1);
     let later = s.place(5, buy(100, 1), Gtc);
     s.finish();
     let is_matched = |it: &Trade| (it.claimant.order, it.offer.order) == (offer, later);
     assert!(!s.settled(BASE).iter().any(is_matched), "a later order had the offer");
+    assert!(prices_paid(&s, ioc).contains(&100));
+}
+
+/// An ioc waits for an older order's match. The later order has the best price, and is in that match too.
+#[test]
+fn a_match_leaves_out_an_order_that_is_later_than_a_claim_which_waits_for_it() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        s.place(0, it.offer(0, 2), Gtc);
+        let [_, ioc, _] = [(1, 0, Gtc), (2, 0, Ioc), (3, 1, Gtc)].map(|(by, away, tif)| {
+            s.run_for(1);
+            s.place(by, it.bid(away, 1), tif)
+        });
+        assert_eq!(s.outcome(ioc), Ok(1), "{it:?}");
+        s.finish();
+        assert_eq!((s.trades, s.holds(3, s.payer(&it.offer(0, 1))).0), (2, 0), "{it:?}");
+    }
+}
+
+/// The ioc holds up the end that the place waits for, and the replacement's claim is behind that place.
+#[test]
+fn no_ioc_passes_a_replacement_whose_claim_stands_behind_a_kept_place() {
+    for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (0..70).map(move |after| (it, after))) {
+        let mut s = Script::delaying((2, 5), 50);
+        s.conditions.repeats = 0.0;
+        s.rest(0, it.offer(50, 10));
+        let [near, far] = [(2, 0), (4, 55)].map(|(by, away)| s.rest(by, it.offer(away, 100)));
+        replace(&mut s, 2, near, it.offer(-1, 100));
+        // It comes to cross during its delay, so only the later replacement has a place.
+        s.rest(1, it.bid(-1, 2));
+        replace(&mut s, 4, far, it.offer(-1, 100));
+        s.run_for(after);
+        let (began, ioc) = (s.now, s.place(3, it.bid(60, 1), Ioc));
+        assert!(s.outcome(ioc) == Ok(1) && s.now - began < 150, "{it:?}, {after} ms");
+        s.finish();
+        let paid = prices_paid(&s, ioc);
+        assert!(paid == [it.price(0)] || paid == [it.price(-1)], "{paid:?}: {it:?}, {after} ms");
+    }
 }
 
 #[test]
-#[should_panic(expected = "a later sweep had the offer")]
-fn known_issue_a_sweep_of_several_groups_goes_before_a_claim_that_waits_for_ties() {
+fn no_sweep_of_several_groups_goes_before_a_claim_that_waits_for_ties() {
     let mut s = Script::with(4, 4, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
     let [tied, _] = [100, 101].map(|price| s.rest(0, on(2, sell(price, 1))));
     s.rest(0, on(4, sell(100, 1)));
@@ -224,8 +259,7 @@ fn a_sweep_that_has_waited_in_one_line_passes_no_older_order_in_another() {
 }
 
 #[test]
-#[should_panic(expected = "a later ioc had the offer")]
-fn known_issue_a_claim_goes_before_a_sweep_that_waits_in_another_line() {
+fn no_claim_goes_before_a_sweep_that_waits_in_another_line() {
     let mut s = quiet(3, 4);
     s.flood(0, Order::new(sell(100, 1), Gtc), 3_001);
     s.rest(0, on(1, sell(100, 1)));
@@ -263,8 +297,7 @@ fn known_issue_two_keys_hold_up_a_side_of_a_market_by_trading_small_offers() {
 
 /// One market has 24,000 actions a second, and a round trip takes 800 ms.
 #[test]
-#[should_panic(expected = "refused with no fault")]
-fn known_issue_a_busy_market_on_slow_links_sometimes_refuses_its_line() {
+fn a_busy_market_on_slow_links_refuses_no_line() {
     let slow = Conditions { commit_ms: 200, delay_ms: (50, 250), seats: 4, ..Conditions::CALM };
     for seed in 4..20 {
         let spec = format!("assets=2,rate=24000,seconds=6,seed={seed}").parse().unwrap();

@@ -24,7 +24,6 @@ struct Fill {
     settled: BTreeMap<GroupId, RecordRef>,
     aborted: BTreeMap<GroupId, RecordRef>,
     has_queued: bool,
-    has_waited: bool,
 }
 
 impl Offer {
@@ -111,9 +110,10 @@ impl<'a> Story<'a> {
             Record::Sent(Envelope { message: Message::Place(it), .. }) => {
                 self.places.entry(it.order).or_insert((it.market, Vec::new())).1.push(at);
             }
-            Record::Sent(Envelope { message: Message::Note(fill, note), .. }) => {
-                self.fills.entry(*fill).or_default().has_waited |= *note == Note::default();
-                self.awaited.extend((fill.home == at.group && note.more).then_some(*fill));
+            Record::Sent(Envelope { message: Message::Ladder(ladder), .. }) => {
+                let awaited =
+                    ladder.news.iter().filter(|it| matches!(it.1, ClaimNews::Awaited { .. }));
+                self.awaited.extend(awaited.map(|it| FillId { home: at.group, sequence: it.0 }));
             }
             _ => {}
         }
@@ -183,7 +183,8 @@ impl<'a> Story<'a> {
             || it.trades.iter().filter(|t| !self.offers[&t.offer.order].gives_way(it.answered));
         self.half(market, side).find(|offer| {
             let is_older = match offer.receipt.group == it.opened.group {
-                true => offer.receipt < it.opened,
+                // An order keeps its age through its retries (C5).
+                true => offer.receipt < it.opened && self.time(offer.receipt) <= it.leg.escrowed_at,
                 false => self.time(offer.receipt) < self.time(it.opened),
             };
             is_older
@@ -191,21 +192,7 @@ impl<'a> Story<'a> {
                 && !offer.gives_way(settled)
                 && firm().any(|trade| side.accepts(offer.limit.price, trade.price))
                 && self.has_rest(offer, settled, is_earlier)
-                && !self.may_pass_sheltered(offer, it)
         })
-    }
-
-    /// C7: a sweep that several groups grant does not wait behind a claim that waits for ties. The
-    /// maker group tells that claim's home that it waits.
-    fn may_pass_sheltered(&self, offer: &Offer, it: &Served) -> bool {
-        let legs = it.fill.open.iter().flat_map(|(_, open)| &open.legs);
-        let mut makers = legs.map(|leg| self.group_of(leg.limit.market, leg.limit.side.opposite()));
-        let waits = |fill: &Fill| {
-            let answer = fill.answers.get(&it.answered.group);
-            fill.has_waited && answer.is_none_or(|(at, _)| *at > it.answered)
-        };
-        makers.any(|maker| maker != it.answered.group)
-            && self.own_claims(offer.party.order).any(|(_, fill, _)| waits(fill))
     }
 
     /// M7: an older offer that is better than what a book claim got.

@@ -1,0 +1,86 @@
+//! A match never waits, so it leaves out each pair whose taker is later than a claim that does (M2).
+
+use crate::book::offer::Offer;
+use crate::claims::Desk;
+use crate::claims::line::{Holder, Turn};
+use crate::claims::yielding::OwnClaim;
+use crate::waits::ForTies;
+use harbourline_types::{ActionId, ClaimNews, FillId, FillKind, Leg, Limit, MarketId, Millis};
+
+/// The claims that one pair is held against.
+const MAX_ELDERS: usize = 64;
+
+impl Desk<'_> {
+    /// The leg of the claim `fill` that could take the offer `order`.
+    pub(super) fn leg_for(&self, fill: FillId, order: ActionId, offer: Limit) -> Option<&Leg> {
+        let open = &self.claims.holds.get(&fill).filter(|it| it.open.kind != FillKind::Match)?.open;
+        open.legs.iter().find(|Leg { limit, offers, .. }| {
+            (limit.market, limit.side) == (offer.market, offer.side.opposite())
+                && limit.side.accepts(limit.price, offer.price)
+                && (offers.is_empty() || offers.contains(&order))
+        })
+    }
+
+    /// An order that has waited longer may be waiting for the match, by way of the other group's line.
+    fn is_recent(&self, since: Millis) -> bool {
+        self.cx.now < since.saturating_add(self.cx.genesis.timings.claim_wait_ms)
+    }
+
+    pub(super) fn has_just_opened(&self, fill: FillId) -> bool {
+        self.cx.engine.undecided_since(fill).is_some_and(|since| self.is_recent(since))
+    }
+
+    /// Whether an order that is older than a match's leg, which was `received` then, waits here, and could take `offer`.
+    pub(super) fn has_elder_here(&self, received: Millis, offer: &Offer) -> bool {
+        let (order, limit) = (offer.key.id(self.cx.group), offer.limit(0));
+        let of_claim = |fill| {
+            self.leg_for(fill, order, limit).filter(|_| self.has_just_opened(fill))?;
+            Some(self.claims.holds[&fill].received_at(0))
+        };
+        let of_turn = |turn: &Turn| match turn.holder {
+            Holder::Kept(place) => self.is_recent(turn.since).then_some(place.placed_at),
+            _ => of_claim(turn.claim()?),
+        };
+        let line = self.claims.lines.get(offer.market).into_iter().flat_map(|line| &line.turns);
+        let waiters = self.cx.waits.waiters(ForTies(offer.market)).map(|it| of_claim(it.fill));
+        let mut times = waiters.chain(line.map(of_turn)).take(MAX_ELDERS).flatten();
+        times.next().is_some_and(|time| time < received)
+    }
+
+    /// The number of the last turn up to which the claims in line were all `received` earlier.
+    pub(super) fn last_turn_before(&self, market: MarketId, received: Millis) -> u64 {
+        let holds = self.claims.lines.claims(market).filter_map(|it| self.claims.holds.get(&it));
+        let older = holds.take(MAX_ELDERS).take_while(|it| it.received_at(0) < received);
+        older.last().map_or(0, |hold| hold.came.number)
+    }
+
+    /// This group's recent claims that it sent before it had `offer`, and that have no answer yet.
+    fn claims_before(&self, offer: &Offer) -> impl Iterator<Item = (FillId, &OwnClaim)> {
+        let own =
+            self.claims.own_in(offer.market).take_while(|(_, own)| own.since <= offer.receipt);
+        own.take(MAX_ELDERS).filter(|(fill, _)| self.has_just_opened(*fill))
+    }
+
+    /// Whether one of those could take `leg`, or an older order keeps a place (J9).
+    pub(super) fn has_elder_there(&self, offer: &Offer, leg: &Leg) -> bool {
+        let place = self.claims.first_place(offer.market).filter(|it| self.is_recent(it.time));
+        let could_take = |(fill, _)| self.leg_for(fill, leg.claimant.order, leg.limit).is_some();
+        place.is_some_and(|it| it.height < offer.receipt.height())
+            || self.claims_before(offer).any(could_take)
+    }
+
+    /// A best price that a match has left out hides from the claims before it that their own elders
+    /// have gone (M6). So each is told the best of those.
+    pub fn tell_elders(&mut self, market: MarketId) {
+        let offers = || self.on_offer(market).map(|slot| &self.offers[slot]).enumerate();
+        let best_before = |own: &OwnClaim| {
+            let best = offers().find(|(count, it)| it.receipt < own.since || *count == MAX_ELDERS);
+            best.map(|(_, offer)| offer.price)
+        };
+        let claims = offers().take(1).flat_map(|(_, best)| self.claims_before(best));
+        let claims = claims.filter(|(fill, _)| fill.home == self.cx.group);
+        for (fill, best) in claims.map(|(fill, own)| (fill, best_before(own))).collect::<Vec<_>>() {
+            self.tops.add_news(market, fill.sequence, ClaimNews::Elders(best));
+        }
+    }
+}
