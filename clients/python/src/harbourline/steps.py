@@ -385,7 +385,7 @@ class Ended:
 
 @struct
 class Awaited:
-    replacement: bool
+    goes_first: bool
 
 
 @struct

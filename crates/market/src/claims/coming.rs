@@ -7,7 +7,7 @@ use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::line::Wait;
 use crate::tables::{Key, Mark};
-use harbourline_types::{Leg, Limit, MarketId, Order, TimeInForce};
+use harbourline_types::{FillId, Leg, Limit, MarketId, Order, TimeInForce};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -60,7 +60,12 @@ impl Desk<'_> {
             let old = self.offers.find(&it.old).map(|slot| self.offers[slot].activity());
             it.since < hold.came.mark
                 && *self.accounts.key(it.owner) != leg.claimant.owner
-                && old.is_none_or(|old| old.obstacles.is_empty())
+                && old.is_none_or(|old| {
+                    let is_stuck = |fill: &FillId| {
+                        self.is_stuck_behind_place(leg.limit.market, *fill, Some(it.since))
+                    };
+                    old.obstacles.is_empty() && !old.holders.iter().any(is_stuck)
+                })
         })
     }
 }

@@ -1,7 +1,6 @@
 //! What this group holds for one fill: reservations, and places in offers' queues.
 
 use crate::book::offer::Slot;
-use crate::claims::line::Wait;
 use crate::tables::{Key, Mark};
 use harbourline_types::{ActionId, FillKind, Leg, Lots, MarketId, Millis, Note, Open};
 use serde::{Deserialize, Serialize};
@@ -36,8 +35,8 @@ pub struct Hold {
     pub goes_on: bool,
     /// Whether its home has said that no claim of its order follows it (C11).
     pub is_last: bool,
-    /// Why its home's line waits for it (M7).
-    pub awaited: Option<Wait>,
+    /// Set if its home's line waits for it: whether it goes first in a ring (M7).
+    pub awaited: Option<bool>,
     /// For each leg that is an offer's, how far its time is ahead of its receipt (M2).
     pub ahead_ms: Vec<u32>,
     /// For a market in whose line it has stood, a rank that no older offer of its side betters (M6).

@@ -3,7 +3,7 @@
 
 use crate::book::offer::rank;
 use crate::claims::Desk;
-use crate::claims::line::{CutShort, Holder, Wait};
+use crate::claims::line::{CutShort, Holder};
 use crate::feeds::unheard::{ANY_PRICE, Rest};
 use harbourline_types::{
     ClaimNews, FillId, FillKind, Height, Ladder, Lots, MarketId, Millis, Output, Reason, Ticks,
@@ -80,9 +80,7 @@ impl Desk<'_> {
                     self.bound_elders(market, rest.after, |known| known.min(rest.rank));
                 }
             }
-            (ClaimNews::Awaited { replacement }, Some(hold)) => {
-                hold.awaited = Some(if replacement { Wait::Replacement } else { Wait::Arrival });
-            }
+            (ClaimNews::Awaited { goes_first }, Some(hold)) => hold.awaited = Some(goes_first),
             (ClaimNews::Elders(price), Some(hold)) => {
                 hold.bound_elders(market, |known| known.max(price.map_or(u64::MAX, rank)));
             }

@@ -105,7 +105,11 @@ impl Claims {
         let limits = self.holds[&fill].open.legs.iter().map(|leg| leg.limit);
         for limit in limits.filter(|limit| cx.payer_of(limit) == cx.group) {
             let (none, since) = (Limit { lots: 0, ..limit }, Mark::next(out));
-            let new = OwnClaim { limit: none, since, holds_offers, replaces_since: None };
+            let leg = self.holds[&fill].first_leg();
+            let is_new = fill.home == cx.group && leg.escrowed_at == cx.now;
+            let place = self.place_of(limit.market, leg.claimant.order).map(|place| place.since);
+            let admitted = place.unwrap_or(if is_new { since } else { Mark::FIRST });
+            let new = OwnClaim { limit: none, since, admitted, holds_offers, replaces_since: None };
             let own = self.own.entry((limit.market, fill)).or_insert(new);
             own.limit.lots = own.limit.lots.saturating_add(limit.lots);
         }

@@ -4,6 +4,7 @@
 use crate::accounts::AccountNo;
 use crate::claims::line::{Holder, Kept};
 use crate::claims::{Claims, Desk};
+use crate::tables::Mark;
 use harbourline_types::{
     ActionId, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output, Place,
 };
@@ -21,6 +22,7 @@ pub struct OwnPlace {
     pub owner: AccountNo,
     pub height: Height,
     pub time: Millis,
+    pub since: Mark,
     /// The number of the last fill that was opened before it.
     last_fill: u64,
 }
@@ -38,6 +40,10 @@ impl Claims {
 
     pub(super) fn first_place(&self, market: MarketId) -> Option<&OwnPlace> {
         self.places.0.get(&market)?.first()
+    }
+
+    pub(super) fn place_of(&self, market: MarketId, order: ActionId) -> Option<&OwnPlace> {
+        self.places.0.get(&market)?.iter().find(|place| place.order == order)
     }
 
     pub fn own_places(&self) -> impl Iterator<Item = (MarketId, &OwnPlace)> {
@@ -65,11 +71,10 @@ impl Desk<'_> {
     }
 
     /// Whether it stands behind one whose end is not yet due, and so is held up by no claim.
-    pub(super) fn is_behind_delay(&self, market: MarketId, fill: FillId, height: Height) -> bool {
+    pub(super) fn is_behind_delay(&self, market: MarketId, fill: FillId) -> bool {
         let delay = self.cx.genesis.cancel_delay(market);
         self.claims.first_place(market).is_some_and(|place| {
-            self.claims.is_behind(fill, place)
-                && (self.cx.now < place.time + delay || height == place.height)
+            self.claims.is_behind(fill, place) && self.cx.now < place.time + delay
         })
     }
 
@@ -90,6 +95,7 @@ impl Desk<'_> {
                 owner,
                 height: out.height(),
                 time,
+                since: Mark::next(out),
                 last_fill: self.cx.engine.last_opened(),
             };
             places.entry(market).or_default().push(own);

@@ -18,6 +18,8 @@ pub struct OwnClaim {
     pub limit: Limit,
     /// When it was sent.
     pub since: Mark,
+    /// Its order has had its place no longer than since then.
+    pub admitted: Mark,
     /// Set if offers claim, which says what waiting for them is called.
     pub holds_offers: Option<Wait>,
     /// If it is a replacement's, when that was admitted.
@@ -71,8 +73,7 @@ impl Desk<'_> {
         let must_wait = |wait: &Wait| !self.lets_other_go_first(hold, leg.limit.market, *wait);
         let passed = self.unsure_claims(leg.limit.market).filter(|(fill, own)| {
             self.claims.holds[fill].reserved.iter().any(|it| is_passed(own, it))
-                && !(own.holds_offers == Some(Wait::Arrival)
-                    && self.is_behind_place(leg.limit.market, *fill))
+                && !self.is_stuck_behind_place(leg.limit.market, *fill, own.replaces_since)
                 && !self.ends_chain(hold, (*fill, own))
         });
         let coming = || self.passes_replacement(hold, leg, last).then_some(Wait::Replacement);
@@ -129,13 +130,41 @@ impl Desk<'_> {
     }
 
     fn lets_other_go_first(&self, first: &Hold, market: MarketId, wait: Wait) -> bool {
-        let is_awaited = |fill| self.claims.holds.get(&fill).is_some_and(|it| it.awaited.is_some());
+        let awaited = || {
+            let holds =
+                self.claims.lines.claims(market).filter_map(|it| self.claims.holds.get(&it));
+            holds.filter_map(|hold| hold.awaited)
+        };
         match wait {
-            Wait::Arrival => {
-                first.awaited.is_some() || self.claims.lines.claims(market).any(is_awaited)
+            Wait::Arrival => first.awaited.is_some() || awaited().next().is_some(),
+            Wait::Replacement if self.is_home(market) => {
+                first.awaited.is_some() || awaited().any(|goes_first| !goes_first)
             }
-            _ => first.awaited == Some(wait) && self.is_home(market),
+            _ => false,
         }
+    }
+
+    /// Whether a replacement that was admitted at `since` is older than all that stands ahead of `fill`.
+    /// Only then may that be served out of turn, or a member could read an order and then pass it.
+    fn goes_first(&self, market: MarketId, fill: FillId, since: Option<Mark>) -> bool {
+        let ahead =
+            self.claims.own_in(market).take_while(|it| it.0 != fill).map(|it| it.1.admitted);
+        let others =
+            self.claims.own_in(market).filter(|it| it.0.home != fill.home).map(|it| it.1.admitted);
+        let place = self.claims.first_place(market).map(|place| place.since);
+        since.is_some_and(|since| place.into_iter().chain(ahead).chain(others).all(|it| it > since))
+    }
+
+    /// Whether to wait for `fill` could hold up the end which a place ahead of it needs (J9).
+    pub(super) fn is_stuck_behind_place(
+        &self,
+        market: MarketId,
+        fill: FillId,
+        replaces_since: Option<Mark>,
+    ) -> bool {
+        self.is_behind_place(market, fill)
+            && (replaces_since.is_none() || !self.is_behind_delay(market, fill))
+            && !self.goes_first(market, fill, replaces_since)
     }
 
     /// The first replacement's claim in a line for which the other group's line waits, if this line waits
@@ -147,9 +176,8 @@ impl Desk<'_> {
             (Wait::Claim, Holder::Claim(sweep)) => !self.has_just_opened(sweep),
             (_, holder) => matches!(holder, Holder::Kept(_)),
         };
-        let is_awaited = |fill: &FillId| {
-            self.claims.holds.get(fill).is_some_and(|it| it.awaited == Some(Wait::Replacement))
-        };
+        let is_awaited =
+            |fill: &FillId| self.claims.holds.get(fill).is_some_and(|it| it.awaited == Some(true));
         waits_for_other.then(|| self.claims.lines.claims(market).find(is_awaited))?
     }
 
@@ -165,18 +193,22 @@ impl Desk<'_> {
                 && offers.any(|offer| self.is_older((own, offer), first, first.first_leg()))
         };
         let unsure =
-            self.unsure_claims(market).filter(is_awaited).map(|it| (it.0, it.1.holds_offers));
+            self.unsure_claims(market).filter(is_awaited).map(|it| (it.0, it.1.replaces_since));
         // A replacement may wait for its old offer's claim, however sure that is.
-        let old = self.coming_in(market).filter_map(|(_, it)| self.offers.find(&it.old));
-        let holders = old.flat_map(|slot| &self.offers[slot].activity().holders).copied();
-        let holders = holders.filter(|fill| fill.home == self.cx.group);
-        let all = unsure.chain(holders.map(|fill| (fill, Some(Wait::Replacement))));
-        let all = all.filter(|(fill, _)| !self.is_behind_delay(market, *fill, out.height()));
-        for (fill, wait) in all.collect::<Vec<_>>() {
+        let old = self
+            .coming_in(market)
+            .filter_map(|(_, it)| Some((self.offers.find(&it.old)?, it.since)));
+        let holders = old.flat_map(|(slot, since)| {
+            self.offers[slot].activity().holders.iter().map(move |fill| (*fill, Some(since)))
+        });
+        let all = unsure.chain(holders.filter(|(fill, _)| fill.home == self.cx.group));
+        let all = all.filter(|(fill, _)| !self.is_behind_delay(market, *fill));
+        for (fill, since) in all.collect::<Vec<_>>() {
+            let goes_first = self.goes_first(market, fill, since);
             let told = &mut self.claims.hold_mut(fill).awaited;
-            if *told != Some(Wait::Replacement) && std::mem::replace(told, wait) != wait {
-                let replacement = wait == Some(Wait::Replacement);
-                self.tops.add_news(market, fill.sequence, ClaimNews::Awaited { replacement });
+            if *told < Some(goes_first) {
+                *told = Some(goes_first);
+                self.tops.add_news(market, fill.sequence, ClaimNews::Awaited { goes_first });
             }
         }
         self.tell_news(market, out);
