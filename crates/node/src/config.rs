@@ -54,6 +54,7 @@ pub struct Config {
     #[serde(default)]
     pub http_limits: harbourline_api::Limits,
     #[serde(default)]
+    #[serde(deserialize_with = "crate::retired::tuning")]
     pub tuning: Tuning,
 }
 

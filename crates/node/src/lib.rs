@@ -17,6 +17,7 @@ mod logging;
 mod memory;
 mod net;
 mod process;
+mod retired;
 mod seats;
 mod settings;
 mod space;

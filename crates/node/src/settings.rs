@@ -50,7 +50,7 @@ fn numbers(Config { limits, http_limits, tuning, .. }: &Config) -> Vec<Bounded> 
         bounded!("tuning.tempo", tuning.batching,
             least_beat_us | busy_beat_us | most_beat_us in 0..=SECOND,
             gain | congestion_gain | hub_wave_percent | hub_check_percent | lazy_input_percent in 0..=1_000,
-            pressing_gap_percent | urgent_gap_percent | lazy_gap_percent in 0..=1_000,
+            lazy_gap_percent in 0..=1_000,
         ),
         bounded!("tuning.ordering", tuning.ordering,
             max_queue_bytes in 4 << 10..=ANY,

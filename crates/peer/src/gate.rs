@@ -262,7 +262,7 @@ impl Peer {
             if asked.follows || expiry.ends < Millis::MAX {
                 self.shared.feeds.viewers.expiries.keep(now, read, account, expiry);
                 let message = PeerMessage::MayRead { read, account, expiry: expiry.into() };
-                self.cx.send(to, Priority::Urgent, &message);
+                self.cx.send(to, Priority::Now, &message);
             }
         }
     }
@@ -300,7 +300,7 @@ impl Peer {
             Question::Fetch { token, fetch, .. }
                 if self.member.replica.awaits_certificate(fetch.height) =>
             {
-                cx.send(from, Priority::Urgent, &PeerMessage::Busy { token });
+                cx.send(from, Priority::Now, &PeerMessage::Busy { token });
             }
             Question::Fetch { token, fetch, sight } => {
                 let member = &mut self.member;
@@ -349,7 +349,7 @@ impl Peer {
                     Reason::Private | Reason::BadPass => PeerMessage::Denied { token, reason },
                     _ => PeerMessage::Busy { token },
                 };
-                self.cx.send(from, Priority::Urgent, &message);
+                self.cx.send(from, Priority::Now, &message);
             }
         }
     }

@@ -41,6 +41,6 @@ pub(super) fn send_read(cx: &mut Context, shared: &mut Shared, member: PeerId, r
     }
     let (pass, follows) = shared.shown.get(&read.id).cloned().unwrap_or_default();
     let asked = PrivateRead { read: read.clone(), pass, follows };
-    cx.send(member, Priority::Urgent, &PeerMessage::ReadAs(asked.into()));
+    cx.send(member, Priority::Now, &PeerMessage::ReadAs(asked.into()));
     cx.outbox.links.expect_answer(member);
 }

@@ -53,11 +53,11 @@ impl Feeds {
         self.next_renewal.get_or_insert(now + RENEW_EVERY);
         match asker {
             Asker::Client(_) => {
-                Self::ask_upstream(cx, routing, group, topics, Priority::Urgent);
+                Self::ask_upstream(cx, routing, group, topics, Priority::Now);
             }
             Asker::Peer(_) if !ours(group) => {
                 let member = PeerId::new(group, cx.id.seat());
-                let priority = if new.is_empty() { Priority::Idle } else { Priority::Urgent };
+                let priority = if new.is_empty() { Priority::Idle } else { Priority::Now };
                 cx.send(member, priority, &PeerMessage::Subscribe(topics));
             }
             Asker::Peer(peer) if is_caught_up => {
@@ -76,7 +76,7 @@ impl Feeds {
     /// Subscribes for this peer's own use. It is renewed while it is worth following.
     pub(super) fn follow(&mut self, cx: &mut Context, routing: &mut Routing, topic: Topic) {
         self.next_renewal.get_or_insert(cx.now.monotonic + RENEW_EVERY);
-        Self::ask_upstream(cx, routing, topic.group, vec![topic], Priority::Urgent);
+        Self::ask_upstream(cx, routing, topic.group, vec![topic], Priority::Now);
     }
 
     fn exists(&self, cx: &Context, topic @ Topic { group, feed }: &Topic, asker: Asker) -> bool {

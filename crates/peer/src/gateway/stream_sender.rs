@@ -186,7 +186,7 @@ impl StreamSender {
             segment.has_claim |= is_claim(&envelope.message);
             segment.is_rescue |= is_rescue(&envelope.message);
             if on_a_fills_path(self.me.group(), &envelope.message) {
-                segment.priority = Priority::Pressing;
+                segment.priority = Priority::Now;
             }
         }
         for (to, mut segment) in segments {
@@ -283,7 +283,7 @@ impl StreamSender {
                 Some(deadline) if deadline <= now => {
                     let counterpart = PeerId::new(to, self.me.seat());
                     stream.back_up(now, counterpart, links);
-                    links.send(now, counterpart, Priority::Urgent, &PeerMessage::BackingUp);
+                    links.send(now, counterpart, Priority::Now, &PeerMessage::BackingUp);
                     self.backups += 1;
                 }
                 Some(deadline) => self.due.by(deadline),
@@ -332,7 +332,7 @@ impl Segment {
         let size = |index: u32| self.source.get(index).map_or(0, |record| record.len());
         for extract in parts(&self.indices, size).filter_map(|part| self.source.cut(part)) {
             links.send(now, to, self.priority, &PeerMessage::Input(Input::Stream(extract)));
-            if self.priority == Priority::Pressing {
+            if self.priority == Priority::Now {
                 links.expect_answer(to);
             }
         }

@@ -201,7 +201,7 @@ impl Searches {
             self.foreign.push(Foreign { asker, token, fetch, sight, leave: *leave, owners });
         } else {
             let denial = PeerMessage::Denied { token, reason: Reason::Private };
-            cx.send(asker, Priority::Urgent, &denial);
+            cx.send(asker, Priority::Now, &denial);
         }
     }
 
@@ -211,7 +211,7 @@ impl Searches {
         }
         let Search { asker, token, height, found: extracts, next, select, .. } = search;
         if !extracts.is_empty() {
-            cx.send(asker, Priority::Urgent, &PeerMessage::Fetched { token, extracts });
+            cx.send(asker, Priority::Now, &PeerMessage::Fetched { token, extracts });
         } else if next.is_some() {
             // It has not looked everywhere, so it may keep this.
             say_busy(cx, asker, token);
@@ -219,13 +219,13 @@ impl Searches {
             let is_upward = matches!(select, Select::Mentions { .. });
             self.fruitless.push(Fruitless { asker, token, height, is_upward });
         } else {
-            cx.send(asker, Priority::Urgent, &PeerMessage::Behind { token });
+            cx.send(asker, Priority::Now, &PeerMessage::Behind { token });
         }
     }
 }
 
 fn say_busy(cx: &mut Context, asker: PeerId, token: u64) {
-    cx.send(asker, Priority::Urgent, &PeerMessage::Busy { token });
+    cx.send(asker, Priority::Now, &PeerMessage::Busy { token });
 }
 
 impl Search {

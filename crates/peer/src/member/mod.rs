@@ -323,7 +323,7 @@ impl Member {
                 true => PeerMessage::Elsewhere { token, keepers },
                 false => PeerMessage::Fetched { token, extracts: Vec::new() },
             };
-            cx.send(asker, Priority::Urgent, &denial);
+            cx.send(asker, Priority::Now, &denial);
         }
     }
 

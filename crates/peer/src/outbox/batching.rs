@@ -5,7 +5,6 @@
 //! that is not a hub also waits as long as its partners take to answer, since more commits would
 //! only load them. Its own waits are left out of that, so the interval never feeds on itself.
 
-use crate::outbox::links::Gaps;
 use crate::tuning::BatchTuning;
 use harbourline_replica::{Pacing, Stages, Timer};
 use harbourline_types::{FillStage, GroupId, Micros, Record};
@@ -179,12 +178,9 @@ impl Batching {
         Pacing { wave_gap, lazy_wait: wave_gap * self.tuning.lazy_input_percent / 100, ..base }
     }
 
-    pub fn link_gaps(&self) -> Gaps {
-        Gaps {
-            pressing: self.share(self.tuning.pressing_gap_percent),
-            urgent: self.share(self.tuning.urgent_gap_percent),
-            lazy: self.share(self.tuning.lazy_gap_percent),
-        }
+    /// The rest that a link has before a lazy message.
+    pub fn link_rest(&self) -> Micros {
+        self.share(self.tuning.lazy_gap_percent)
     }
 }
 

@@ -14,26 +14,13 @@ const FRAME_BYTES: usize = 1 << 20;
 /// How soon a message should leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// Ordering, which paces itself.
+    /// Ordering, and whatever a fill may wait for: at the end of this turn.
     Now,
-    /// A step of a fill that is under way, or its answer. Commits pace these, so the link needs
-    /// hardly any rest.
-    Pressing,
-    /// An order that may fill: once the link has had a short rest.
-    Urgent,
-    /// A receipt or a cancel: once the link has had a longer rest. A quiet link sends at once,
-    /// since waiting there would seldom save a frame.
+    /// A receipt or a cancel: once the link has had a rest. A quiet link sends at once, since
+    /// waiting there would seldom save a frame.
     Lazy,
     /// Housekeeping: with the next frame, or after a long wait.
     Idle,
-}
-
-/// The rest that a link has before a message of each [`Priority`].
-#[derive(Clone, Copy, Default)]
-pub struct Gaps {
-    pub pressing: Micros,
-    pub urgent: Micros,
-    pub lazy: Micros,
 }
 
 #[derive(Default)]
@@ -51,17 +38,17 @@ pub struct Links {
     links: Vec<Link>,
     waiting: Vec<PeerId>,
     asked: Vec<PeerId>,
-    gaps: Gaps,
+    rest: Micros,
 }
 
 impl Links {
     pub fn new(peers: usize, tuning: LinkTuning) -> Links {
         let links = (0..peers).map(|_| Link::default()).collect();
-        Links { tuning, links, waiting: Vec::new(), asked: Vec::new(), gaps: Gaps::default() }
+        Links { tuning, links, waiting: Vec::new(), asked: Vec::new(), rest: 0 }
     }
 
-    pub fn set_gaps(&mut self, gaps: Gaps) {
-        self.gaps = gaps;
+    pub fn set_rest(&mut self, rest: Micros) {
+        self.rest = rest;
     }
 
     pub fn send(&mut self, now: Micros, to: PeerId, priority: Priority, message: &PeerMessage) {
@@ -90,9 +77,7 @@ impl Links {
         let link = &mut self.links[to.index()];
         let due = match priority {
             Priority::Now => now,
-            Priority::Pressing => link.last_sent + self.gaps.pressing,
-            Priority::Urgent => link.last_sent + self.gaps.urgent,
-            Priority::Lazy => link.last_sent + self.gaps.lazy,
+            Priority::Lazy => link.last_sent + self.rest,
             Priority::Idle => now + idle_wait_us,
         };
         let due = if due > now { due - due % tick_us.max(1) } else { now };
@@ -146,7 +131,7 @@ mod tests {
 
     fn links() -> Links {
         let mut links = Links::new(2, LinkTuning { tick_us: 2_000, ..Default::default() });
-        links.set_gaps(Gaps { pressing: 0, urgent: 4_000, lazy: 10_000 });
+        links.set_rest(10_000);
         links
     }
 
@@ -168,9 +153,9 @@ mod tests {
         assert_eq!(flush(&mut links, 10_000), [1]);
         send(&mut links, 10_000, Priority::Lazy);
         assert_eq!((flush(&mut links, 10_000), links.next_wake()), (vec![], Some(20_000)));
-        send(&mut links, 14_000, Priority::Urgent);
+        send(&mut links, 14_000, Priority::Now);
         assert_eq!(flush(&mut links, 14_000), [2]);
-        send(&mut links, 15_000, Priority::Urgent);
-        assert_eq!((flush(&mut links, 15_000), links.next_wake()), (vec![], Some(18_000)));
+        send(&mut links, 15_000, Priority::Lazy);
+        assert_eq!((flush(&mut links, 15_000), links.next_wake()), (vec![], Some(24_000)));
     }
 }

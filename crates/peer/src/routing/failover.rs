@@ -37,7 +37,7 @@ impl Routing {
         for group in cx.genesis.clone().groups().filter(|group| *group != self.me.group()) {
             let counterpart = PeerId::new(group, self.me.seat());
             if cx.is_mate(peer) && self.detector.down_since(counterpart).is_some() {
-                cx.send(peer, Priority::Urgent, &PeerMessage::Counterpart { group, down: true });
+                cx.send(peer, Priority::Now, &PeerMessage::Counterpart { group, down: true });
             }
         }
         if self.depends_on(peer) {
@@ -101,8 +101,7 @@ impl Routing {
                 continue;
             }
             let (group, down) = (peer.group(), verdict == Verdict::Down);
-            let priority =
-                if self.mark(now, peer, down) { Priority::Urgent } else { Priority::Idle };
+            let priority = if self.mark(now, peer, down) { Priority::Now } else { Priority::Idle };
             if !cx.is_mate(peer) {
                 cx.tell_group(priority, &PeerMessage::Counterpart { group, down });
             }

@@ -87,7 +87,7 @@ impl Shared {
             Record::Escrowed(_) | Record::Closed(_) | Record::NothingToCancel { .. } => {
                 Priority::Lazy
             }
-            _ => Priority::Pressing,
+            _ => Priority::Now,
         };
         let following = self.following(cx, found, (from, &waiting));
         let waiting = waiting.into_iter().map(|asker| (asker, priority));

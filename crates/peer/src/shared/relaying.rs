@@ -47,9 +47,7 @@ impl Shared {
             !refusable.is_empty() && ids(&input).first().is_some_and(|id| refusable.remove(id));
         let message =
             if is_refusable { PeerMessage::Claim(input) } else { PeerMessage::Input(input) };
-        // Ordering never lets the link to a mate rest, so every order would wait there.
-        let soon = if cx.is_mate(to) { Priority::Now } else { Priority::Urgent };
-        cx.send(to, if urgent { soon } else { Priority::Lazy }, &message);
+        cx.send(to, if urgent { Priority::Now } else { Priority::Lazy }, &message);
         cx.outbox.links.expect_answer(to);
     }
 
