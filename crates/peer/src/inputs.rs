@@ -87,9 +87,6 @@ impl Peer {
 
     /// Checks this turn's inputs in one batch, and sends each on its way.
     pub(crate) fn admit_inputs(&mut self) {
-        if !self.shared.admission.begin_batch(self.cx.now.monotonic, self.batching.check_gap()) {
-            return;
-        }
         while let Some(mut batch) = self.shared.admission.take_batch() {
             let cx = &mut self.cx;
             batch.retain(|(from, input)| {

@@ -16,9 +16,6 @@ const FORGERY_COST: u64 = 100;
 /// A session that is past its rate may send one part in this many of it more, in protective requests.
 const RESERVE_SHARE: u64 = 10;
 
-/// Inputs whose signatures are checked without waiting for more.
-const FULL_BATCH: usize = 256;
-
 /// How many times its usual cost a stream extract has when it is not new.
 const REPEAT_FACTOR: u64 = 10;
 
@@ -190,18 +187,7 @@ impl Admission {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.unchecked.first().map(|_| self.next_check)
-    }
-
-    /// Whether it is time for a batch. One that is not full comes `gap` after the last.
-    pub fn begin_batch(&mut self, now: Micros, gap: Micros) -> bool {
-        if !self.unchecked.is_empty() && self.unchecked.len() < FULL_BATCH {
-            if now < self.next_check {
-                return false;
-            }
-            self.next_check = now + gap;
-        }
-        true
+        self.unchecked.first().map(|_| 0)
     }
 
     pub fn take_batch(&mut self) -> Option<Vec<(Asker, Input)>> {

@@ -11,7 +11,7 @@ pub mod spot_checks;
 use crate::context::Context;
 use crate::outbox::Asker;
 use backpressure::Backpressure;
-use harbourline_types::{ActionId, Digest, Input, Micros, PublicKey};
+use harbourline_types::{ActionId, Digest, Input, PublicKey};
 use peer_score::PeerScore;
 use quota::{Rates, Usage};
 use repeats::Repeats;
@@ -19,10 +19,8 @@ use spot_checks::SpotChecks;
 use std::collections::BTreeSet;
 
 pub struct Admission {
-    /// Inputs that wait for the next batch of checks, and the earliest time for one that is not
-    /// full.
+    /// Inputs that wait for the next batch of checks.
     unchecked: Vec<(Asker, Input)>,
-    next_check: Micros,
     /// The first actions of those whose senders will take an early refusal.
     pub refusable: BTreeSet<ActionId>,
     pub spot_checks: SpotChecks,
@@ -41,7 +39,6 @@ impl Admission {
         let peers = cx.genesis.peers().count();
         Admission {
             unchecked: Vec::new(),
-            next_check: 0,
             refusable: BTreeSet::new(),
             spot_checks: SpotChecks::new(secret),
             backpressure: Backpressure::new(cx.tuning.limits.peer_rate),

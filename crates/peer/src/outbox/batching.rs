@@ -162,12 +162,6 @@ impl Batching {
         self.extract_rate >= self.tuning.hub_extracts_per_second
     }
 
-    /// The least gap between batches of signatures. A batch has a fixed cost of five signatures or
-    /// so, which only a hub pays often enough to matter.
-    pub fn check_gap(&self) -> Micros {
-        if self.is_hub() { self.share(self.tuning.hub_check_percent) } else { 0 }
-    }
-
     /// A group that trades with many others is on most fills' paths, so it runs faster.
     pub fn pacing(&self, base: Pacing) -> Pacing {
         // A congested hub is short of CPU, not of packets, and its own work then paces its payload
