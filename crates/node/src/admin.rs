@@ -88,6 +88,9 @@ impl std::str::FromStr for Fault {
 pub struct Delay {
     pub to: Vec<PeerId>,
     pub ms: u16,
+    /// Peers at other distances, each with its own.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<(PeerId, u16)>,
 }
 
 /// Loses traffic with no sign to either side, as a partition does. The default loses none.

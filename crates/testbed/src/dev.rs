@@ -71,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listeners.iter().filter_map(|listeners| Some(format!("http://{}\n", listeners.http?)));
     let urls: String = urls.collect();
     let sites =
-        args.site_delay_ms.map(|delay_ms| Sites { count: 3, peers: setup.peers(), delay_ms });
+        args.site_delay_ms.map(|ms| Sites::new(3, setup.peers(), &[ms], false)).transpose()?;
     let settings = Settings { allow_faults: args.allow_faults, sites, ..Settings::default() };
     let mut network = Network::start(&dir, genesis.peers().zip(listeners), &settings)?;
     for (number, name) in (0..).zip(TRADERS) {

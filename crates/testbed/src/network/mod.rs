@@ -8,6 +8,7 @@ mod founding;
 mod peer;
 pub mod ports;
 mod process;
+mod sites;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -16,9 +17,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use harbourline_node::admin::{self, Delay};
+use harbourline_node::admin;
 use harbourline_peer::sampling::Sighting;
-use harbourline_trace::site_of;
 use harbourline_types::{PeerId, PublicKey};
 
 pub use founding::{
@@ -27,6 +27,7 @@ pub use founding::{
 use peer::Peer;
 pub use peer::{Conditions, PeerReport};
 pub use process::Usage;
+pub use sites::Sites;
 
 const POLL: Duration = Duration::from_millis(25);
 /// How long peers get to write out their history when told to stop.
@@ -51,24 +52,6 @@ pub struct Settings {
     pub liars: BTreeSet<PeerId>,
     /// A key that they all let read every account.
     pub auditor: Option<PublicKey>,
-}
-
-/// Distance between peers that run side by side.
-#[derive(Clone, Copy)]
-pub struct Sites {
-    pub count: usize,
-    /// The peers of the whole network.
-    pub peers: usize,
-    /// What a frame takes from one site to another.
-    pub delay_ms: u16,
-}
-
-impl Sites {
-    fn delay_from(self, from: PeerId) -> Delay {
-        let is_far =
-            |to: &PeerId| site_of(to.index(), self.count) != site_of(from.index(), self.count);
-        Delay { to: (0..self.peers as u16).map(PeerId).filter(is_far).collect(), ms: self.delay_ms }
-    }
 }
 
 /// The running peers. They die when this is dropped, or when the thread that started them ends.

@@ -80,7 +80,7 @@ impl Peer {
         file.tuning = toml::from_str(&settings.tuning)?;
         file.auditors.extend(settings.auditor);
         file.save(&config)?;
-        let delay = settings.sites.map(|sites| Fault::Delay(sites.delay_from(id)));
+        let delay = settings.sites.as_ref().map(|sites| Fault::Delay(sites.delay_from(id)));
         let allow_faults = settings.allow_faults || delay.is_some();
         let (imposed, earlier_runs) = Default::default();
         let mut peer = Peer {

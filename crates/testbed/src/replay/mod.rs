@@ -67,9 +67,12 @@ pub struct Args {
     #[arg(long, default_value = "1", value_name = "N")]
     pub sites: std::num::NonZeroUsize,
     /// Hold each frame between two of the --sites for this long, so that one machine can stand in
-    /// for them all.
-    #[arg(long, value_name = "MS", requires = "sites")]
-    pub site_delay_ms: Option<u16>,
+    /// for them all. A list gives each pair its own time, in the order 0-1, 0-2, 1-2, 0-3 and so on.
+    #[arg(long, value_name = "MS", value_delimiter = ',', requires = "sites")]
+    pub site_delay_ms: Vec<u16>,
+    /// Start each group one site further on. With five sites or more, no two neighbours use the same ones.
+    #[arg(long, requires = "site_delay_ms")]
+    pub staggered: bool,
     /// The TCP port on the first host at which the hosts meet.
     #[arg(long, default_value_t = 9797, value_name = "PORT")]
     pub meeting_port: u16,
@@ -113,7 +116,7 @@ pub struct Args {
 impl Args {
     /// The network to found for a trace's.
     fn founding(&self, traced: &Setup) -> Setup {
-        let between_sites = 2 * u64::from(self.site_delay_ms.unwrap_or(0));
+        let between_sites = 2 * u64::from(self.site_delay_ms.iter().copied().max().unwrap_or(0));
         match self.as_founded {
             true => as_founded::setup(traced, self.round_trip_ms.map_or(between_sites, u64::from)),
             false => traced.clone(),
@@ -203,7 +206,8 @@ impl<'a> Replay<'a> {
         let genesis = network::found(dir, &args.founding(&plan.setup), &opening, &addresses, None)?;
         let allow_faults = args.allow_faults || !plan.faults.is_empty();
         let (count, peers) = (args.sites.get(), plan.setup.peers());
-        let sites = args.site_delay_ms.map(|delay_ms| Sites { count, peers, delay_ms });
+        let sites = Some(&args.site_delay_ms).filter(|delays| !delays.is_empty());
+        let sites = sites.map(|it| Sites::new(count, peers, it, args.staggered)).transpose()?;
         let settings = Settings {
             allow_faults,
             tuning: args.tuning.join("\n"),
