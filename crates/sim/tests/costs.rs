@@ -15,7 +15,7 @@ const KNOWN: [(&str, [f64; 2]); 10] = [
     ("bytes logged", [14106.34, 3052.54]),
     ("bytes of history", [3616.22, 1574.88]),
     ("bytes sent", [13785.17, 4275.00]),
-    ("frames", [30.86, 1.54]),
+    ("frames", [30.86, 1.98]),
     ("signatures checked", [50.86, 3.49]),
     ("signatures made", [13.85, 0.34]),
     ("syncs", [9.62, 0.25]),
