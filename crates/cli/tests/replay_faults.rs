@@ -114,7 +114,8 @@ fn races_against(lies: &[&str]) -> (String, u64) {
 fn a_member_that_trades_takes_no_fill_from_another_trader() {
     let jumps = ["jump", "jump-late", "jump-padding", "jump-baiting", "jump-burying"];
     let spoilers = ["drop-seals", "false-parts", "no-parts", "bad-seals"];
-    let (trace, races) = races_against(&[&jumps[..], &spoilers].concat());
+    let pryers = ["jump-voiding", "jump-twice"];
+    let (trace, races) = races_against(&[&jumps[..], &spoilers, &pryers].concat());
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, trace).unwrap();
     let run = Run::of(file.path().to_str().unwrap());

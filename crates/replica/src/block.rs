@@ -1,15 +1,17 @@
 //! Blocks and log entries, and their one encoding for the wire and the disk (G1).
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use harbourline_types::{
-    Committee, Digest, Domain, GroupId, Height, Input, Micros, Millis, NetworkId, PublicKey, Rules,
-    SEATS, Seat, SecretKey, Signature, SignatureBatch, Signatures, codec,
+    Committee, Digest, Domain, GroupId, Height, Input, Micros, Millis, NetworkId, Parts, PublicKey,
+    Rules, SEATS, Seat, SecretKey, Signature, SignatureBatch, Signatures, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::CheckpointVote;
 use crate::order::{BlockRef, Round, Seats, Vertex};
-use crate::unseal::{Given, parts_in};
+use crate::unseal::parts_in;
 
 /// Bytes of inputs in one block.
 pub const MAX_PAYLOAD: usize = 8 << 20;
@@ -229,7 +231,7 @@ pub struct Block {
     pub inputs: Vec<Input>,
     /// The parts of seals among them. These stay even if it is void, since members learn that at
     /// different times (J3).
-    pub parts: Vec<Given>,
+    pub parts: Vec<Arc<Parts>>,
     /// The halves of its inputs that are known to be valid.
     pub valid: Halves,
     pub seen_at: Micros,
@@ -273,7 +275,7 @@ impl Block {
     }
 
     pub fn fill(&mut self, inputs: Vec<Input>) {
-        self.parts = inputs.iter().filter_map(parts_in).flatten().copied().collect();
+        self.parts = inputs.iter().filter_map(parts_in).cloned().collect();
         self.inputs = inputs;
     }
 

@@ -2,13 +2,12 @@
 
 use crate::cipher::{self, Agreed, Secret};
 use crate::dealing::Dealing;
-
-use crate::opening::part;
+use crate::mask;
 use crate::sealing::Sealing;
 use harbourline_flow::Generations;
 use harbourline_types::{
-    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, Seat, SecretKey, SignedRequest,
-    SignedSeal, Tag, Unsealing,
+    Committee, Deal, Digest, NetworkId, Parts, PublicKey, SEATS, Seal, Seat, SecretKey,
+    SignedRequest, SignedSeal, Tag, Unsealing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +24,8 @@ pub struct Keyholder {
     shared: [Secret; SEATS],
     /// The secrets of the three locks that it holds, once they are all fixed.
     locks: Option<[SecretKey; SEATS - 1]>,
+    /// The keys of their masks.
+    masks: [Secret; SEATS - 1],
     sealers: Generations<BTreeMap<PublicKey, Box<[Agreed; SEATS - 1]>>>,
     said: Vec<Unsealing>,
 }
@@ -36,8 +37,8 @@ impl Keyholder {
             .members()
             .each_ref()
             .map(|m| cipher::agree(&key, &m.key).as_ref().map(cipher::mutual).unwrap_or_default());
-        let (locks, sealers, said) = (None, Generations::default(), Vec::new());
-        Keyholder { network, committee, me, key, shared, locks, sealers, said }
+        let (locks, masks, sealers, said) = Default::default();
+        Keyholder { network, committee, me, key, shared, locks, masks, sealers, said }
     }
 
     pub fn epoch(&self) -> u32 {
@@ -52,6 +53,9 @@ impl Keyholder {
         if self.locks.is_none() && !dealing.fixed.contains(&None) {
             let [a, b, c] = cipher::held_by(self.me).map(|lock| self.first_secret(dealing, lock));
             self.locks = a.zip(b).zip(c).map(|((a, b), c)| [a, b, c]);
+            if let Some(locks) = &self.locks {
+                self.masks = locks.each_ref().map(|lock| mask::key(&lock.seed()));
+            }
         }
         if dealing.is_done() {
             return Vec::new();
@@ -97,12 +101,32 @@ impl Keyholder {
         std::array::from_fn(|at| seed[at] ^ pad[at])
     }
 
-    /// This member's parts of the key of `seal`, if it is of this epoch and the locks are fixed.
-    pub fn parts(&mut self, seal: &Seal) -> Option<[Tag; SEATS - 1]> {
+    /// This member's parts for the `seals` of the commit that `place` names, if the locks are fixed.
+    /// Whoever has two members' for one place may be able to read those seals.
+    pub fn give<'a>(
+        &mut self,
+        place: &Digest,
+        seals: impl IntoIterator<Item = &'a Seal>,
+    ) -> Option<Parts> {
+        self.locks.as_ref()?;
+        let named = seals.into_iter().map(|seal| {
+            let name = seal.name();
+            Some((name, self.parts(seal, &name)?))
+        });
+        let (names, parts): (Vec<_>, Vec<_>) = named.collect::<Option<_>>()?;
+        let (context, held) = (mask::context(place, &names), cipher::held_by(self.me));
+        let locks = std::array::from_fn(|at| {
+            let parts = parts.iter().map(|parts| parts[at]);
+            mask::put_on((self.me, held[at], &self.masks[at]), &context, parts)
+        });
+        Some(Parts { context, locks })
+    }
+
+    /// Its bare parts of the key of `seal`, if that is of this epoch.
+    fn parts(&mut self, seal: &Seal, name: &Digest) -> Option<[Tag; SEATS - 1]> {
         let locks = self.locks.as_ref().filter(|_| seal.is_for(&self.committee))?;
         let shared = || locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer));
-        let name = seal.name();
-        let parts = |secrets: &[Agreed; SEATS - 1]| secrets.each_ref().map(|it| it.part(&name));
+        let parts = |secrets: &[Agreed; SEATS - 1]| secrets.each_ref().map(|it| it.part(name));
         if let Some(secrets) = self.sealers.iter().find_map(|known| known.get(&seal.sealer)) {
             return Some(parts(secrets));
         }
@@ -111,15 +135,15 @@ impl Keyholder {
         Some(parts(known.entry(seal.sealer).or_insert(secrets)))
     }
 
-    /// Reads `seal` with one other member's parts, as a liar can before the ledger opens it.
-    pub fn peek(
-        &mut self,
-        signed: &SignedSeal,
-        (other, theirs): (Seat, &[Tag; SEATS - 1]),
-    ) -> Option<SignedRequest> {
-        let ours = self.parts(&signed.seal)?;
-        let [a, b, c, d] =
-            Seat::ALL.map(|lock| part(self.me, &ours, lock).or(part(other, theirs, lock)));
-        cipher::decrypt(&cipher::key(&[a?, b?, c?, d?]), signed)
+    /// Tries to read a seal with its own secrets and what it has `heard`, as a liar would.
+    pub fn peek(&mut self, signed: &SignedSeal, heard: &[(Seat, &Parts)]) -> Option<SignedRequest> {
+        let ours = self.parts(&signed.seal, &signed.seal.name())?;
+        mask::guesses(self.me, heard).into_iter().find_map(|guess| {
+            let mut parts = [guess; SEATS];
+            for (lock, part) in cipher::held_by(self.me).into_iter().zip(ours) {
+                parts[lock.index()] = part;
+            }
+            cipher::decrypt(&cipher::key(&parts), signed)
+        })
     }
 }

@@ -6,8 +6,8 @@
 
 mod cipher;
 mod dealing;
-
 mod keyholder;
+mod mask;
 mod opening;
 mod sealer;
 mod sealing;

@@ -5,6 +5,7 @@ use harbourline_types::*;
 use std::sync::Arc;
 
 const GROUP: GroupId = GroupId(0);
+const PLACE: Digest = Digest([1; 32]);
 
 struct Group {
     verifier: Verifier,
@@ -85,14 +86,16 @@ impl Group {
             _ => None,
         };
         let seals: Vec<_> = inputs.iter().filter_map(seal).collect();
-        let mut opening = Opening::new(&seals);
+        let mut opening = Opening::new(&PLACE, &seals);
         for &seat in speakers {
-            let member = &mut self.members[usize::from(seat)];
-            let parts: Vec<_> =
-                seals.iter().map(|s| (s.name(), member.parts(s).unwrap())).collect();
-            opening.hear(Seat(seat), &parts);
+            let parts = self.members[usize::from(seat)].give(&PLACE, &seals).unwrap();
+            opening.hear(Seat(seat), &parts.into());
         }
         opening
+    }
+
+    fn give(&mut self, seat: Seat, place: Digest, seal: &SignedSeal) -> Parts {
+        self.members[seat.index()].give(&place, [&seal.seal]).unwrap()
     }
 
     /// Commits `inputs` with the keys that three members' parts give.
@@ -153,14 +156,77 @@ fn j1_a_spoilt_copy_does_not_verify() {
 fn j3_false_parts_give_no_key_until_the_spare_has_spoken_and_then_the_true_one() {
     let mut group = Group::honest();
     let seal = group.seal(&group.request(1));
-    let (inputs, name) = ([sealed(0, &seal)], seal.seal.name());
+    let (inputs, mut lie) = ([sealed(0, &seal)], group.give(Seat(1), PLACE, &seal));
+    lie.locks.iter_mut().for_each(|lock| lock.parts[0] = Tag([0; 16]));
     let truth = group.opening(&inputs, &[0, 1, 2]).keys();
     for (speakers, keys) in [(&[0, 2][..], None), (&[0, 2, 3], truth)] {
         let mut opening = group.opening(&inputs, speakers);
-        assert!(opening.is_silent(Seat(1)) && opening.lacks(Seat(1), &name));
-        opening.hear(Seat(1), &[(name, [Tag([0; 16]); 3])]);
+        assert!(opening.is_silent(Seat(1)));
+        opening.hear(Seat(1), &lie.clone().into());
         assert_eq!(opening.keys(), keys);
         assert_eq!([1, 2].map(|seat| opening.differ(Seat(0), Seat(seat))), [true, false]);
+    }
+}
+
+#[test]
+fn j3_a_member_reads_a_seal_only_if_two_others_give_parts_for_one_place() {
+    let mut group = Group::honest();
+    let [seal, other] = [1, 2].map(|number| group.seal(&group.request(number)));
+    let choices = [None, Some((PLACE, &seal)), Some((Digest::ZERO, &seal)), Some((PLACE, &other))];
+    for (liar, code) in (0..SEATS).flat_map(|liar| (0..64).map(move |code| (liar, code))) {
+        let chosen = [1, 2, 3].map(|at| (Seat::wrapping(liar + at), code >> (2 * at - 2) & 3));
+        let give = |(seat, choice): (Seat, usize)| {
+            choices[choice].map(|(place, seal)| (seat, group.give(seat, place, seal)))
+        };
+        let given: Vec<_> = chosen.into_iter().filter_map(give).collect();
+        let heard: Vec<_> = given.iter().map(|(seat, parts)| (*seat, parts)).collect();
+        let is_seconded = |choice| chosen.iter().filter(|it| it.1 == choice).count() >= 2;
+        let is_read = group.members[liar].peek(&seal, &heard).is_some();
+        assert_eq!(is_read, is_seconded(1) || is_seconded(2), "{chosen:?}");
+    }
+}
+
+/// The truth, and each way to spoil one or all of the things that a member gives for a lock.
+fn lies(truth: &Parts, for_elsewhere: &Parts) -> Vec<Arc<Parts>> {
+    let mut lies = vec![truth.clone(), Parts { context: truth.context, ..for_elsewhere.clone() }];
+    for (lock, way) in (0..SEATS - 1).flat_map(|lock| (0..6).map(move |way| (lock, way))) {
+        let lock = &mut lies.push_mut(truth.clone()).locks[lock];
+        match way {
+            0 | 1 => lock.pieces[way].0[0] ^= 1,
+            2 => lock.check.0[0] ^= 1,
+            3 => lock.parts[0].0[0] ^= 1,
+            4 => lock.parts.clear(),
+            _ => lock.parts.push(lock.check),
+        }
+    }
+    lies.into_iter().map(Arc::new).collect()
+}
+
+#[test]
+fn j3_whatever_a_liar_gives_no_key_is_false_and_none_is_lost_by_hearing_more() {
+    let mut group = Group::honest();
+    let seal = group.seal(&group.request(1));
+    let truth = group.opening(&[sealed(0, &seal)], &[0, 1, 2]).keys();
+    for liar in Seat::ALL {
+        let lies = lies(&group.give(liar, PLACE, &seal), &group.give(liar, Digest::ZERO, &seal));
+        let sound = [1, 2, 3].map(|step| Seat::wrapping(liar.index() + step));
+        let sound = sound.map(|seat| (seat, Arc::new(group.give(seat, PLACE, &seal))));
+        for told in lies.iter().flat_map(|one| lies.iter().map(move |two| [one, two])) {
+            let all = [&sound[..], &told.map(|lie| (liar, lie.clone()))].concat();
+            let keys = |heard: u8, order: [usize; 5]| {
+                let mut opening = Opening::new(&PLACE, [&seal.seal]);
+                let order = order.into_iter().filter(|at| heard >> at & 1 == 1);
+                order.for_each(|at| opening.hear(all[at].0, &all[at].1));
+                opening.keys()
+            };
+            let opened = Vec::from_iter((0..32).map(|heard| keys(heard, [3, 4, 0, 1, 2])));
+            assert_eq!(opened[0b111], truth);
+            for (heard, found) in (0..).zip(&opened) {
+                assert_eq!(*found, keys(heard, [2, 4, 1, 0, 3]));
+                let stays = |more: u8| opened[usize::from(heard | 1 << more)] == truth;
+                assert!(found.is_none() || (*found == truth && (0..5).all(stays)));
+            }
+        }
     }
 }
 
@@ -256,12 +322,13 @@ fn j1_another_key_can_neither_draw_out_a_seals_parts_nor_speak_for_its_trader() 
     let mut group = Group::honest();
     let (thief, network) = (fixture::trader_key(1), group.network());
     let (_, mut copy) = group.cover(&group.stamped(1));
-    let true_parts = group.members[0].parts(&copy.seal).unwrap();
+    let original = copy.clone();
     let SealForm::Covered { signer, .. } = &mut copy.seal.form else { panic!() };
     *signer = thief.public();
     copy.signature = thief.sign(&copy.seal.message(&network));
     assert!(group.verifier.all_valid([&copy]));
-    assert!(group.members[0].parts(&copy.seal).unwrap().iter().all(|it| !true_parts.contains(it)));
+    let [one, two] = [1, 2].map(|seat| group.give(Seat(seat), PLACE, &copy));
+    assert_eq!(group.members[0].peek(&original, &[(Seat(1), &one), (Seat(2), &two)]), None);
     assert_eq!(group.open_one(&copy), None);
 
     let (_, mut false_digest) = group.cover(&group.stamped(2));

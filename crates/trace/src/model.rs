@@ -236,6 +236,8 @@ pub enum Lie {
     JumpPadding,
     JumpBaiting,
     JumpBurying,
+    JumpTwice,
+    JumpVoiding,
     DropSeals,
     FalseParts,
     NoParts,

@@ -300,6 +300,10 @@ pub enum Lie {
     JumpBaiting,
     /// As `Jump`, and uses up its seat's allowance ahead of each seal that it orders.
     JumpBurying,
+    /// As `JumpBaiting`, and then signs the seal's round again, with its copy.
+    JumpTwice,
+    /// As `Jump`, and puts a forgery beside each seal that it orders, so that the seal does not run.
+    JumpVoiding,
     /// As `Jump`, and orders nobody else's seals.
     DropSeals,
     /// As `Jump`, and gives false parts of keys.

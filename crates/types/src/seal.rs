@@ -184,8 +184,7 @@ pub enum Unsealing {
     Deal(Box<Deal>),
     /// Its signature on this epoch's [`Locks`].
     Vouch(u32, Signature),
-    /// For each seal, by name, the three parts of its key that this member holds, in order (J3).
-    Parts(Vec<(Digest, [Tag; SEATS - 1])>),
+    Parts(std::sync::Arc<Parts>),
     /// No member says this, and a block that holds it is void. The replica puts it between the
     /// rounds of one commit, since a later round may know what an earlier one's seals hold (J4).
     NextRound,
@@ -193,6 +192,27 @@ pub enum Unsealing {
     Keys(std::collections::BTreeMap<Digest, Digest>),
     /// The member has inputs that wait for the next wave, and a claim may be among them (J7).
     More,
+}
+
+/// One member's parts of the keys of one commit's seals. They are of use only with another
+/// member's for the same context (J3).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parts {
+    /// Names the commit and its seals.
+    pub context: Digest,
+    /// For each lock that the member holds, in order.
+    pub locks: [MaskedParts; SEATS - 1],
+}
+
+/// What one holder gives for one lock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaskedParts {
+    /// The mask has a piece for each holder. These are the other two holders', in order.
+    pub pieces: [Tag; 2],
+    /// Tells the true mask from any other.
+    pub check: Tag,
+    /// The lock's part of each seal's key, under the mask.
+    pub parts: Vec<Tag>,
 }
 
 /// A secret for one lock, encrypted to each seat that may hold it.

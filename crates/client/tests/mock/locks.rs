@@ -33,7 +33,8 @@ impl Locksmith {
     }
 
     pub fn open(&mut self, signed: &SignedSeal) -> SignedRequest {
-        let theirs = self.members[1].parts(&signed.seal).unwrap();
-        self.members[0].peek(signed, (Seat(1), &theirs)).unwrap()
+        let [one, two] =
+            [1, 2].map(|seat| self.members[seat].give(&Digest::ZERO, [&signed.seal]).unwrap());
+        self.members[0].peek(signed, &[(Seat(1), &one), (Seat(2), &two)]).unwrap()
     }
 }

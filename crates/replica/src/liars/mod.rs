@@ -12,7 +12,7 @@ use harbourline_types::{Input, Machine, Micros, PeerId, SEATS};
 use crate::context::Context;
 use crate::execute::Executor;
 use crate::message::Body;
-use crate::order::{Batch, BlockRef, Demand, Order, Round, Seats};
+use crate::order::{BlockRef, Demand, Draft, Order, Round, Seats};
 use crate::unseal::Unsealer;
 
 /// Changes what a member sends.
@@ -38,8 +38,8 @@ pub struct Inside<'a, M: Machine> {
 
 /// Changes what a member orders, and when.
 pub trait Scheme<M: Machine>: Send {
-    /// The inputs of its next block, in place of `batch`.
-    fn tamper(&mut self, batch: Option<Batch>, now: Micros) -> Option<Batch>;
+    /// Changes the inputs of its next block.
+    fn tamper(&mut self, draft: &mut Draft, now: Micros);
     fn take_tips(&mut self) -> Vec<(PeerId, Input)>;
     /// Gives back an input that it has been asked to order, unless it drops or holds it.
     fn intercept(&mut self, cx: &Context, input: Input) -> Option<Input>;

@@ -12,7 +12,7 @@ use super::dag::ORDER_DEPTH;
 use crate::Evidence;
 use crate::block::{Block, Halves};
 use crate::context::Context;
-use crate::order::BlockRef;
+use crate::order::{BlockRef, Seats};
 
 impl Order {
     /// Checks this member's share of a block that is about to join the DAG.
@@ -21,31 +21,28 @@ impl Order {
         block.valid = block
             .valid
             .or(attested(block.id(), self.epoch.waiting.after(block.id()).take(4 * SEATS)));
-        self.check(cx, block, self.share_of(cx, block.id().author));
-    }
-
-    /// The first two members after the author that hold slots take a half each.
-    fn share_of(&self, cx: &Context, author: usize) -> Halves {
-        if !cx.settings.share_checks {
-            return Halves::BOTH;
-        }
-        let holders = self.position.holders();
-        let checkers =
-            (1..SEATS).map(|step| (author + step) % SEATS).filter(|&seat| holders.contains(seat));
-        checkers
-            .zip(Halves::EACH)
-            .find(|(seat, _)| *seat == cx.me.index())
-            .map_or(Halves::NONE, |(_, half)| half)
+        let share = match cx.settings.share_checks {
+            true => half_of(cx.me.index(), block.id().author, self.position.holders()),
+            false => Some(Halves::BOTH),
+        };
+        self.check(cx, block, share.unwrap_or(Halves::NONE));
     }
 
     /// Finds out whether a block that is being ordered is void, by checking whatever nobody has.
     pub(super) fn settle_checks(&mut self, cx: &mut Context, id: &BlockRef) {
-        if self
-            .epoch
-            .dag
-            .get(id)
-            .is_none_or(|block| block.inputs.is_empty() || block.valid == Halves::BOTH)
-        {
+        self.check_in_dag(cx, id, Halves::BOTH);
+    }
+
+    /// Checks so much of a block that any two members who do so under these `holders` have checked
+    /// it all (J3).
+    pub(super) fn check_for_parts(&mut self, cx: &mut Context, id: &BlockRef, holders: Seats) {
+        let half = half_of(cx.me.index(), id.author, holders);
+        self.check_in_dag(cx, id, half.unwrap_or(Halves::BOTH));
+    }
+
+    fn check_in_dag(&mut self, cx: &mut Context, id: &BlockRef, halves: Halves) {
+        let is_done = |it: &Block| it.inputs.is_empty() || halves.without(it.valid) == Halves::NONE;
+        if self.epoch.dag.get(id).is_none_or(is_done) {
             return;
         }
         let later = self.epoch.dag.since(id.round + 1);
@@ -53,7 +50,7 @@ impl Order {
             attested(*id, later.take_while(|it| it.id().round <= id.round + ORDER_DEPTH));
         if let Some(mut block) = self.epoch.dag.remove(id) {
             block.valid = block.valid.or(attested);
-            self.check(cx, &mut block, Halves::BOTH);
+            self.check(cx, &mut block, halves);
             self.epoch.dag.insert(block);
         }
     }
@@ -76,6 +73,13 @@ impl Order {
             );
         }
     }
+}
+
+/// The first two members after the author that hold slots take a half each.
+fn half_of(me: usize, author: usize, holders: Seats) -> Option<Halves> {
+    let after = (1..SEATS).map(|step| (author + step) % SEATS);
+    let mut checkers = after.filter(|&seat| holders.contains(seat)).zip(Halves::EACH);
+    checkers.find(|(seat, _)| *seat == me).map(|(_, half)| half)
 }
 
 /// The halves of block `id` that other members' blocks among `later` declare valid.

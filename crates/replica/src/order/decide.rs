@@ -7,7 +7,7 @@ use harbourline_types::{Committee, Handover, Input, Micros, Millis, Seat, Unseal
 use super::dag::{Dag, decide_round};
 use super::lookahead::may_end_epoch;
 use super::share::Fared;
-use super::{EpochState, Order, Position, Round, Source};
+use super::{EpochState, Order, Position, Round, Sealed, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
 use crate::context::Context;
@@ -37,6 +37,7 @@ impl Commit {
 
 pub struct Decided {
     pub commit: Commit,
+    pub sealed: Option<Sealed>,
     /// The size of its blocks in the log.
     pub log_bytes: u64,
 }
@@ -80,8 +81,10 @@ impl Order {
         }
         let (mut gathered, mut log_bytes) = (Gathered::default(), 0);
         let distance = self.distance(cx);
-        for id in self.position.advance(&self.epoch.dag, &decision.committed) {
-            self.settle_checks(cx, &id);
+        let ordered = self.position.advance(&self.epoch.dag, &decision.committed);
+        ordered.iter().for_each(|id| self.settle_checks(cx, id));
+        let sealed = self.sealed(round, &decision.committed, &ordered);
+        for id in ordered {
             let block = self.epoch.dag.get_mut(&id).expect("unsettled ancestors are in the DAG");
             cx.spend_turn(block.bytes.len());
             log_bytes += block.bytes.len() as u64;
@@ -99,7 +102,7 @@ impl Order {
         }
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         self.trim_dag(cx);
-        Some(Decided { commit: gathered.commit(&self.position, now), log_bytes })
+        Some(Decided { commit: gathered.commit(&self.position, now), sealed, log_bytes })
     }
 
     /// Obsolete blocks stay a while, for members that are a little behind.
@@ -112,9 +115,6 @@ impl Order {
         {
             epoch.dag_bytes -= epoch.dag.remove(&oldest).map_or(0, |block| block.bytes.len());
             epoch.trimmed[oldest.author] = epoch.trimmed[oldest.author].max(oldest.round);
-        }
-        while epoch.with_parts.first().is_some_and(|id| id.round < frontier.horizon()) {
-            epoch.with_parts.pop_first();
         }
         self.last_epoch.take_if(|_| frontier.decided > KEPT_ROUNDS);
     }

@@ -387,9 +387,6 @@ impl Order {
             epoch.latest_work[author] = epoch.latest_work[author].max(round);
             epoch.work_seen_at = Some(now);
         }
-        if !block.parts.is_empty() {
-            epoch.with_parts.insert(block.id());
-        }
         epoch.dag_bytes += block.bytes.len();
         epoch.dag.insert(block);
         let authors = epoch.dag.authors(round).count();

@@ -1,14 +1,15 @@
-//! Finds the seals of rounds that are decided, while an earlier commit keeps them waiting (J3).
+//! Finds the seals of commits that this member has yet to make: those of rounds that are decided
+//! while an earlier commit waits, and those of the round that it is about to vote on (J3).
 //!
-//! The member's own position stays at that commit. So it keeps, and fetches, every block that may
-//! hold the commit's parts.
+//! The member's own position stays at the commit that waits. So it keeps, and fetches, every block
+//! that may hold that commit's parts.
 
 use std::sync::Arc;
 
-use harbourline_types::{Input, SignedSeal};
+use harbourline_types::{Digest, Input, SEATS, Seal, SignedSeal, codec};
 
-use super::dag::decide_round;
-use super::{Order, Position, Round};
+use super::dag::{decide_round, foresee};
+use super::{BlockRef, Order, Position, Round, Vertex};
 use crate::context::Context;
 
 /// Where the order will stand once the rounds that are decided have had their turn.
@@ -18,6 +19,32 @@ pub struct Ahead {
     may_be_last: bool,
 }
 
+/// One commit's seals for this epoch's locks, in order.
+pub struct Sealed {
+    pub round: Round,
+    /// Names all that fixes whether and where they run.
+    pub place: Digest,
+    seals: Vec<Arc<SignedSeal>>,
+}
+
+impl Sealed {
+    /// Names a round's committed `slots`, and the blocks that carry its seals. A block's digest
+    /// covers its network, group, epoch and round.
+    pub fn place<'a>(
+        slots: &[BlockRef],
+        carriers: impl IntoIterator<Item = &'a BlockRef>,
+    ) -> Digest {
+        let mut by_seat = [None; SEATS];
+        slots.iter().for_each(|id| by_seat[id.author] = Some(id.digest));
+        let carriers = Vec::from_iter(carriers.into_iter().map(|id| id.digest));
+        Digest::of(&codec::encode(&(by_seat, carriers)))
+    }
+
+    pub fn seals(&self) -> impl Iterator<Item = &Seal> {
+        self.seals.iter().map(|signed| &signed.seal)
+    }
+}
+
 pub fn may_end_epoch(input: &Input) -> bool {
     matches!(input, Input::Approval(_))
 }
@@ -25,9 +52,9 @@ pub fn may_end_epoch(input: &Input) -> bool {
 impl Order {
     /// The seals of the decided rounds that it has not looked at before. The caller knows that the
     /// epoch goes on past the last commit.
-    pub fn look_ahead(&mut self, cx: &mut Context) -> Vec<Arc<SignedSeal>> {
+    pub fn look_ahead(&mut self, cx: &mut Context) -> Vec<Sealed> {
         let mut ahead = self.epoch.ahead.take().filter(|it| it.position.at() > self.position.at());
-        let mut seals = Vec::new();
+        let mut found = Vec::new();
         while ahead.as_ref().is_none_or(|ahead| !ahead.may_be_last) {
             let from = ahead.as_ref().map_or(&self.position, |ahead| &ahead.position);
             let round = from.frontier.decided + 1;
@@ -38,19 +65,61 @@ impl Order {
                 position: self.position.clone(),
                 may_be_last: false,
             });
-            for id in next.position.advance(&self.epoch.dag, &decision.committed) {
-                // The seals of a void block have no place.
-                self.settle_checks(cx, &id);
-                for input in self.epoch.dag.get(&id).iter().flat_map(|block| &block.inputs) {
-                    next.may_be_last |= may_end_epoch(input);
-                    if let Input::Sealed { seal, .. } = input {
-                        seals.push(seal.clone());
-                    }
-                }
-            }
+            let ordered = next.position.advance(&self.epoch.dag, &decision.committed);
+            ordered.iter().for_each(|id| self.settle_checks(cx, id));
+            next.may_be_last = ordered.iter().flat_map(|id| self.inputs_of(id)).any(may_end_epoch);
+            found.extend(self.sealed(round, &decision.committed, &ordered));
         }
         self.epoch.ahead = ahead;
-        seals
+        found
+    }
+
+    /// The seals of the commit that this member's `vote` and one more honest one like it would fix.
+    /// The caller knows that the epoch goes on past the last commit.
+    pub fn sealed_by_vote(&mut self, cx: &mut Context, vote: &Vertex) -> Option<Sealed> {
+        let ahead = self.epoch.ahead.as_ref().filter(|it| it.position.at() > self.position.at());
+        let from = ahead.map_or(&self.position, |ahead| &ahead.position);
+        let (round, holders) = (from.frontier.decided + 1, from.holders());
+        if vote.id.round != round + 1 || ahead.is_some_and(|ahead| ahead.may_be_last) {
+            return None;
+        }
+        let slots = foresee(vote, holders)?;
+        let ordered = from.clone().advance(&self.epoch.dag, &slots);
+        for id in &ordered {
+            if self.seals_of(id).next().is_some() {
+                self.check_for_parts(cx, id, holders);
+            }
+        }
+        self.sealed(round, &slots, &ordered)
+    }
+
+    /// The seals in the blocks that these `slots` of `round` have `ordered`, if there are any.
+    ///
+    /// A block that is known to be void has none. So two members name one place only if neither
+    /// has found fault with a block whose seals the other gives parts for.
+    pub(super) fn sealed(
+        &self,
+        round: Round,
+        slots: &[BlockRef],
+        ordered: &[BlockRef],
+    ) -> Option<Sealed> {
+        let seals: Vec<_> = ordered.iter().flat_map(|id| self.seals_of(id)).cloned().collect();
+        if seals.is_empty() {
+            return None;
+        }
+        let carriers = ordered.iter().filter(|id| self.seals_of(id).next().is_some());
+        Some(Sealed { round, place: Sealed::place(slots, carriers), seals })
+    }
+
+    fn inputs_of(&self, id: &BlockRef) -> &[Input] {
+        self.epoch.dag.get(id).map_or(&[], |block| &block.inputs)
+    }
+
+    fn seals_of(&self, id: &BlockRef) -> impl Iterator<Item = &Arc<SignedSeal>> {
+        self.inputs_of(id).iter().filter_map(|input| match input {
+            Input::Sealed { seal, .. } if seal.seal.is_for(&self.committee) => Some(seal),
+            _ => None,
+        })
     }
 
     /// The last round that is known to be decided.

@@ -25,7 +25,7 @@ mod timing;
 mod waiting;
 mod wall_clock;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use harbourline_types::io::Now;
@@ -49,8 +49,10 @@ use crate::{Backlog, Event, Evidence, Phase, SubmitError, Urgency};
 pub use dag::{BlockRef, Frontier, Round, Seats, Vertex};
 pub use decide::{Commit, Decided};
 pub use joining::NO_BLOCK;
+pub use lookahead::Sealed;
 pub use pacing::{Demand, Pacing};
 pub use position::Position;
+pub use propose::Draft;
 pub use queue::Batch;
 pub use signing::Disk;
 
@@ -121,8 +123,6 @@ pub struct Order {
 struct EpochState {
     dag: Dag<Block>,
     dag_bytes: usize,
-    /// The blocks since the frontier's horizon that hold parts of seals.
-    with_parts: BTreeSet<BlockRef>,
     ahead: Option<Ahead>,
     /// The round of each member's last block that has left memory, or that a checkpoint covered.
     trimmed: [Round; SEATS],
@@ -366,11 +366,9 @@ impl Order {
         self.epoch.dag.since(self.position.frontier.horizon())
     }
 
-    /// The blocks that hold parts of seals, and that another member at this position would fetch
-    /// (J3).
-    pub fn blocks_with_parts(&self) -> impl Iterator<Item = &Block> {
-        let counts = |id: &&BlockRef| !self.position.frontier.is_obsolete(id);
-        self.epoch.with_parts.iter().filter(counts).filter_map(|id| self.epoch.dag.get(id))
+    /// The blocks of all rounds after `round`, in order.
+    pub fn blocks_after(&self, round: Round) -> impl Iterator<Item = &Block> {
+        self.epoch.dag.since(round + 1)
     }
 
     /// The blocks of `round` that have joined the DAG.

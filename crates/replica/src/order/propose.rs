@@ -6,11 +6,11 @@ use harbourline_types::{Digest, Micros, QUORUM, SEATS};
 use super::dag::{is_first, unresolved_conflict};
 use super::share::Fared;
 use super::timing::PIPELINE_ROUNDS;
-use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats};
+use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats, Vertex};
 use crate::block::{Block, Entry, Halves, Head, Work};
 use crate::context::Context;
 use crate::log::Logged;
-use crate::unseal::parts_in;
+use crate::unseal::needs_commit;
 
 /// With more rounds than this undecided, the waits are too short for the network. The member then
 /// waits for every slot holder that has not lied, twice as long every second round, up to [`LONGEST_SLOT_WAIT`].
@@ -29,9 +29,11 @@ type Links = [Option<BlockRef>; SEATS];
 
 /// A block that is about to be signed.
 pub struct Draft {
-    pub round: Round,
-    links: Links,
+    /// Its round and links. It has no digest yet.
+    pub vertex: Vertex,
     pub batch: Option<Batch>,
+    /// The halves of those inputs that are known to be valid: both, but for a liar's.
+    pub valid: Halves,
     /// Whether it asks for a commit in order to move group time.
     has_timer: bool,
 }
@@ -113,7 +115,8 @@ impl Order {
             cx.stages.queue.record(batch.since, now);
         }
         let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
-        Ok(Draft { round, links, batch, has_timer })
+        let vertex = Vertex { id: BlockRef::first(round, cx.me.index()), links };
+        Ok(Draft { vertex, batch, valid: Halves::BOTH, has_timer })
     }
 
     /// A block that is overdue cuts the next one, and not only those that follow its commit.
@@ -210,10 +213,10 @@ impl Order {
 
     /// Signs the block, and sends it once it is on disk (G3).
     pub fn make_block(&mut self, cx: &mut Context, draft: Draft, wants_checkpoint: bool) {
-        let (now, Draft { round, links, batch, has_timer }) = (cx.now.monotonic, draft);
+        let (now, Draft { vertex, batch, valid, has_timer }) = (cx.now.monotonic, draft);
+        let (round, links) = (vertex.id.round, vertex.links);
         let Batch { inputs, payload, .. } = batch.unwrap_or_default();
-        // The parts of seals are of use as soon as they are in the DAG, and need no commit.
-        let has_work = has_timer || inputs.iter().any(|input| parts_in(input).is_none());
+        let has_work = has_timer || inputs.iter().any(needs_commit);
         let previous = links[cx.me.index()].and_then(|id| self.epoch.dag.get(&id));
         let previous = previous.map_or(0, |block| block.head().clock);
         let head = Head {
@@ -236,8 +239,7 @@ impl Order {
         let signed = head.sign(&cx.network, &cx.key);
         let bytes = Entry::Block(Box::new(signed.clone())).encode(&payload);
         let payload = bytes.slice(bytes.len() - payload.len()..);
-        let mut block =
-            Block { valid: Halves::BOTH, ..Block::new(&cx.network, signed, bytes, payload, now) };
+        let mut block = Block { valid, ..Block::new(&cx.network, signed, bytes, payload, now) };
         block.fill(inputs);
         self.signing.sign(self.position.epoch(), &block.vertex);
         cx.append(Logged::Block(self.position.epoch(), block.id()), block.bytes.clone());

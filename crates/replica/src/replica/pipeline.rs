@@ -35,12 +35,12 @@ impl<M: Machine> Replica<M> {
         if self.unsealer.is_waiting() {
             return self.execute();
         }
-        let Some(Decided { commit, log_bytes }) = self.order.decide(&mut self.cx) else {
+        let Some(Decided { commit, sealed, log_bytes }) = self.order.decide(&mut self.cx) else {
             return false;
         };
         self.asker.progressed();
         self.checkpoints.ordered(log_bytes);
-        self.unsealer.push(&self.cx, &self.order, commit);
+        self.unsealer.push(&self.order, commit, sealed);
         self.execute();
         true
     }
@@ -210,9 +210,9 @@ impl<M: Machine> Replica<M> {
         if draft.batch.is_none() && demand.has_inputs {
             draft.batch = Batch::top_up(None, now, || unsealer.promise_more());
         }
-        draft.batch = Batch::top_up(draft.batch, now, || unsealer.take_parts(draft.round));
+        unsealer.give_parts(cx, order, executor, &mut draft);
         if let Some(insider) = insider {
-            draft.batch = insider.tamper(draft.batch, now);
+            insider.tamper(&mut draft, now);
         }
         order.make_block(cx, draft, self.checkpoints.is_wanted(cx, order.position()));
         Some(now)

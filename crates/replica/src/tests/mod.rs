@@ -6,6 +6,7 @@ mod checker;
 mod disagreement;
 mod handovers;
 mod latency;
+mod prying;
 mod random;
 mod scenarios;
 mod sealing;

@@ -170,10 +170,14 @@ fn random_faults_leave_no_seal_unopened() {
 }
 
 /// `HARBOURLINE_SEEDS=A..B` runs other seeds.
-fn run_seeds(usual: &str, has_seals: bool) {
+pub fn seeds(usual: &str) -> std::ops::Range<u64> {
     let range = std::env::var("HARBOURLINE_SEEDS").unwrap_or(usual.into());
     let (first, end) = range.split_once("..").expect("a range such as 0..40");
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn run_seeds(usual: &str, has_seals: bool) {
+    let seeds = seeds(usual);
     let failed: Vec<u64> =
         seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed, has_seals)).is_err()).collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");

@@ -11,13 +11,14 @@ use super::world::{Conditions, World};
 use super::{MS, SECOND};
 use crate::block::{Entry, Head, decode_inputs};
 use crate::message::{Body, Broadcast};
+use crate::order::Sealed;
 use crate::unseal::parts_in;
 use crate::{Message, Round, Urgency, Work};
 
 const LIAR: usize = 1;
 const SPARE: usize = 3;
 
-fn sealing(seed: u64, conditions: Conditions) -> World {
+pub fn sealing(seed: u64, conditions: Conditions) -> World {
     let mut world = World::running(seed, Conditions { has_seals: true, ..conditions });
     world.run_for(2 * SECOND);
     world
@@ -25,6 +26,21 @@ fn sealing(seed: u64, conditions: Conditions) -> World {
 
 fn submit_sealed(world: &mut World, p: usize) -> SignedSeal {
     world.submit_sealed(p).expect("the locks are dealt")
+}
+
+/// The secrets of `p`.
+pub fn keyholder(world: &World, p: usize) -> Keyholder {
+    let (replica, process) = (world.replica(p), &world.processes[p]);
+    let (network, committee) = (*world.genesis.id(), replica.committee().clone());
+    let mut holder = Keyholder::new(network, committee, process.seat, process.key.clone());
+    holder.follow(&replica.machine().sealing);
+    holder
+}
+
+/// An input that makes its block void.
+pub fn forgery(world: &World) -> Input {
+    let forged = SignedRequest { signature: Signature([7; 64]), ..world.request(99) };
+    Input::Request { request: forged.into(), broker: PeerId(0) }
 }
 
 /// The blocks in the log of `p`.
@@ -38,7 +54,7 @@ fn logged(world: &World, p: usize) -> Vec<(Head, Vec<Input>)> {
 }
 
 /// Seat `author`'s block on top of `parents`.
-fn block_on(world: &World, parents: &[Head], author: usize, inputs: &[Input]) -> (Head, Bytes) {
+pub fn block_on(world: &World, parents: &[Head], author: usize, inputs: &[Input]) -> (Head, Bytes) {
     let (network, mut links) = (world.genesis.id(), [None; SEATS]);
     for parent in parents {
         links[parent.author.index()] = Some((parent.round, parent.id(network).digest));
@@ -157,14 +173,16 @@ fn a_log_with_thousands_of_blocks_past_an_unopened_commit_opens() {
 #[test]
 fn a_commit_that_one_member_has_opened_opens_for_all() {
     let (mut world, seal) = stuck();
-    let (replica, liar) = (world.replica(LIAR), &world.processes[LIAR]);
-    let committee = replica.committee().clone();
-    let mut holder = Keyholder::new(*world.genesis.id(), committee, liar.seat, liar.key.clone());
-    holder.follow(&replica.machine().sealing);
-    let say = |parts| Input::Unsealing(Unsealing::Parts(vec![(seal.seal.name(), parts)]));
-    let forged = SignedRequest { signature: Signature([7; 64]), ..world.request(99) };
-    let forged = Input::Request { request: forged.into(), broker: PeerId(0) };
-    let inputs = [forged, say([Tag([0; 16]); 3]), say(holder.parts(&seal.seal).unwrap())];
+    let heads = logged(&world, 0);
+    let (carrier, _) = heads.iter().find(|(_, all)| all.iter().any(Input::is_sealed)).unwrap();
+    let id = |head: &Head| head.id(world.genesis.id());
+    let slots = heads.iter().map(|(head, _)| id(head)).filter(|it| it.round == carrier.round);
+    let place = Sealed::place(&Vec::from_iter(slots), [&id(carrier)]);
+    let parts = keyholder(&world, LIAR).give(&place, [&seal.seal]).unwrap();
+    let mut lie = parts.clone();
+    lie.locks.iter_mut().for_each(|lock| lock.parts[0] = Tag([0; 16]));
+    let say = |parts: Parts| Input::Unsealing(Unsealing::Parts(parts.into()));
+    let inputs = [forgery(&world), say(lie), say(parts)];
     let (_, entry) = block_on(&world, &last_round(&world), LIAR, &inputs);
     let height = world.replica(0).height();
     world.crash(LIAR);
@@ -229,9 +247,8 @@ fn a_member_that_stopped_at_a_sealed_commit_takes_the_checkpoint_of_that_commit(
     assert!(cases > 0, "no checkpoint fell on the sealed commit");
 }
 
-/// With a vote, parts would let a slot holder read the round and then sign another block for it.
 #[test]
-fn parts_follow_the_decision() {
+fn parts_go_with_the_votes_and_need_no_round_of_their_own() {
     let mut world = sealing(1, Conditions::default());
     submit_sealed(&mut world, 0);
     world.settle(&ALL, false);
@@ -240,38 +257,43 @@ fn parts_follow_the_decision() {
         let blocks = logged(&world, 0).into_iter().filter(|(_, inputs)| inputs.iter().any(holds));
         blocks.map(|(head, _)| head.round).collect()
     };
-    let has_parts = |input: &Input| parts_in(input).is_some_and(|parts| !parts.is_empty());
-    assert_eq!(rounds(has_parts), rounds(Input::is_sealed).iter().map(|it| it + 2).collect());
+    let has_parts = |input: &Input| parts_in(input).is_some();
+    assert_eq!(rounds(has_parts), rounds(Input::is_sealed).iter().map(|it| it + 1).collect());
 }
 
 /// Seals are lost in the liar's void blocks, and in the rounds that run past a handover.
 #[test]
-fn no_part_is_given_of_a_seal_that_does_not_run() {
+fn a_liar_can_read_no_seal_that_does_not_run() {
     let mut lost = 0;
     for seed in 0..6 {
         let mut conditions = Conditions::default();
         (conditions.settings.pacing.wave_gap, conditions.settings.large_commit_bytes) = (0, 0);
         let mut world = sealing(seed, conditions);
         world.set_lie(LIAR, Some(Lie::Forge).filter(|_| seed % 2 == 0));
-        let mut seals = Vec::new();
+        let (mut seals, mut liar) = (Vec::new(), keyholder(&world, LIAR));
         for step in 0..120 {
             if step == 100 {
                 world.replace(Seat(3), 1, 0);
             }
             if world.replica(step % 3).committee().epoch() == 0 {
-                seals.push(submit_sealed(&mut world, step % 3).seal.name());
+                seals.push(submit_sealed(&mut world, step % 3));
             }
             world.run_for(MS);
         }
         world.run_for(SECOND);
         world.flush(0);
         let honest = logged(&world, 0).into_iter().filter(|(it, _)| it.author.index() != LIAR);
-        let inputs: Vec<_> = honest.flat_map(|(_, inputs)| inputs).collect();
-        let given = inputs.iter().filter_map(parts_in).flatten().map(|(name, _)| *name);
-        let given: BTreeSet<_> = given.collect();
-        for (number, name) in (0..).zip(&seals) {
+        let blocks: Vec<_> = honest.collect();
+        let said = blocks.iter().flat_map(|(head, inputs)| {
+            inputs.iter().filter_map(parts_in).map(|parts| (head.author, &**parts))
+        });
+        let mut said: Vec<_> = said.collect();
+        said.sort_by_key(|(_, parts)| parts.context);
+        for (number, seal) in (0..).zip(&seals) {
             let has_run = world.checker.ordered.contains_key(&number);
-            assert_eq!(given.contains(name), has_run, "seed {seed}, seal {number}");
+            let mut alike = said.chunk_by(|one, other| one.1.context == other.1.context);
+            let is_read = alike.any(|heard| liar.peek(seal, heard).is_some());
+            assert_eq!(is_read, has_run, "seed {seed}, seal {number}");
             lost += usize::from(!has_run);
         }
     }

@@ -318,13 +318,19 @@ impl World {
         request.sign(self.genesis.id(), &key)
     }
 
-    /// Gives a new input to a process in a seal, if it knows the locks.
-    pub fn submit_sealed(&mut self, p: usize) -> Option<SignedSeal> {
+    /// A new input in a seal, if `p` knows the locks.
+    pub fn seal_next(&mut self, p: usize) -> Option<SignedSeal> {
         let (replica, number) = (self.processes[p].replica.as_ref()?, self.submitted.len() as u64);
         let locks = replica.machine().sealing.locks(replica.committee())?.locks;
         let seed = Digest::of(&number.to_le_bytes()).0;
         let seal = Sealer::new(*self.genesis.id(), locks, &seed)?.seal(&self.request(number))?;
         self.submitted.push((self.now, p));
+        Some(seal)
+    }
+
+    /// Gives that to the process.
+    pub fn submit_sealed(&mut self, p: usize) -> Option<SignedSeal> {
+        let seal = self.seal_next(p)?;
         self.give(
             p,
             Input::Sealed { seal: seal.clone().into(), broker: PeerId(0) },

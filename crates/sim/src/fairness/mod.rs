@@ -43,7 +43,7 @@ enum Row {
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 44] = {
+const ROWS: [Row; 52] = {
     use {Lie::*, Place::*, Reach::*, Row::*, Scene::*};
     [
         Honest,
@@ -55,6 +55,9 @@ const ROWS: [Row; 44] = {
         Liar(JumpBaiting, OnRoute),
         Liar(JumpBaiting, OffRoute),
         Liar(JumpBurying, OnRoute),
+        Liar(JumpTwice, OnRoute),
+        Liar(JumpTwice, OffRoute),
+        Liar(JumpVoiding, OnRoute),
         Liar(DropSeals, OnRoute),
         Liar(FalseParts, OnRoute),
         Liar(FalseParts, OffRoute),
@@ -87,6 +90,11 @@ const ROWS: [Row; 44] = {
         Trick(TipOff, OwnOffers, Sites),
         Trick(TipOff, Replacement, Sites),
         Trick(Jump, Replacement, Sites),
+        Trick(JumpLate, Plain, Sites),
+        Trick(JumpBaiting, Plain, Sites),
+        Trick(JumpTwice, Plain, Sites),
+        Trick(JumpVoiding, Plain, Sites),
+        Trick(NoParts, Plain, Sites),
         DeadHeat(0, 1),
         DeadHeat(0, 2),
         DeadHeat(1, 2),

@@ -92,7 +92,12 @@ impl Races {
     fn add_trick(&mut self, lie: Lie, scene: Scene, route: u8) {
         let place = pick(&mut self.rng, &[Place::OnRoute, Place::OffRoute]);
         self.seat_liar(lie, if scene == Scene::FarSweep { Place::AtHome } else { place }, route);
-        let maker = if lie == Lie::Jump { MAKER } else { INSIDER };
+        let maker = match lie {
+            Lie::TipOff | Lie::TipOffReplacing | Lie::TipOffSelfTrading | Lie::TipOffSwitching => {
+                INSIDER
+            }
+            _ => MAKER,
+        };
         let (start, broker) = (self.pace * 300 * MS, self.broker(route));
         let bid = order(limit(Side::Buy, 100), TimeInForce::Gtc);
         let offer = self.call(start, (maker, 0), bid, OFFERING, self.broker(2));

@@ -168,6 +168,8 @@ fn lie(how: trace::Lie) -> Lie {
         trace::Lie::Jump => Lie::Jump,
         trace::Lie::JumpLate => Lie::JumpLate,
         trace::Lie::JumpPadding => Lie::JumpPadding,
+        trace::Lie::JumpTwice => Lie::JumpTwice,
+        trace::Lie::JumpVoiding => Lie::JumpVoiding,
         trace::Lie::JumpBaiting => Lie::JumpBaiting,
         trace::Lie::JumpBurying => Lie::JumpBurying,
         trace::Lie::DropSeals => Lie::DropSeals,

@@ -1,6 +1,7 @@
 //! A member of a test network that also trades, as the first test trader, and uses what it sees.
 //! An honest replica runs underneath. `harbourline sim --fairness` measures what it gains.
 
+mod prying;
 mod tip_offs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,9 +17,9 @@ use harbourline_types::{
 
 use super::{Inside, Scheme};
 use crate::Urgency;
-use crate::block::{Block, EpochRound};
+use crate::block::{Block, EpochRound, Halves};
 use crate::context::Context;
-use crate::order::{Batch, Demand, Order, Round, Seats};
+use crate::order::{Batch, Demand, Draft, Order, Round, Seats};
 
 /// How long it waits for the other blocks of a round. This much lateness is tolerated.
 const GLANCE: Micros = 3_000;
@@ -49,6 +50,9 @@ pub(super) struct Insider {
     tips: Vec<(PeerId, Input)>,
     signed: u64,
     ruse: tip_offs::Ruse,
+    heard: prying::Heard,
+    /// What is to make its next block with a seal void.
+    forgery: Option<Input>,
 }
 
 impl Insider {
@@ -65,6 +69,8 @@ impl Insider {
             tips,
             signed: 0,
             ruse: Default::default(),
+            heard: Default::default(),
+            forgery: None,
         }
     }
 
@@ -87,13 +93,21 @@ impl Insider {
 
 impl<M: Machine> Scheme<M> for Insider {
     /// Puts its own inputs first in a block, and spoils what it says about seals.
-    fn tamper(&mut self, batch: Option<Batch>, now: Micros) -> Option<Batch> {
-        let honest = batch.into_iter().flat_map(|batch| batch.inputs);
-        let (lie, mut batch) = (self.lie, None);
-        for input in self.own.drain(..).chain(honest.filter_map(|input| spoil(lie, input))) {
-            batch = Batch::top_up(batch, now, || Some(input));
+    fn tamper(&mut self, draft: &mut Draft, now: Micros) {
+        let honest = draft.batch.take().into_iter().flat_map(|batch| batch.inputs);
+        let mut inputs = std::mem::take(&mut self.own);
+        inputs.extend(honest.filter_map(|input| spoil(self.lie, input)));
+        if let Some(forgery) = self.forgery.take_if(|_| inputs.iter().any(Input::is_sealed)) {
+            // In either half, so that each checker in turn finds no fault.
+            inputs.insert(if now.is_multiple_of(2) { 0 } else { inputs.len() }, forgery);
         }
-        batch
+        // A forgery may also have been queued again.
+        if self.lie == Lie::JumpVoiding {
+            draft.valid = Halves::NONE;
+        }
+        for input in inputs {
+            draft.batch = Batch::top_up(draft.batch.take(), now, || Some(input));
+        }
     }
 
     fn take_tips(&mut self) -> Vec<(PeerId, Input)> {
@@ -125,7 +139,8 @@ impl<M: Machine> Scheme<M> for Insider {
             _ = inside.order.submit(cx, claim, Urgency::Urgent);
         }
         // While a seal is unread, a baiting member talks to the next member only.
-        let is_baiting = self.lie == Lie::JumpBaiting && !self.unread.is_empty();
+        let is_baiting =
+            matches!(self.lie, Lie::JumpBaiting | Lie::JumpTwice) && !self.unread.is_empty();
         let hidden =
             if is_baiting { Seats::ALL.without(neighbour(cx.me).index()) } else { Seats::NONE };
         cx.liar.iter_mut().for_each(|liar| liar.hide_from(hidden));
@@ -151,8 +166,8 @@ fn neighbour(me: Seat) -> Seat {
 fn spoil(lie: Lie, mut input: Input) -> Option<Input> {
     match (lie, &mut input) {
         (Lie::NoParts, Input::Unsealing(Unsealing::Parts(_))) => return None,
-        (Lie::FalseParts, Input::Unsealing(Unsealing::Parts(all))) => {
-            all.iter_mut().flat_map(|(_, parts)| parts).for_each(|part| part.0[0] ^= 1);
+        (Lie::FalseParts, Input::Unsealing(Unsealing::Parts(parts))) => {
+            prying::falsify(Arc::make_mut(parts));
         }
         (Lie::BadDeals, Input::Unsealing(Unsealing::Deal(deal))) => {
             deal.secrets[usize::from(deal.key.0[0] % 4)].0[0] ^= 1;
@@ -184,12 +199,8 @@ impl<M: Machine> Inside<'_, M> {
                     self.answer_seal(insider, author);
                 }
             }
-            Input::Unsealing(Unsealing::Parts(all)) if author != self.cx.me => {
-                for (name, parts) in all {
-                    let Some((seal, ..)) = insider.unread.remove(name) else { continue };
-                    let request = self.unsealer.peek(&seal, (author, parts));
-                    request.inspect(|request| self.answer_order(insider, request));
-                }
+            Input::Unsealing(Unsealing::Parts(parts)) if author != self.cx.me => {
+                self.pry(insider, author, parts);
             }
             _ if matches!(insider.lie, Lie::LastLook | Lie::HoldClaims)
                 && claim_in(input).is_some_and(|id| insider.is_new(id)) =>
@@ -244,6 +255,11 @@ impl<M: Machine> Inside<'_, M> {
                 let junk = self.sign(insider, group, vec![nothing.clone(); limits::MAX_ACTIONS]);
                 insider.own.push(self.plain(junk));
             }
+        }
+        if insider.lie == Lie::JumpVoiding && author == self.cx.me {
+            let request = self.sign(insider, group, vec![nothing.clone()]).request;
+            let forged = SignedRequest { request, signature: Signature([7; 64]) };
+            insider.forgery = Some(self.plain(forged));
         }
         for stranger in (0..STRANGERS).filter(|_| insider.lie == Lie::BadSeals).collect::<Vec<_>>()
         {

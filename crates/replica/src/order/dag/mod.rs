@@ -11,5 +11,5 @@ mod tests;
 pub use frontier::{Frontier, ORDER_DEPTH};
 pub use graph::{BlockRef, Dag, ROUNDS_PER_FORMAT, Round, Seats, Vertex, is_first, second_highest};
 pub use group_time::GroupTime;
-pub use rule::{decide_round, unresolved_conflict};
+pub use rule::{decide_round, foresee, unresolved_conflict};
 pub use schedule::Schedule;

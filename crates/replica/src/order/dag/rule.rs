@@ -81,6 +81,12 @@ fn decide_from<B: AsRef<Vertex>>(
     Some(decision)
 }
 
+/// What the round before `vote` commits if one more honest member votes alike, since two honest
+/// votes force every opinion (J3). `None` if it leaves out a slot: two such votes do not fix a skip.
+pub fn foresee(vote: &Vertex, holders: Seats) -> Option<Vec<BlockRef>> {
+    slot_order(vote.id.round - 1, holders).map(|author| vote.vote(author)).collect()
+}
+
 /// The order of slots rotates, so that no member is always first or always the anchor.
 fn slot_order(round: Round, holders: Seats) -> impl DoubleEndedIterator<Item = usize> {
     let first = (round % SEATS as Round) as usize;

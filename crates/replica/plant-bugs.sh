@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Breaks one rule at a time in a copy of the workspace, and shows which tests find it.
+# Fails if a bug goes unnoticed or can no longer be planted. An argument picks bugs by name.
+set -euo pipefail
+source "$(dirname "$0")/../../scripts/work-in-a-copy"
+only=${1:-}
+missed=0
+
+# Arguments past the fourth pick the tests.
+plant() {
+    local name=$1 file=crates/$2 right=$3 wrong=$4 source found
+    [[ $name == *"$only"* ]] || return 0
+    source=$(<"$file")
+    printf '%s\n' "${source/"$right"/"$wrong"}" >"$file"
+    found=$(cargo test --no-fail-fast -p harbourline-replica -p harbourline-seal --tests -- "${@:5}" 2>&1 |
+        grep '^test .* FAILED$' || true)
+    printf '%s\n' "$source" >"$file"
+    [[ -n $found ]] || missed=1
+    printf '%s\n%s\n\n' "$name" "${found:-NOT FOUND}"
+}
+in_seals() { plant "$@" j3_ can_read; }
+
+in_seals 'J3: parts have no mask' seal/src/mask.rs \
+    'part.0[at] ^ pad[at]' 'part.0[at] ^ pad[at] & 0'
+in_seals 'J3: one mask serves every context' seal/src/mask.rs \
+    'update(&context.0).finalize_xof()' 'update(&context.0[..0]).finalize_xof()'
+in_seals 'J3: pieces need not fit the check' seal/src/mask.rs \
+    '(check == given.check)' '(check == check)'
+in_seals "J3: one member's masked parts count" seal/src/mask.rs \
+    ' && one.1.parts == other.1.parts' ''
+in_seals 'J3: the place leaves out the slots' replica/src/order/lookahead.rs \
+    'by_seat[id.author] = Some(id.digest)' 'by_seat[0] = Some(id.round)'
+in_seals 'J3: a vote that lacks a slot gives parts' replica/src/order/dag/rule.rs \
+    '.map(|author| vote.vote(author)).collect()' '.filter_map(|author| vote.vote(author)).map(Some).collect()'
+in_seals 'J3: a third member checks nothing' replica/src/order/checking.rs \
+    'half.unwrap_or(Halves::BOTH)' 'half.unwrap_or(Halves::NONE)'
+in_seals 'J3: both checkers take one half' replica/src/order/checking.rs \
+    '.zip(Halves::EACH)' '.zip([Halves::EACH[0]; 2])'
+in_seals "J3: parts pass a commit that may end the epoch" replica/src/unseal.rs \
+    '&& self.epoch_goes_on(executor)' ''
+in_seals "J3: parts pass a decided round that may end the epoch" replica/src/order/lookahead.rs \
+    'ahead.is_some_and(|ahead| ahead.may_be_last)' 'false'
+exit $missed
