@@ -33,40 +33,43 @@ plant 'F7: legs settle on the first outcome' commit/src/round.rs \
     if self.scope != Scope::All {
         return Some(pledges.terms(world.genesis(), &self.parties).map(|t| (t, vec![])));
     }'
-plant 'F7: relayed pledges are not verified' commit/src/pledges.rs \
-    'worth != Worth::Genuine' 'worth == Worth::Unknown'
+plant 'F7: relayed pledges are not verified' commit/src/pledges/star.rs \
+    'if worth == Worth::Genuine' 'if worth != Worth::Unknown'
 plant "F8: the home's word counts for a partner's pledge" commit/src/pledges/star.rs \
     '&& !self.are_neighbours(world.genesis(), relayed.group, me)' ''
-plant 'F9: a group yields to a lower proposal' commit/src/proposed.rs \
-    'rival < Some(ballot)' 'rival != Some(ballot)'
-plant 'F9: a proposer forgets its own last proposal' commit/src/proposer.rs \
-    'Phase::Preparing(self.proposed.last())' 'Phase::Preparing(self.proposed.last().filter(|_| false))' \
-    --ignored --exact model::large_two_groups
+plant "F8: another's word counts for the home's pledge" commit/src/pledges/star.rs \
+    'is_far || is_genuine &&' 'is_far ||'
 plant 'P1: quorums share one group' types/src/panel.rs \
     'size.div_ceil(2) + 1' 'size.div_ceil(2)'
 plant 'P1: a group that gave up does not appeal' commit/src/round.rs \
-    'Some(appeal_from + turn)' 'terms.map(|_| appeal_from + turn)'
-plant 'P2: a proposer ignores what was accepted' commit/src/proposer.rs \
-    'best.map_or(stance, |(_, value)| value)' 'stance'
-plant 'P2: an acceptor ignores its promise' commit/src/acceptor.rs \
-    'promised > Some(ballot)' 'false'
-plant 'P2: a reported proposal is not verified' commit/src/reports.rs \
-    'is_of_case.then(|| world.judge(witness))?' 'is_of_case.then_some(Worth::Genuine)?'
-plant "P2: a proposal does not give its author's pledge" commit/src/pledges.rs \
-    '(pledge.funded, pledge.granted) = (*funded, granted.clone());' ''
+    'Some(appeal_at);' 'terms.map(|_| appeal_at);'
+plant 'P2: a mark is accepted after the one just below it' commit/src/dockets.rs \
+    ' && rival < number - 1' ''
+plant 'P2: a mark passes under a higher one for the other outcome' commit/src/dockets.rs \
+    'Mark::aborts(number) == Mark::aborts(self.top) && self.rival < number' 'self.rival < number'
+plant "P2: a participant accepts its own mark whatever it has passed" commit/src/dockets.rs \
+    'self.passed[1 - side]' '0'
+plant 'P2: a participant goes on with no quorum' commit/src/appellant.rs \
+    '(self.is_quorum(panel, passed) && cannot' '(passed.iter().count() > 1 && cannot'
+plant "P2: a quorum need not hold the participant's own acceptance" commit/src/appellant.rs \
+    'accepted.has(world.me()) && ' ''
+plant 'P2: the participants are no quorum' types/src/panel.rs \
+    'parties.iter().all(|group| counts(*group))' 'parties.is_empty()'
+plant "P2: a pair aborts on its first mark" commit/src/appellant.rs \
+    '(true, false) => 3' '(true, false) => 2'
+plant 'P2: a mark that is shown is not verified' commit/src/leads.rs \
+    'world.judge(witness) == Worth::Genuine' 'world.judge(witness) != Worth::Unknown'
+plant "P2: a mark does not give its author's pledge" commit/src/pledges.rs \
+    'pledge.complete(stated.funded, stated.granted.clone());' ''
 plant 'P5: the panel forgets before all are told' commit/src/round.rs \
-    'let mut decision =' 'for to in &panel {
-        crate::proposer::send(world, *to, &proposer.case, PanelStep::Forget);
+    'let mut decision =' 'for to in appellant.called.iter() {
+        world.appeal(to, &appellant.case, PanelStep::Forget);
     }
     let mut decision ='
-plant 'P7: retired signers can pledge' commit/src/pledges.rs \
-    'worth != Worth::Genuine' 'worth == Worth::Forged'
-plant 'P7: a proposal that cannot be checked counts as none' commit/src/reports.rs \
-    'is_unsure.then_some(Shown::Unproven(proposal, word))' 'None'
-plant 'P7: one panel group vouches for a proposal' commit/src/reports.rs \
-    'nth(panel.may_be_over_faulted())' 'next()'
-plant 'P7: one panel group vouches for a pledge' commit/src/reports.rs \
-    'others.count() >= panel.may_be_over_faulted()' 'others.count() < panel.groups.len()'
+plant 'P7: one panel group vouches for a mark' commit/src/leads.rs \
+    '.nth(liars)' '.next()'
+plant 'P7: no number of groups vouches for a mark' commit/src/leads.rs \
+    '.nth(liars)' '.nth(liars + 9)'
 plant 'V4: an agreement ends before all are heard out' commit/src/carried/crossing.rs \
     'self.awaited.contains(group));' 'self.awaited.contains(group) && false);' upgrade
 plant "V4: a party's certificate is ignored" commit/src/carried/crossing.rs \

@@ -34,8 +34,8 @@ impl Vote {
     }
 }
 
-/// Whether all participants were ready for `terms`, or a quorum of their panel accepted them in
-/// one ballot. That the terms were funded and granted is checked where each group settles.
+/// Whether all participants were ready for `terms`, or they or a quorum of their panel accepted them
+/// in one ballot. That the terms were funded and granted is checked where each group settles.
 pub(crate) fn certify(genesis: &Genesis, terms: &Terms, votes: &[(GroupId, &Vote)]) -> bool {
     let markets = terms.trades.iter().map(|trade| trade.market);
     let Some(parties) = participants(genesis, markets).filter(|all| !all.is_empty()) else {
@@ -52,10 +52,12 @@ pub(crate) fn certify(genesis: &Genesis, terms: &Terms, votes: &[(GroupId, &Vote
     for (group, vote) in votes {
         if let Vote::Accepted(case, ballot, accepted) = vote
             && (&**case, *accepted) == (&ours, digest)
-            && panel.groups.contains(group)
         {
             ballots.entry(ballot).or_default().insert(group);
         }
     }
-    ballots.values().any(|groups| groups.len() >= panel.quorum())
+    ballots.values().any(|groups| {
+        panel.groups.iter().filter(|group| groups.contains(group)).count() >= panel.quorum()
+            || ours.parties.iter().all(|party| groups.contains(party))
+    })
 }

@@ -85,7 +85,7 @@ impl Certificate<'_> {
         self.steps_of(group).any(|said| said == step)
     }
 
-    /// Whether a quorum of the panel has accepted these terms in one ballot.
+    /// Whether a quorum of the panel, or every participant, has accepted these terms in one ballot.
     fn is_accepted(&self, open: &Open, parties: &BTreeSet<u16>, digest: Digest) -> bool {
         let mut ballots = HashMap::<_, HashSet<_>>::new();
         for (from, message) in self.messages() {
@@ -111,7 +111,10 @@ impl Certificate<'_> {
             n @ 4..9 => n.div_ceil(2) + 1,
             n => (n * 55).div_ceil(100).max(n / 2 + 2),
         };
-        ballots.values().any(|by| panel.iter().filter(|group| by.contains(group)).count() >= quorum)
+        ballots.values().any(|by| {
+            panel.iter().filter(|group| by.contains(group)).count() >= quorum
+                || parties.iter().all(|party| by.contains(party))
+        })
     }
 
     /// The home's Opens that cover the trades, and that each other payer has funded.

@@ -211,7 +211,7 @@ formats! {
     pub struct Open { kind: Kind, pub legs: Legs }
     pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>), Star(Box<Request>, Bytes<64>), Salted(Bytes<16>, Box<Kind>) }
     pub struct Leg { pub claimant: Party, pub limit: Limit, pub offers: Vec<Id>, escrowed_at: u64, post_only: bool }
-    pub enum PanelStep { Prepare, Promise, Propose, Accepted((u64, u16), Option<Digest>), Outbid, Forget }
+    pub enum PanelStep { Prepare, Promise, Propose, Accepted((u64, u16), Option<Digest>), Outbid, Forget, Mark, Noted }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

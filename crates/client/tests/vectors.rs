@@ -507,6 +507,9 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
         evidence.extend((1..).zip(ballots).map(|(group, ballot)| accepted(group, ballot)));
         evidence
     };
+    let among = |groups: [u16; 2]| {
+        [&appealed(Bench::Full, [1; 3])[..3], &groups.map(|group| accepted(group, 3))].concat()
+    };
     let ready =
         |groups: [u16; 2], digest| groups.map(|group| step(group, Step::Ready(digest))).to_vec();
     let countersigned = {
@@ -541,6 +544,8 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
         ("countersigned in the home", true, vec![step(0, Step::Ready(digest)), countersigned]),
         ("decided by the panel", true, appealed(Bench::Drawn, [1, 1, 1])),
         ("decided by the full panel", true, appealed(Bench::Full, [1, 1, 1])),
+        ("accepted by both participants", true, among([0, 1])),
+        ("accepted by one participant and one other group", false, among([1, 2])),
         ("one group twice", false, ready([1, 1], digest)),
         ("ready for other terms", false, ready([0, 1], Digest::ZERO)),
         ("acceptances of two ballots", false, appealed(Bench::Drawn, [1, 1, 2])),

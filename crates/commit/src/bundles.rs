@@ -23,7 +23,7 @@ impl Bundles {
         self.all.is_empty()
     }
 
-    /// Paxos is safe in any order, but a step after a Forget would open its case again (P5).
+    /// Marks are safe in any order, but a step after a Forget would open its case again (P5).
     pub fn into_messages(mut self) -> Vec<Message> {
         self.all.sort_by_key(|(step, _)| *step == PanelStep::Forget);
         let chunks = self.all.iter().flat_map(|(step, cases)| {

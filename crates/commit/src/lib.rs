@@ -2,26 +2,25 @@
 //! atomic commit (F) and the panel (P). It knows nothing of books or balances, and has no I/O or
 //! clock. `docs/protocol/fills.md` states the rules that the code cites.
 
-mod acceptor;
+mod appellant;
 mod bundles;
 pub mod carried;
+mod dockets;
 mod early;
 mod enclosures;
 mod engine;
 mod event;
 mod fill;
+mod groups;
 mod inbox;
+mod leads;
 pub mod limits;
 mod links;
 #[cfg(test)]
 mod model;
 mod outbox;
-mod places;
 mod pledges;
-mod proposed;
-mod proposer;
 mod protocol;
-mod reports;
 mod round;
 pub mod samples;
 mod shape;

@@ -1,6 +1,6 @@
 //! Each bound and timer of this crate, and what happens at it.
 
-use harbourline_types::Millis;
+use harbourline_types::{Extract, Millis};
 
 /// How long an acknowledgement waits for a message to ride on.
 pub const ACK_DELAY_MS: Millis = 150;
@@ -13,14 +13,14 @@ pub const UNREACHABLE_MS: Millis = 2_000;
 pub const PROBE_MESSAGES: usize = 8;
 /// The most messages said again in one commit, to one destination.
 pub const REPAIR_MESSAGES: usize = 8_192;
-/// Unacknowledged messages to a group from which its return pauses the appeals of their fills (P8).
-pub const LARGE_BACKLOG: usize = 1_024;
-/// Bytes in a proposal. A larger one is refused. It also caps one repair.
+/// Bytes in a mark. A larger one is refused. It also caps one repair.
 pub const MESSAGE_BYTES: usize = 2 << 20;
-/// Bytes of the witnesses in one message (P7). The pledges of the widest fill take under 1 MiB.
+/// Bytes of the witnesses in a Gathered or a Decided (P7). The pledges of the widest fill take under 1 MiB.
 pub const ENCLOSED_BYTES: usize = 3 << 19;
+/// Bytes in the record of a Gathered, so that a mark can enclose it. A larger one is ignored.
+pub const GATHERED_BYTES: usize = 7 << 18;
 /// Unacknowledged bytes to a group at which new fills with it are refused, and it is shown no
-/// proposals (F6).
+/// marks (F6).
 pub const CROWDED_BYTES: usize = 16 << 20;
 /// Unacknowledged bytes of short answers to a group at which its own messages are no longer applied.
 pub const BACKLOG_BYTES: usize = 32 << 20;
@@ -31,14 +31,24 @@ pub const WINDOW: u32 = 16_384;
 /// Bytes of one group's steps kept for one home's Opens that have yet to arrive. Past it the oldest
 /// are dropped, and their fills will be refused.
 pub const EARLY_BYTES: usize = 512 << 10;
-/// Bytes that a panel group stores for one proposer (P4). Past it, its new ballots are refused.
+/// Bytes that a panel group stores for one proposer (P4). Past it, its new marks are refused.
 pub const PANEL_BYTES: usize = 128 << 20;
 /// The share of that for its cases with one partner, or for all its cases of three or more groups.
 /// So a partner that never lets its cases close cannot block appeals about other pairs. It holds
 /// a full window of small fills in each direction.
 pub const PANEL_SHARE_BYTES: usize = 40 << 20;
+/// Above this mark, a participant that is over-faulted may be what keeps an appeal going (P4).
+pub const FREE_MARKS: u64 = 12;
+/// Sound participants never reach this mark, so an appeal that does ends in an abort (P4).
+pub const LAST_MARK: u64 = 1 << 48;
 /// Fills whose timers fire in one commit. The rest wait for the next.
 pub const TIMERS_PER_COMMIT: usize = 1_024;
+
+/// Those of `witnesses` that have room in one message, with the earlier ones first served.
+pub(crate) fn enclosed(witnesses: impl Iterator<Item = Extract>) -> Vec<Extract> {
+    let mut room = ENCLOSED_BYTES;
+    witnesses.filter(|it| room.checked_sub(weight(it)).map(|left| room = left).is_some()).collect()
+}
 
 /// What `value` counts against a bound in bytes: its encoding, and its upkeep in memory.
 pub(crate) fn weight(value: &impl serde::Serialize) -> usize {

@@ -9,8 +9,8 @@ use crate::{
     world::World,
 };
 use harbourline_types::{
-    Appeal, Bench, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
-    RecordRef, Roster, SignedRequest, Ticks, Verifier,
+    Appeal, Case, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
+    PanelStep, RecordRef, Roster, SignedRequest, Ticks, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -144,6 +144,7 @@ pub(crate) struct Live<'a> {
     pub me: GroupId,
     pub verifier: &'a mut Verifier,
     pub pins: &'a Roster,
+    pub confirmed: &'a [Millis],
     pub is_draining: bool,
     pub links: &'a mut Links,
     pub events: &'a mut VecDeque<Event>,
@@ -165,11 +166,12 @@ impl World for Live<'_> {
         self.verifier.genesis()
     }
 
-    fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel {
-        Panel::of(self.genesis(), bench, parties)
+    fn panel(&self) -> Panel {
+        Panel::full(self.genesis())
     }
 
-    fn appeal(&mut self, to: GroupId, appeal: Appeal) {
+    fn appeal(&mut self, to: GroupId, case: &Case, step: PanelStep) {
+        let appeal = Appeal { case: case.clone(), step };
         if to != self.me && appeal.step.is_bare() {
             self.links.with(to).bundles.add(appeal);
         } else {
@@ -177,8 +179,7 @@ impl World for Live<'_> {
         }
     }
 
-    fn send(&mut self, to: GroupId, mut message: Message) -> RecordRef {
-        enclosures::fit(&mut message);
+    fn send(&mut self, to: GroupId, message: Message) -> RecordRef {
         if to != self.me {
             return self.links.with(to).send(to, message, self.out);
         }
@@ -206,7 +207,15 @@ impl World for Live<'_> {
     }
 
     fn judge(&mut self, witness: &Extract) -> Worth {
+        let lease_from = self.now().checked_sub(self.genesis().roster_lease());
+        if lease_from.is_some_and(|time| !self.had_pins(witness.header.header.group, time)) {
+            return Worth::Unknown;
+        }
         enclosures::judge(self.verifier, self.pins, witness)
+    }
+
+    fn had_pins(&self, group: GroupId, time: Millis) -> bool {
+        group == self.me || self.confirmed.get(group.index()).is_none_or(|asked| *asked > time)
     }
 
     fn signed(&mut self, request: &SignedRequest) -> bool {

@@ -1,8 +1,8 @@
 //! The sending end of the stream to one group (R2).
 
 use crate::limits::{
-    BACKLOG_BYTES, CROWDED_BYTES, LARGE_BACKLOG, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES,
-    RESEND_MS, UNREACHABLE_MS, weight,
+    BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES, RESEND_MS,
+    UNREACHABLE_MS, weight,
 };
 use harbourline_types::{Message, Millis, PanelStep, Step};
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,11 @@ struct Unacked {
 impl Unacked {
     /// Its weight, if it is an answer that the destination can ask for without end.
     fn as_answer(&self) -> usize {
-        use PanelStep::{Accepted, Outbid, Promise};
+        use PanelStep::{Accepted, Noted};
         let is_answer = matches!(
             (&self.message, self.message.panel_step()),
             (Message::Fill(_, Step::Refused(_)) | Message::FreshTop { .. }, _)
-                | (_, Some(Promise(_, None) | Accepted(..) | Outbid(..)))
+                | (_, Some(Accepted(..) | Noted { lead: None, .. }))
         );
         if is_answer { self.weight } else { 0 }
     }
@@ -112,16 +112,6 @@ impl Outbox {
             }
         }
         self.resend_at = Some(if is_needed { now } else { now + RESEND_MS });
-    }
-
-    /// When the backlog began, if it is large and `ack` shows that it drains: the destination was
-    /// out of reach, and answers for the first time or has taken a whole batch of the full size.
-    pub fn drains(&self, ack: u64, now: Millis) -> Option<Millis> {
-        let repair = self.repair.filter(|repair| self.acked < repair.last.min(ack))?;
-        let is_due =
-            repair.size == PROBE_MESSAGES || repair.size == REPAIR_MESSAGES && ack >= repair.last;
-        let is_large = self.unacked.len() >= LARGE_BACKLOG && !self.flows(now);
-        self.unacked.front().filter(|_| is_due && is_large).map(|oldest| oldest.sent_at)
     }
 
     fn repaired(&self) -> Option<Repair> {
@@ -219,21 +209,6 @@ mod tests {
             assert_eq!(said_after(&mut outbox, PROBE, 5_100), REPAIR_MESSAGES);
             assert_eq!(outbox.overdue(5_600).len(), PROBE_MESSAGES);
             assert_eq!(said_after(&mut outbox, PROBE + more, 6_000), next);
-        }
-    }
-
-    #[test]
-    fn a_group_that_only_trickles_answers_pauses_appeals_once() {
-        for step in [1, PROBE + 1, 8 * PROBE + 1] {
-            let mut outbox = probing(5_000);
-            let pauses = (1..100).filter(|turn| {
-                let (ack, now) = (turn * step, 5_000 + turn * 600);
-                outbox.overdue(now);
-                let drains = outbox.drains(ack, now);
-                said_after(&mut outbox, ack, now);
-                drains.is_some()
-            });
-            assert_eq!(pauses.count(), 1, "{step} at a time");
         }
     }
 }

@@ -45,11 +45,6 @@ pub fn sweep(genesis: &Genesis, legs: &[(u16, u16)], lots: u64) -> Open {
     Open::new(kind, limits().map(|limit| leg(claimant, limit)).collect())
 }
 
-/// The same sweep as the first rules opened it, with every step going to every participant.
-pub fn as_mesh(open: Open) -> Open {
-    Open { kind: open.kind.sweep().cloned().map_or(open.kind, FillKind::Sweep), ..open }
-}
-
 /// All that `maker` is asked for, at the limit price.
 pub fn grant(genesis: &Genesis, open: &Open, maker: GroupId) -> Vec<Trade> {
     let trade = |(leg, Leg { claimant, limit, .. }): (u16, &Leg)| {

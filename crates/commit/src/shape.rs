@@ -2,7 +2,7 @@
 
 use crate::world::World;
 use harbourline_types::{
-    Action, FillKind, Genesis, GroupId, Leg, Open, Party, Reason, SignedRequest, Trade,
+    Action, Bench, FillKind, Genesis, GroupId, Leg, Open, Party, Reason, SignedRequest, Trade,
     limits::{MAX_LEGS, MAX_NAMED_OFFERS, MAX_TRADES},
 };
 
@@ -51,9 +51,10 @@ pub(crate) fn check_open(genesis: &Genesis, home: GroupId, open: &Open) -> Resul
     let well_formed = match &open.kind {
         FillKind::Partial | FillKind::Whole => open.legs.len() == 1,
         FillKind::Match => legs.all(|leg| leg == first),
-        FillKind::Sweep(signed) | FillKind::Star(signed) => is_sweep_of(signed, home, &open.legs),
+        FillKind::Star(signed) => is_sweep_of(signed, home, &open.legs),
+        FillKind::Sweep(_) => false,
     };
-    if well_formed { Ok(()) } else { Err(Reason::Malformed) }
+    if well_formed && open.bench == Bench::Full { Ok(()) } else { Err(Reason::Malformed) }
 }
 
 /// Whether `legs` are just those that the trader signed for.

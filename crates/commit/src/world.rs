@@ -3,7 +3,8 @@
 use crate::{Event, enclosures::Worth};
 use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
-    Appeal, Bench, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
+    Appeal, Case, Extract, Genesis, GroupId, Message, Millis, Panel, PanelStep, RecordRef,
+    SignedRequest,
 };
 use std::cell::OnceCell;
 
@@ -12,12 +13,12 @@ pub(crate) trait World {
     fn now(&self) -> Millis;
 
     fn genesis(&self) -> &Genesis;
-    fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel;
+    fn panel(&self) -> Panel;
     /// Puts `message` on the stream to a group, which may be this one.
     fn send(&mut self, to: GroupId, message: Message) -> RecordRef;
     /// Sends a step of an appeal, which may wait for others of this commit (P6).
-    fn appeal(&mut self, to: GroupId, appeal: Appeal) {
-        self.send(to, Message::Panel(Box::new(appeal)));
+    fn appeal(&mut self, to: GroupId, case: &Case, step: PanelStep) {
+        self.send(to, Message::Panel(Box::new(Appeal { case: case.clone(), step })));
     }
     /// Whether the stream to a group has no old unacknowledged message (F6).
     fn reaches(&self, to: GroupId) -> bool;
@@ -30,6 +31,8 @@ pub(crate) trait World {
     fn emit(&mut self, event: Event);
     /// Checks an extract that came inside a message.
     fn judge(&mut self, witness: &Extract) -> Worth;
+    /// Whether this group is known to have missed at most one of `group`'s handovers at `time` (T8).
+    fn had_pins(&self, group: GroupId, time: Millis) -> bool;
     fn signed(&mut self, request: &SignedRequest) -> bool;
 }
 

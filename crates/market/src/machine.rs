@@ -60,7 +60,7 @@ impl Exchange {
                 self.members.approve((&self.cx.genesis, self.cx.group), (seat, approval));
             }
             Input::Membership(input) => {
-                self.members.take((&self.cx.genesis, self.cx.group), (seat, input), out);
+                self.members.take(&self.cx, (seat, input), out);
             }
             Input::Revise | Input::Sealed { .. } | Input::Unsealing(_) | Input::Signer(_) => {}
         }

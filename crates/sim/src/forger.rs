@@ -3,8 +3,8 @@
 use crate::Rng;
 use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::{
-    Bytes, Digest, Envelope, Extract, Genesis, GroupId, Input, Message, PanelStep, Reason, Record,
-    Step, codec, fixture,
+    Ballot, Bytes, Digest, Envelope, Extract, Genesis, GroupId, Input, Mark, Message, PanelStep,
+    Reason, Record, Step, codec, fixture,
 };
 use rand::{Rng as _, SeedableRng};
 
@@ -50,8 +50,10 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
     }
     match &mut envelope.message {
         Message::Fill(_, step) | Message::Pair(_, step) => *step = twist_step(step, &mut rng),
-        Message::Panel(appeal) => appeal.step = twist_appeal(appeal.step.clone(), &mut rng),
-        Message::Appeals(all) => all.step = twist_appeal(all.step.clone(), &mut rng),
+        Message::Panel(appeal) => {
+            appeal.step = twist_appeal(appeal.step.clone(), envelope.to, &mut rng)
+        }
+        Message::Appeals(all) => all.step = twist_appeal(all.step.clone(), envelope.to, &mut rng),
         Message::Top { price, .. } | Message::FreshTop { price, .. } => {
             *price = Some(rng.random_range(0..200))
         }
@@ -63,15 +65,19 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
     }
 }
 
-fn twist_appeal(step: PanelStep, rng: &mut Rng) -> PanelStep {
+fn twist_appeal(step: PanelStep, to: GroupId, rng: &mut Rng) -> PanelStep {
     match step {
-        PanelStep::Promise(ballot, _) | PanelStep::Outbid(ballot, _) if rng.random() => {
-            PanelStep::Promise(ballot, None)
+        PanelStep::Noted { number, .. } if rng.random() => {
+            PanelStep::Accepted(Ballot { number, by: to }, None)
         }
-        PanelStep::Promise(ballot, _) => PanelStep::Outbid(ballot, u64::MAX),
-        PanelStep::Accepted(ballot, _) => PanelStep::Accepted(ballot, None),
-        PanelStep::Propose(ballot, _) => PanelStep::Propose(ballot, None),
-        PanelStep::Prepare(_) if rng.random_bool(0.3) => PanelStep::Forget,
+        PanelStep::Noted { number, .. } | PanelStep::Accepted(Ballot { number, .. }, _) => {
+            PanelStep::Noted { number, passes: rng.random_bool(0.7), lead: None }
+        }
+        PanelStep::Mark(_) if rng.random_bool(0.3) => PanelStep::Forget,
+        PanelStep::Mark(Mark { number, grounds }) => {
+            let number = number + rng.random_range(1..12);
+            PanelStep::Mark(Mark { number, grounds: grounds.filter(|_| Mark::commits(number)) })
+        }
         other => other,
     }
 }

@@ -100,7 +100,7 @@ pub fn unsettled_in<'a>(
 /// Whether `records`, each already verified as signed by its group, certify `terms`.
 ///
 /// They do if every participant said Ready (F5). They also do if a participant said Decided, a
-/// quorum of the panel accepted in one ballot, and every participant pledged its part (P3).
+/// quorum of the panel or all participants accepted one mark, and each pledged its part (P3).
 pub fn decides<'a>(
     genesis: &Genesis,
     terms: &Terms,
@@ -164,12 +164,14 @@ impl Evidence<'_> {
             let Message::Panel(appeal) = message else { return None };
             let PanelStep::Accepted(ballot, terms) = appeal.step else { return None };
             let counts = appeal.case == self.case && terms == Some(self.digest);
-            (counts && panel.groups.contains(from)).then_some((ballot, *from))
+            counts.then_some((ballot, *from))
         };
         let mut votes: Vec<_> = self.messages.iter().filter_map(vote).collect();
         votes.sort_unstable();
         votes.dedup();
-        votes.chunk_by(|a, b| a.0 == b.0).any(|ballot| ballot.len() >= panel.quorum())
+        votes.chunk_by(|a, b| a.0 == b.0).any(|votes| {
+            panel.is_quorum(&self.case.parties, |group| votes.iter().any(|(_, by)| *by == group))
+        })
     }
 
     /// Whether the home's Open covers the terms, and each trade was funded and granted.

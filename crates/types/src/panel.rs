@@ -1,6 +1,6 @@
 //! The panel that decides a late fill, and the messages of an appeal to it (P).
 
-use crate::{Digest, Extract, FillId, Genesis, GroupId, RecordRef, Trade};
+use crate::{Digest, Extract, FillId, Gathered, Genesis, GroupId, RecordRef, Trade};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -8,6 +8,8 @@ use std::sync::Arc;
 pub const DRAWN_GROUPS: usize = 8;
 /// Cases in one [`Appeals`]. A longer list is ignored.
 pub const MAX_BUNDLED_CASES: usize = 128;
+/// Bytes of a record that one [`Appeals`] may show for all its cases.
+const MAX_SHARED_BYTES: usize = 32 << 10;
 
 /// Which groups are a fill's panel. Its Open says, so no fill has two (P1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,6 +61,12 @@ impl Panel {
         }
     }
 
+    /// Whether the groups that `counts` picks are a quorum, or include all of a case's `parties`.
+    pub fn is_quorum(&self, parties: &[GroupId], counts: impl Fn(GroupId) -> bool) -> bool {
+        parties.iter().all(|group| counts(*group))
+            || self.groups.iter().filter(|group| counts(**group)).count() >= self.quorum()
+    }
+
     /// How many groups may be out of reach.
     pub fn may_be_away(&self) -> usize {
         self.groups.len() - self.quorum()
@@ -78,7 +86,7 @@ pub struct Case {
     pub parties: Vec<GroupId>,
 }
 
-/// One participant's attempt to have a case decided.
+/// The number of a [`Mark`], and the participant that made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
     pub number: u64,
@@ -105,29 +113,130 @@ impl Appeals {
     }
 }
 
-/// The steps of single-decree Paxos (P2). A missing digest or commitment means abort.
+/// The steps of an appeal (P2). Up to format 4 that was Paxos, whose steps are found in history.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PanelStep {
+    /// Up to format 4.
     Prepare(Ballot),
-    /// With the last proposal that the sender accepted.
+    /// Up to format 4.
     Promise(Ballot, Option<Report>),
+    /// Up to format 4.
     Propose(Ballot, Option<Arc<Commitment>>),
+    /// The sender holds this even mark, and none for the other outcome that is higher or just below it.
+    /// It names the terms to commit to, or none to abort.
     Accepted(Ballot, Option<Digest>),
-    /// The sender will not take this ballot. It has promised the given number.
+    /// Up to format 4.
     Outbid(Ballot, u64),
     /// Every participant holds the outcome (P5).
     Forget,
+    Mark(Mark),
+    /// The answer to a mark that is not accepted, or is not the highest.
+    Noted {
+        number: u64,
+        /// Whether the sender holds the mark, and no higher one for the other outcome.
+        passes: bool,
+        lead: Option<Arc<TopMark>>,
+    },
 }
 
 impl PanelStep {
     /// Whether it holds nothing that is particular to its case.
     pub fn is_bare(&self) -> bool {
         use PanelStep::{Accepted, Promise, Propose};
-        !matches!(self, Promise(_, Some(_)) | Propose(_, Some(_)) | Accepted(_, Some(_)))
+        match self {
+            PanelStep::Mark(mark) => mark.grounds.is_none(),
+            PanelStep::Noted { lead: Some(lead), .. } => lead.is_bare(),
+            _ => !matches!(self, Promise(_, Some(_)) | Propose(_, Some(_)) | Accepted(_, Some(_))),
+        }
     }
 }
 
-/// A proposal as a panel group reports it, in a form that it cannot forge.
+/// A participant's bid for an outcome, which its number alone gives: 1 is for commit, 2 and 3 are for
+/// abort, 4 and 5 for commit, and so on. Only an even mark can decide.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub number: u64,
+    /// Present just if [`Mark::commits`].
+    pub grounds: Option<Arc<Grounds>>,
+}
+
+impl Mark {
+    pub fn aborts(number: u64) -> bool {
+        number % 4 >= 2
+    }
+
+    /// The next number for the same outcome.
+    pub fn after(number: u64) -> u64 {
+        number + 1 + 2 * (number % 2)
+    }
+
+    /// Whether a mark of this number can lead others to commit. Nobody is behind mark 1.
+    pub fn commits(number: u64) -> bool {
+        number > 1 && !Mark::aborts(number)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.number > 0 && self.grounds.is_some() == Mark::commits(self.number)
+    }
+}
+
+/// All that a participant needs in order to check a commit, and to settle it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grounds {
+    pub terms: Digest,
+    pub basis: Basis,
+}
+
+/// The pledges that the reader of a mark may lack.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Basis {
+    /// Between two groups, the author's own.
+    Pledge(OwnPledge),
+    /// Among more, the home states all of them (F8).
+    Gathered(Arc<Gathered>),
+    /// Any other participant shows a record in which the home has.
+    Relayed(Extract),
+}
+
+/// What the author of a mark has locked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OwnPledge {
+    /// The digest of the Open under which it pledged.
+    pub open: Digest,
+    /// Its Open or Funded record, if it pays.
+    pub funded: Option<RecordRef>,
+    /// Its Granted record and the trades, if it makes.
+    pub granted: Option<(RecordRef, Arc<[Trade]>)>,
+}
+
+/// A group's highest mark, as it shows that to a participant that is behind.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TopMark {
+    /// Its number, and its author's record.
+    Signed(u64, Extract),
+    /// The group's own, as a participant.
+    Own(Mark),
+}
+
+impl TopMark {
+    pub fn number(&self) -> u64 {
+        let (TopMark::Signed(number, _) | TopMark::Own(Mark { number, .. })) = self;
+        *number
+    }
+
+    /// One record may hold the marks to abort many cases, and is then shown once for them all.
+    fn is_bare(&self) -> bool {
+        match self {
+            TopMark::Own(mark) => mark.grounds.is_none(),
+            TopMark::Signed(number, witness) => {
+                let bytes: usize = witness.records.iter().map(|(_, record)| record.len()).sum();
+                !Mark::commits(*number) && bytes <= MAX_SHARED_BYTES
+            }
+        }
+    }
+}
+
+/// A proposal as a panel group reported it, up to format 4.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Report {
     /// The proposer's record.
@@ -136,7 +245,7 @@ pub enum Report {
     Own(Ballot, Option<Arc<Commitment>>),
 }
 
-/// A proposal to commit, with all that a participant needs in order to check and settle it.
+/// A proposal to commit, up to format 4.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Commitment {
     pub terms: Digest,

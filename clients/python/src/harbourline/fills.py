@@ -2,7 +2,6 @@
 
 import base64
 import json
-from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from blake3 import blake3
@@ -85,9 +84,11 @@ class _Case:
             for group, message in self.messages
             if isinstance(message, Panel) and isinstance(message.step, Accepted)
             if (message.fill, message.parties) == (self.terms.fill, self.parties)
-            if message.step.terms == self.digest and group in groups
+            if message.step.terms == self.digest
         }
-        return any(count >= quorum for count in Counter(ballot for ballot, _ in votes).values())
+        ballots = {ballot for ballot, _ in votes}
+        voters = ({group for its, group in votes if its == ballot} for ballot in ballots)
+        return any(len(by & set(groups)) >= quorum or by >= set(self.parties) for by in voters)
 
     def pledged(self, opening: Open) -> bool:
         trades, markets = self.terms.trades, self.network.markets

@@ -290,6 +290,38 @@ class Forget:
 
 
 @struct
+class OwnPledge:
+    open: Digest
+    funded: Ref | None
+    granted: tuple[Ref, tuple[Trade, ...]] | None
+
+
+@struct
+class Grounds:
+    terms: Digest
+    basis: OwnPledge | Gathered | Extract
+
+
+@struct
+class Mark:
+    number: int
+    grounds: Grounds | None
+
+
+@struct
+class SignedMark:
+    number: int
+    witness: Extract
+
+
+@struct
+class Noted:
+    number: int
+    passes: bool
+    lead: SignedMark | Mark | None
+
+
+@struct
 class Ack:
     pass
 
@@ -316,7 +348,7 @@ class Pair:
 class Panel:
     fill: FillId
     parties: tuple[U16, ...]
-    step: Prepare | Promise | Propose | Accepted | Outbid | Forget
+    step: Prepare | Promise | Propose | Accepted | Outbid | Forget | Mark | Noted
 
 
 @struct
@@ -355,7 +387,7 @@ class Case:
 
 @struct
 class Appeals:
-    step: Prepare | Promise | Propose | Accepted | Outbid | Forget
+    step: Prepare | Promise | Propose | Accepted | Outbid | Forget | Mark | Noted
     cases: tuple[Case, ...]
 
 

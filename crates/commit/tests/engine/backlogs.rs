@@ -1,9 +1,9 @@
-//! Streams that hold many bytes or messages (R2, F6, P8).
+//! Streams that hold many bytes or messages (R2, F6, P6).
 
 use crate::hostile::{fill, forged};
 use crate::network::Network;
 use harbourline_commit::{
-    limits::{BACKLOG_BYTES, CROWDED_BYTES, LARGE_BACKLOG, MESSAGE_BYTES, WINDOW},
+    limits::{BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES, WINDOW},
     samples,
 };
 use harbourline_types::{
@@ -85,24 +85,21 @@ fn a_healed_split_ends_a_window_of_fills_with_none_appealing_alone() {
 }
 
 #[test]
-fn an_appeal_that_was_paused_goes_on_if_the_partner_is_lost_again() {
-    let mut network = split_with_grants(LARGE_BACKLOG);
+fn an_appeal_goes_on_if_the_partner_is_lost_again() {
+    let mut network = split_with_grants(1_024);
     network.cuts.clear();
     while network.ledgers[0].engine.acked(GroupId(1)) == 0 {
         network.tick();
     }
     network.cut_off(1);
     network.ledgers[0].restart();
-    network.run(4_000);
-    assert!(network.ledgers[0].engine.open_fills() > 0, "it was paused");
     network.run(2_000);
     assert_eq!(network.ledgers[0].engine.open_fills(), 0);
     network.heal_and_check();
 }
 
 #[test]
-#[should_panic(expected = "still in doubt")]
-fn known_issue_a_partner_whose_link_flaps_pauses_appeals_again() {
+fn a_partner_whose_link_flaps_holds_up_no_appeal() {
     let mut network = split_with_grants(WINDOW as usize);
     network.delay = 100;
     network.cuts.clear();
@@ -118,4 +115,21 @@ fn known_issue_a_partner_whose_link_flaps_pauses_appeals_again() {
     }
     network.run(500);
     assert_eq!(network.ledgers[0].engine.open_fills(), 0, "still in doubt");
+}
+
+#[test]
+fn fills_do_not_each_appeal_alone_after_an_even_split_has_healed() {
+    const FILLS: usize = 500;
+    let mut network = Network::new(4, 0);
+    (0..FILLS).for_each(|_| network.order(1, 0));
+    network.tick();
+    network.split(|group| group % 2 == 0);
+    network.run(12_000);
+    // The home's streams are the slowest to drain, so a quorum promises before its GiveUp comes.
+    network.cuts.retain(|(from, _)| *from == 1);
+    network.run(3_000);
+    network.heal_and_check();
+    let is_alone = |message: &&Message| message.panel_step().is_some_and(|step| !step.is_bare());
+    let alone = network.said(0).iter().filter(is_alone).count();
+    assert!(alone < FILLS, "each fill appeals alone: {alone} messages");
 }

@@ -2,13 +2,11 @@
 
 use crate::network::Network;
 use harbourline_types::{
-    Bench, CertificateError, Digest, FillCertificate, GroupId, Message, PanelStep, Record,
-    Verifier, fixture,
+    CertificateError, Digest, FillCertificate, Message, PanelStep, Record, Verifier, fixture,
 };
 
-fn certificate(by_panel: bool, bench: Bench) -> (Network, FillCertificate) {
+fn certificate(by_panel: bool) -> (Network, FillCertificate) {
     let mut network = Network::new(12, 0);
-    network.set_bench(bench);
     network.sweep(&[(0, 1), (1, 0)]);
     network.run(if by_panel { 50 } else { 1_000 });
     network.cut_off(1);
@@ -24,10 +22,9 @@ fn verify(network: &Network, certificate: &FillCertificate) -> Result<(), Certif
 
 #[test]
 fn every_part_is_needed() {
-    // By the panel: Open, Funded, two Granted, Decided, and five Accepted of 8 or eight of 12.
-    let (drawn, full) = (Bench::Drawn, Bench::Full);
-    for (by_panel, bench, parts) in [(false, full, 2), (true, drawn, 10), (true, full, 13)] {
-        let (network, whole) = certificate(by_panel, bench);
+    // By the panel: Open, Funded, two Granted, Decided, and eight Accepted of 12.
+    for (by_panel, parts) in [(false, 2), (true, 13)] {
+        let (network, whole) = certificate(by_panel);
         assert_eq!((verify(&network, &whole), whole.evidence.len()), (Ok(()), parts));
         for part in 0..parts {
             let mut short = whole.clone();
@@ -41,20 +38,13 @@ fn every_part_is_needed() {
 }
 
 #[test]
-fn acceptances_count_only_from_the_panel_and_in_one_ballot() {
-    [Bench::Drawn, Bench::Full].into_iter().for_each(change_an_acceptance);
-}
-
-fn change_an_acceptance(bench: Bench) {
-    let (network, whole) = certificate(true, bench);
-    // Every group is in the full panel, but none counts twice.
-    let other = whole.evidence[1].header.header.group;
-    let stranger = if bench == Bench::Drawn { GroupId(0) } else { other };
+fn acceptances_count_once_for_each_group_and_only_for_one_mark() {
+    let (network, whole) = certificate(true);
+    let twice = whole.evidence[1].header.header.group;
     let (at, Record::Sent(accepted)) = whole.evidence[0].decoded().next().unwrap() else {
         panic!()
     };
-    for (signer, raise, valid) in [(at.group, 0, true), (at.group, 1, false), (stranger, 0, false)]
-    {
+    for (signer, raise, valid) in [(at.group, 0, true), (at.group, 1, false), (twice, 0, false)] {
         let mut envelope = accepted.clone();
         let Message::Panel(appeal) = &mut envelope.message else { panic!() };
         let PanelStep::Accepted(ballot, _) = &mut appeal.step else { panic!() };

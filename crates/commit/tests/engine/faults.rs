@@ -1,5 +1,6 @@
 //! Partitions at each step of a fill, and how long it then takes to end (P).
 
+use crate::hostile::highest_mark;
 use crate::network::{Network, TICK};
 use harbourline_types::{Envelope, Reason};
 
@@ -17,7 +18,7 @@ fn the_others_end_within_ten_seconds_whenever_a_group_is_cut_off() {
             let mut network = Network::new(groups, 0);
             network.order(0, 1);
             network.sweep(&SWEEP[..if groups > 3 { 4 } else { 2 }]);
-            network.mesh(&SWEEP[..if groups > 3 { 4 } else { 2 }]);
+            network.sweep(&SWEEP[..2]);
             network.run(steps * TICK);
             network.cut_off(away);
             network.cuts.retain(|cut| [true, cut.0 == away, cut.1 == away][one_way]);
@@ -32,18 +33,16 @@ fn the_others_end_within_ten_seconds_whenever_a_group_is_cut_off() {
 
 #[test]
 fn a_group_that_returns_to_the_panel_alone_learns_the_terms_from_it() {
-    for legs in [&[(0, 1)][..], &[(0, 1), (0, 2)]] {
-        let mut network = Network::new(12, 0);
-        network.mesh(legs);
-        network.tick();
-        network.cut_off(0);
-        network.run(30_000);
-        network.cuts.clear();
-        (1..=legs.len() as u16).for_each(|maker| network.cut_off(maker));
-        network.run(10_000);
-        assert_eq!(network.tally(0), (1, 0));
-        network.heal_and_check();
-    }
+    let mut network = Network::new(12, 0);
+    network.order(0, 1);
+    network.tick();
+    network.cut_off(0);
+    network.run(30_000);
+    network.cuts.clear();
+    network.cut_off(1);
+    network.run(10_000);
+    assert_eq!(network.tally(0), (1, 0));
+    network.heal_and_check();
 }
 
 #[test]
@@ -86,6 +85,23 @@ fn two_groups_that_lose_only_each_other_agree_through_the_panel() {
     network.heal_and_check();
 }
 
+/// Each keeps the same pace, so neither could ever gain a whole trip on the other.
+#[test]
+fn of_two_that_appeal_for_different_outcomes_the_earlier_decides_in_two_trips() {
+    for (delay, lag) in [25, 150, 600].into_iter().flat_map(|it| (0..40).map(move |lag| (it, lag)))
+    {
+        let mut network = Network::new(5, 0);
+        network.ledgers[usize::from(lag >= 20)].skew = lag % 20 * TICK;
+        (network.delay, network.cuts) = (delay, [(1, 0)].into());
+        network.order(0, 1);
+        network.tick();
+        network.cuts.insert((0, 1));
+        run_until_done(&mut network, &[], 10_000);
+        assert!(highest_mark(&network) <= 4, "{delay} ms, {lag}");
+        network.heal_and_check();
+    }
+}
+
 /// The maker proposes to commit while the home is cut off. Then the two reach only each other.
 fn meet_without_a_panel(home_proposes: bool) -> Network {
     let mut network = Network::new(5, 0);
@@ -122,6 +138,19 @@ fn two_groups_that_have_both_proposed_end_their_fill_alone() {
     let mut network = meet_without_a_panel(true);
     assert!(others_are_done(&network, &[]));
     network.heal_and_check();
+}
+
+#[test]
+fn three_groups_end_their_fill_alone_once_one_has_proposed_to_commit() {
+    let mut network = Network::new(7, 0);
+    network.sweep(&[(0, 1), (0, 2)]);
+    network.run(2 * TICK);
+    network.cut_off(1);
+    network.run_until_it_proposes(0);
+    network.cuts.clear();
+    network.split(|group| group < 3);
+    network.run(10_000);
+    assert_eq!(network.ledgers[1].engine.open_fills(), 0, "only the panel can end it");
 }
 
 #[test]

@@ -1,14 +1,14 @@
 //! Appeals among groups whose members have been replaced, and what retired keys can do to them (P7).
 
-use crate::hostile::fill;
+use crate::hostile::{abort, appeal, commit, fill};
 use crate::network::{Network, TICK};
 use harbourline_commit::{
     limits::{MESSAGE_BYTES, WINDOW},
     samples,
 };
 use harbourline_types::{
-    Appeal, Ballot, Case, Commitment, Decision, Digest, Envelope, Extract, Gathered, GroupId,
-    MarketId, Message, PanelStep, Record, Report, Step, Terms, fixture, limits::MAX_EPOCHS,
+    Decision, Digest, Envelope, Extract, Gathered, GroupId, MarketId, Message, PanelStep, Record,
+    RecordRef, Relayed, Step, Taken, Terms, TopMark, Trade, fixture, limits::MAX_EPOCHS,
 };
 use std::sync::Arc;
 
@@ -76,8 +76,8 @@ fn the_panel_holds_a_full_window_in_each_direction_at_the_last_epoch() {
 /// Group 0 misses the pledges, and comes back when the others have committed and replaced members.
 fn return_after_handovers(legs: &[(u16, u16)], handovers: u16) -> Network {
     let mut network = Network::new(12, 0);
-    network.mesh(legs);
-    network.tick();
+    network.sweep(legs);
+    network.run(if legs.len() == 1 { TICK } else { 2 * TICK });
     network.cut_off(0);
     network.run(10_000);
     (1..=legs.len() as u16).for_each(|maker| network.hand_over(maker, handovers));
@@ -98,13 +98,39 @@ fn a_proposal_whose_signers_have_retired_gives_its_pledge_once_enough_groups_sho
 }
 
 #[test]
-fn a_decision_whose_pledges_signers_have_retired_waits_for_their_own_stream() {
-    let mut network = return_after_handovers(&[(0, 1), (0, 2)], 2);
+fn a_sweep_whose_signers_have_retired_settles_with_the_panel_alone() {
+    for away in [&[1][..], &[2], &[1, 2]] {
+        let mut network = return_after_handovers(&[(1, 0), (0, 2)], 2);
+        away.iter().for_each(|group| network.cut_off(*group));
+        network.run(10_000);
+        assert_eq!(settled_pairs(&network), 2);
+        network.heal_and_check();
+    }
+}
+
+fn settled_pairs(network: &Network) -> usize {
+    network.ledgers[0].stories[&fill(1, 1)].outcomes.values().flatten().count()
+}
+
+/// One seat can change hands twice with no gap, so the witness may be true, and its group still in doubt.
+#[test]
+fn a_pledge_from_two_handovers_ahead_holds_its_leg_until_those_are_pinned() {
+    let mut network = Network::new(12, 0);
+    network.hand_over(2, 2);
+    network.ledgers[0].engine.confirm_pins(&[0; 12]);
+    network.sweep(&[(1, 0), (0, 2)]);
+    network.cuts.insert((2, 0));
+    network.run(4 * TICK);
     network.cut_off(2);
+    network.cut_off(0);
     network.run(10_000);
-    assert_eq!(network.ledgers[0].engine.in_doubt().len(), 1);
+    network.cuts.retain(|(from, to)| *from == 2 || *to == 2);
+    network.run(10_000);
+    assert_eq!((settled_pairs(&network), network.ledgers[0].engine.in_doubt().len()), (1, 1));
+    network.pin_all();
+    network.run(3_000);
+    assert_eq!(settled_pairs(&network), 2);
     network.heal_and_check();
-    assert_eq!(network.tally(0), (1, 0));
 }
 
 #[test]
@@ -139,8 +165,14 @@ fn forge_a_grant() -> Network {
     let (id, open) = (fill(2, 1), samples::sweep(&network.genesis, &[(2, 0), (0, 1)], 5));
     let [ours, theirs] = [0, 1].map(|it| samples::grant(&network.genesis, &open, GroupId(it)));
     let terms = Terms::new(id, [&ours[..], &theirs].concat());
+    let relay = |(group, trades): (u16, &[Trade])| {
+        let at = RecordRef { group: GroupId(group), height: 1, index: 0 };
+        let granted = (group < 2).then(|| (at, trades.iter().map(Taken::from).collect()));
+        Relayed { group: at.group, funded: (group != 1).then_some(at), granted, time: None }
+    };
+    let pledges = [(0, &ours[..]), (1, &theirs), (2, &[])].map(relay).into();
     let forged = vec![by_founders(&network, 1, Message::Fill(id, Step::Granted(theirs.into())))];
-    let gathered = Gathered { pledges: Vec::new(), witnesses: forged.clone() };
+    let gathered = Gathered { pledges, witnesses: forged.clone() };
     let terms = Some(terms.digest(network.genesis.id()));
     let steps = [
         Step::Open(Arc::new(open)),
@@ -163,11 +195,8 @@ fn retired_keys_cannot_pledge_for_their_group() {
     assert!(!outcome.is_some_and(Option::is_some));
 }
 
-/// Group 0 cannot tell this from a true grant whose own stream is cut (journal/bugs/kb5-*).
 #[test]
-#[should_panic(expected = "stays in doubt")]
-fn known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked()
-{
+fn an_over_faulted_home_cannot_keep_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked() {
     let network = forge_a_grant();
     assert_eq!(network.ledgers[0].engine.in_doubt(), [], "the sweep stays in doubt");
 }
@@ -177,13 +206,7 @@ fn an_over_faulted_partner_cannot_keep_a_trade_in_doubt_with_a_proposal_that_sta
     let mut network = Network::new(5, 0);
     network.cut_off(1);
     network.order(0, 1);
-    let mut left_out = by_founders(&network, 1, Message::Ack);
-    left_out.records.clear();
-    let (terms, open, pledges) = (Digest::ZERO, Digest::ZERO, vec![left_out]);
-    let commitment = Commitment { terms, open, funded: None, granted: None, pledges };
-    let step = PanelStep::Propose(Ballot { number: 1, by: GroupId(1) }, Some(commitment.into()));
-    let case = Case { fill: fill(0, 1), parties: vec![GroupId(0), GroupId(1)] };
-    let message = Message::Panel(Box::new(Appeal { case, step }));
+    let message = appeal(fill(0, 1), [0, 1], PanelStep::Mark(commit(4, Digest::ZERO, Vec::new())));
     for to in (2..5).map(GroupId) {
         network.inject(GroupId(1), Envelope { to, sequence: 1, ack: 0, message: message.clone() });
     }
@@ -191,14 +214,31 @@ fn an_over_faulted_partner_cannot_keep_a_trade_in_doubt_with_a_proposal_that_sta
     assert_eq!(network.tally(0), (0, 1));
 }
 
-/// Shows every proposer a later proposal to abort, signed by group 1's founders.
+#[test]
+fn nor_with_another_grant_for_each_panel_group_by_keys_that_then_retire() {
+    let mut network = Network::new(12, 0);
+    network.cut_off(1);
+    network.order(0, 1);
+    let open = samples::order(&network.genesis, 0, 1, 5);
+    let trade = samples::grant(&network.genesis, &open, GroupId(1))[0];
+    for to in (2..12).map(GroupId) {
+        let trades = vec![Trade { price: 100 + u64::from(to.0), ..trade }];
+        let mark = PanelStep::Mark(commit(4, open.digest(network.genesis.id()), trades));
+        let message = appeal(fill(0, 1), [0, 1], mark);
+        network.inject(GroupId(1), Envelope { to, sequence: 1, ack: 0, message });
+    }
+    network.hand_over(1, 3);
+    network.pin_all();
+    network.run(10_000);
+    assert_eq!(network.tally(0), (0, 1));
+}
+
+/// Answers group 0's mark of this number with a later one to abort, signed by group 1's founders.
 fn show_a_forged_abort(network: &mut Network, sequence: u64) {
-    let case = Case { fill: fill(0, 1), parties: vec![GroupId(0), GroupId(1)] };
-    let appeal = |step| Message::Panel(Box::new(Appeal { case: case.clone(), step }));
-    let abort = appeal(PanelStep::Propose(Ballot { number: 99, by: GroupId(1) }, None));
-    let report = Report::Signed(by_founders(network, 1, abort));
-    let ballot = Ballot { number: sequence, by: GroupId(0) };
-    let message = appeal(PanelStep::Promise(ballot, Some(report)));
+    let mark = appeal(fill(0, 1), [0, 1], PanelStep::Mark(abort(98)));
+    let lead = Some(Arc::new(TopMark::Signed(98, by_founders(network, 1, mark))));
+    let message =
+        appeal(fill(0, 1), [0, 1], PanelStep::Noted { number: sequence, passes: false, lead });
     network.inject(GroupId(2), Envelope { to: GroupId(0), sequence, ack: u64::MAX, message });
 }
 
@@ -218,7 +258,7 @@ fn retired_keys_cannot_propose_for_their_group() {
     for _ in 0..10_000 / TICK {
         network.tick();
         let number = |message: &Message| match message.panel_step()? {
-            PanelStep::Prepare(ballot) => Some(ballot.number),
+            PanelStep::Mark(mark) => Some(mark.number),
             _ => None,
         };
         while Some(shown) < network.said(0).iter().filter_map(number).max() {

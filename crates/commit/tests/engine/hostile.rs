@@ -2,13 +2,15 @@
 
 use crate::network::Network;
 use harbourline_commit::{
-    limits::{BACKLOG_BYTES, EARLY_BYTES, PANEL_SHARE_BYTES, REORDER_BYTES, UNREACHABLE_MS},
+    limits::{
+        BACKLOG_BYTES, EARLY_BYTES, LAST_MARK, PANEL_SHARE_BYTES, REORDER_BYTES, UNREACHABLE_MS,
+    },
     samples,
 };
 use harbourline_types::{
-    Appeal, Ballot, Case, Commitment, Digest, Envelope, Extract, FillId, FillKind, Genesis,
-    GroupId, MarketId, Message, Open, Panel, PanelStep, Reason, Record, RecordRef, Step, Terms,
-    Trade, codec, fixture,
+    Appeal, Ballot, Basis, Case, Digest, Envelope, Extract, FillId, FillKind, Genesis, Grounds,
+    GroupId, Mark, MarketId, Message, Open, OwnPledge, Panel, PanelStep, Reason, Record, RecordRef,
+    Step, Terms, TopMark, Trade, codec, fixture,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -19,17 +21,18 @@ type Cheat<T> = fn(&mut T);
 /// Changes some messages: into other steps of the same fill, or by flipping their bytes.
 pub fn tamper(random: &mut ChaCha8Rng, _: &Genesis, records: &mut Vec<Record>) {
     for record in records {
-        let Record::Sent(Envelope { message, .. }) = record else { continue };
+        let Record::Sent(Envelope { to, message, .. }) = record else { continue };
         match (random.random_range(0..8), &mut *message) {
             (0, Message::Fill(_, step) | Message::Pair(_, step)) => *step = Step::GiveUp,
             (1, Message::Fill(_, step)) => *step = Step::Refused(Reason::Overloaded),
             (0..3, Message::Panel(appeal)) => match &mut appeal.step {
-                PanelStep::Promise(_, report) => *report = None,
-                PanelStep::Propose(_, commitment) => *commitment = None,
-                PanelStep::Prepare(ballot) => ballot.number = u64::MAX,
-                step @ PanelStep::Outbid(..) => {
-                    let PanelStep::Outbid(ballot, _) = *step else { continue };
-                    *step = PanelStep::Promise(ballot, None);
+                PanelStep::Mark(mark) if random.random_bool(0.2) => *mark = abort(u64::MAX - 1),
+                PanelStep::Mark(mark) => *mark = abort(mark.number / 4 * 4 + 6),
+                &mut PanelStep::Noted { number, .. } => {
+                    appeal.step = PanelStep::Accepted(Ballot { number, by: *to }, None);
+                }
+                &mut PanelStep::Accepted(Ballot { number, .. }, _) => {
+                    appeal.step = PanelStep::Noted { number, passes: true, lead: None };
                 }
                 _ => {}
             },
@@ -90,20 +93,19 @@ fn a_grant_beyond_the_order_never_settles() {
 
 #[test]
 fn a_sweep_that_the_trader_did_not_sign_is_not_funded() {
-    let cheats: [(Reason, Cheat<Open>); 3] = [
+    let cheats: [(Reason, Cheat<Open>); 5] = [
+        (Reason::Malformed, |open| open.bench = harbourline_types::Bench::Drawn),
+        (Reason::Malformed, |open| open.kind = FillKind::Sweep(open.kind.sweep().unwrap().clone())),
         (Reason::Malformed, |open| open.legs[1].limit.lots += 1),
         (Reason::Malformed, |open| open.kind = FillKind::Match),
         (Reason::BadSignature, |open| {
-            let (FillKind::Star(request) | FillKind::Sweep(request)) = &mut open.kind else {
-                panic!()
-            };
+            let FillKind::Star(request) = &mut open.kind else { panic!() };
             Arc::make_mut(request).signature.0[40] ^= 1;
         }),
     ];
-    for ((reason, cheat), is_mesh) in cheats.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    for (reason, cheat) in cheats {
         let mut network = Network::new(3, 0);
-        let star = samples::sweep(&network.genesis, &[(1, 2), (0, 1)], 5);
-        let mut open = if is_mesh { samples::as_mesh(star) } else { star };
+        let mut open = samples::sweep(&network.genesis, &[(1, 2), (0, 1)], 5);
         cheat(&mut open);
         let open = vec![Message::Fill(fill(1, 1), Step::Open(Arc::new(open)))];
         let records = network.ledgers[0].commit(0, &[forged(&network.genesis, 1, 1, open)]);
@@ -113,9 +115,20 @@ fn a_sweep_that_the_trader_did_not_sign_is_not_funded() {
     }
 }
 
-fn prepare(sequence: u64, number: u64, by: u16) -> Message {
-    let case = Case { fill: fill(1, sequence), parties: vec![GroupId(1), GroupId(2)] };
-    let step = PanelStep::Prepare(Ballot { number, by: GroupId(by) });
+pub fn abort(number: u64) -> Mark {
+    Mark { number, grounds: None }
+}
+
+/// Group 1's mark to commit, as the maker of `trades` under the Open with this digest.
+pub fn commit(number: u64, open: Digest, trades: Vec<Trade>) -> Mark {
+    let at = RecordRef { group: GroupId(1), height: 1, index: 0 };
+    let granted = (!trades.is_empty()).then(|| (at, trades.into()));
+    let basis = Basis::Pledge(OwnPledge { open, funded: None, granted });
+    Mark { number, grounds: Some(Arc::new(Grounds { terms: Digest::ZERO, basis })) }
+}
+
+pub fn appeal(fill: FillId, parties: [u16; 2], step: PanelStep) -> Message {
+    let case = Case { fill, parties: parties.map(GroupId).into() };
     Message::Panel(Box::new(Appeal { case, step }))
 }
 
@@ -125,7 +138,9 @@ fn floods_stop_growing_the_state() {
     let floods: [(u64, usize, Flood); 3] = [
         (2, REORDER_BYTES, |n| Message::Fill(fill(1, n), Step::GiveUp)),
         (1, EARLY_BYTES, |n| Message::Fill(fill(2, n), Step::GiveUp)),
-        (1, BACKLOG_BYTES, |n| prepare(n, 1, 1)),
+        (1, BACKLOG_BYTES, |n| {
+            appeal(fill(1, n), [1, 2], PanelStep::Mark(Mark { number: 1, grounds: None }))
+        }),
     ];
     for (first, bound, flood) in floods {
         let mut network = Network::new(3, 0);
@@ -145,25 +160,27 @@ fn floods_stop_growing_the_state() {
 }
 
 #[test]
-fn a_proposer_cannot_take_the_last_ballot_or_keep_displacing_its_rival() {
+fn past_the_first_marks_a_participant_cannot_keep_displacing_its_rival() {
     let mut network = Network::new(4, 0);
     let mut sent = [0; 4];
-    let mut promised = |now, by: u16, number| {
+    let mut passes = |now, by: u16, number| {
         sent[usize::from(by)] += 1;
-        let ask = forged(&network.genesis, by, sent[usize::from(by)], vec![prepare(1, number, by)]);
+        let mark = if by == 1 { commit(number, Digest::ZERO, Vec::new()) } else { abort(number) };
+        let mark = appeal(fill(1, 1), [1, 2], PanelStep::Mark(mark));
+        let ask = forged(&network.genesis, by, sent[usize::from(by)], vec![mark]);
         network.ledgers[0].commit(now, &[ask]).iter().any(|record| {
             matches!(record, Record::Sent(Envelope { message: Message::Panel(appeal), .. })
-                if matches!(appeal.step, PanelStep::Promise(b, _) if b.number == number))
+                if matches!(appeal.step, PanelStep::Noted { number: its, passes: true, .. }
+                    | PanelStep::Accepted(Ballot { number: its, .. }, _) if its == number))
         })
     };
-    assert!(!promised(0, 3, 1), "group 3 has no part in the case");
-    assert!(!promised(0, 1, u64::MAX));
-    assert!(promised(0, 2, 2) && promised(0, 2, 3));
-    assert!(!promised(0, 1, 1), "too low, but the first turn is now reserved for group 1");
-    assert!(!promised(1_999, 2, 4) && promised(1_999, 1, 4));
-    assert!(promised(2_000, 2, 6));
-    assert!(!promised(3_999, 1, 7), "the second is group 2's");
-    assert!(promised(4_000, 1, 7));
+    assert!(!passes(0, 3, 2), "group 3 has no part in the case");
+    assert!(passes(0, 2, 18) && passes(0, 2, 19));
+    assert!(!passes(0, 1, 16), "too low, but the first turn is now reserved for group 1");
+    assert!(!passes(1_999, 2, 22) && passes(1_999, 1, 20));
+    assert!(passes(2_000, 2, 22));
+    assert!(!passes(3_999, 1, 24), "the second is group 2's");
+    assert!(passes(4_000, 1, 24));
 }
 
 #[test]
@@ -178,58 +195,94 @@ fn a_home_that_never_acknowledges_can_reserve_nothing_more() {
 }
 
 #[test]
-fn cases_with_one_partner_cannot_use_up_a_proposers_storage() {
+fn cases_with_one_partner_cannot_use_up_a_groups_storage() {
     let mut network = Network::new(4, 0);
     let genesis = network.genesis.clone();
     let trade = samples::grant(&genesis, &samples::order(&genesis, 2, 1, 5), GroupId(1))[0];
-    let at = RecordRef { group: GroupId(1), height: 1, index: 0 };
-    let (terms, open, granted) =
-        (Digest::ZERO, Digest::ZERO, Some((at, vec![trade; 8_000].into())));
-    let commitment =
-        Arc::new(Commitment { terms, open, funded: None, granted, pledges: Vec::new() });
+    let mark = commit(4, Digest::ZERO, vec![trade; 8_000]);
     let mut propose = |sequence, partner| {
-        let case = Case { fill: fill(1, sequence), parties: vec![GroupId(1), GroupId(partner)] };
-        let step =
-            PanelStep::Propose(Ballot { number: 1, by: GroupId(1) }, Some(commitment.clone()));
-        let message = Message::Panel(Box::new(Appeal { case, step }));
+        let message = appeal(fill(1, sequence), [1, partner], PanelStep::Mark(mark.clone()));
         network.ledgers[0].commit(0, &[forged(&genesis, 1, sequence, vec![message])]);
         network.ledgers[0].engine.kept_appeals()
     };
     let kept = (1..=60).map(|sequence| propose(sequence, 2)).last().unwrap();
-    assert_eq!(kept, PANEL_SHARE_BYTES / codec::encode(&commitment).len());
+    assert_eq!(kept, PANEL_SHARE_BYTES / codec::encode(&mark).len());
     assert_eq!(propose(61, 3), kept + 1);
 }
 
-/// Group 1 never answers group 0's Open, and bids ever higher, unevenly, before each panel group:
-/// all the time, or in the tick after each of group 0's bids.
-#[test]
-fn a_partner_that_keeps_outbidding_cannot_hold_up_an_appeal() {
-    for (groups, reacts) in [(4, false), (4, true), (12, false), (12, true)] {
-        for start in (0..16_000).step_by(1_300) {
-            let mut network = Network::new(groups, 0);
-            let case = Case { fill: fill(0, 1), parties: vec![GroupId(0), GroupId(1)] };
-            let panel = Panel::full(&network.genesis).groups;
-            network.now = start;
-            network.cut_off(1);
-            network.order(0, 1);
-            let (mut sequence, mut bids) = (0, 0);
-            while network.tally(0) != (0, 1) {
-                assert!(network.now < start + 10_000, "{groups} {reacts} {start}");
-                network.tick();
-                let is_bid = |m: &&Message| matches!(m, Message::Panel(a) if matches!(a.step, PanelStep::Prepare(_)));
-                let before =
-                    std::mem::replace(&mut bids, network.said(0).iter().filter(is_bid).count());
-                if reacts && before == bids {
-                    continue;
-                }
-                sequence += 1;
-                for to in panel.iter().copied() {
-                    let number = sequence * 1_000 + 10 * u64::from(to.0);
-                    let step = PanelStep::Prepare(Ballot { number, by: GroupId(1) });
-                    let message = Message::Panel(Box::new(Appeal { case: case.clone(), step }));
-                    network.inject(GroupId(1), Envelope { to, sequence, ack: u64::MAX, message });
-                }
-            }
+pub fn highest_mark(network: &Network) -> u64 {
+    let number = |message: &Message| match message.panel_step()? {
+        PanelStep::Mark(mark) => Some(mark.number),
+        _ => None,
+    };
+    network.said(0).iter().filter_map(number).max().unwrap_or(0)
+}
+
+/// Group 1 never answers group 0's Open, and makes the mark that `bid` gives before each group, from
+/// the count of its bids and group 0's mark. It does so all the time, or after each of that one's marks.
+fn outbid(
+    groups: u16,
+    (start, reacts, delay): (u64, bool, u64),
+    bid: fn(u64, u64, u16) -> Option<u64>,
+) {
+    let mut network = Network::new(groups, 0);
+    let open = samples::order(&network.genesis, 0, 1, 5);
+    let trades = samples::grant(&network.genesis, &open, GroupId(1));
+    let open = open.digest(network.genesis.id());
+    let mark = |it| if Mark::commits(it) { commit(it, open, trades.clone()) } else { abort(it) };
+    (network.now, network.delay) = (start, delay);
+    network.cut_off(1);
+    network.order(0, 1);
+    let (mut bids, mut theirs, mut sent) = (0, 0, vec![0; usize::from(groups)]);
+    while network.tally(0) == (0, 0) {
+        assert!(network.now < start + 10_000, "{groups} {reacts} {start} {delay}");
+        network.tick();
+        if std::mem::replace(&mut theirs, highest_mark(&network)) == theirs && reacts {
+            continue;
+        }
+        bids += 1;
+        let lead = Some(Arc::new(TopMark::Own(mark(theirs + 1))));
+        let answer = (GroupId(0), PanelStep::Noted { number: theirs, passes: false, lead });
+        let panel = Panel::full(&network.genesis).groups.into_iter();
+        let marks =
+            panel.filter_map(|to| Some((to, PanelStep::Mark(mark(bid(bids, theirs, to.0)?)))));
+        for (to, step) in marks.chain([answer]) {
+            sent[to.index()] += 1;
+            let (sequence, message) = (sent[to.index()], appeal(fill(0, 1), [0, 1], step));
+            network.inject(GroupId(1), Envelope { to, sequence, ack: u64::MAX, message });
         }
     }
+}
+
+#[test]
+fn a_partner_that_keeps_outbidding_cannot_hold_up_an_appeal() {
+    let bids: [fn(u64, u64, u16) -> Option<u64>; 6] = [
+        |_, theirs, _| Some(theirs + 2),
+        |count, _, to| Some(count * 1_001 + 11 * u64::from(to)),
+        |_, theirs, _| Some(theirs + 1),
+        |_, theirs, to| (to == 2).then_some(theirs + 1),
+        |_, theirs, to| (to == 0).then_some(theirs + 1),
+        |_, _, to| (to == 2).then_some(LAST_MARK - 1),
+    ];
+    for (groups, reacts) in [(4, false), (4, true), (12, false), (12, true)] {
+        for (start, delay) in (0..16_000).step_by(1_300).flat_map(|it| [(it, 1), (it, 200)]) {
+            bids.into_iter().for_each(|bid| outbid(groups, (start, reacts, delay), bid));
+        }
+    }
+}
+
+/// It answers before any sound group can, so it is in the first quorum for each mark.
+#[test]
+fn a_panel_group_that_passes_every_mark_and_accepts_none_holds_up_no_appeal() {
+    let mut network = Network::new(7, 0);
+    (network.delay, network.jitter) = (100, 400);
+    [1, 2].into_iter().for_each(|group| network.cut_off(group));
+    network.order(0, 1);
+    for sequence in 1..=200 {
+        let step = PanelStep::Noted { number: highest_mark(&network), passes: true, lead: None };
+        let message = appeal(fill(0, 1), [0, 1], step);
+        network.inject(GroupId(2), Envelope { to: GroupId(0), sequence, ack: u64::MAX, message });
+        network.tick();
+    }
+    assert_eq!(network.tally(0), (0, 1));
 }

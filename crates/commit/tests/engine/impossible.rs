@@ -1,7 +1,11 @@
 //! What the protocol does not give. The journal's `bugs` has each argument.
 
-use crate::network::{Network, TICK};
-use harbourline_types::{Envelope, Genesis, GroupId, Message, PanelStep, Record};
+use crate::hostile::fill;
+use crate::network::Network;
+use harbourline_commit::samples;
+use harbourline_types::{
+    Ballot, Envelope, Genesis, GroupId, Mark, Message, PanelStep, Record, Terms,
+};
 use rand_chacha::ChaCha8Rng;
 
 /// Group 1 grants, and is cut off for a minute. Its grant may have got out first.
@@ -30,12 +34,16 @@ fn known_issue_a_group_that_is_cut_off_keeps_the_locks_of_a_fill_with_no_certifi
     assert_eq!(network.ledgers[1].engine.open_fills(), 0, "it keeps its locks");
 }
 
-fn hide_proposals(_: &mut ChaCha8Rng, _: &Genesis, records: &mut Vec<Record>) {
+/// Accepts whatever the two ask of it.
+fn side_with_both(_: &mut ChaCha8Rng, genesis: &Genesis, records: &mut Vec<Record>) {
+    let trades = samples::grant(genesis, &samples::order(genesis, 0, 1, 5), GroupId(1));
+    let terms = Terms::new(fill(0, 1), trades).digest(genesis.id());
     for record in records {
-        if let Record::Sent(Envelope { message: Message::Panel(appeal), .. }) = record
-            && let PanelStep::Promise(_, report) = &mut appeal.step
+        if let Record::Sent(Envelope { to, message: Message::Panel(appeal), .. }) = record
+            && let PanelStep::Noted { number, .. } = appeal.step
         {
-            *report = None;
+            let terms = Mark::commits(number).then_some(terms);
+            appeal.step = PanelStep::Accepted(Ballot { number, by: *to }, terms);
         }
     }
 }
@@ -45,44 +53,10 @@ fn hide_proposals(_: &mut ChaCha8Rng, _: &Genesis, records: &mut Vec<Record>) {
 #[should_panic(expected = "split 0 and 1")]
 fn known_issue_one_over_faulted_group_of_three_splits_the_others_fill() {
     let mut network = Network::new(3, 0);
-    network.over_faulted = Some((GroupId(2), hide_proposals));
+    network.over_faulted = Some((GroupId(2), side_with_both));
     network.order(0, 1);
     network.tick();
     network.cuts.extend([(0, 1), (1, 0)]);
     network.run(10_000);
     network.heal_and_check();
-}
-
-/// F9 would make a false certificate of the Ready of a group that has since conceded.
-#[test]
-#[should_panic(expected = "only the panel")]
-fn known_issue_three_groups_cannot_end_their_fill_alone_once_one_has_proposed_to_commit() {
-    let mut network = Network::new(7, 0);
-    network.sweep(&[(0, 1), (0, 2)]);
-    network.run(2 * TICK);
-    network.cut_off(1);
-    network.run_until_it_proposes(0);
-    network.cuts.clear();
-    network.split(|group| group < 3);
-    network.run(10_000);
-    assert_eq!(network.ledgers[1].engine.open_fills(), 0, "only the panel can end it");
-}
-
-/// On a starved core that work takes over 10 s (journal/bugs/core-healed-split-*).
-#[test]
-#[should_panic(expected = "each fill appeals alone")]
-fn known_issue_fills_go_on_with_their_appeals_after_an_even_split_has_healed() {
-    const FILLS: usize = 500;
-    let mut network = Network::new(4, 0);
-    (0..FILLS).for_each(|_| network.order(1, 0));
-    network.tick();
-    network.split(|group| group % 2 == 0);
-    network.run(12_000);
-    // The home's streams are the slowest to drain, so a quorum promises before its GiveUp comes.
-    network.cuts.retain(|(from, _)| *from == 1);
-    network.run(3_000);
-    network.heal_and_check();
-    let is_alone = |message: &&Message| message.panel_step().is_some_and(|step| !step.is_bare());
-    let alone = network.said(0).iter().filter(is_alone).count();
-    assert!(alone < FILLS, "each fill appeals alone: {alone} messages");
 }

@@ -3,8 +3,8 @@
 use crate::ledger::Ledger;
 use harbourline_commit::samples;
 use harbourline_types::{
-    Bench, CertifiedCommit, Digest, Envelope, Extract, FillCertificate, Filled, Genesis, GroupId,
-    Height, Message, Millis, PanelStep, Record, Seat, Verifier,
+    CertifiedCommit, Digest, Envelope, Extract, FillCertificate, Filled, Genesis, GroupId, Height,
+    Message, Millis, PanelStep, Record, Seat, Verifier,
     fixture::{self, Succession},
 };
 use rand::{Rng, SeedableRng};
@@ -67,16 +67,6 @@ impl Network {
 
     pub fn sweep(&mut self, legs: &[(u16, u16)]) {
         self.ledgers[usize::from(legs[0].0)].to_open.push(samples::sweep(&self.genesis, legs, 5));
-    }
-
-    /// A sweep as the first rules opened it.
-    pub fn mesh(&mut self, legs: &[(u16, u16)]) {
-        let open = samples::as_mesh(samples::sweep(&self.genesis, legs, 5));
-        self.ledgers[usize::from(legs[0].0)].to_open.push(open);
-    }
-
-    pub fn set_bench(&mut self, bench: Bench) {
-        self.ledgers.iter_mut().for_each(|ledger| ledger.bench = bench);
     }
 
     /// Replaces so many of `group`'s members, one seat after the other. No ledger pins that yet.
@@ -167,9 +157,10 @@ impl Network {
         self.flying.push((self.now, to, commit.extract(&[0])));
     }
 
-    /// Runs until `group` has proposed an outcome in an appeal.
+    /// Runs until `group` has made a mark that could decide.
     pub fn run_until_it_proposes(&mut self, group: u16) {
-        let proposes = |it: &Message| matches!(it.panel_step(), Some(PanelStep::Propose(..)));
+        let proposes =
+            |it: &Message| matches!(it.panel_step(), Some(PanelStep::Mark(it)) if it.number > 1);
         let deadline = self.now + 10_000;
         while !self.said(group).iter().any(proposes) {
             assert!(self.now < deadline);

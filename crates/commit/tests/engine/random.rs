@@ -34,8 +34,7 @@ fn run(seed: u64, with_liar: bool, restarts: bool) -> Network {
             9 => network.ledgers[usize::from(any)].skew += 300_000,
             10..20 if restarts => network.ledgers[usize::from(any)].restart(),
             10..20 => {}
-            20..25 => network.mesh(&[(a, b), (a, c), (c, d), (b, a)][..2 + usize::from(any) % 3]),
-            25..40 => network.sweep(&[(a, b), (a, c), (c, d), (b, a)][..2 + usize::from(any) % 3]),
+            20..40 => network.sweep(&[(a, b), (a, c), (c, d), (b, a)][..2 + usize::from(any) % 3]),
             _ => (0..3).for_each(|_| network.order(a, b)),
         }
         network.run(100);
@@ -101,7 +100,10 @@ fn return_after_handovers(seed: u64) {
     let hand_over = |network: &mut Network| {
         for group in 0..4 {
             let count = network.random.random_range(0..2) * 2;
-            network.hand_over(group, count);
+            // As in the ledger, a second key retires only once the group's sweeps have ended (P7).
+            let has_sweeps =
+                network.ledgers[usize::from(group)].engine.oldest_wide_opening().is_some();
+            network.hand_over(group, if has_sweeps { count.min(1) } else { count });
         }
         network.pin_all();
     };

@@ -36,17 +36,13 @@ fn a_refused_claim_ends_on_the_makers_one_answer() {
 #[test]
 fn a_sweep_over_eight_groups_has_one_certificate() {
     let legs: Vec<_> = (0..20).map(|leg| (leg % 3, 3 + leg % 5)).collect();
-    for (open, commits) in
-        [(Network::mesh as fn(&mut Network, &[(u16, u16)]), 5), (Network::sweep, 6)]
-    {
-        let mut network = Network::new(8, 0);
-        open(&mut network, &legs);
-        network.run(commits * TICK);
-        let story = network.ledgers[0].stories.values().next().unwrap();
-        assert_eq!(story.certified.as_ref().unwrap().terms.trades.len(), 20);
-        network.heal_and_check();
-        assert_eq!(network.tally(0), (1, 0));
-    }
+    let mut network = Network::new(8, 0);
+    network.sweep(&legs);
+    network.run(6 * TICK);
+    let story = network.ledgers[0].stories.values().next().unwrap();
+    assert_eq!(story.certified.as_ref().unwrap().terms.trades.len(), 20);
+    network.heal_and_check();
+    assert_eq!(network.tally(0), (1, 0));
 }
 
 #[test]

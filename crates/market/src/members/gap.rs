@@ -22,6 +22,12 @@ fn last_rekeyed(genesis: &Genesis, lineage: &[Handover]) -> Option<Seat> {
     rekeyed.next_back().map(|(_, step)| step.seat)
 }
 
+/// Whether `next` gives a new key to another seat than the last that got one.
+fn is_second(genesis: &Genesis, lineage: &[Handover], next: &Replacement) -> bool {
+    last_rekeyed(genesis, lineage).is_some_and(|seat| seat != next.seat)
+        && retires_key(genesis, lineage, next)
+}
+
 impl Gap {
     /// The other groups have pinned every handover so far.
     pub fn heard(&mut self, now: Millis) {
@@ -37,11 +43,20 @@ impl Gap {
         }
     }
 
+    /// Whether `next` would retire a second key of those that were in use at `time`.
+    pub fn outdates(
+        &self,
+        (genesis, lineage): (&Genesis, &[Handover]),
+        next: &Replacement,
+        time: Millis,
+    ) -> bool {
+        is_second(genesis, lineage, next) && self.0.is_none_or(|heard| time <= heard)
+    }
+
     /// The time from which `next` may be chosen. A change of address, or of the same seat again,
     /// adds no retired key to any epoch, and need not wait.
     pub fn ends_for(&self, genesis: &Genesis, lineage: &[Handover], next: &Replacement) -> Millis {
-        let is_other_seat = last_rekeyed(genesis, lineage).is_some_and(|seat| seat != next.seat);
-        if is_other_seat && retires_key(genesis, lineage, next) {
+        if is_second(genesis, lineage, next) {
             self.0.map_or(Millis::MAX, |heard| heard.saturating_add(genesis.handover_gap()))
         } else {
             0

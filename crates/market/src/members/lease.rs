@@ -97,6 +97,7 @@ impl Lease {
         self.warned.retain(|_, until| now < *until);
         doubted.extend(self.warned.keys());
         engine.doubt(doubted);
+        engine.confirm_pins(&self.confirmed);
     }
 
     /// A group in reach may have a later lease, and would open fills that this one could not hear of.

@@ -167,10 +167,11 @@ impl Members {
 
     pub(crate) fn take(
         &mut self,
-        (genesis, group): (&Genesis, GroupId),
+        cx: &Context,
         (author, input): (Seat, &Membership),
         out: &mut Output,
     ) {
+        let (genesis, group) = (&*cx.genesis, cx.group);
         match input {
             Membership::Consent(signed) => {
                 if self.election.is_next(&signed.consent) && self.may_check(author) {
@@ -185,7 +186,11 @@ impl Members {
             Membership::Present => {
                 let committee = self.succession.committee(genesis, group);
                 let (gap, now) = (&self.gap, out.time());
-                let is_due = |next: &_| gap.ends_for(genesis, committee.lineage(), next) <= now;
+                let is_due = |next: &_| {
+                    let outdates = |time| gap.outdates((genesis, committee.lineage()), next, time);
+                    gap.ends_for(genesis, committee.lineage(), next) <= now
+                        && !cx.engine.oldest_wide_opening().is_some_and(outdates)
+                };
                 self.revision += u64::from(self.election.attend(committee, (author, now), is_due));
             }
             Membership::Lineage(lineage) => self.pin(group, lineage),

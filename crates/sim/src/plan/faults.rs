@@ -54,8 +54,8 @@ pub enum Stage {
     Granted,
     Ready,
     GiveUp,
-    Promise,
-    Propose,
+    Noted,
+    Mark,
     Accepted,
     Decided,
 }
@@ -336,8 +336,7 @@ impl Saboteur<'_> {
 
     fn ambush(&mut self) {
         use Stage::*;
-        let mut stages =
-            some_of(self.rng, &[Funded, Ready, Promise, Propose, Accepted, Decided], 0.5);
+        let mut stages = some_of(self.rng, &[Funded, Ready, Noted, Mark, Accepted, Decided], 0.5);
         stages.extend([Granted, GiveUp].into_iter().filter(|_| self.rng.random_bool(0.85)));
         self.plan.disturbed.extend(self.plan.network.genesis.groups());
         let last_call =

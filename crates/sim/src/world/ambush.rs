@@ -5,7 +5,7 @@ use super::{Task, World};
 use crate::{MILLISECOND, plan::Stage};
 use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::{
-    Ballot, Bytes, Extract, FillId, GroupId, Input, Message, Micros, PanelStep, PeerId, Record,
+    Bytes, Envelope, Extract, FillId, GroupId, Input, Message, Micros, PanelStep, PeerId, Record,
     Step, codec,
 };
 use rand::Rng as _;
@@ -13,10 +13,10 @@ use std::{collections::BTreeMap, ops::Range};
 
 /// When the messages of one step may first arrive, by the participant that sends or awaits them.
 /// All of a panel's answers are held alike, or its quorum would nearly always hide the delay.
-pub(super) type Held = BTreeMap<(FillId, Stage, GroupId, Option<Ballot>), Micros>;
+pub(super) type Held = BTreeMap<(FillId, Stage, GroupId, Option<u64>), Micros>;
 
-fn step(from: GroupId, message: &Message) -> Option<(FillId, Stage, GroupId, Option<Ballot>)> {
-    match message {
+fn step(from: GroupId, sent: &Envelope) -> Option<(FillId, Stage, GroupId, Option<u64>)> {
+    match &sent.message {
         Message::Fill(fill, step) | Message::Pair(fill, step) => {
             let stage = match step {
                 Step::Open(_) | Step::Funded(_) => Stage::Funded,
@@ -27,20 +27,24 @@ fn step(from: GroupId, message: &Message) -> Option<(FillId, Stage, GroupId, Opt
             };
             Some((*fill, stage, from, None))
         }
-        Message::Panel(appeal) => panel_step(appeal.case.fill, &appeal.step),
-        Message::Appeals(all) => panel_step(all.cases.first()?.fill, &all.step),
+        Message::Panel(appeal) => panel_step((from, sent.to), appeal.case.fill, &appeal.step),
+        Message::Appeals(all) => panel_step((from, sent.to), all.cases.first()?.fill, &all.step),
         _ => None,
     }
 }
 
-fn panel_step(fill: FillId, step: &PanelStep) -> Option<(FillId, Stage, GroupId, Option<Ballot>)> {
-    let (stage, ballot) = match *step {
-        PanelStep::Promise(ballot, _) => (Stage::Promise, ballot),
-        PanelStep::Propose(ballot, _) => (Stage::Propose, ballot),
-        PanelStep::Accepted(ballot, _) => (Stage::Accepted, ballot),
+fn panel_step(
+    (from, to): (GroupId, GroupId),
+    fill: FillId,
+    step: &PanelStep,
+) -> Option<(FillId, Stage, GroupId, Option<u64>)> {
+    let (stage, participant, number) = match step {
+        PanelStep::Mark(mark) => (Stage::Mark, from, mark.number),
+        PanelStep::Noted { number, .. } => (Stage::Noted, to, *number),
+        PanelStep::Accepted(ballot, _) => (Stage::Accepted, to, ballot.number),
         _ => return None,
     };
-    Some((fill, stage, ballot.by, Some(ballot)))
+    Some((fill, stage, participant, Some(number)))
 }
 
 /// How likely a step is to be held, and for how many milliseconds. A grant that misses the
@@ -83,7 +87,7 @@ impl World<'_> {
     fn held_until(&mut self, stages: &[Stage], extract: &Extract) -> Micros {
         let until = |(at, record): (harbourline_types::RecordRef, Record)| {
             let Record::Sent(envelope) = record else { return None };
-            let step = step(at.group, &envelope.message).filter(|step| stages.contains(&step.1))?;
+            let step = step(at.group, &envelope).filter(|step| stages.contains(&step.1))?;
             let (chance, wait) = odds(step.1);
             let draw = || match self.rng.random_bool(chance) {
                 true => self.now + self.rng.random_range(wait) * MILLISECOND,
