@@ -90,7 +90,5 @@ pub(crate) const CLOSES_PER_COMMIT: usize = 1024;
 pub(crate) const WITHDRAWALS_PER_COMMIT: usize = 65_536;
 /// The same while a claim waits for a later commit.
 pub(crate) const URGENT_WITHDRAWALS_PER_COMMIT: usize = 1 << 21;
-/// The owner's own offers that an order's answer lists. Its account's history has any more.
-pub(crate) const MAX_OWN_OFFERS: usize = 4096;
 /// How long a best price that got worse may go untold (M3).
 pub(crate) const LAZY_TOP_MS: Millis = 100;

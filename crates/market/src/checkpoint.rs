@@ -221,8 +221,6 @@ impl Parts {
         parts.head = codec::decode(&head)?;
         parts.head.members.tidings = tidings;
         parts.head.engine.restore_waiters(waiters);
-        let followers = parts.head.claims.holds().iter().filter(|(_, it)| it.needs_note_heard());
-        followers.for_each(|(fill, _)| parts.head.engine.restore_follower(*fill));
         parts.checked(origin)
     }
 

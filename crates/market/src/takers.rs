@@ -2,11 +2,11 @@
 
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
-use crate::bounds::MAX_OWN_OFFERS;
 use crate::context::Context;
 use crate::money;
 use crate::purges::Placed;
 use crate::tables::{Key, Mark};
+use harbourline_types::limits::MAX_OWN_OFFERS;
 use harbourline_types::{
     ActionId, Atoms, Effects, Fee, FillId, GroupId, Limit, Lots, MarketId, Open, Output, Party,
     Record, RecordRef, Replaced, Side, Totals, Trade, limits,

@@ -61,6 +61,9 @@ pub const fn bond_for(issued: u64) -> u64 {
 /// Bytes in the body of a seal, which is more than the longest request.
 pub const MAX_SEALED_BYTES: usize = 128 << 10;
 
+/// The owner's own offers that an order's answer lists. Its account's history has any more.
+pub const MAX_OWN_OFFERS: usize = 4_096;
+
 /// Fills that a cancel-all's answer lists.
 pub const MAX_FINISHED: usize = 4_096;
 

@@ -1,6 +1,6 @@
 //! The panel that decides a late fill, and the messages of an appeal to it (P).
 
-use crate::{Digest, Extract, FillId, Gathered, Genesis, GroupId, RecordRef, Trade};
+use crate::{Digest, Extract, FillId, Gathered, Genesis, GroupId, Note, RecordRef, Trade};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -207,6 +207,8 @@ pub struct OwnPledge {
     pub funded: Option<RecordRef>,
     /// Its Granted record and the trades, if it makes.
     pub granted: Option<(RecordRef, Arc<[Trade]>)>,
+    /// What it told the home of the claimant's own offers, which the taker's answer must list (O10).
+    pub note: Option<Box<Note>>,
 }
 
 /// A group's highest mark, as it shows that to a participant that is behind.

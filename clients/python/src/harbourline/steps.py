@@ -290,10 +290,25 @@ class Forget:
 
 
 @struct
+class Left:
+    offer: Id
+    lots: int
+
+
+@struct
+class StatedNote:
+    own_offers: tuple[Id, ...]
+    more: bool
+    left: tuple[Left, ...]
+    counting_from: int | None
+
+
+@struct
 class OwnPledge:
     open: Digest
     funded: Ref | None
     granted: tuple[Ref, tuple[Trade, ...]] | None
+    note: StatedNote | None
 
 
 @struct
@@ -362,12 +377,6 @@ class FreshTop:
     market: U16
     price: int | None
     height: int
-
-
-@struct
-class Left:
-    offer: Id
-    lots: int
 
 
 @struct

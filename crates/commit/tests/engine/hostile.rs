@@ -123,7 +123,7 @@ pub fn abort(number: u64) -> Mark {
 pub fn commit(number: u64, open: Digest, trades: Vec<Trade>) -> Mark {
     let at = RecordRef { group: GroupId(1), height: 1, index: 0 };
     let granted = (!trades.is_empty()).then(|| (at, trades.into()));
-    let basis = Basis::Pledge(OwnPledge { open, funded: None, granted });
+    let basis = Basis::Pledge(OwnPledge { open, funded: None, granted, note: None });
     Mark { number, grounds: Some(Arc::new(Grounds { terms: Digest::ZERO, basis })) }
 }
 

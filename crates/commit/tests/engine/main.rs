@@ -8,5 +8,6 @@ mod hostile;
 mod impossible;
 mod ledger;
 mod network;
+mod own_offers;
 mod random;
 mod streams;

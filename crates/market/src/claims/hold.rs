@@ -70,11 +70,6 @@ impl Hold {
         self.open.kind == FillKind::Whole || self.open.kind.sweep().is_some()
     }
 
-    /// Whether its order's answer must list offers of which only a note tells the home (O10).
-    pub fn needs_note_heard(&self) -> bool {
-        !self.own.is_empty() && self.open.kind != FillKind::Match
-    }
-
     /// When the order of the leg at `position` had its receipt, by its home's time.
     pub fn received_at(&self, position: u16) -> Millis {
         let ahead = self.ahead_ms.get(usize::from(position)).copied().unwrap_or(0);

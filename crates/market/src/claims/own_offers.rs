@@ -4,9 +4,9 @@
 //! settled. Until it closes, others' claims can take it. A post-only offer that would take is reserved.
 
 use crate::book::offer::Slot;
-use crate::bounds::MAX_OWN_OFFERS;
 use crate::claims::Desk;
 use crate::claims::plan::{Decision, MAX_DEAD, Plan};
+use harbourline_types::limits::MAX_OWN_OFFERS;
 use harbourline_types::{
     ClaimResult, CloseCause, FillId, FillKind, GroupId, Leg, Note, Output, Reason,
 };

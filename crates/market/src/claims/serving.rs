@@ -153,9 +153,6 @@ impl Desk<'_> {
         }
         self.give_up_places(fill, places, Reason::NotEnoughOffered, out);
         self.send_note(fill, Note { more: plan.is_cut, ..self.sizes_named(fill) }, out);
-        if self.claims.holds[&fill].needs_note_heard() {
-            self.cx.engine.follow_home(fill);
-        }
         self.note_rests(fill, &plan.trades);
         if plan.is_cut {
             self.keep_its_place(fill);
