@@ -31,7 +31,7 @@ pub const WINDOW: u32 = 16_384;
 /// Bytes of one group's steps kept for one home's Opens that have yet to arrive. Past it the oldest
 /// are dropped, and their fills will be refused.
 pub const EARLY_BYTES: usize = 512 << 10;
-/// Bytes that a panel group stores for one proposer (P4). Past it, its new marks are refused.
+/// Bytes that a panel group stores for one participant (P4). Past it, its new marks are refused.
 pub const PANEL_BYTES: usize = 128 << 20;
 /// The share of that for its cases with one partner, or for all its cases of three or more groups.
 /// So a partner that never lets its cases close cannot block appeals about other pairs. It holds

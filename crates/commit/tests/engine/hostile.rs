@@ -16,6 +16,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use std::sync::Arc;
 
+type Bid = fn(u64, u64, u16) -> Option<u64>;
 type Cheat<T> = fn(&mut T);
 
 /// Changes some messages: into other steps of the same fill, or by flipping their bytes.
@@ -220,11 +221,7 @@ pub fn highest_mark(network: &Network) -> u64 {
 
 /// Group 1 never answers group 0's Open, and makes the mark that `bid` gives before each group, from
 /// the count of its bids and group 0's mark. It does so all the time, or after each of that one's marks.
-fn outbid(
-    groups: u16,
-    (start, reacts, delay): (u64, bool, u64),
-    bid: fn(u64, u64, u16) -> Option<u64>,
-) {
+fn outbid(groups: u16, (start, reacts, delay): (u64, bool, u64), bid: Bid) {
     let mut network = Network::new(groups, 0);
     let open = samples::order(&network.genesis, 0, 1, 5);
     let trades = samples::grant(&network.genesis, &open, GroupId(1));
@@ -256,7 +253,7 @@ fn outbid(
 
 #[test]
 fn a_partner_that_keeps_outbidding_cannot_hold_up_an_appeal() {
-    let bids: [fn(u64, u64, u16) -> Option<u64>; 6] = [
+    let bids: [Bid; 6] = [
         |_, theirs, _| Some(theirs + 2),
         |count, _, to| Some(count * 1_001 + 11 * u64::from(to)),
         |_, theirs, _| Some(theirs + 1),

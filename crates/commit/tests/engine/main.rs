@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod certificates;
+mod distance;
 mod faults;
 mod handovers;
 mod hostile;
