@@ -164,6 +164,11 @@ impl Outbox {
             bytes += unacked.weight;
             batch.push((sequence, unacked.message.clone()));
         }
+        // A group that has just answered, and now gets all that it lacks, is back in reach (F6).
+        let is_back = self.repaired().is_some_and(|repair| repair.size == REPAIR_MESSAGES);
+        if is_back && batch.len() < size && bytes < MESSAGE_BYTES {
+            self.unacked.iter_mut().take(batch.len()).for_each(|it| it.sent_at = now);
+        }
         // The answer to a batch may take longer than a probe waits, and still counts when it comes.
         let is_awaited = self.repair.is_some_and(|repair| repair.last > self.acked);
         if !is_awaited {
@@ -199,6 +204,21 @@ mod tests {
         let said = |ack, now| said_after(&mut probing(now), ack, now + 100);
         assert_eq!(said(PROBE, RESEND_MS), 8 * PROBE_MESSAGES);
         assert_eq!((said(100, RESEND_MS), said(100, UNREACHABLE_MS)), (0, 0));
+    }
+
+    #[test]
+    fn a_group_is_back_in_reach_at_its_first_answer_if_one_batch_holds_the_rest() {
+        let mut small = Outbox::default();
+        (0..100).for_each(|_| _ = small.push(Message::Ack, 0));
+        small.overdue(5_000);
+        for (mut outbox, is_back) in [(small, true), (probing(5_000), false)] {
+            assert!(!outbox.flows(5_100));
+            said_after(&mut outbox, PROBE, 5_100);
+            assert_eq!(
+                (outbox.flows(5_100), outbox.flows(5_100 + UNREACHABLE_MS)),
+                (is_back, false)
+            );
+        }
     }
 
     #[test]
