@@ -129,6 +129,7 @@ struct Head {
     citations: Citations,
     clocks: Clocks,
     engine: State,
+    listings: crate::Listings,
     waits: SavedWaits,
     tidied: u32,
     actions: SavedActions,
@@ -155,6 +156,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         citations: ledger.cx.citations.clone(),
         clocks: ledger.cx.clocks.clone(),
         engine: ledger.cx.engine.state().clone(),
+        listings: ledger.cx.listings.clone(),
         waits: ledger.cx.waits.save(),
         tidied,
         actions,
@@ -232,6 +234,8 @@ impl Parts {
     pub fn assemble(self, origin: &Origin) -> Exchange {
         let (Parts { head, accounts, actions, offers, salts }, Origin { genesis, group, .. }) =
             (self, origin);
+        let genesis = &std::sync::Arc::new(genesis.as_founded());
+        head.listings.changed().for_each(|listing| genesis.learn_listing(*group, listing));
         let cx = Context {
             genesis: genesis.clone(),
             group: *group,
@@ -241,6 +245,7 @@ impl Parts {
             citations: head.citations,
             clocks: head.clocks,
             engine: Engine::restore(genesis.clone(), *group, head.engine),
+            listings: head.listings,
             waits: Waits::restore(head.waits),
         };
         Exchange {

@@ -29,6 +29,7 @@ pub struct Context {
     pub citations: Citations,
     pub clocks: Clocks,
     pub engine: Engine,
+    pub listings: crate::Listings,
     pub waits: Waits,
 }
 
@@ -42,15 +43,6 @@ impl Context {
     pub fn half(&self, market: MarketId) -> (Side, GroupId) {
         let Pair { base, quote, .. } = self.market(market);
         if base == self.group { (Side::Sell, quote) } else { (Side::Buy, base) }
-    }
-
-    /// Whether `market` exists and this group holds half of it.
-    pub fn serves(&self, market: MarketId) -> bool {
-        self.genesis.market(market).is_some_and(|m| m.base == self.group || m.quote == self.group)
-    }
-
-    pub fn markets_served(&self) -> Vec<MarketId> {
-        self.genesis.founding_markets().filter(|it| self.serves(*it)).collect()
     }
 
     /// The group that holds the escrow for a limit.
@@ -93,6 +85,7 @@ impl Context {
 
     /// F6: whether a fill in this limit's market could open now.
     pub fn can_claim(&self, limit: &Limit) -> Verdict {
+        self.check_open(limit.market)?;
         self.engine.admits(self.half(limit.market).1, self.now)
     }
 

@@ -10,7 +10,9 @@ use crate::rows;
 use crate::waits::Timer;
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Rules, Seat};
+use harbourline_types::{
+    Bytes, Input, Machine, Membership, Millis, Output, Reason, Record, Rules, Seat,
+};
 use std::borrow::Cow;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
@@ -24,6 +26,7 @@ impl Exchange {
         let due = [
             self.upgrade_timer(),
             self.purges.all().any(|purge| purge.scanning).then_some(self.cx.now),
+            self.cx.listings.is_clearing().then_some(self.cx.now),
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),
             self.claims.lines.next_timer(),
@@ -59,6 +62,7 @@ impl Exchange {
             Input::Approval(approval) => {
                 self.members.approve((&self.cx.genesis, self.cx.group), (seat, approval));
             }
+            Input::Membership(Membership::Motion(signed)) => self.take_motion(seat, signed, out),
             Input::Membership(input) => {
                 self.members.take(&self.cx, (seat, input), out);
             }
@@ -158,6 +162,7 @@ impl Exchange {
         self.fire_timers(out);
         self.fire_switches(out);
         self.continue_purges(out);
+        self.clear_delisted(out);
         self.accounts.tend_room(&self.cx, out);
     }
 
@@ -235,6 +240,7 @@ impl Machine for Exchange {
         out.name_passing();
         self.members.conclude(&self.cx, out);
         self.upgrade.forget_retired(out);
+        self.forget_retired_motions(out);
         self.actions.end_commit(&self.cx);
     }
 

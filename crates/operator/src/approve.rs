@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use harbourline_console::eprintln;
 use harbourline_link::keyfile;
 use harbourline_node::{Config, parse_seat, seat_name};
+use harbourline_peer::Status;
 use harbourline_types::{
     Candidate, Candidates, ClientMessage, Consent, Member, PeerId, QUORUM, Seat, SecretKey, limits,
 };
@@ -15,15 +16,21 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// How long a peer has to answer, and the group to act.
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-const GAP: Duration = Duration::from_millis(100);
+pub const GAP: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Own {
     /// The config file of your own running peer in that group
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+}
+
+impl Own {
+    pub(crate) fn open(&self) -> Result<OwnPeer> {
+        OwnPeer::open(&self.config)
+    }
 }
 
 #[derive(clap::Args)]
@@ -59,7 +66,7 @@ pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String>
         let absence = own.probe(seat, &member).err();
         // A new key can fetch the state only once it has the seat, and a large one may take any time.
         let may_count =
-            allow_pause || own.state_is_small || own.network.member(seat).key == member.key;
+            allow_pause || own.status.state_is_small || own.network.member(seat).key == member.key;
         own.consent(seat.seat(), Some(&member), absence.is_none() && may_count)?;
         let approvals = |own: &OwnPeer| own.candidate(seat.seat()).map(|c| c.approved_by.len());
         own.wait_until(|own| is_seated(own) || approvals(own) < Some(QUORUM))?;
@@ -140,15 +147,15 @@ pub fn list(Own { config }: Own) -> Result<String> {
 }
 
 /// The operator's peer, and what it last said.
-struct OwnPeer {
-    network: Network,
-    id: PeerId,
-    key: SecretKey,
+pub struct OwnPeer {
+    pub network: Network,
+    pub id: PeerId,
+    pub key: SecretKey,
+    pub status: Status,
     address: String,
     candidates: Candidates,
     candidates_wait_ms: Vec<u64>,
     is_unheard: bool,
-    state_is_small: bool,
 }
 
 impl OwnPeer {
@@ -161,7 +168,7 @@ impl OwnPeer {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
         let (address, candidates) = (address.to_string(), Candidates::default());
-        let (candidates_wait_ms, is_unheard, state_is_small) = Default::default();
+        let (candidates_wait_ms, is_unheard, status) = Default::default();
         let mut own = OwnPeer {
             network,
             id,
@@ -170,7 +177,7 @@ impl OwnPeer {
             candidates,
             candidates_wait_ms,
             is_unheard,
-            state_is_small,
+            status,
         };
         let is_ready = own.ask(Vec::new())?;
         ensure!(is_ready || !own.is_seated(), "your peer is catching up; try again later");
@@ -178,20 +185,23 @@ impl OwnPeer {
     }
 
     /// Sends `messages`, and returns whether the peer is ready.
-    fn ask(&mut self, messages: Vec<ClientMessage>) -> Result<bool> {
+    pub fn ask(&mut self, messages: Vec<ClientMessage>) -> Result<bool> {
         let report = remote::ask(&self.network.genesis, &self.address, messages, TIMEOUT)
             .with_context(|| format!("asking your peer at {}", self.address))?;
         ensure!(report.key == Some(self.key.public()), "another peer is at {}", self.address);
         self.network.learn(&report);
         self.network.remember();
-        self.state_is_small = report.status.state_is_small;
-        // The peer's ledger may be a step ahead of the handovers that it shows, or behind.
-        if report.status.epoch == self.network.roster.epoch(self.id.group()) {
-            self.candidates = report.status.candidates;
-            self.candidates_wait_ms = report.status.candidates_wait_ms;
-            self.is_unheard = report.status.handover_is_unheard;
+        self.status = report.status;
+        for listing in &self.status.listings {
+            self.network.genesis.learn_listing(self.id.group(), *listing);
         }
-        Ok(report.status.ready)
+        // The peer's ledger may be a step ahead of the handovers that it shows, or behind.
+        if self.status.epoch == self.network.roster.epoch(self.id.group()) {
+            self.candidates = self.status.candidates.clone();
+            self.candidates_wait_ms = self.status.candidates_wait_ms.clone();
+            self.is_unheard = self.status.handover_is_unheard;
+        }
+        Ok(self.status.ready)
     }
 
     /// The seconds for which `member` must still wait, since another seat got a new key (T5).
@@ -201,11 +211,11 @@ impl OwnPeer {
         (*ms > 0).then(|| ms.div_ceil(1000))
     }
 
-    fn is_seated(&self) -> bool {
+    pub fn is_seated(&self) -> bool {
         self.network.member(self.id).key == self.key.public()
     }
 
-    fn name(&self, seat: Seat) -> String {
+    pub fn name(&self, seat: Seat) -> String {
         seat_name(&self.network.genesis, PeerId::new(self.id.group(), seat))
     }
 
@@ -278,7 +288,7 @@ impl OwnPeer {
     }
 
     /// Returns when `done`, or when the group has had its time.
-    fn wait_until(&mut self, done: impl Fn(&OwnPeer) -> bool) -> Result<()> {
+    pub fn wait_until(&mut self, done: impl Fn(&OwnPeer) -> bool) -> Result<()> {
         let deadline = Instant::now() + TIMEOUT;
         while !done(self) && Instant::now() < deadline {
             std::thread::sleep(GAP);

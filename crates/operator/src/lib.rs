@@ -6,7 +6,9 @@ mod check;
 mod descriptor;
 mod files;
 mod found;
+mod market;
 mod member;
+mod motion;
 mod network;
 mod remote;
 mod spec;
@@ -25,6 +27,9 @@ pub enum Command {
     /// Assemble or check a network's genesis file
     #[command(subcommand)]
     Genesis(GenesisCommand),
+    /// Open, halt, resume or delist a market
+    #[command(subcommand)]
+    Market(market::Command),
     /// Show each group's height, lag, silent members, fills in doubt and liars
     Status(status::Args),
 }
@@ -66,6 +71,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Member(MemberCommand::Upgrade(args)) => upgrade::run(args),
         Command::Genesis(GenesisCommand::Assemble(args)) => found::run(args),
         Command::Genesis(GenesisCommand::Check(args)) => check::run(args),
+        Command::Market(command) => market::run(command),
         Command::Status(args) => return status::run(args),
     };
     files::print(&report?)

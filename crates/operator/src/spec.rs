@@ -71,7 +71,12 @@ impl Spec {
         }
         for market in &self.markets {
             let name = || format!("market {}/{}", market.base, market.quote);
-            let in_atoms = market.in_atoms(&assets).with_context(name)?;
+            let in_atoms = market_in_atoms(
+                &assets,
+                [&market.base, &market.quote],
+                [&market.size_step, &market.price_step],
+            )
+            .with_context(name)?;
             let delay = market.cancel_delay_ms.unwrap_or(fitting_cancel_delay(self.round_trip_ms));
             if delay > 0 {
                 file.cancel_delays.insert(in_atoms.name.clone(), delay);
@@ -122,16 +127,18 @@ impl AssetSpec {
     }
 }
 
-impl MarketSpec {
-    fn in_atoms(&self, assets: &Genesis) -> Result<Market> {
-        let (base, base_asset) = assets.find_asset(&self.base)?;
-        let (quote, quote_asset) = assets.find_asset(&self.quote)?;
-        let lot = base_asset.scale().parse(&self.size_step).context("size_step")?;
-        ensure!(lot > 0, "size_step is zero");
-        let name = format!("{}/{}", base_asset.symbol, quote_asset.symbol);
-        let finest = Market { name, base, quote, lot, tick: 1 };
-        let tick = assets.scales(finest.pair()).price.parse(&self.price_step);
-        let tick = tick.context("price_step times size_step must be whole atoms of the quote")?;
-        Ok(Market { tick, ..finest })
-    }
+pub fn market_in_atoms(
+    assets: &Genesis,
+    [base, quote]: [&str; 2],
+    [size_step, price_step]: [&str; 2],
+) -> Result<Market> {
+    let (base, base_asset) = assets.find_asset(base)?;
+    let (quote, quote_asset) = assets.find_asset(quote)?;
+    let lot = base_asset.scale().parse(size_step).context("size_step")?;
+    ensure!(lot > 0, "size_step is zero");
+    let name = format!("{}/{}", base_asset.symbol, quote_asset.symbol);
+    let finest = Market { name, base, quote, lot, tick: 1 };
+    let tick = assets.scales(finest.pair()).price.parse(price_step);
+    let tick = tick.context("price_step times size_step must be whole atoms of the quote")?;
+    Ok(Market { tick, ..finest })
 }

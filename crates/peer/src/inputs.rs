@@ -73,10 +73,16 @@ impl Peer {
         }
         // The ledger checks only a few consents from each member, and junk must not use those up.
         let committee = self.member.replica.committee();
-        if let Input::Membership(Membership::Consent(signed)) = input
-            && signed.consent.group == cx.group()
-            && !signed.is_by(cx.genesis.id(), committee)
-        {
+        let is_junk = match input {
+            Input::Membership(Membership::Consent(it)) => {
+                it.consent.group == cx.group() && !it.is_by(cx.genesis.id(), committee)
+            }
+            Input::Membership(Membership::Motion(it)) => {
+                it.motion.group == cx.group() && !it.is_by(cx.genesis.id(), committee)
+            }
+            _ => false,
+        };
+        if is_junk {
             return false;
         }
         if let Input::Request { request, .. } = input {

@@ -1,6 +1,6 @@
 //! Amounts, sizes and prices as people write them. Conversion is exact, or it is an error.
 
-use crate::{Asset, Genesis, GroupId, Limit, MarketId, Pair, Side};
+use crate::{Asset, Genesis, GroupId, Limit, MarketId, MarketState, Pair, Side};
 use num_bigint::BigUint;
 use num_integer::Integer;
 
@@ -127,34 +127,33 @@ pub struct MarketScales {
     pub price: Scale,
 }
 
-fn find<'a>(
-    what: &'static str,
-    name: &str,
-    names: impl Iterator<Item = &'a String> + Clone,
-) -> Result<u16, UnknownName> {
-    const LISTED: usize = 12;
-    let wanted = name.trim().to_uppercase();
-    let found = names.clone().position(|known| known.to_uppercase() == wanted);
-    found.map(|position| position as u16).ok_or_else(|| {
-        let mut known: Vec<_> = names.map(String::as_str).take(LISTED + 1).collect();
+impl UnknownName {
+    fn new(what: &'static str, name: &str, names: impl Iterator<Item = String>) -> UnknownName {
+        const LISTED: usize = 12;
+        let mut known: Vec<_> = names.take(LISTED + 1).collect();
         if let Some(last) = known.get_mut(LISTED) {
-            *last = "...";
+            *last = "...".to_owned();
         }
         let known = if known.is_empty() { "none".to_owned() } else { known.join(", ") };
         UnknownName { what, name: name.chars().take(40).collect(), known }
-    })
+    }
 }
 
 impl Genesis {
     /// The asset with this symbol, in any letter case.
     pub fn find_asset(&self, symbol: &str) -> Result<(GroupId, &Asset), UnknownName> {
-        let group = GroupId(find("asset", symbol, self.assets.iter().map(|a| &a.symbol))?);
-        Ok((group, &self.assets[group.index()]))
+        let (wanted, all) =
+            (symbol.trim().to_uppercase(), || self.groups().map(|it| (it, &self[it])));
+        let unknown = || UnknownName::new("asset", symbol, all().map(|(_, it)| it.symbol.clone()));
+        all().find(|(_, asset)| asset.symbol.to_uppercase() == wanted).ok_or_else(unknown)
     }
 
-    /// The market with this name, in any letter case.
+    /// The market with this name, in any letter case, among those that have been learnt.
     pub fn find_market(&self, name: &str) -> Result<(MarketId, Pair), UnknownName> {
-        let market = MarketId(find("market", name, self.markets.iter().map(|m| &m.name))?.into());
+        let market = self.market_named(name).ok_or_else(|| {
+            let live = self.listings().into_iter().filter(|it| it.state() != MarketState::Delisted);
+            UnknownName::new("market", name, live.filter_map(|it| self.market_name(it.market)))
+        })?;
         Ok((market, self.pair(market)))
     }
 

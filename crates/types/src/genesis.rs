@@ -1,5 +1,7 @@
 //! The genesis file: a network's assets, members, markets and timings.
 
+mod growth;
+
 use crate::{
     Account, Atoms, Committee, Digest, GroupId, MarketId, Member, Millis, NetworkId, Pair, PeerId,
     SEATS, codec, limits,
@@ -134,13 +136,14 @@ impl Default for Timings {
 #[error("bad genesis: {0}")]
 pub struct GenesisError(pub String);
 
-/// A checked genesis file and its id.
+/// A checked genesis file and its id, with what its holder has learnt of the network since.
 #[derive(Clone, Debug)]
 pub struct Genesis {
     file: GenesisFile,
     id: NetworkId,
     /// By group.
     longest_cancel_delays: Vec<Millis>,
+    growth: growth::Growth,
 }
 
 impl std::ops::Deref for Genesis {
@@ -168,7 +171,12 @@ impl Genesis {
                 *longest = file.cancel_delays.get(name).map_or(*longest, |it| *it.max(longest));
             }
         }
-        Ok(Genesis { id: network_id(&file), file, longest_cancel_delays })
+        Ok(Genesis {
+            id: network_id(&file),
+            file,
+            longest_cancel_delays,
+            growth: Default::default(),
+        })
     }
 
     /// Reads the text of `genesis.json`.
@@ -190,7 +198,7 @@ impl Genesis {
         self.assets.get(group.index())
     }
 
-    fn founding_market(&self, market: MarketId) -> Option<&Market> {
+    pub fn founding_market(&self, market: MarketId) -> Option<&Market> {
         self.markets.get(usize::try_from(market.0).ok()?)
     }
 
@@ -228,7 +236,8 @@ impl Genesis {
 
     /// The longest such wait in the markets of `group`.
     pub fn longest_cancel_delay(&self, group: GroupId) -> Millis {
-        self.longest_cancel_delays.get(group.index()).copied().unwrap_or(0)
+        let founded = self.longest_cancel_delays.get(group.index()).copied().unwrap_or(0);
+        founded.max(self.longest_listed_delay(group))
     }
 
     /// The groups of the genesis file. They alone are the panel.

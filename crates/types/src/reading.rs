@@ -48,6 +48,8 @@ pub enum Query {
     Watermark(Option<MarketId>),
     /// An account's keys in this group with their rights, also those that have expired (O7).
     Grants(Account),
+    /// The group's markets that are not as the genesis file has them (L5).
+    Listings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +86,7 @@ pub enum Reading {
     Locks(Option<Box<crate::Locks>>),
     Watermark(crate::Watermark),
     Grants(Vec<crate::Grant>),
+    Listings(Vec<crate::Listing>),
 }
 
 /// What a record says in answer to a read.

@@ -122,4 +122,8 @@ pub enum Reason {
         "another try under this client id was refused, and the signer had not heard of that; none has run, so sign it again if it is still wanted"
     )]
     RefusedMeanwhile,
+    #[error("the market is halted, and takes only cancels")]
+    MarketHalted,
+    #[error("the market is delisted; if it has a successor, look its name up again")]
+    MarketDelisted,
 }

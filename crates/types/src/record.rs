@@ -186,6 +186,8 @@ pub enum Record {
     },
     /// A request of an earlier commit, in which its owner had no account whose change could name it.
     Restated(Arc<SignedRequest>),
+    /// One of a market's groups has decided something of it (L2).
+    Listing(crate::Listing),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).
@@ -262,6 +264,7 @@ pub enum CloseCause {
     Expired,
     SelfTrade,
     WouldTake,
+    Delisted,
 }
 
 impl CloseCause {
@@ -273,6 +276,7 @@ impl CloseCause {
             CloseCause::Expired => Reason::Expired,
             CloseCause::SelfTrade => Reason::SelfTrade,
             CloseCause::WouldTake => Reason::WouldTake,
+            CloseCause::Delisted => Reason::MarketDelisted,
         }
     }
 }
@@ -287,6 +291,7 @@ impl std::fmt::Display for CloseCause {
             CloseCause::Expired => "expired",
             CloseCause::SelfTrade => "self-trade",
             CloseCause::WouldTake => "would have taken",
+            CloseCause::Delisted => "market delisted",
         })
     }
 }

@@ -49,6 +49,7 @@ pub enum ClientMessage {
     /// As `Sealed`, from a client that cannot read the seal. From now on the session also gets
     /// [`BrokerMessage::Opened`] for its seals.
     Relay(Arc<crate::SignedSeal>),
+    Motion(Box<crate::SignedMotion>),
 }
 
 /// A request for certified history.

@@ -43,6 +43,7 @@ impl Query {
             | Query::Handovers(_)
             | Query::Header(_)
             | Query::Watermark(_)
+            | Query::Listings
             | Query::Locks => &[],
         }
     }
@@ -63,6 +64,7 @@ impl Record {
             | Record::Aborted { .. }
             | Record::PairAborted { .. }
             | Record::Handover(_)
+            | Record::Listing(_)
             | Record::Rules(_)
             | Record::Round(_) => true,
             _ => false,

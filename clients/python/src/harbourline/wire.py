@@ -90,6 +90,8 @@ class Reason(StrEnum):
     TOO_SMALL = auto()
     STALE_CITATION = auto()
     REFUSED_MEANWHILE = auto()
+    MARKET_HALTED = auto()
+    MARKET_DELISTED = auto()
 
 
 @struct

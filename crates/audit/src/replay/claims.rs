@@ -70,6 +70,7 @@ impl Replay {
         let at = self.at;
         let waited = self.change(offer, |order| order.claims.push(claim, at))?;
         let ClaimResult::Reserved(lots) = result else { return Ok(()) };
+        self.check_markets_open(offer)?;
         // A claim that queued chose its offers when it arrived.
         if !waited && let Some(passed) = self.ahead_of(&offer) {
             let is_open_to_matches = self.rules >= LINES_SINCE && self.is_behind_only_newer(&offer);

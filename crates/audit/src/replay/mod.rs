@@ -8,6 +8,7 @@ mod claims;
 mod client_ids;
 mod fills;
 mod keys;
+mod listings;
 mod orders;
 mod replacing;
 mod requests;
@@ -60,7 +61,7 @@ pub(crate) struct Replay {
 impl Replay {
     pub fn new(network: &Network, group: GroupId) -> Replay {
         Replay {
-            genesis: network.genesis.clone(),
+            genesis: Arc::new(network.genesis.as_founded()),
             group,
             epoch: 0,
             rules: Rules::FIRST,
@@ -149,7 +150,11 @@ impl Replay {
                 Ok(())
             }
             Record::SwitchDone { owner, stopped, .. } => self.switch_done(owner, stopped),
-            Record::Escrowed(receipt) => self.escrowed(&receipt),
+            // A replacement that is not placed has an empty receipt (O10).
+            Record::Escrowed(receipt) if receipt.amount == 0 => self.escrowed(&receipt),
+            Record::Escrowed(receipt) => {
+                self.escrowed(&receipt).and_then(|()| self.check_markets_open(receipt.id))
+            }
             Record::Completed(completed) => self.completed(&completed),
             Record::Refused { id, reason, .. } => self.refused(id, reason),
             Record::Closed(closed) => self.closed(&closed),
@@ -189,6 +194,7 @@ impl Replay {
                 self.epoch += 1;
                 Ok(())
             }
+            Record::Listing(listing) => self.listed(listing),
             Record::Noted { id, owner, action } => self.noted(id, owner, &action),
             Record::Restated(_)
             | Record::Round(_)

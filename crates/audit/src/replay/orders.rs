@@ -9,8 +9,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Side, TapeEntry, Ticks,
-    TimeInForce, Totals, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, MarketState, Millis, Reason, Replaced, Side,
+    TapeEntry, Ticks, TimeInForce, Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -379,6 +379,9 @@ impl Replay {
                 order.arrival.is_some_and(|at| self.switch_covers(owner, at))
             }
             CloseCause::CancelAll if self.stops.spare(order) => false,
+            CloseCause::Delisted => {
+                self.genesis.market_state(order.parts[0].limit.market) == MarketState::Delisted
+            }
             CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
             // The owner's other order is in another group's history.
             CloseCause::SelfTrade => true,

@@ -242,10 +242,19 @@ impl Core {
     /// Gives a member's consent to a replacement to every broker that is ready. It has no answer;
     /// the group's epoch shows the result.
     pub fn approve(&mut self, consent: &SignedConsent) {
+        self.tell_ready_brokers(&ClientMessage::Approve(consent.clone()));
+    }
+
+    /// The same for a member's motion. The group's [`Query::Listings`] show the result.
+    pub fn put_motion(&mut self, motion: &harbourline_types::SignedMotion) {
+        self.tell_ready_brokers(&ClientMessage::Motion(motion.clone().into()));
+    }
+
+    fn tell_ready_brokers(&mut self, message: &ClientMessage) {
         let ready: Vec<_> =
             self.pool.iter().filter(|(_, b)| b.is_ready()).map(|(peer, _)| peer).collect();
         for peer in ready {
-            self.pool.send(peer, ClientMessage::Approve(consent.clone()));
+            self.pool.send(peer, message.clone());
         }
     }
 

@@ -190,6 +190,11 @@ impl Offers {
         std::mem::take(&mut self.escrow_change)
     }
 
+    /// Every offer's slot is below this.
+    pub fn positions(&self) -> u32 {
+        self.stored.table.len()
+    }
+
     pub fn len(&self) -> u32 {
         self.stored.table.len() - self.stored.vacant.len()
     }

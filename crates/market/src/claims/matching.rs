@@ -54,6 +54,7 @@ impl Desk<'_> {
     /// M2: the offers for which this group, as the market's home, would now claim.
     fn crossing(&self, market: MarketId) -> impl Iterator<Item = Slot> {
         let cross = self.tops.cross(market).filter(|it| self.is_home(market) && it.open.is_none());
+        let cross = cross.filter(|_| self.cx.check_open(market).is_ok());
         let most = cross.map_or(0, |it| if it.is_wide { limits::MAX_TRADES } else { FIRST_LEGS });
         let crosses = |slot: &Slot| self.tops.will_cross(&self.offers[*slot].limit(0));
         self.on_offer(market).take(most).take_while(crosses)

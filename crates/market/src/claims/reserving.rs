@@ -48,6 +48,7 @@ impl Desk<'_> {
         slots: &[Slot],
         out: &mut Output,
     ) -> Result<FillId, Reason> {
+        self.cx.check_open(self.offers[slots[0]].market)?;
         let leg = |slot: &Slot| {
             let offer = &self.offers[*slot];
             Leg {

@@ -39,6 +39,10 @@ impl Desk<'_> {
         let Some(hold) = self.claims.holds.get(&fill).filter(|hold| hold.owes_grant) else {
             return Judged::Out;
         };
+        if let Err(reason) = self.cx.check_all_open(&hold.open) {
+            self.turn_down(fill, reason, out);
+            return Judged::Out;
+        }
         let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
         let may_wait = may_wait && hold.open.kind != FillKind::Match && !hold.goes_on;
         if !is_queued

@@ -16,7 +16,14 @@ use harbourline_types::{
 
 impl Exchange {
     pub(crate) fn take_event(&mut self, event: Event, out: &mut Output) {
+        if self.cx.is_of_no_market(&event) {
+            if let Event::GrantWanted { fill, .. } = event {
+                self.cx.engine.refuse(fill, Reason::UnknownMarket, out);
+            }
+            return;
+        }
         match event {
+            Event::Listing { market, decision } => self.hear_decision(market, decision, out),
             Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
             Event::GrantWanted { fill, open } => self.take_claim(fill, open, out),
             Event::Certified(filled) => self.certify(filled, out),

@@ -159,7 +159,7 @@ impl Members {
         Reading::Handovers(news.take_while(fits).map(<[_]>::to_vec).collect())
     }
 
-    fn may_check(&mut self, author: Seat) -> bool {
+    pub(crate) fn may_check(&mut self, author: Seat) -> bool {
         let checks = &mut self.checks[author.index()];
         *checks = checks.saturating_add(1);
         *checks <= CHECKS_PER_COMMIT
@@ -197,7 +197,7 @@ impl Members {
             Membership::Disclosure(word) => {
                 self.revision += u64::from(self.disclosures.set(author, word));
             }
-            Membership::Upgrade(_) => {}
+            Membership::Upgrade(_) | Membership::Motion(_) => {}
             Membership::Vouch { height, header } => {
                 self.inquiries.vouch(*height, (author, *header), out)
             }

@@ -22,7 +22,8 @@ impl Exchange {
         (request, position): (&Request, usize),
         out: &mut Output,
     ) -> Verdict {
-        if market.is_some_and(|market| self.cx.genesis.market(market).is_none()) {
+        let exists = |it| self.cx.genesis.founding_market(it).is_some() || self.cx.serves(it);
+        if market.is_some_and(|market| !exists(market)) {
             return Err(Reason::UnknownMarket);
         }
         let account = self.accounts.find(&party.owner);

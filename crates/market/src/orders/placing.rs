@@ -30,6 +30,7 @@ impl Exchange {
         if self.cx.payer_of(limit) != self.cx.group {
             return Err(Reason::WrongGroup);
         }
+        self.cx.check_open(limit.market)?;
         self.check_fee_payee(fee.as_ref())?;
         Ok(money::escrow(&self.cx.genesis, limit, fee.as_ref()))
     }

@@ -240,6 +240,7 @@ impl Exchange {
             return Err(Reason::AlreadyFilled);
         }
         self.check_expiry(order)?;
+        self.cx.check_open(order.limit.market)?;
         let signer = (&party.owner, manner.signer);
         self.accounts.authorise_key(&self.cx, signer, &Action::Place(order.clone()))?;
         let order = Order { limit: Limit { lots, ..order.limit }, ..*order };

@@ -54,6 +54,7 @@ impl Exchange {
         {
             return Err(Reason::WrongGroup);
         }
+        self.cx.check_all_open(open)?;
         self.check_fee_payee(fee.as_ref())?;
         let amount = self.cx.stake_of(legs, &self.cx.share(legs), fee).ok_or(Reason::Overflow)?;
         self.funded(&first.claimant.owner, amount)

@@ -62,7 +62,9 @@ impl Exchange {
             return self.finish(&order, Some(Reason::Contended), out);
         }
         let open = self.takers[&order].open.clone();
-        if let Some(reason) = self.claims.doom(&open) {
+        if let Some(reason) =
+            self.cx.check_all_open(&open).err().or_else(|| self.claims.doom(&open))
+        {
             return self.finish(&order, Some(reason), out);
         } else if !self.desk().has_turn(order, &open) {
             return;

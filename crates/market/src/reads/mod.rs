@@ -55,6 +55,7 @@ impl Exchange {
                 let committee = self.members.succession.committee(&self.cx.genesis, self.cx.group);
                 Reading::Locks(self.sealing.locks(committee).map(|signed| signed.locks.into()))
             }
+            Query::Listings => Reading::Listings(self.cx.listings.changed().collect()),
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
                 let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });

@@ -20,6 +20,7 @@ fn size(query: &Query) -> usize {
 fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
     let (accounts, other): (&[_], _) = match query {
         Query::Health
+        | Query::Listings
         | Query::Locks
         | Query::Keys(_)
         | Query::Grants(_)

@@ -39,6 +39,7 @@ impl Exchange {
         rest.extend(self.salts.0.map(Row::Salt));
         rest.extend(self.cx.clocks.rows());
         rest.extend(self.members.rows());
+        rest.extend(self.cx.listings.rows());
         rest.extend(self.feeds.rows(group));
         rest.extend(self.rows_of_fills());
         self.accounts.rows(group).chain(offers).chain(self.actions.rows(group)).chain(rest)

@@ -83,6 +83,7 @@ impl Exchange {
             Row::Lineage(_) | Row::Election(_) | Row::Disclosure(..) => {
                 self.members.import(self.cx.group, row)?
             }
+            Row::Listing(_) | Row::Motions(_) => self.cx.import_listing(row)?,
             Row::LastFill(number) => engine.carry_last_fill(number),
             Row::Stream(ends) => engine.carry_stream(ends),
             Row::Unacknowledged(to, message) => engine.carry_message(to, *message, self.cx.now),

@@ -145,6 +145,8 @@ pub enum Row {
         height: Height,
         time: Millis,
     },
+    Listing(harbourline_types::Listing),
+    Motions(harbourline_types::Motions),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

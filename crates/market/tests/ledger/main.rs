@@ -19,6 +19,7 @@ mod endings;
 mod gone;
 
 mod harness;
+mod listings;
 mod matching;
 mod members;
 mod odd;

@@ -44,6 +44,7 @@ pub fn destination(cx: &Context, input: &Input) -> Option<GroupId> {
         Input::Read(read) => read.id.group,
         Input::Match(hint) => hint.id.group,
         Input::Membership(Membership::Consent(signed)) => signed.consent.group,
+        Input::Membership(Membership::Motion(signed)) => signed.motion.group,
         // These are a member's own word, which it orders for nobody else.
         Input::Approval(_)
         | Input::Membership(_)

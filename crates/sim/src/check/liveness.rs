@@ -26,6 +26,9 @@ pub fn settle(world: &mut World) -> Result<()> {
     };
     let deadline = world.now + PATIENCE + world.plan.faults.iter().map(clock_error).sum::<Micros>();
     wait(world, deadline, |world| Ok(unanswered(world)))?;
+    wait(world, deadline, |world| {
+        Ok(world.agenda.first().map(|it| format!("{it:?} is not carried")))
+    })?;
     let mut heights = BTreeMap::new();
     wait(world, deadline, |world| unrest(world, deadline, &mut heights))?;
     wait(world, deadline, |world| Ok(laggard(world, &heights)))?;

@@ -2,6 +2,7 @@
 //! and fault, so that over many seeds each kind meets each other without a crowd around them.
 
 mod faults;
+mod listings;
 mod options;
 mod second_thoughts;
 mod spending;
@@ -10,6 +11,7 @@ mod workload;
 #[cfg(test)]
 pub use faults::members;
 pub use faults::{Cut, DiskFate, Fault, Kind, Stage};
+pub use listings::Agendum;
 pub use spending::SPENDER;
 pub use workload::{Act, Call, Race, order};
 
@@ -33,6 +35,7 @@ pub struct Plan {
     /// By time.
     pub calls: Vec<(Micros, Call)>,
     pub races: Vec<Race>,
+    pub agenda: Vec<Agendum>,
     /// Whether the clients act at once on each certificate that they get.
     pub follows_up: bool,
     /// Each with its start and end.
@@ -69,6 +72,7 @@ impl Plan {
             options: Default::default(),
             calls: Vec::new(),
             races: Vec::new(),
+            agenda: Vec::new(),
             follows_up: false,
             faults: Vec::new(),
             healed_at: 0,
@@ -124,6 +128,9 @@ impl Plan {
             }
             if !plan.faults.is_empty() {
                 workload::draw_latecomers(&mut plan, &mut Rng::seed_from_u64(!seed ^ 1));
+            }
+            if seed % 3 == 1 && plan.races.is_empty() && plan.over_faulted.is_none() {
+                listings::draw(&mut plan, &mut Rng::seed_from_u64(!seed ^ 2));
             }
             options::draw_privacy(&mut plan, choices);
         }
@@ -232,6 +239,7 @@ impl fmt::Display for Plan {
         for (from, until, fault) in &self.faults {
             writeln!(f, "fault {from}..{until} {fault:?}")?;
         }
+        self.agenda.iter().try_for_each(|it| writeln!(f, "{it:?}"))?;
         self.calls.iter().try_for_each(|(at, call)| writeln!(f, "call {at} {call:?}"))
     }
 }

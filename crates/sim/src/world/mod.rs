@@ -6,6 +6,7 @@ mod echoes;
 mod faults;
 mod follow_ups;
 mod links;
+mod motions;
 mod processes;
 mod processors;
 mod seats;
@@ -72,6 +73,7 @@ enum Task {
     Call(Box<Call>),
     CopyDisk(usize),
     Approve(PeerId),
+    MakeMotions,
     Begin(usize),
     End(usize),
 }
@@ -85,6 +87,10 @@ pub struct World<'a> {
     pub clients: Vec<Client>,
     /// Every action that a client took on.
     pub sent: Vec<Sent>,
+    /// The measures that have yet to be carried.
+    pub agenda: Vec<crate::plan::Agendum>,
+    /// Each group's sequence numbers when its last one was.
+    motions_counted: BTreeMap<harbourline_types::GroupId, [u64; harbourline_types::SEATS]>,
     pub follow_ups: follow_ups::FollowUps,
     /// `None` in a run too long to remember them.
     pub signatures: Option<Signatures>,
@@ -115,6 +121,8 @@ impl<'a> World<'a> {
             processes: genesis.peers().map(|id| Process::new(id, fixture::peer_key(id))).collect(),
             clients: (0..CLIENTS).map(|_| Client::new(genesis, &mut rng)).collect(),
             sent: Vec::new(),
+            agenda: plan.agenda.clone(),
+            motions_counted: BTreeMap::new(),
             follow_ups: Default::default(),
             signatures: Some(Signatures::default()),
             meter: None,
@@ -130,6 +138,7 @@ impl<'a> World<'a> {
             verbose,
         };
         world.schedule_faults();
+        world.make_motions();
         plan.calls.iter().for_each(|(at, call)| world.call_at(*at, call.clone()));
         (0..CLIENTS).for_each(|client| world.wake(Node::Client(client), 0));
         (0..world.processes.len()).try_for_each(|process| world.start(process))?;
@@ -171,6 +180,7 @@ impl<'a> World<'a> {
             Task::Job { process, run, job } => self.finish_job(process, run, job),
             Task::Call(call) => return self.call(*call),
             Task::Approve(peer) => self.approve(peer),
+            Task::MakeMotions => self.make_motions(),
             Task::CopyDisk(fault) => self.copy_disk(fault),
             Task::Begin(fault) => return self.begin(fault),
             Task::End(fault) => return self.end(fault),

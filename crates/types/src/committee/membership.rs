@@ -6,7 +6,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 
-/// An input about members. All but a consent are the word of the member that orders them.
+/// An input about members. All but a consent and a motion are the word of the member that orders them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Membership {
     Consent(Box<SignedConsent>),
@@ -23,6 +23,7 @@ pub enum Membership {
     Disclosure(crate::Disclosure),
     /// When this member would switch to the next format, if ever. It replaces its last word (V1).
     Upgrade(Option<crate::Millis>),
+    Motion(Box<crate::SignedMotion>),
 }
 
 /// An operator's word on who should hold a seat. It takes the place of its last on that seat.

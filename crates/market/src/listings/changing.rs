@@ -1,0 +1,135 @@
+//! Acts on what this group decides of a market, and on what the other group says it has (L2, L4).
+
+use crate::book::offer::Slot;
+use crate::bounds::CLOSES_PER_COMMIT;
+use crate::exchange::Exchange;
+use harbourline_types::MarketState::{Delisted, Unlisted};
+use harbourline_types::{
+    CloseCause, GroupId, Listing, MAX_LISTINGS, MarketChange, MarketId, MarketState, Output,
+    Reason, Record,
+};
+
+/// Positions in the table of offers that one commit searches for those of delisted markets.
+const SEARCHED_PER_COMMIT: u32 = 1 << 15;
+
+impl Exchange {
+    pub fn listings(&self) -> &super::Listings {
+        &self.cx.listings
+    }
+
+    fn decision_of(&self, group: GroupId, market: MarketId) -> MarketState {
+        let of_group =
+            |it: Listing| if self.cx.market(market).base == group { it.base } else { it.quote };
+        self.cx.listing(market).map_or(Unlisted, of_group)
+    }
+
+    /// What `change` would make this group's decision, if it is allowed and changes that.
+    pub(super) fn decision_after(
+        &self,
+        market: MarketId,
+        change: MarketChange,
+    ) -> Option<MarketState> {
+        self.cx.genesis.market(market)?.partner_of(self.cx.group)?;
+        let has_room = self.cx.serves(market) || self.cx.listings.changed.len() < MAX_LISTINGS;
+        change.applied_to(self.decision_of(self.cx.group, market)).filter(|_| has_room)
+    }
+
+    pub(super) fn change_market(
+        &mut self,
+        market: MarketId,
+        change: MarketChange,
+        out: &mut Output,
+    ) {
+        let Some(decision) = self.decision_after(market, change) else { return };
+        if change == MarketChange::Open {
+            self.delist_namesakes(market, |it| !it.was_agreed(), out);
+        }
+        self.record_decision(self.cx.group, market, decision, out);
+        self.tell_decision(market, out);
+    }
+
+    /// The other group's decision is dropped until this group has opened the market too. So each
+    /// answers the first that it keeps.
+    pub(crate) fn hear_decision(
+        &mut self,
+        market: MarketId,
+        decision: MarketState,
+        out: &mut Output,
+    ) {
+        let other = self.cx.half(market).1;
+        let before = self.decision_of(other, market);
+        if !self.cx.serves(market) || [decision, Delisted].contains(&before) || decision == Unlisted
+        {
+            return;
+        }
+        self.record_decision(other, market, decision, out);
+        if before == Unlisted {
+            self.tell_decision(market, out);
+        }
+        if decision == Delisted {
+            self.change_market(market, MarketChange::Delist, out);
+        } else if before == Unlisted && self.decision_of(self.cx.group, market) != Delisted {
+            self.delist_namesakes(market, |_| true, out);
+        }
+        self.drop_spent_motions();
+    }
+
+    fn tell_decision(&mut self, market: MarketId, out: &mut Output) {
+        let (other, decision) = (self.cx.half(market).1, self.decision_of(self.cx.group, market));
+        self.cx.engine.send_listing(other, market, decision, out);
+    }
+
+    fn record_decision(
+        &mut self,
+        by: GroupId,
+        market: MarketId,
+        decision: MarketState,
+        out: &mut Output,
+    ) {
+        let new = Listing { market, base: Unlisted, quote: Unlisted, since: 0 };
+        let mut listing = self.cx.listing(market).unwrap_or(new);
+        *(if self.cx.market(market).base == by { &mut listing.base } else { &mut listing.quote }) =
+            decision;
+        // Readers compare the two groups' listings, whose clocks may differ.
+        listing.since =
+            self.cx.clocks.after(self.cx.half(market).1, self.cx.now).max(listing.since + 1);
+        self.cx.keep_listing(listing);
+        self.offers.touch(market);
+        out.push(Record::Listing(listing));
+    }
+
+    /// Delists the `chosen` of the other markets that have the name and the groups of `market`.
+    fn delist_namesakes(
+        &mut self,
+        market: MarketId,
+        chosen: impl Fn(&Listing) -> bool,
+        out: &mut Output,
+    ) {
+        let name =
+            |id| (self.cx.half(id), self.cx.genesis.market_name(id).map(|it| it.to_uppercase()));
+        let mut others = self.cx.markets_served();
+        others.retain(|id| *id != market && name(*id) == name(market));
+        for other in others {
+            if self.cx.listing(other).is_some_and(|it| chosen(&it)) {
+                self.change_market(other, MarketChange::Delist, out);
+            }
+        }
+    }
+
+    /// Closes the offers of delisted markets. None is added, so one pass through the table finds all.
+    pub(crate) fn clear_delisted(&mut self, out: &mut Output) {
+        let Some(mut next) = self.cx.listings.clearing_from else { return };
+        let end = self.offers.positions().min(next.saturating_add(SEARCHED_PER_COMMIT));
+        let mut closes = 0;
+        while next < end && closes < CLOSES_PER_COMMIT {
+            let market = self.offers.get(Slot(next)).map(|offer| offer.market);
+            if market.is_some_and(|it| self.cx.check_open(it) == Err(Reason::MarketDelisted)) {
+                self.close(Slot(next), CloseCause::Delisted, out);
+                closes += 1;
+            }
+            next += 1;
+        }
+        self.cx.listings.clearing_from = (next < self.offers.positions()).then_some(next);
+        self.follow_through(out);
+    }
+}
