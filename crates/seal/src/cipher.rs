@@ -1,6 +1,6 @@
 //! A seal's cryptography: X25519, HKDF-SHA-256 and ChaCha20-Poly1305 (J1).
 
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use harbourline_types::{
     Cover, Digest, PublicKey, Request, SEATS, Seal, SealForm, Seat, SecretKey, SignedRequest,
@@ -70,20 +70,30 @@ pub fn key(parts: &[Tag; SEATS]) -> Secret {
 }
 
 /// A key serves one message, so the cipher's nonce is zero.
-pub fn encrypt(key: &Secret, mut plain: Vec<u8>) -> Vec<u8> {
-    plain.resize((plain.len() + MAC_BYTES).next_multiple_of(PADDING) - MAC_BYTES, 0);
-    let body = ChaCha20Poly1305::new(key.into()).encrypt(&Nonce::default(), &plain[..]);
-    body.expect("a request is far below the cipher's limit")
+fn cipher(key: &Secret) -> (LessSafeKey, Nonce) {
+    let key = UnboundKey::new(&CHACHA20_POLY1305, key).expect("the cipher takes any 32 bytes");
+    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+}
+
+pub fn encrypt(key: &Secret, mut text: Vec<u8>) -> Vec<u8> {
+    let length = (text.len() + MAC_BYTES).next_multiple_of(PADDING);
+    text.reserve_exact(length - text.len());
+    text.resize(length - MAC_BYTES, 0);
+    let (cipher, nonce) = cipher(key);
+    let sealed = cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut text);
+    sealed.expect("a request is far below the cipher's limit");
+    text
 }
 
 /// The request in a seal. The seal's signature is good for a covered one, and any other's is unchecked.
 pub fn decrypt(key: &Secret, SignedSeal { seal, signature }: &SignedSeal) -> Option<SignedRequest> {
     let Seal { form, body, .. } = seal;
-    let plain = ChaCha20Poly1305::new(key.into()).decrypt(&Nonce::default(), &body[..]).ok()?;
+    let ((cipher, nonce), mut text) = (cipher(key), body.to_vec());
+    let plain = &*cipher.open_in_place(nonce, Aad::empty(), &mut text).ok()?;
     let SealForm::Covered { signer, content, .. } = *form else {
-        return postcard::take_from_bytes(&plain).ok().map(|(request, _)| request);
+        return postcard::take_from_bytes(plain).ok().map(|(request, _)| request);
     };
-    let ((salt, mut request), _): ((Tag, Request), _) = postcard::take_from_bytes(&plain).ok()?;
+    let ((salt, mut request), _): ((Tag, Request), _) = postcard::take_from_bytes(plain).ok()?;
     let is_signed = request.cover.is_none()
         && request.signing_key() == signer
         && Cover::content(salt, &request) == content;
