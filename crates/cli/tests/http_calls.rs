@@ -345,7 +345,7 @@ fn a_trader_seals_its_own_order_and_a_false_seal_with_its_id_does_no_harm() {
     let plain = api.sign(1, json!({ "owner": account(1), "actions": [buy] }));
     let request = codec::decode(&BASE64_STANDARD.decode(text(&plain["request"])).unwrap()).unwrap();
     let signature = serde_json::from_value(plain["signature"].clone()).unwrap();
-    let signed = SignedRequest { request, signature };
+    let signed = SignedRequest::new(request, signature);
     let sealed = |locks: Locks| {
         let sealer = Sealer::new(*api.genesis.id(), locks, &[7; 32]).unwrap();
         let SignedSeal { seal, signature } = sealer.seal(&signed).unwrap();

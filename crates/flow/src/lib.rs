@@ -1,11 +1,13 @@
 //! The parts that pace and bound work, each written once. None of them reads a clock.
 
+mod derived;
 mod due;
 mod estimator;
 mod fair_queue;
 mod generations;
 mod rate;
 
+pub use derived::Derived;
 pub use due::Due;
 pub use estimator::{Peak, TimeoutEstimator};
 pub use fair_queue::FairQueue;

@@ -20,7 +20,7 @@ fn send(net: &mut Net, actions: Vec<Action>) -> Vec<ActionId> {
         let (owner, actions) = (net.opening.accounts[0], (0..).zip(batch.to_vec()).collect());
         let request = fixture::stamped(Request::new(owner, GROUP, net.now + 10_000, actions));
         ids.extend(request.identified().map(|(id, _)| id));
-        let request = Arc::new(SignedRequest { request, signature: Signature([0; 64]) });
+        let request = Arc::new(SignedRequest::new(request, Signature([0; 64])));
         net.send(GROUP, Input::Request { request, broker: PeerId(0) });
         net.run_for(1);
     }

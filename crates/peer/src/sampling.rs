@@ -75,7 +75,7 @@ fn orders_in(input: &Input) -> Vec<(u64, Pass)> {
     };
     match input {
         Input::Request { request, .. } => {
-            let keys = request.request.identified().filter_map(|(id, _)| sample_key(&id));
+            let keys = request.ids().iter().filter_map(sample_key);
             keys.map(|key| (key, Pass::Order)).collect()
         }
         Input::Sealed { seal, .. } => {

@@ -98,6 +98,5 @@ pub fn decrypt(key: &Secret, SignedSeal { seal, signature }: &SignedSeal) -> Opt
         && request.signing_key() == signer
         && Cover::content(salt, &request) == content;
     request.cover = Some(Cover { envelope: seal.envelope(), salt });
-    (is_signed && request.within_limits())
-        .then_some(SignedRequest { request, signature: *signature })
+    (is_signed && request.within_limits()).then_some(SignedRequest::new(request, *signature))
 }

@@ -68,7 +68,7 @@ impl Sealer {
         let seal = self.covered(salt, request)?;
         let (envelope, signature) = (seal.envelope(), key.sign(&seal.message(&self.network)));
         let request = Request { cover: Some(Cover { envelope, salt }), ..request.clone() };
-        Some((SignedRequest { request, signature }, SignedSeal { seal, signature }))
+        Some((SignedRequest::new(request, signature), SignedSeal { seal, signature }))
     }
 
     fn covered(&self, salt: Tag, request: &Request) -> Option<Seal> {
@@ -81,7 +81,9 @@ impl Sealer {
         let Locks { group, epoch, .. } = self.locks;
         let (sealer, nonce) = (self.public, cipher::tag(&self.nonces, &plain));
         let ids = request.identified().map(|(id, _)| id).collect();
-        let mut seal = Seal { form, group, epoch, sealer, nonce, ids, body: Default::default() };
+        let (body, hashes) = Default::default();
+        let mut seal = Seal { form, group, epoch, sealer, nonce, ids, body, hashes };
+        // The name does not cover the body.
         let name = seal.name();
         let key = cipher::key(&self.secrets.each_ref().map(|secret| secret.part(&name)));
         seal.body = cipher::encrypt(&key, plain).into();

@@ -3,8 +3,7 @@
 use crate::cipher;
 use crate::dealing::Dealing;
 use harbourline_types::{
-    Committee, Digest, Input, Seal, SealForm, Seat, SignedLocks, SignedRequest, Unsealing,
-    Verifier, codec,
+    Committee, Digest, Input, Seal, SealForm, Seat, SignedLocks, SignedRequest, Unsealing, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -99,8 +98,7 @@ impl Sealing {
             let key = keys.get(&seal.name())?;
             coin.extend(key.0);
             let request = cipher::decrypt(&key.0, signed)?;
-            let ids = request.request.identified().map(|(id, _)| id);
-            ids.eq(seal.ids.iter().copied()).then_some((seat, *broker, seal, request))
+            (request.ids() == seal.ids).then_some((seat, *broker, seal, request))
         };
         let mut found: Vec<_> = round.iter().filter_map(open).collect();
         let is_checked = |seal: &Seal| matches!(seal.form, SealForm::Covered { .. });
@@ -114,9 +112,11 @@ impl Sealing {
             *self.just_opened.entry(request.signature.0).or_default() |= has_room;
             opened.push((seat, Cow::Owned(Input::Request { request: Arc::new(request), broker })));
         }
-        let coin = Digest::of(&coin);
-        let lots = Seat::ALL.map(|seat| Digest::of(&codec::encode(&(coin, seat))));
-        opened.sort_by_key(|(seat, _)| lots[seat.index()]);
+        if !opened.is_sorted_by(|(one, _), (other, _)| one == other) {
+            let coin = Digest::of(&coin);
+            let lots = Seat::ALL.map(|seat| Digest::of_value(&(coin, seat)));
+            opened.sort_by_key(|(seat, _)| lots[seat.index()]);
+        }
         opened
     }
 }

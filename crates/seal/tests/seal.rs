@@ -260,7 +260,7 @@ fn j3_a_seal_with_garbage_a_forgery_or_other_ids_in_it_is_dropped_and_holds_noth
     let mut group = Group::honest();
     let mut garbage = group.seal(&group.request(1));
     garbage.seal.body = vec![1; 256].into();
-    let forged = group.seal(&SignedRequest { signature: Signature([7; 64]), ..group.request(2) });
+    let forged = group.seal(&SignedRequest::new(group.request(2).request, Signature([7; 64])));
     let mut misnamed = group.seal(&group.request(3));
     misnamed.seal.ids[0].admit_by += 1;
     let seals = [garbage, forged, misnamed, group.seal(&group.request(4))].map(|s| sealed(0, &s));

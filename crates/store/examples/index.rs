@@ -20,7 +20,7 @@ fn request(owner: Account, offer: u64) -> Request {
 fn records(owner: Account, offer: u64) -> [Record; 4] {
     let old = offer.saturating_sub(LIFETIME * OFFERS_PER_COMMIT);
     let [id, order] = [offer, old].map(|offer| request(owner, offer).id_at(0));
-    let signed = SignedRequest { request: request(owner, offer), signature: Signature([0; 64]) };
+    let signed = SignedRequest::new(request(owner, offer), Signature([0; 64]));
     let (cause, named_until) = (CloseCause::CancelAll, 0);
     [
         Record::Admitted(signed.into()),

@@ -1,6 +1,7 @@
 //! The one binary encoding, used on the wire, on disk and under signatures: postcard.
 
 use serde::{Serialize, de::DeserializeOwned};
+use std::cell::Cell;
 
 /// Version of the wire and disk formats.
 pub const FORMAT_VERSION: u16 = 1;
@@ -37,6 +38,20 @@ pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
 pub fn encode_onto<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
     postcard::serialize_with_flavor(value, Append(buffer))
         .expect("our types have known lengths, so they encode")
+}
+
+/// Has `write` fill this thread's buffer, which is in the cache and seldom grows, for `read` to use.
+pub fn with_scratch<R>(write: impl FnOnce(Vec<u8>) -> Vec<u8>, read: impl FnOnce(&[u8]) -> R) -> R {
+    const KEPT: usize = 16 << 10;
+    thread_local! {
+        static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    }
+    let mut bytes = write(SCRATCH.take());
+    let result = read(&bytes);
+    bytes.clear();
+    bytes.shrink_to(KEPT);
+    SCRATCH.set(bytes);
+    result
 }
 
 /// Writes to a vector. Most writes are numbers of a few bytes, which are not worth a call to copy.

@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Digest, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef,
-    Seat, Tag, codec, codec::DecodeError,
+    Seat, Tag, codec::DecodeError,
 };
 use bytes::Bytes;
 
@@ -72,7 +72,7 @@ impl Output {
 
     /// A secret for the next record, where accounts are private. It tells nothing of any other (A10).
     pub fn salt(&self) -> Option<Tag> {
-        let hash = Digest::of(&codec::encode(&("terms", self.secret?, self.next_index())));
+        let hash = Digest::of_value(&("terms", self.secret?, self.next_index()));
         hash.0.first_chunk().copied().map(Tag)
     }
 

@@ -48,11 +48,8 @@ impl Record {
         };
         match self {
             Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } => {
-                for (position, (_, action)) in signed.request.actions.iter().enumerate() {
-                    if action.is_order() {
-                        order(signed.request.id_at(position));
-                    }
-                }
+                let actions = signed.request.actions.iter().zip(signed.ids());
+                actions.filter(|((_, action), _)| action.is_order()).for_each(|(_, id)| order(*id));
             }
             Record::Escrowed(receipt) => order(receipt.id),
             Record::Completed(completed) => order(completed.id),

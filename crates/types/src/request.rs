@@ -328,7 +328,8 @@ impl Request {
     }
 
     pub fn sign(self, network: &NetworkId, key: &SecretKey) -> SignedRequest {
-        SignedRequest { signature: key.sign(&self.message(network)), request: self }
+        let signature = key.sign(&self.message(network));
+        SignedRequest::new(self, signature)
     }
 }
 
@@ -336,4 +337,12 @@ impl Request {
 pub struct SignedRequest {
     pub request: Request,
     pub signature: Signature,
+    #[serde(skip)]
+    pub(crate) ids: crate::request_ids::Ids,
+}
+
+impl SignedRequest {
+    pub fn new(request: Request, signature: Signature) -> SignedRequest {
+        SignedRequest { request, signature, ids: Default::default() }
+    }
 }

@@ -1,7 +1,11 @@
 //! The ids of a request's actions. An id covers its action, so two actions never share one (O1).
 
 use crate::crypto::keyed_hashes;
-use crate::{Account, Action, ActionId, Digest, Extra, Form, PublicKey, Request, Tag, codec};
+use crate::{
+    Account, Action, ActionId, Digest, Extra, Form, PublicKey, Request, SignedRequest, Tag, codec,
+};
+use harbourline_flow::Derived;
+use smallvec::SmallVec;
 
 const KEY: &[u8; 32] = b"harbourline/5 action id.........";
 /// As much of the name as a tag can tell apart. Most actions then fit one block of the hash.
@@ -18,6 +22,27 @@ fn append<'a>(
     bytes.extend_from_slice(&namer.0[..NAME_BYTES]);
     bytes.extend_from_slice(&number.to_le_bytes());
     extras.fold(codec::encode_onto(action, bytes), |bytes, extra| codec::encode_onto(extra, bytes))
+}
+
+pub(crate) type Ids = Derived<SmallVec<[ActionId; 1]>>;
+
+impl SignedRequest {
+    /// Its actions' ids, in order. They are hashed once, so from then on only a clone may be changed.
+    pub fn ids(&self) -> &[ActionId] {
+        self.ids.get_or_init(|| match self.request.actions.len() {
+            1 => [self.request.id_at(0)].into(),
+            _ => Request::ids([&self.request].into_iter()).into(),
+        })
+    }
+
+    /// Works out the ids that any of `all` lack, which is several times quicker together.
+    pub fn identify<'a>(all: impl Iterator<Item = &'a SignedRequest>) {
+        let lacking: Vec<_> = all.filter(|it| it.ids.get().is_none()).collect();
+        let mut ids = Request::ids(lacking.iter().map(|it| &it.request)).into_iter();
+        for signed in lacking {
+            _ = signed.ids.set(ids.by_ref().take(signed.request.actions.len()).collect());
+        }
+    }
 }
 
 impl Request {
@@ -48,8 +73,9 @@ impl Request {
         if self.form == Form::Older {
             return ActionId::new(group, admit_by, &namer, number);
         }
-        let bytes = append(Vec::with_capacity(BLOCK), &namer, (number, action), extras.into_iter());
-        ActionId { admit_by, group, tag: Tag::of(blake3::keyed_hash(KEY, &bytes).as_bytes()) }
+        let write = |bytes| append(bytes, &namer, (number, action), extras.into_iter());
+        let hash = codec::with_scratch(write, |bytes| blake3::keyed_hash(KEY, bytes));
+        ActionId { admit_by, group, tag: Tag::of(hash.as_bytes()) }
     }
 
     /// The actions with their ids.
@@ -129,6 +155,12 @@ mod tests {
         let requests = [rivals(), Request { form: Form::Older, ..rivals() }, delegated];
         let each = requests.iter().flat_map(Request::identified).map(|(id, _)| id);
         assert_eq!(Request::ids(requests.iter()), each.collect::<Vec<_>>());
+        let [a, b, c] = requests.map(|it| SignedRequest::new(it, crate::Signature([0; 64])));
+        b.ids();
+        SignedRequest::identify([&a, &b, &a, &c].into_iter());
+        for it in [a, b, c] {
+            assert!(it.request.identified().map(|(id, _)| id).eq(it.ids().iter().copied()));
+        }
     }
 
     #[test]

@@ -2,8 +2,9 @@
 
 use crate::{
     Action, ActionId, Bytes, Checks, Committee, Digest, Domain, GroupId, NetworkId, PublicKey,
-    Request, SEATS, Seat, Signature, Tag, Verifiable, codec, limits,
+    Request, SEATS, Seat, Signature, Tag, Verifiable, limits,
 };
+use harbourline_flow::Derived;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Starts every seal. It is no group's number.
@@ -24,6 +25,14 @@ pub struct Seal {
     /// The ids of the request's actions, by which its answers find their way back.
     pub ids: Vec<ActionId>,
     pub body: Bytes,
+    pub hashes: SealHashes,
+}
+
+/// A seal's name and envelope, once they have been asked for. From then on only a clone may be changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SealHashes {
+    name: Derived<Digest>,
+    envelope: Derived<Tag>,
 }
 
 /// Who signs a seal. `slots` is the room that it takes in a block, which lets it run at once (J4).
@@ -46,7 +55,7 @@ pub struct Cover {
 impl Cover {
     /// The digest of a request that has no cover yet.
     pub fn content(salt: Tag, request: &Request) -> Digest {
-        Digest::of(&codec::encode(&(salt, request)))
+        Digest::of_value(&(salt, request))
     }
 
     pub fn message(network: &NetworkId, envelope: Tag, content: Digest) -> Vec<u8> {
@@ -86,7 +95,7 @@ impl Seal {
 
     /// Its digest, as a [`Cover`] has it.
     pub fn envelope(&self) -> Tag {
-        Tag(*Digest::of(&codec::encode(self)).0.first_chunk().expect("a digest is longer"))
+        *self.hashes.envelope.get_or_init(|| Tag::of(&Digest::of_value(self).0))
     }
 
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
@@ -98,9 +107,14 @@ impl Seal {
 
     /// Names all that its key depends on. Only its signer can make another seal of this name.
     pub fn name(&self) -> Digest {
-        let mut name = blake3::Hasher::new();
-        name.update(&self.sealer.0).update(&self.nonce.0).update(&self.signer().0);
-        Digest(name.finalize().into())
+        let name = || {
+            let mut bytes = [0; 80];
+            bytes[..32].copy_from_slice(&self.sealer.0);
+            bytes[32..48].copy_from_slice(&self.nonce.0);
+            bytes[48..].copy_from_slice(&self.signer().0);
+            Digest::of(&bytes)
+        };
+        *self.hashes.name.get_or_init(name)
     }
 
     pub fn is_for(&self, committee: &Committee) -> bool {
@@ -128,7 +142,7 @@ impl<'de> Deserialize<'de> for Seal {
         else {
             return Err(serde::de::Error::custom("a seal starts with its mark"));
         };
-        Ok(Seal { form, group, epoch, sealer, nonce, ids, body })
+        Ok(Seal { form, group, epoch, sealer, nonce, ids, body, hashes: Default::default() })
     }
 }
 

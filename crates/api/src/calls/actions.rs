@@ -57,7 +57,7 @@ impl Posted {
                 let place =
                     admit(request.group, request.actions.len(), slots, request.is_protective())?;
                 let options = Options { seal, ..options };
-                app.gateway.submit(SignedRequest { request, signature }, options, place).await
+                app.gateway.submit(SignedRequest::new(request, signature), options, place).await
             }
             (None, Some(text)) => {
                 let seal: Seal = codec::decode(&bytes("seal", text)?).map_err(malformed)?;

@@ -14,9 +14,9 @@ pub struct Unlisted(Vec<Arc<SignedRequest>>);
 /// Marks the index of a request among those of an account's records, and sorts it after them.
 pub(super) const REQUEST: u32 = 1 << 31;
 
-fn is_under_way(actions: &Actions, request: &Request) -> bool {
+fn is_under_way(actions: &Actions, signed: &SignedRequest) -> bool {
     !actions.under_way().is_empty()
-        && request.identified().any(|(id, _)| actions.stage(&(&id).into()).is_some())
+        && signed.ids().iter().any(|id| actions.stage(&id.into()).is_some())
 }
 
 impl Accounts {
@@ -31,7 +31,7 @@ impl Accounts {
         let opened =
             unlisted.0.extract_if(.., |it| self.find(&it.request.owner).is_some_and(&has_records));
         opened.for_each(|signed| _ = out.push(Record::Restated(signed)));
-        unlisted.0.retain(|it| is_under_way(actions, &it.request));
+        unlisted.0.retain(|it| is_under_way(actions, it));
         let (mut listed, mut idle, mut waiting) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (position, record) in out.records().iter().enumerate() {
             let index = out.index_of(position);
@@ -39,7 +39,7 @@ impl Accounts {
                 continue;
             };
             let (request, owner) = (&signed.request, &signed.request.owner);
-            let goes_on = || is_under_way(actions, request) && self.has_signed(request);
+            let goes_on = || is_under_way(actions, signed) && self.has_signed(request);
             match self.find_recent(owner) {
                 Some(number) if has_records(number) => listed.push((number, index)),
                 Some(number) => {

@@ -5,7 +5,7 @@
 use crate::accounts::directory::Entry;
 use crate::exchange::Exchange;
 use crate::tables::Key;
-use harbourline_types::{Account, Action, ActionId, GroupId, Input, Request};
+use harbourline_types::{Account, Action, ActionId, GroupId, Input, SignedRequest};
 
 /// Actions read ahead at a time: enough to overlap their misses, and few enough to stay in cache.
 const WINDOW: usize = 48;
@@ -26,13 +26,17 @@ pub struct Ahead<'a> {
 impl<'a> Ahead<'a> {
     pub fn new(group: GroupId, inputs: impl Iterator<Item = &'a Input> + Clone) -> Ahead<'a> {
         let requests = inputs.filter_map(|input| match input {
-            Input::Request { request, .. } => Some(&request.request).filter(|r| r.group == group),
+            Input::Request { request, .. } => {
+                Some(&**request).filter(|it| it.request.group == group)
+            }
             _ => None,
         });
-        let ids = Request::ids(requests.clone());
-        let mut actions = Vec::with_capacity(ids.len());
-        let each = requests.flat_map(|r| r.actions.iter().map(|(_, action)| (&r.owner, action)));
-        actions.extend(ids.into_iter().zip(each).map(|(id, (owner, action))| {
+        SignedRequest::identify(requests.clone());
+        let mut actions = Vec::with_capacity(requests.clone().map(|it| it.ids().len()).sum());
+        let each = requests.flat_map(|signed @ SignedRequest { request, .. }| {
+            signed.ids().iter().zip(request.actions.iter().map(|(_, it)| (&request.owner, it)))
+        });
+        actions.extend(each.map(|(&id, (owner, action))| {
             let closes = match action {
                 Action::Cancel { order } => Some(order),
                 Action::Place(order) => order.replaces.as_ref(),

@@ -86,8 +86,7 @@ fn the_tape_gives_a_trade_another_time() {
 fn a_request_that_is_admitted_in_part_is_forged() {
     rejects("signature does not verify", |record| {
         if let Record::Admitted(signed) = record {
-            let forged =
-                SignedRequest { signature: Signature([1; 64]), ..SignedRequest::clone(signed) };
+            let forged = SignedRequest::new(signed.request.clone(), Signature([1; 64]));
             *record = Record::PartlyAdmitted { request: forged.into(), skipped: Vec::new() };
         }
     });

@@ -22,7 +22,7 @@ const REPEAT_FACTOR: u64 = 10;
 /// The ids by which an input's answers are found.
 pub fn ids(input: &Input) -> Vec<ActionId> {
     match input {
-        Input::Request { request, .. } => request.request.identified().map(|(id, _)| id).collect(),
+        Input::Request { request, .. } => request.ids().to_vec(),
         Input::Sealed { seal, .. } => seal.seal.ids.clone(),
         Input::Read(read) => vec![read.id],
         Input::Match(hint) => vec![hint.id],

@@ -62,7 +62,7 @@ impl Shared {
         if !request.within_limits() || ![request.group, cx.group()].contains(&by.group()) {
             return;
         }
-        let ids: Vec<_> = request.identified().map(|(id, _)| id).collect();
+        let ids = signed.ids();
         let askers = self.routing.watches.askers(&of_opening(&ids[0], &name));
         // What comes from another member of our group has reached its last hop.
         let onward = by == cx.id || !cx.is_mate(by);

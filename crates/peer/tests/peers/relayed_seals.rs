@@ -99,7 +99,7 @@ fn a_seal_pays_for_the_slots_that_it_claims() {
 #[test]
 fn a_stranger_who_knows_an_id_overhears_nothing_at_any_broker() {
     let (mut net, sealer, signed) = scene();
-    let forged = SignedRequest { signature: trader_key(2).sign(b""), ..(*signed).clone() };
+    let forged = SignedRequest::new(signed.request.clone(), trader_key(2).sign(b""));
     let own =
         Request { owner: trader_key(2).public(), group: GroupId(2), ..signed.request.clone() };
     let own = Arc::new(own.sign(net.genesis.id(), &trader_key(2)));

@@ -194,7 +194,7 @@ fn theft(entry: &Bytes) -> Option<Vec<u8>> {
     let [owner, to] = [1, 2].map(|trader| fixture::trader_key(trader).public());
     let actions = vec![(round, Action::Transfer { to, amount: 1 })];
     let request = Request::new(owner, group, clock.saturating_add(10_000), actions);
-    let request = SignedRequest { request, signature: signed.signature }.into();
+    let request = SignedRequest::new(request, signed.signature).into();
     let input = Input::Request { request, broker: PeerId::new(group, author) };
     round.is_multiple_of(5).then(|| codec::encode(&input))
 }

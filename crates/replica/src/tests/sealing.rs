@@ -39,7 +39,7 @@ pub fn keyholder(world: &World, p: usize) -> Keyholder {
 
 /// An input that makes its block void.
 pub fn forgery(world: &World) -> Input {
-    let forged = SignedRequest { signature: Signature([7; 64]), ..world.request(99) };
+    let forged = SignedRequest::new(world.request(99).request, Signature([7; 64]));
     Input::Request { request: forged.into(), broker: PeerId(0) }
 }
 

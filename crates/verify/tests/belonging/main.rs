@@ -165,7 +165,7 @@ fn a_second_request_under_a_used_id_does_not_pass_for_the_first() {
     let beside_another = case.signed_again(&[looser.clone(), Action::CancelAll { market: None }]);
     let Record::Admitted(alone) = case.signed_again(&[looser]) else { panic!() };
     let Record::Admitted(request) = beside_another.clone() else { panic!() };
-    let unsigned = SignedRequest { signature: Signature([1; 64]), request: alone.request.clone() };
+    let unsigned = SignedRequest::new(alone.request.clone(), Signature([1; 64]));
     for (about, at, record) in [
         (
             "later in the commit",

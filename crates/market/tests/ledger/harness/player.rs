@@ -77,7 +77,7 @@ impl Player {
         let request = if self.net.conditions.history || matches!(line.op, Op::Sweep { .. }) {
             request.sign(self.net.genesis.id(), &fixture::trader_key(trader.into()))
         } else {
-            SignedRequest { request, signature: Signature([0; 64]) }
+            SignedRequest::new(request, Signature([0; 64]))
         };
         let broker = PeerId((trader as usize % self.net.genesis.peers().count()) as u16);
         self.net.send(group, Input::Request { request: Arc::new(request), broker });
