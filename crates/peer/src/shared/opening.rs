@@ -1,6 +1,7 @@
 //! Tells a seal's senders what it held, hop by hop, and has them wait for that request's answers (A7).
 
 use super::Shared;
+use crate::Map;
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
@@ -10,7 +11,6 @@ use harbourline_types::{
     BrokerMessage, Digest, Input, PeerId, Record, SealForm, Seat, SignedRequest, Unsealing,
     Verifier,
 };
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 impl Shared {
@@ -26,10 +26,10 @@ impl Shared {
         let Some((_, Input::Unsealing(Unsealing::Keys(keys)))) = inputs.last() else { return };
         let admitted = std::cell::LazyCell::new(|| {
             let requests = records.iter().filter_map(|record| match record {
-                Record::Admitted(signed) => Some((signed.signature.0, signed)),
+                Record::Admitted(signed) => Some((&signed.signature, signed)),
                 _ => None,
             });
-            requests.collect::<BTreeMap<_, _>>()
+            requests.collect::<Map<_, _>>()
         });
         for (_, input) in inputs {
             let Input::Sealed { seal: signed, .. } = input else { continue };
@@ -37,13 +37,18 @@ impl Shared {
             let is_awaited =
                 |first| self.routing.watches.askers(&of_opening(first, &name)).is_some();
             let key = keys.get(&name).filter(|_| signed.seal.ids.first().is_some_and(is_awaited));
-            let Some(request) = key.and_then(|key| harbourline_seal::decrypt(&key.0, signed))
-            else {
-                continue;
+            let Some(key) = key else { continue };
+            let is_covered = matches!(signed.seal.form, SealForm::Covered { .. });
+            // One signature is good for one message, so the ledger's request under it is this seal's.
+            let is_its = |known: &&&Arc<SignedRequest>| {
+                is_covered && known.request.signing_key() == signed.seal.signer()
             };
-            if matches!(signed.seal.form, SealForm::Covered { .. })
-                || admitted.get(&request.signature.0).is_some_and(|known| ***known == request)
-                || verifier.all_valid([&request])
+            if let Some(known) = admitted.get(&signed.signature).filter(is_its) {
+                self.seal_opened(cx, cx.id, name, known);
+            } else if let Some(request) = harbourline_seal::decrypt(&key.0, signed)
+                && (is_covered
+                    || admitted.get(&request.signature).is_some_and(|known| ***known == request)
+                    || verifier.all_valid([&request]))
             {
                 self.seal_opened(cx, cx.id, name, &request.into());
             }
