@@ -36,6 +36,10 @@ impl Sealer {
         self.locks.epoch
     }
 
+    pub fn has_made(&self, seal: &Seal) -> bool {
+        seal.sealer == self.public
+    }
+
     /// The seal that [`Self::cover`] made for `signed`, if it did. Any other request is wrapped: that
     /// seal names no key of the trader's, and costs each member one more check. The same request
     /// always gives the same seal. `None` if it is too long for one.

@@ -166,6 +166,8 @@ pub struct Job {
     pub turned_away: Option<Reason>,
     pub wait: Wait,
     pub access: Option<Box<super::Access>>,
+    /// The seal that was made as its request was signed, until the first copy takes it.
+    pub first_seal: Option<Arc<SignedSeal>>,
 }
 
 impl Job {
@@ -251,6 +253,7 @@ impl Jobs {
             turned_away,
             wait,
             access,
+            first_seal: None,
         };
         self.table.insert(number, job);
         self.unplaced.push_back(number);

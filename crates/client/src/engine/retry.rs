@@ -10,6 +10,7 @@ use super::pace::{Effort, MS, SECOND};
 use crate::{Event, Ticket, Unserved};
 use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason, Seat};
 use smallvec::SmallVec;
+use std::sync::Arc;
 use std::cmp::Reverse;
 
 /// The gap between copies doubles up to this.
@@ -143,6 +144,7 @@ impl Core {
     /// A job is always sent as the same signed bytes, so it runs once (O1). Past its admit-by
     /// time, what is left to learn is each action's fate.
     fn messages(&mut self, number: u64) -> SmallVec<[ClientMessage; 1]> {
+        let first_seal = self.jobs.table.get_mut(&number).and_then(|job| job.first_seal.take());
         let job = &self.jobs.table[&number];
         let (group, time) = (job.group, self.group_time(self.now, job.group));
         let message = match &job.work {
@@ -168,8 +170,11 @@ impl Core {
                 ClientMessage::Submit(signed.clone())
             }
             Work::Request { body: Body::ToSeal(signed), .. } => {
-                let seal = self.sealer(group).and_then(|sealer| sealer.seal(signed));
-                return seal.into_iter().map(|it| ClientMessage::Sealed(it.into())).collect();
+                let seal = self.sealer(group).and_then(|sealer| {
+                    let made = first_seal.filter(|it| sealer.has_made(&it.seal));
+                    made.or_else(|| sealer.seal(signed).map(Arc::new))
+                });
+                return seal.into_iter().map(ClientMessage::Sealed).collect();
             }
             Work::Read(read, _) => ClientMessage::Read(read.clone()),
             Work::Match(hint, _) => ClientMessage::Match(hint.clone()),
