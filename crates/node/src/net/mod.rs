@@ -5,6 +5,7 @@ mod greeting;
 mod links;
 mod reading;
 mod sessions;
+mod socket;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -229,7 +230,7 @@ impl Network {
         self.last_id += 1;
         let (id, deadline) = (self.last_id, self.now + time);
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut stream.socket, Token(id as usize), interest)?;
+        self.registry.register(&mut stream.socket.tcp, Token(id as usize), interest)?;
         let (unread, unwritten, ending) = Default::default();
         let connection = Connection { stream, role, source, deadline, unread, unwritten, ending };
         self.connections.insert(id, connection);
@@ -255,6 +256,7 @@ impl Network {
             connection.role = role;
             if let Role::Peer(_) = role {
                 connection.stream.keep_buffers();
+                connection.stream.socket.delay_acks();
             }
         }
         if matches!(role, Role::Peer(_) | Role::Session) {

@@ -98,7 +98,7 @@ impl Network {
     /// Closes a connection, first sending the TLS alert that says why, if there is one.
     fn fail(&mut self, id: Id, error: &io::Error) {
         if let Some(Connection { stream, .. }) = self.connections.get_mut(&id) {
-            drop(stream.tls.write_tls(&mut stream.socket));
+            drop(stream.tls.write_tls(&mut stream.socket.tcp));
         }
         self.close(id, error);
     }

@@ -1,10 +1,11 @@
 //! One non-blocking TLS connection that carries frames.
 
+use super::socket::Socket;
 use crate::admin::Counters;
 use bytes::{Buf, BytesMut};
 use harbourline_link::{frame, rustls};
 use mio::net::TcpStream;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, Write};
 use std::time::Duration;
 
 /// Bytes encrypted ahead of the socket. A write takes this much at once.
@@ -14,7 +15,7 @@ const PEER_KEEPS: usize = 256 << 10;
 const STRANGER_KEEPS: usize = 4 << 10;
 
 pub struct Stream {
-    pub socket: TcpStream,
+    pub socket: Socket,
     pub tls: rustls::Connection,
     /// Decrypted bytes that are not yet whole frames.
     pub incoming: BytesMut,
@@ -36,7 +37,7 @@ impl Stream {
         let (incoming, outgoing, blocked, finishing, allocated, encrypted) = Default::default();
         let keeps = STRANGER_KEEPS;
         Ok(Stream {
-            socket,
+            socket: Socket::new(socket),
             tls,
             incoming,
             outgoing,
@@ -66,7 +67,7 @@ impl Stream {
 
     /// Has the kernel end the connection once sent data has gone unacknowledged for this long.
     pub fn give_up_after(&self, patience: Duration) -> io::Result<()> {
-        socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(patience))
+        socket2::SockRef::from(&self.socket.tcp).set_tcp_user_timeout(Some(patience))
     }
 
     /// Bytes that wait to be sent.
@@ -134,11 +135,12 @@ impl Stream {
                 self.outgoing.advance(length);
                 self.encrypted = length;
             }
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut self.socket.tcp) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.blocked = true,
                 length => {
                     counters.bytes_written += length? as u64;
                     counters.writes += 1;
+                    self.socket.tidy()?;
                 }
             }
         }
