@@ -195,7 +195,8 @@ impl Driver {
         if ready.iter().any(|event| event.token() == SIGNALS) {
             self.stopping |= self.signals.pending().count() > 0;
         }
-        while let Ok(message) = self.inbox.try_recv() {
+        let is_woken = ready.iter().any(|event| event.token() == WAKER);
+        while is_woken && let Ok(message) = self.inbox.try_recv() {
             match message {
                 Message::Event(event) => self.tell(event),
                 Message::DiskFailed(error) => return Err(error).context("the disk failed"),

@@ -10,8 +10,8 @@ use super::pace::{Effort, MS, SECOND};
 use crate::{Event, Ticket, Unserved};
 use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason, Seat};
 use smallvec::SmallVec;
-use std::sync::Arc;
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 /// The gap between copies doubles up to this.
 pub const LONGEST_GAP: Micros = 2 * SECOND;

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
-use harbourline_types::{GroupId, Header, Height, Machine, Micros, Output, Record, codec};
+use harbourline_types::{GroupId, Header, Height, Machine, Micros, Millis, Output, Record, codec};
 
 use crate::block::EpochRound;
 use crate::order::{Commit, Order};
@@ -26,6 +26,9 @@ pub struct Ledger<M> {
     group: GroupId,
     machine: M,
     height: Height,
+    /// Every turn asks these two, and only a commit changes them.
+    next_timer: Option<Millis>,
+    awaits_commit: bool,
 }
 
 impl<M> std::ops::Deref for Ledger<M> {
@@ -158,13 +161,22 @@ impl<M: Machine> Execution<M> {
 impl<M: Machine> Ledger<M> {
     /// `machine` is the state at `height`.
     pub fn new(group: GroupId, machine: M, height: Height) -> Self {
-        Ledger { group, machine, height }
+        let (next_timer, awaits_commit) = (machine.next_timer(), machine.awaits_commit());
+        Ledger { group, machine, height, next_timer, awaits_commit }
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.next_timer
+    }
+
+    pub fn awaits_commit(&self) -> bool {
+        self.awaits_commit
     }
 
     /// Whether the machine has anything to do for `commit`.
     pub fn needs(&self, commit: &Commit) -> bool {
         let is_due = |timer| timer <= commit.time;
-        has_inputs(commit) || self.machine.next_timer().is_some_and(is_due)
+        has_inputs(commit) || self.next_timer.is_some_and(is_due)
     }
 
     pub fn apply(&mut self, commit: &Commit) -> Vec<Record> {
@@ -172,6 +184,8 @@ impl<M: Machine> Ledger<M> {
         if self.needs(commit) {
             self.machine
                 .apply(commit.inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
+            self.next_timer = self.machine.next_timer();
+            self.awaits_commit = self.machine.awaits_commit();
         }
         if !output.records().is_empty() {
             self.height += 1;

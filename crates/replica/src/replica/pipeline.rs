@@ -152,7 +152,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn report_certified(&mut self, certified: Certified) {
         self.asker.progressed();
         let stored = &certified.commit.stored;
-        let (height, commit) = (stored.header.header.height, codec::encode(stored).into());
+        let (height, commit) = (stored.header.header.height, codec::encode_exactly(stored));
         self.cx.disk(DiskOp::AppendHistory { height, commit });
         let replacement = handover_in(&certified.records).map(|it| it.replacement.clone());
         self.cx.events.push_back(Event::Certified(certified));
