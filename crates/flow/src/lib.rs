@@ -1,5 +1,6 @@
 //! The parts that pace and bound work, each written once. None of them reads a clock.
 
+pub mod crew;
 mod derived;
 mod due;
 mod estimator;

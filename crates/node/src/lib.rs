@@ -119,6 +119,7 @@ impl Node {
         );
         let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie)?;
         memory::settle();
+        process::use_spare_cores();
         onward.watch(driver.handle())?;
         for fault in args.fault {
             driver.inject(fault).context("--fault")?;

@@ -22,6 +22,13 @@ pub fn outlive_stray_signals() -> Result<()> {
     Ok(())
 }
 
+/// Lets large batches of signatures and seals use the cores that the loop and the ledger leave.
+pub fn use_spare_cores() {
+    const MOST: usize = 6;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    harbourline_flow::crew::hire(cores.saturating_sub(2).min(MOST));
+}
+
 /// Raises the limit on open files as far as is allowed, and returns it.
 pub fn raise_file_limit() -> usize {
     let maximum = process::getrlimit(Resource::Nofile).maximum;

@@ -2,13 +2,18 @@
 
 use crate::cipher;
 use crate::dealing::Dealing;
+use harbourline_flow::crew;
 use harbourline_types::{
-    Committee, Digest, Input, Seal, SealForm, Seat, SignedLocks, SignedRequest, Unsealing, Verifier,
+    Committee, Digest, Input, Seal, SealForm, Seat, SignedLocks, SignedRequest, SignedSeal,
+    Unsealing, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// Seals that one thread opens at a time. That takes several times as long as waking it.
+const PIECE: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sealing {
@@ -24,6 +29,14 @@ pub type Ordered<'a> = (Seat, Cow<'a, Input>);
 
 fn borrowed<'a>(&(seat, input): &(Seat, &'a Input)) -> Ordered<'a> {
     (seat, Cow::Borrowed(input))
+}
+
+/// Each seal's request, if it has the ids that the seal lists.
+fn decrypt_all(seals: Vec<(Arc<SignedSeal>, cipher::Secret)>) -> Vec<Option<Arc<SignedRequest>>> {
+    let open = |(signed, key): &(Arc<SignedSeal>, _)| {
+        cipher::decrypt(key, signed).filter(|it| it.ids() == signed.seal.ids).map(Arc::new)
+    };
+    seals.iter().map(open).collect()
 }
 
 impl Sealing {
@@ -91,29 +104,34 @@ impl Sealing {
         round: &[(Seat, &'a Input)],
         keys: &BTreeMap<Digest, Digest>,
     ) -> Vec<Ordered<'static>> {
-        let mut coin = Vec::new();
-        let open = |&(seat, input): &(Seat, &'a Input)| {
+        let with_key = |&(seat, input): &(Seat, &'a Input)| {
             let Input::Sealed { seal: signed, broker } = input else { return None };
             let seal = Some(&signed.seal).filter(|seal| seal.is_for(committee))?;
-            let key = keys.get(&seal.name())?;
-            coin.extend(key.0);
-            let request = cipher::decrypt(&key.0, signed)?;
-            (request.ids() == seal.ids).then_some((seat, *broker, seal, request))
+            Some((seat, *broker, signed, keys.get(&seal.name())?.0))
         };
-        let mut found: Vec<_> = round.iter().filter_map(open).collect();
+        let seals: Vec<_> = round.iter().filter_map(with_key).collect();
+        let pieces = seals.chunks(PIECE);
+        let pieces =
+            pieces.map(|it| it.iter().map(|&(.., seal, key)| (seal.clone(), key)).collect());
+        let requests = crew::map(pieces.collect(), decrypt_all).into_iter().flatten();
+        let mut found: Vec<_> = (seals.iter().zip(requests))
+            .filter_map(|(&(seat, broker, signed, _), it)| Some((seat, broker, &signed.seal, it?)))
+            .collect();
         let is_checked = |seal: &Seal| matches!(seal.form, SealForm::Covered { .. });
         let unchecked = found.iter().filter(|(.., seal, _)| !is_checked(seal));
-        if !verifier.all_valid(unchecked.map(|(.., request)| request)) {
-            found.retain(|(.., seal, request)| is_checked(seal) || verifier.all_valid([request]));
+        if !verifier.all_valid(unchecked.map(|(.., request)| &**request)) {
+            found
+                .retain(|(.., seal, request)| is_checked(seal) || verifier.all_valid([&**request]));
         }
         let mut opened = Vec::with_capacity(found.len());
         for (seat, broker, seal, request) in found {
             let has_room = seal.slots() >= Seal::slots_for(&request.request);
             *self.just_opened.entry(request.signature.0).or_default() |= has_room;
-            opened.push((seat, Cow::Owned(Input::Request { request: Arc::new(request), broker })));
+            opened.push((seat, Cow::Owned(Input::Request { request, broker })));
         }
         if !opened.is_sorted_by(|(one, _), (other, _)| one == other) {
-            let coin = Digest::of(&coin);
+            let coin =
+                Digest::of(Vec::from_iter(seals.iter().map(|(.., key)| *key)).as_flattened());
             let lots = Seat::ALL.map(|seat| Digest::of_value(&(coin, seat)));
             opened.sort_by_key(|(seat, _)| lots[seat.index()]);
         }
