@@ -25,14 +25,8 @@ pub struct Seal {
     /// The ids of the request's actions, by which its answers find their way back.
     pub ids: Vec<ActionId>,
     pub body: Bytes,
-    pub hashes: SealHashes,
-}
-
-/// A seal's name and envelope, once they have been asked for. From then on only a clone may be changed.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SealHashes {
-    name: Derived<Digest>,
-    envelope: Derived<Tag>,
+    /// Set by [`Seal::name`]. From then on only a clone may be changed.
+    pub known_name: Derived<Digest>,
 }
 
 /// Who signs a seal. `slots` is the room that it takes in a block, which lets it run at once (J4).
@@ -95,7 +89,7 @@ impl Seal {
 
     /// Its digest, as a [`Cover`] has it.
     pub fn envelope(&self) -> Tag {
-        *self.hashes.envelope.get_or_init(|| Tag::of(&Digest::of_value(self).0))
+        Tag::of(&Digest::of_value(self).0)
     }
 
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
@@ -114,7 +108,7 @@ impl Seal {
             bytes[48..].copy_from_slice(&self.signer().0);
             Digest::of(&bytes)
         };
-        *self.hashes.name.get_or_init(name)
+        *self.known_name.get_or_init(name)
     }
 
     pub fn is_for(&self, committee: &Committee) -> bool {
@@ -142,7 +136,7 @@ impl<'de> Deserialize<'de> for Seal {
         else {
             return Err(serde::de::Error::custom("a seal starts with its mark"));
         };
-        Ok(Seal { form, group, epoch, sealer, nonce, ids, body, hashes: Default::default() })
+        Ok(Seal { form, group, epoch, sealer, nonce, ids, body, known_name: Default::default() })
     }
 }
 

@@ -258,7 +258,7 @@ impl<M: Machine> Inside<'_, M> {
         }
         if insider.lie == Lie::JumpVoiding && author == self.cx.me {
             let request = self.sign(insider, group, vec![nothing.clone()]).request;
-            let forged = SignedRequest { request, signature: Signature([7; 64]) };
+            let forged = SignedRequest::new(request, Signature([7; 64]));
             insider.forgery = Some(self.plain(forged));
         }
         for stranger in (0..STRANGERS).filter(|_| insider.lie == Lie::BadSeals).collect::<Vec<_>>()
