@@ -19,6 +19,7 @@ plant() {
     printf '%s\n%s\n\n' "$name" "${found:-NOT FOUND}"
 }
 in_seals() { plant "$@" j3_ can_read; }
+in_models() { plant "$@" model:: dag::; }
 
 in_seals 'J3: parts have no mask' seal/src/mask.rs \
     'part.0[at] ^ pad[at]' 'part.0[at] ^ pad[at] & 0'
@@ -31,7 +32,7 @@ in_seals "J3: one member's masked parts count" seal/src/mask.rs \
 in_seals 'J3: the place leaves out the slots' replica/src/order/lookahead.rs \
     'by_seat[id.author] = Some(id.digest)' 'by_seat[0] = Some(id.round)'
 in_seals 'J3: a vote that lacks a slot gives parts' replica/src/order/dag/rule.rs \
-    '.map(|author| vote.vote(author)).collect()' '.filter_map(|author| vote.vote(author)).map(Some).collect()'
+    'slots.map(|author| vote.vote(author)).collect()' 'slots.filter_map(|author| vote.vote(author)).map(Some).collect()'
 in_seals 'J3: a third member checks nothing' replica/src/order/checking.rs \
     'half.unwrap_or(Halves::BOTH)' 'half.unwrap_or(Halves::NONE)'
 in_seals 'J3: both checkers take one half' replica/src/order/checking.rs \
@@ -39,5 +40,21 @@ in_seals 'J3: both checkers take one half' replica/src/order/checking.rs \
 in_seals "J3: parts pass a commit that may end the epoch" replica/src/unseal.rs \
     '&& self.epoch_goes_on(executor)' ''
 in_seals "J3: parts pass a decided round that may end the epoch" replica/src/order/lookahead.rs \
-    'ahead.is_some_and(|ahead| ahead.may_be_last)' 'false'
+    'while !ahead.may_be_last {' 'loop {'
+in_seals 'J3: a proposal gives parts' replica/src/order/dag/rule.rs \
+    '2 if vote.id.role().votes()' '2'
+in_seals 'J3: an open slot is taken for skipped' replica/src/order/dag/rule.rs \
+    'rest.map(|author| direct_commit(dag, round, author))' 'rest.filter_map(|author| direct_commit(dag, round, author)).map(Some)'
+in_models 'G1: a proposal votes' replica/src/order/dag/graph.rs \
+    'self.id.role().votes() &&' 'self.id.role() != Role::Pass &&'
+in_models 'G1: a pass stands' replica/src/order/dag/graph.rs \
+    'parent.role().stands()' 'parent.role() != Role::Vote'
+in_models 'G2: proposals count for a direct skip' replica/src/order/dag/rule.rs \
+    '.filter(|block| block.id.role().votes())' ''
+in_models 'G3: a vote needs no sync' replica/src/order/dag/role.rs \
+    'self != Role::Proposal' 'self != Role::Proposal && self != Role::Vote'
+in_models 'K2: a restart forgets that it may have proposed' replica/src/order/signing/mod.rs \
+    'self.has_voted && self.made != Some(self.signed)' 'false'
+in_models 'K2: a lost proposal puts the disk in doubt' replica/src/order/signing/mod.rs \
+    '(id.role() == Role::Proposal).into()' '0'
 exit $missed

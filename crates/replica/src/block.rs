@@ -10,7 +10,7 @@ use harbourline_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::CheckpointVote;
-use crate::order::{BlockRef, Round, Seats, Vertex};
+use crate::order::{BlockRef, Role, Round, Seats, Vertex};
 use crate::unseal::parts_in;
 
 /// Bytes of inputs in one block.
@@ -50,19 +50,29 @@ impl Halves {
     }
 }
 
-/// Whether a block's author wants it committed, since it has inputs or a timer is due. The other
-/// bits name the rules, because rounds start again when a group takes up new ones (V1).
+/// From the lowest bit: whether a block's author wants it committed, since it has inputs or a timer
+/// is due; four bits that name the rules, because rounds start again under new ones (V1); whether
+/// the author wants the next round only to vote; and the block's role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work(pub(crate) u8);
 
 impl Work {
+    const WANTED: u8 = 1;
+    const RULES: u8 = 0b1_1110;
+    const BARE_VOTES: u8 = 1 << 5;
+
+    /// For a block that stands and votes.
     pub fn new(is_wanted: bool) -> Work {
         Work((Rules::NEWEST.0 - 1) << 1 | u8::from(is_wanted))
     }
 
+    pub(crate) fn with(self, role: Role, wants_bare_votes: bool) -> Work {
+        Work(role.onto_byte(self.0) | if wants_bare_votes { Work::BARE_VOTES } else { 0 })
+    }
+
     /// Whether its block was made under this program's rules.
     pub(crate) fn is_current(self) -> bool {
-        self.0 >> 1 == Rules::NEWEST.0 - 1
+        self.0 & Work::RULES == Work::new(false).0
     }
 }
 
@@ -95,7 +105,20 @@ pub struct SignedHead {
 
 impl Head {
     pub fn has_work(&self) -> bool {
-        self.work.0 & 1 == 1
+        self.work.0 & Work::WANTED != 0
+    }
+
+    pub fn role(&self) -> Role {
+        Role::in_byte(self.work.0)
+    }
+
+    pub(crate) fn wants_bare_votes(&self) -> bool {
+        self.work.0 & Work::BARE_VOTES != 0
+    }
+
+    /// The last round that its author had on disk when it sent this block (G3).
+    pub fn synced(&self) -> EpochRound {
+        (self.epoch, self.round - Round::from(self.role() == Role::Proposal))
     }
 
     fn message(&self, network: &NetworkId) -> Vec<u8> {
@@ -114,7 +137,7 @@ impl Head {
         BlockRef {
             round: self.round,
             author: self.author.index(),
-            digest: Digest::of(&self.message(network)),
+            digest: self.role().onto(Digest::of(&self.message(network))),
         }
     }
 
@@ -204,7 +227,7 @@ impl Entry {
                 let head = &signed.head;
                 head.author.index() < SEATS
                     && (1..MAX_ROUND).contains(&head.round)
-                    && payload.len() <= MAX_PAYLOAD
+                    && payload.len() <= if head.role() == Role::Pass { 0 } else { MAX_PAYLOAD }
                     && head.work.is_current()
             }
             Entry::Certificate(..) | Entry::Signed(_) | Entry::Vote(..) => payload.is_empty(),

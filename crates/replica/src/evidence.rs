@@ -80,6 +80,7 @@ impl Accusation {
             Evidence::Equivocation(heads) => {
                 let other = &heads[1].head;
                 let conflict = (head.author, head.round) == (other.author, other.round)
+                    && head.role().excludes(other.role())
                     && head.work.is_current() == other.work.is_current();
                 (!conflict || head == other).then_some(Unproved::NoConflict)
             }

@@ -32,6 +32,6 @@ pub use api::*;
 pub use block::{Evidence, Halves, Head, SignedHead, Work};
 pub use evidence::{Accusation, Unproved};
 pub use message::Message;
-pub use order::{Pacing, Round, Seats};
+pub use order::{Pacing, Role, Round, Seats};
 pub use replica::Replica;
 pub use status::*;

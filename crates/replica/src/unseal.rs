@@ -142,11 +142,8 @@ impl<M: Machine> Unsealer<M> {
         executor: &Executor<M>,
         draft: &mut Draft,
     ) {
-        if self.dealt == Some(order.committee().epoch())
-            && self.epoch_goes_on(executor)
-            && let Some(sealed) = order.sealed_by_vote(cx, &draft.vertex)
-        {
-            self.giver.owe(&sealed);
+        if self.dealt == Some(order.committee().epoch()) && self.epoch_goes_on(executor) {
+            order.sealed_by_vote(cx, &draft.vertex).iter().for_each(|it| self.giver.owe(it));
         }
         for _ in 0..self.giver.owed.len().min(MOST_COMMITS) {
             let say = |parts: Parts| Input::Unsealing(Unsealing::Parts(parts.into()));

@@ -11,8 +11,10 @@ const FIRST_COMPLAINT: u64 = 500_000;
 const LONGEST_COMPLAINT: u64 = 16_000_000;
 /// A complaint is withdrawn only after this many rounds in a row were on time.
 const CLEAN_ROUNDS: u32 = 8;
-/// This many late rounds among the last 32 earn a complaint, as do two in a row.
+/// This many late rounds among the last 32 earn a complaint, as do two among the last three.
 const TOLERATED_MISSES: u32 = 4;
+/// A member that holds up a round of proposals is then the first to vote.
+const LAST_WAVE: u32 = 0b110;
 
 /// One block is late by itself at this many times the tolerated mean.
 const GROSSLY: u64 = 3;
@@ -89,8 +91,7 @@ impl Attendance {
         let member = &mut self.members[seat];
         member.misses = member.misses << 1 | u32::from(late);
         if late
-            && (member.misses.trailing_ones() >= 2
-                || member.misses.count_ones() >= TOLERATED_MISSES)
+            && (member.misses & LAST_WAVE != 0 || member.misses.count_ones() >= TOLERATED_MISSES)
         {
             self.accuse(seat, now);
         } else if member.accused

@@ -7,7 +7,7 @@ use harbourline_types::{Committee, Handover, Input, Micros, Millis, Seat, Unseal
 use super::dag::{Dag, decide_round};
 use super::lookahead::may_end_epoch;
 use super::share::Fared;
-use super::{EpochState, Order, Position, Round, Sealed, Source};
+use super::{BlockRef, EpochState, Order, Position, Round, Sealed, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
 use crate::context::Context;
@@ -71,19 +71,31 @@ impl Gathered {
 }
 
 impl Order {
+    /// Passes decided rounds until one orders some blocks. Gives its slots, and those blocks.
+    fn order_next(&mut self, cx: &mut Context) -> Option<(Vec<BlockRef>, Vec<BlockRef>)> {
+        loop {
+            let round = self.position.frontier.decided + 1;
+            let decision = decide_round(&self.epoch.dag, round, self.position.holders())?;
+            let judges = self.source != Source::OwnLog && decision.committed.len() > 1;
+            for seat in decision.slow.iter().filter(|_| judges) {
+                cx.counters.slow_slots += 1;
+                self.epoch.attendance.mark(seat, true, cx.now.monotonic);
+            }
+            let ordered = self.position.advance(&self.epoch.dag, &decision.committed);
+            if !ordered.is_empty() {
+                return Some((decision.committed, ordered));
+            }
+            self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
+        }
+    }
+
     /// The next commit, if its round is decided.
     pub fn decide(&mut self, cx: &mut Context) -> Option<Decided> {
-        let (round, now) = (self.position.frontier.decided + 1, cx.now.monotonic);
-        let decision = decide_round(&self.epoch.dag, round, self.position.holders())?;
-        for seat in decision.slow.iter().filter(|_| self.source != Source::OwnLog) {
-            cx.counters.slow_slots += 1;
-            self.epoch.attendance.mark(seat, true, now);
-        }
-        let (mut gathered, mut log_bytes) = (Gathered::default(), 0);
-        let distance = self.distance(cx);
-        let ordered = self.position.advance(&self.epoch.dag, &decision.committed);
+        let (slots, ordered) = self.order_next(cx)?;
         ordered.iter().for_each(|id| self.settle_checks(cx, id));
-        let sealed = self.sealed(round, &decision.committed, &ordered);
+        let sealed = self.sealed(self.position.frontier.decided, &slots, &ordered);
+        let (mut gathered, mut log_bytes) = (Gathered::default(), 0);
+        let (now, distance) = (cx.now.monotonic, self.distance(cx));
         for id in ordered {
             let block = self.epoch.dag.get_mut(&id).expect("unsettled ancestors are in the DAG");
             cx.spend_turn(block.bytes.len());

@@ -212,7 +212,8 @@ impl Order {
             .dag
             .slot(id.round, id.author)
             .filter(|twin| !self.is_unacknowledged(twin))
-            .chain(self.epoch.waiting.slot(id.round, id.author));
+            .chain(self.epoch.waiting.slot(id.round, id.author))
+            .filter(|twin| twin.id().role().excludes(id.role()));
         let twins: Vec<SignedHead> = twins.map(|twin| twin.signed.clone()).collect();
         if let Some(twin) = twins.first() {
             let heads = Box::new([twin.clone(), block.signed.clone()]);
@@ -347,7 +348,7 @@ impl Order {
         }
         if id.author == cx.me.index() {
             if self.is_seated(cx) {
-                self.signing.found_own_block(cx, block.head().at());
+                self.signing.fetched(cx, block.head().epoch, &id);
             }
             // It must not outrank a twin made here: the others took that one, and refuse this.
             block.seen_at = cx.now.monotonic;
@@ -364,6 +365,9 @@ impl Order {
         cx.spend_turn(block.bytes.len());
         cx.append(Logged::Block(self.position.epoch(), id), block.bytes.clone());
         let up_to_date = !self.is_lagging() && !self.is_resting(cx);
+        if up_to_date && id.round > self.position.frontier.decided && id.author != cx.me.index() {
+            self.judge_role(cx, &block.vertex);
+        }
         for seat in self.audience(cx).without(id.author).iter().filter(|_| up_to_date) {
             let member = &mut self.members[seat];
             if member.relay_until[id.author] > cx.now.monotonic {

@@ -54,7 +54,8 @@ impl Order {
     /// Remembers a member's highest block.
     pub(super) fn note_signed(&mut self, signed: &SignedHead) {
         let highest = &mut self.members[signed.head.author.index()].highest;
-        if highest.as_ref().is_none_or(|known| known.head.at() < signed.head.at()) {
+        let height = |it: &SignedHead| (it.head.at(), it.head.synced());
+        if highest.as_ref().is_none_or(|known| height(known) < height(signed)) {
             *highest = Some(signed.clone());
         }
     }
@@ -66,13 +67,14 @@ impl Order {
         RecoveryResponse {
             decided,
             reached: decided.max((decided.0, own)),
+            may_have_proposed: self.signing.may_have_proposed(),
             yours: self.members[asker].highest.clone(),
         }
     }
 
     /// This member now has all that `seat` had (K1).
     pub fn heard_all_from(&mut self, cx: &Context, seat: usize, response: RecoveryResponse) {
-        let RecoveryResponse { decided, reached, yours } = response;
+        let RecoveryResponse { decided, reached, may_have_proposed, yours } = response;
         let is_ours = |signed: &SignedHead| {
             (signed.head.group, signed.head.author) == (self.committee.group(), cx.me)
                 && signed.is_by(&cx.network, &cx.key.public())
@@ -80,7 +82,8 @@ impl Order {
         if !self.signing.has_joined() && cx.mates.leads_to_holder(seat, &self.committee) {
             let yours =
                 yours.filter(is_ours).map(|it| (it.head.epoch, it.head.vertex(&cx.network)));
-            self.signing.heard_all_from(seat, Response { decided, reached, yours });
+            self.signing
+                .heard_all_from(seat, Response { decided, reached, may_have_proposed, yours });
         }
     }
 
@@ -96,7 +99,8 @@ impl Order {
     /// A checkpoint takes the place of the blocks that would show this member's disk to be old (K2).
     pub fn find_own_block_in(&mut self, cx: &mut Context, at: &Position, committee: &Committee) {
         let round = at.frontier.ordered[cx.me.index()];
-        if round > 0 && committee.key(cx.me) == Some(cx.key.public()) {
+        let may_be_proposal = round > 0 && self.signing.must_pass((at.epoch(), round));
+        if round > 0 && !may_be_proposal && committee.key(cx.me) == Some(cx.key.public()) {
             self.signing.found_own_block(cx, (at.epoch(), round));
         }
     }

@@ -13,6 +13,7 @@ use super::{BlockRef, Order, Position, Round, Vertex};
 use crate::context::Context;
 
 /// Where the order will stand once the rounds that are decided have had their turn.
+#[derive(Clone)]
 pub struct Ahead {
     position: Position,
     /// Whether the last of them may end the epoch, so that no later one may ever commit.
@@ -61,36 +62,42 @@ impl Order {
             let Some(decision) = decide_round(&self.epoch.dag, round, from.holders()) else {
                 break;
             };
-            let next = ahead.get_or_insert_with(|| Ahead {
-                position: self.position.clone(),
-                may_be_last: false,
-            });
+            let next = ahead.get_or_insert_with(|| self.here());
             let ordered = next.position.advance(&self.epoch.dag, &decision.committed);
             ordered.iter().for_each(|id| self.settle_checks(cx, id));
-            next.may_be_last = ordered.iter().flat_map(|id| self.inputs_of(id)).any(may_end_epoch);
+            next.may_be_last = self.may_end_epoch(&ordered);
             found.extend(self.sealed(round, &decision.committed, &ordered));
         }
         self.epoch.ahead = ahead;
         found
     }
 
-    /// The seals of the commit that this member's `vote` and one more honest one like it would fix.
+    /// The seals of the commits that this member's `vote` and one more honest one like it would fix.
     /// The caller knows that the epoch goes on past the last commit.
-    pub fn sealed_by_vote(&mut self, cx: &mut Context, vote: &Vertex) -> Option<Sealed> {
+    pub fn sealed_by_vote(&mut self, cx: &mut Context, vote: &Vertex) -> Vec<Sealed> {
         let ahead = self.epoch.ahead.as_ref().filter(|it| it.position.at() > self.position.at());
-        let from = ahead.map_or(&self.position, |ahead| &ahead.position);
-        let (round, holders) = (from.frontier.decided + 1, from.holders());
-        if vote.id.round != round + 1 || ahead.is_some_and(|ahead| ahead.may_be_last) {
-            return None;
-        }
-        let slots = foresee(vote, holders)?;
-        let ordered = from.clone().advance(&self.epoch.dag, &slots);
-        for id in &ordered {
-            if self.seals_of(id).next().is_some() {
-                self.check_for_parts(cx, id, holders);
+        let (mut ahead, mut found) = (ahead.cloned().unwrap_or_else(|| self.here()), Vec::new());
+        while !ahead.may_be_last {
+            let (round, holders) = (ahead.position.frontier.decided + 1, ahead.position.holders());
+            let Some(slots) = foresee(&self.epoch.dag, vote, round, holders) else { break };
+            let ordered = ahead.position.advance(&self.epoch.dag, &slots);
+            for id in &ordered {
+                if self.seals_of(id).next().is_some() {
+                    self.check_for_parts(cx, id, holders);
+                }
             }
+            ahead.may_be_last = self.may_end_epoch(&ordered);
+            found.extend(self.sealed(round, &slots, &ordered));
         }
-        self.sealed(round, &slots, &ordered)
+        found
+    }
+
+    fn here(&self) -> Ahead {
+        Ahead { position: self.position.clone(), may_be_last: false }
+    }
+
+    fn may_end_epoch(&self, ordered: &[BlockRef]) -> bool {
+        ordered.iter().flat_map(|id| self.inputs_of(id)).any(may_end_epoch)
     }
 
     /// The seals in the blocks that these `slots` of `round` have `ordered`, if there are any.

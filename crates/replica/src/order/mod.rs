@@ -12,10 +12,13 @@ mod intake;
 mod joining;
 mod lookahead;
 mod members;
+#[cfg(test)]
+mod model;
 mod pacing;
 mod position;
 mod propose;
 mod queue;
+mod roles;
 mod round_trips;
 mod share;
 mod signing;
@@ -46,7 +49,7 @@ use crate::block::{Block, EpochRound};
 use crate::context::Context;
 use crate::{Backlog, Event, Evidence, Phase, SubmitError, Urgency};
 
-pub use dag::{BlockRef, Frontier, Round, Seats, Vertex};
+pub use dag::{BlockRef, Frontier, Role, Round, Seats, Vertex};
 pub use decide::{Commit, Decided};
 pub use joining::NO_BLOCK;
 pub use lookahead::Sealed;

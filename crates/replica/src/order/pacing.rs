@@ -99,11 +99,13 @@ impl Pacer {
         )
     }
 
-    /// Notes that the block is being made, and says whether it carries the queued inputs.
-    pub fn make_block(&mut self, demand: Demand, now: u64) -> bool {
+    /// Notes that the block is being made, and says whether it carries the queued inputs. One with
+    /// no `demand` cannot.
+    pub fn make_block(&mut self, demand: Option<Demand>, now: u64) -> bool {
         self.last_block_at = Some(now);
         self.busy_until = self.busy_until.max(now)
             + self.policy.wave_gap / (self.policy.wave_rounds + SPARE_ROUNDS);
+        let Some(demand) = demand else { return false };
         if demand.round < self.wave_ends {
             return true;
         }

@@ -89,6 +89,10 @@ impl Position {
 
     /// Moves past the next round, whose `committed` slots are given, and returns its blocks in order.
     pub fn advance(&mut self, dag: &Dag<Block>, committed: &[BlockRef]) -> Vec<BlockRef> {
+        // One member alone must not make a commit of a round in which the rest only voted (J7).
+        if committed.len() < 2 {
+            return self.frontier.advance(dag, &[], rank);
+        }
         let head = |id: &BlockRef| dag.get(id).map(Block::head);
         // G5: fewer than three blocks may not hold two good readings, and after a quiet spell the
         // earlier readings are old. Such a round's inputs wait for the next, as its ancestors.

@@ -6,7 +6,7 @@ use harbourline_types::{Digest, Micros, QUORUM, SEATS};
 use super::dag::{is_first, unresolved_conflict};
 use super::share::Fared;
 use super::timing::PIPELINE_ROUNDS;
-use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats, Vertex};
+use super::{Batch, BlockRef, Demand, Downstream, Order, Role, Round, Seats, Vertex};
 use crate::block::{Block, Entry, Halves, Head, Work};
 use crate::context::Context;
 use crate::log::Logged;
@@ -29,7 +29,7 @@ type Links = [Option<BlockRef>; SEATS];
 
 /// A block that is about to be signed.
 pub struct Draft {
-    /// Its round and links. It has no digest yet.
+    /// Its round, role and links. Its digest is yet to come.
     pub vertex: Vertex,
     pub batch: Option<Batch>,
     /// The halves of those inputs that are known to be valid: both, but for a liar's.
@@ -109,13 +109,20 @@ impl Order {
         cx.counters.slot_timeouts +=
             u64::from(awaited != Seats::NONE && now < wait_ends + self.slot_wait(cx));
         self.judge_unordered(cx);
-        let carries = self.pacer.make_block(demand, now) || self.queue.overflows();
+        let mut vertex = Vertex { id: BlockRef::first(round, cx.me.index()), links };
+        let role = self.role_for(&vertex);
+        vertex.id.digest = role.onto(Digest::ZERO);
+        // Inputs wait for a block that stands, unless this member may have no such block in time.
+        let is_in_step = self.position.holders().contains(cx.me.index())
+            && vertex.parent(cx.me.index()).is_some();
+        let may_carry = role.stands() || (role == Role::Vote && !is_in_step);
+        let carries = self.pacer.make_block(may_carry.then_some(demand), now)
+            || (self.queue.overflows() && role != Role::Pass);
         let batch = if carries { self.queue.pop() } else { None };
         if let Some(batch) = &batch {
             cx.stages.queue.record(batch.since, now);
         }
         let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
-        let vertex = Vertex { id: BlockRef::first(round, cx.me.index()), links };
         Ok(Draft { vertex, batch, valid: Halves::BOTH, has_timer })
     }
 
@@ -200,7 +207,7 @@ impl Order {
         // some other block of this round has parents that will do.
         let copied = dag.round(round).map(|model| {
             std::array::from_fn(|seat| {
-                model.vote(seat).or(links[seat].filter(|_| seat == cx.me.index()))
+                model.parent(seat).or(links[seat].filter(|_| seat == cx.me.index()))
             })
         });
         [links].into_iter().chain(copied).find(|links: &Links| {
@@ -211,7 +218,7 @@ impl Order {
         })
     }
 
-    /// Signs the block, and sends it once it is on disk (G3).
+    /// Signs the block, and sends it: a proposal at once, and any other when it is on disk (G3).
     pub fn make_block(&mut self, cx: &mut Context, draft: Draft, wants_checkpoint: bool) {
         let (now, Draft { vertex, batch, valid, has_timer }) = (cx.now.monotonic, draft);
         let (round, links) = (vertex.id.round, vertex.links);
@@ -232,7 +239,7 @@ impl Order {
             clock: self.clock.read(cx.now, previous, &self.position.time, cx.me.index()),
             complaints: self.complaints(cx),
             wants_checkpoint: if wants_checkpoint { self.position.checkpoint + 1 } else { 0 },
-            work: Work::new(has_work),
+            work: Work::new(has_work).with(vertex.id.role(), self.wants_bare_votes(cx)),
             payload: Digest::of(&payload),
         };
         self.returning &= !has_work;
@@ -244,8 +251,11 @@ impl Order {
         self.signing.sign(self.position.epoch(), &block.vertex);
         cx.append(Logged::Block(self.position.epoch(), block.id()), block.bytes.clone());
         cx.counters.blocks_made += 1;
-        cx.disk(DiskOp::Sync(cx.counters.blocks_made));
         cx.wake_at(now);
+        if !block.id().role().needs_sync() {
+            return self.release(cx, block);
+        }
+        cx.disk(DiskOp::Sync(cx.counters.blocks_made));
         self.unsynced = Some(block);
     }
 
@@ -254,6 +264,10 @@ impl Order {
         let Some(block) = self.unsynced.take() else { return };
         cx.stages.sync.record(block.seen_at, cx.now.monotonic);
         self.signing.synced(block.head().at());
+        self.release(cx, block);
+    }
+
+    fn release(&mut self, cx: &mut Context, block: Block) {
         self.publish(cx, block.bytes.clone());
         // The epoch may have ended, or a checkpoint been installed, while the disk worked.
         if block.head().epoch != self.position.epoch()

@@ -7,7 +7,7 @@ use super::Replica;
 use crate::block::Entry;
 use crate::execute::{Applied, Outcome, has_inputs};
 use crate::log::Logged;
-use crate::order::{Batch, Decided, Downstream};
+use crate::order::{Batch, Decided, Downstream, Role};
 use crate::{Certified, Disagreement, Event};
 
 impl<M: Machine> Replica<M> {
@@ -207,12 +207,13 @@ impl<M: Machine> Replica<M> {
             Ok(draft) => draft,
             Err(later) => return later,
         };
-        if draft.batch.is_none() && demand.has_inputs {
+        let role = draft.vertex.id.role();
+        if draft.batch.is_none() && demand.has_inputs && role.stands() {
             draft.batch = Batch::top_up(None, now, || unsealer.promise_more());
         }
-        unsealer.give_parts(cx, order, executor, &mut draft);
-        if let Some(insider) = insider {
-            insider.tamper(&mut draft, now);
+        if role != Role::Pass {
+            unsealer.give_parts(cx, order, executor, &mut draft);
+            insider.iter_mut().for_each(|insider| insider.tamper(&mut draft, now));
         }
         order.make_block(cx, draft, self.checkpoints.is_wanted(cx, order.position()));
         Some(now)

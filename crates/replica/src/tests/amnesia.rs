@@ -192,6 +192,7 @@ fn two_copies(hearers: &[usize]) -> World {
         }
     }
     world.run_for(5 * MS);
+    hearers.iter().for_each(|&p| world.flush(p));
     crash(&mut world, 1, Fate::Old, &with_unsent);
     world.heal();
     world
@@ -235,10 +236,10 @@ fn an_unsent_block_waits_for_the_third_member_who_has_its_twin() {
 fn three_members_that_crash_with_unsent_blocks_go_on_without_the_fourth() {
     let mut world = healthy();
     world.crash(3);
-    for p in SOUND {
-        world.submit(p, Urgency::Urgent);
-        world.crash_before_sending(p);
-    }
+    // So that all three sign their votes at one moment.
+    world.conditions.jitter = 0;
+    SOUND.into_iter().for_each(|p| _ = world.submit(p, Urgency::Urgent));
+    SOUND.into_iter().for_each(|p| world.crash_before_sending(p));
     SOUND.into_iter().for_each(|p| world.start(p));
     world.run_for(1_200 * MS);
     assert_eq!(world.checker.ordered.len(), 3);
@@ -401,17 +402,18 @@ fn members_sign_again_what_their_history_holds() {
     world.settle(&SOUND, false);
 }
 
-/// KB6, which has no fix. Seat 1 is back on a snapshot that lacks a block which only seat 2 has heard,
-/// and seat 2 stays silent. Seat 1 sees just what it would after a power cut that seat 2 did not survive.
-#[test]
-#[should_panic(expected = "a round is signed twice")]
-fn a_restored_snapshot_waits_for_the_only_member_that_knows_better() {
+/// Seat 1 is back on a snapshot. Only seat 2 has heard the last of the `blocks` that it has made
+/// since, and seat 2 stays silent.
+fn restore_a_snapshot(blocks: u64) {
     let mut world = healthy();
     world.load(&SOUND, 200, 200 * MS);
     world.run_for(SECOND);
-    let snapshot = world.processes[1].disk.clone();
-    [(1, 0), (1, 3), (2, 0), (2, 1), (2, 3)].into_iter().for_each(|(a, b)| world.cut(a, b));
+    let (snapshot, made) = (world.processes[1].disk.clone(), blocks_made(&world, 1));
     world.submit(1, Urgency::Urgent);
+    while blocks > 1 && blocks_made(&world, 1) < made + blocks {
+        world.run_for(MS / 10);
+    }
+    [(1, 0), (1, 3), (2, 0), (2, 1), (2, 3)].into_iter().for_each(|(a, b)| world.cut(a, b));
     world.run_for(5 * MS);
     crash(&mut world, 1, Fate::Old, &snapshot);
     world.processes[2].paused_until = world.now + 10 * SECOND;
@@ -419,4 +421,17 @@ fn a_restored_snapshot_waits_for_the_only_member_that_knows_better() {
     world.start(1);
     world.run_for(5 * SECOND);
     assert!(world.checker.equivocators.is_empty(), "a round is signed twice");
+}
+
+#[test]
+fn a_lost_proposal_is_not_signed_again_though_its_only_hearer_is_silent() {
+    restore_a_snapshot(1);
+}
+
+/// KB6, which has no fix. Seat 1 has lost a vote, and sees just what it would after a power cut that
+/// seat 2 did not survive.
+#[test]
+#[should_panic(expected = "a round is signed twice")]
+fn a_restored_snapshot_waits_for_the_only_member_that_knows_better() {
+    restore_a_snapshot(2);
 }

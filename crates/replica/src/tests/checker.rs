@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use harbourline_types::{
-    Digest, Header, Height, Micros, Millis, NetworkId, Seat, Signature, Verifier,
-};
+use harbourline_types::{Header, Height, Micros, Millis, NetworkId, Seat, Signature, Verifier};
 
 use super::toy;
 use crate::block::EpochRound;
-use crate::{Certified, Message};
+use crate::order::BlockRef;
+use crate::{Certified, Message, Role};
 
 #[derive(Default)]
 pub struct Checker {
@@ -17,7 +16,7 @@ pub struct Checker {
     pub ordered: BTreeMap<u64, (Height, Millis)>,
     /// When the member that was given each input first had its certificate.
     pub answered: BTreeMap<u64, Micros>,
-    blocks: BTreeMap<(EpochRound, Seat), Digest>,
+    blocks: BTreeMap<(EpochRound, Seat), Vec<BlockRef>>,
     /// Members that sent two blocks for one round.
     pub equivocators: Vec<Seat>,
     /// Every signature on a header that a member has sent.
@@ -35,12 +34,17 @@ impl Checker {
         }
         let (blocks, endorsements) = message.signatures();
         self.endorsements.extend(endorsements.iter().map(|(height, it)| (from, *height, *it)));
-        for signed in blocks {
-            let digest = signed.head.id(network).digest;
-            if signed.head.author == from
-                && *self.blocks.entry((signed.head.at(), from)).or_insert(digest) != digest
-            {
+        for signed in blocks.filter(|signed| signed.head.author == from) {
+            let id = signed.head.id(network);
+            let known = self.blocks.entry((signed.head.at(), from)).or_default();
+            let is_twin = |other: &BlockRef| match [other.role(), id.role()] {
+                [Role::Proposal, Role::Pass] | [Role::Pass, Role::Proposal] => false,
+                _ => *other != id,
+            };
+            if known.iter().any(is_twin) {
                 self.equivocators.push(from);
+            } else if !known.contains(&id) {
+                known.push(id);
             }
         }
     }

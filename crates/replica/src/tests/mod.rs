@@ -6,6 +6,7 @@ mod checker;
 mod disagreement;
 mod handovers;
 mod latency;
+mod proposals;
 mod prying;
 mod random;
 mod scenarios;

@@ -98,7 +98,9 @@ impl Liar {
         }
         let mut inputs = vec![toy::input(world.submitted.len() as u64)];
         world.submitted.push((world.now, self.seat));
-        if let Some(seal) = world.seal_next((self.seat + 1) % SEATS) {
+        if world.rng.random()
+            && let Some(seal) = world.seal_next((self.seat + 1) % SEATS)
+        {
             self.unread.insert(world.submitted.len() as u64 - 1, seal.clone());
             inputs.push(Input::Sealed { seal: seal.into(), broker: PeerId(0) });
         }
@@ -111,7 +113,8 @@ impl Liar {
 
 /// Gives the number of seals that the liar has read, and of those that never ran.
 fn run(seed: u64) -> (usize, usize) {
-    let conditions = [Conditions::default(), Conditions::all_working()][seed as usize % 2];
+    let mut conditions = [Conditions::default(), Conditions::all_working()][seed as usize % 2];
+    conditions.settings.pacing.wave_gap = seed % 3 * 5 * MS;
     let mut world = sealing(seed, conditions);
     let seat = world.rng.random_range(0..SEATS);
     let (secrets, twins) = (keyholder(&world, seat), world.rng.random_range(0.0..0.7));

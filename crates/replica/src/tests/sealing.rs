@@ -73,10 +73,13 @@ pub fn block_on(world: &World, parents: &[Head], author: usize, inputs: &[Input]
     (head, Entry::Block(signed.into()).encode(&payload))
 }
 
+pub fn last_block(world: &World, p: usize) -> Head {
+    logged(world, p).into_iter().rfind(|(head, _)| head.author.index() == p).unwrap().0
+}
+
 /// The three regular members' blocks of their last round.
-fn last_round(world: &World) -> Vec<Head> {
-    let own = |p| logged(world, p).into_iter().rfind(|(head, _)| head.author.index() == p);
-    let heads = Vec::from_iter(SOUND.into_iter().filter_map(own).map(|(head, _)| head));
+pub fn last_round(world: &World) -> Vec<Head> {
+    let heads = SOUND.map(|p| last_block(world, p)).to_vec();
     assert!(heads.iter().all(|head| head.round == heads[0].round));
     heads
 }

@@ -3,18 +3,24 @@
 use super::witnesses::{At, Witnesses};
 use anyhow::{Result, ensure};
 use harbourline_peer::wire::{PeerMessage, decode_frame};
+use harbourline_replica::{Role, SignedHead};
 use harbourline_types::{Micros, PeerId, SEATS, Seat, Signature};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Slot {
-    Block { epoch: u32, round: u64 },
+    /// A proposal takes a round's unsynced half, a pass the other, and any other block both.
+    Block {
+        epoch: u32,
+        round: u64,
+        is_synced: bool,
+    },
     Header(u64),
 }
 
 fn blocks_of(signer: PeerId) -> Range<(PeerId, Slot)> {
-    (signer, Slot::Block { epoch: 0, round: 0 })..(signer, Slot::Header(0))
+    (signer, Slot::Block { epoch: 0, round: 0, is_synced: false })..(signer, Slot::Header(0))
 }
 
 /// What each member has signed. Ed25519 gives one signature for one message.
@@ -69,15 +75,20 @@ impl Signatures {
                 }
             }
             for signed in message.signatures().0.filter(|s| s.head.author == receiver.seat()) {
-                self.witnesses.reminded(receiver, (signed.head.epoch, signed.head.round));
+                self.witnesses.reminded(receiver, signed.head.synced());
             }
             let (heads, endorsements) = message.signatures();
             let own = heads.filter(|signed| signed.head.author == sender.seat());
-            let blocks = own.map(|signed| {
-                (
-                    Slot::Block { epoch: signed.head.epoch, round: signed.head.round },
-                    signed.signature,
-                )
+            let blocks = own.flat_map(|SignedHead { head, signature }| {
+                let halves: &[bool] = match head.role() {
+                    Role::Proposal => &[false],
+                    Role::Pass => &[true],
+                    Role::Full | Role::Vote => &[false, true],
+                };
+                let (epoch, round) = (head.epoch, head.round);
+                halves
+                    .iter()
+                    .map(move |&is_synced| (Slot::Block { epoch, round, is_synced }, signature))
             });
             let headers = endorsements.iter().map(|(height, s)| (Slot::Header(*height), *s));
             for (slot, signature) in blocks.chain(headers) {
@@ -91,7 +102,8 @@ impl Signatures {
     /// The highest block of `signer` that `holder` has heard since it started.
     fn last_heard(&self, signer: PeerId, holder: Seat) -> Option<At> {
         self.heard.range(blocks_of(signer)).rev().find_map(|((_, slot), signatures)| {
-            let Slot::Block { epoch, round } = *slot else { return None };
+            let Slot::Block { epoch, round, is_synced } = *slot else { return None };
+            let round = round - u64::from(!is_synced);
             signatures.iter().any(|(_, holders)| holders[holder.index()]).then_some((epoch, round))
         })
     }
@@ -135,7 +147,11 @@ mod tests {
             all.witnesses.started(signer, Past::UpTo((0, 5)));
             [1, 3].into_iter().for_each(|seat| all.witnesses.responded(Seat(seat), signer, 0));
             all.witnesses.sent(signer, block, SECOND);
-            all.hear((signer, Slot::Block { epoch: 0, round: 6 }), block, Seat(*hearer))
+            all.hear(
+                (signer, Slot::Block { epoch: 0, round: 6, is_synced: true }),
+                block,
+                Seat(*hearer),
+            )
         };
         (0..).zip(hearers).map(run).collect()
     }

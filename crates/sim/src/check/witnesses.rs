@@ -41,7 +41,7 @@ impl Past {
             }
         });
         let heads = entries.filter_map(|entry| Some(SignedHead::of_entry(&entry)?.head));
-        match heads.filter(|head| head.author == owner).map(|head| (head.epoch, head.round)).max() {
+        match heads.filter(|head| head.author == owner).map(|head| head.synced()).max() {
             _ if recovered.damaged => Past::Damaged,
             Some(last) => Past::UpTo(last),
             None if recovered.checkpoint.is_some() => Past::Pruned,

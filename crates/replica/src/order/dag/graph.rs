@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use harbourline_types::{Digest, QUORUM, SEATS};
 use serde::{Deserialize, Serialize};
 
+use super::Role;
+
 /// A round of the DAG. The first round of an epoch is 1.
 pub type Round = u64;
 
@@ -69,6 +71,10 @@ impl BlockRef {
     pub fn first(round: Round, author: usize) -> Self {
         Self { round, author, digest: Digest::ZERO }
     }
+
+    pub fn role(&self) -> Role {
+        Role::in_byte(self.digest.0[0])
+    }
 }
 
 /// What the commit rule sees of a block.
@@ -82,12 +88,16 @@ pub struct Vertex {
 impl Vertex {
     /// The block that this one votes for in `author`'s slot of the round before.
     pub fn vote(&self, author: usize) -> Option<BlockRef> {
+        self.parent(author).filter(|parent| self.id.role().votes() && parent.role().stands())
+    }
+
+    /// Its link to `author`'s block of the round before.
+    pub fn parent(&self, author: usize) -> Option<BlockRef> {
         self.links[author].filter(|link| link.round + 1 == self.id.round)
     }
 
-    /// The links into the round before.
     pub fn parents(&self) -> impl Iterator<Item = BlockRef> + '_ {
-        (0..SEATS).filter_map(|author| self.vote(author))
+        (0..SEATS).filter_map(|author| self.parent(author))
     }
 
     /// G1: every link points back, and a quorum of them into the round before.

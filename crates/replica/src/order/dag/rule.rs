@@ -1,6 +1,7 @@
 //! The commit rule (G2): two message delays with three of four members.
 //!
-//! A block of round r+1 *votes* in a slot of round r by linking to one of its blocks. A block of
+//! A block of round r+1 *votes* in a slot of round r by linking to one of its blocks, if their
+//! [roles](super::Role) allow. A block of
 //! round r+2 holds an *opinion* on the slot, which follows from its parents' votes. The rule is safe
 //! because three votes for a block force every opinion to be that block.
 
@@ -81,10 +82,25 @@ fn decide_from<B: AsRef<Vertex>>(
     Some(decision)
 }
 
-/// What the round before `vote` commits if one more honest member votes alike, since two honest
-/// votes force every opinion (J3). `None` if it leaves out a slot: two such votes do not fix a skip.
-pub fn foresee(vote: &Vertex, holders: Seats) -> Option<Vec<BlockRef>> {
-    slot_order(vote.id.round - 1, holders).map(|author| vote.vote(author)).collect()
+/// What `round` commits if one more honest member foresees the same as the author of `vote` (J3).
+///
+/// Two honest votes for a block force every opinion. Two honest opinions of Skip fix a skip, since
+/// every anchor has one of them under it. Two votes that leave out a slot fix nothing.
+pub fn foresee<B: AsRef<Vertex>>(
+    dag: &Dag<B>,
+    vote: &Vertex,
+    round: Round,
+    holders: Seats,
+) -> Option<Vec<BlockRef>> {
+    let slots = slot_order(round, holders);
+    match vote.id.round.checked_sub(round)? {
+        1 => slots.map(|author| vote.vote(author)).collect(),
+        2 if vote.id.role().votes() => {
+            let rest = slots.filter(|author| opinion_of(dag, vote, *author) != Some(Outcome::Skip));
+            rest.map(|author| direct_commit(dag, round, author)).collect()
+        }
+        _ => None,
+    }
 }
 
 /// The order of slots rotates, so that no member is always first or always the anchor.
@@ -109,8 +125,9 @@ fn direct<B: AsRef<Vertex>>(dag: &Dag<B>, round: Round, author: usize) -> Option
     if let Some(block) = direct_commit(dag, round, author) {
         return Some(Outcome::Commit(block));
     }
-    let skipping =
-        dag.round(round + 2).filter(|block| opinion_of(dag, block, author) == Some(Outcome::Skip));
+    // A block that does not vote may have an honest twin, with another opinion.
+    let voters = dag.round(round + 2).filter(|block| block.id.role().votes());
+    let skipping = voters.filter(|block| opinion_of(dag, block, author) == Some(Outcome::Skip));
     (count_authors(skipping) >= QUORUM).then_some(Outcome::Skip)
 }
 
@@ -144,6 +161,9 @@ fn indirect<B: AsRef<Vertex>>(
 }
 
 fn opinion_of<B: AsRef<Vertex>>(dag: &Dag<B>, block: &Vertex, author: usize) -> Option<Outcome> {
+    if !block.parents().any(|parent| parent.role().votes()) {
+        return Some(Outcome::Skip);
+    }
     let parents: Vec<_> = block.parents().filter_map(|id| dag.vertex(&id)).collect();
     opinion(&parents, author)
 }

@@ -74,6 +74,27 @@ fn one_skip_opinion_under_the_anchor_skips() {
     assert_eq!(committed_authors(&build(&rounds), Seats::ALL), Some(vec![1, 2, 0]));
 }
 
+/// All three lose their proposals of round 3, and their passes have other parents.
+#[test]
+fn g3_j3_a_skip_rests_on_no_proposal() {
+    let mut dag = build(&[["012", "012", "012", "0123"]]);
+    let third =
+        |author, role: Role| BlockRef { digest: role.onto(Digest::ZERO), ..id(3, author, 0) };
+    for author in 0..3 {
+        let proposal = vertex(third(author, Role::Proposal), [0, 1, 2].map(|seat| id(2, seat, 0)));
+        assert_eq!(foresee(&dag, &proposal, 1, Seats::ALL), None);
+        dag.insert(proposal);
+    }
+    assert_eq!(committed_authors(&dag, Seats::ALL), None);
+    let mut parents = [0, 1, 3].map(|seat| id(2, seat, 0));
+    for round in 3..8 {
+        let own = |seat| if round == 3 { third(seat, Role::Pass) } else { id(round, seat, 0) };
+        (0..3).for_each(|seat| dag.insert(vertex(own(seat), parents)));
+        parents = [0, 1, 2].map(own);
+    }
+    assert_eq!(committed_authors(&dag, Seats::ALL), Some(vec![1, 2, 3, 0]));
+}
+
 #[test]
 fn a_late_block_is_ordered_once_as_an_ancestor() {
     let mut dag = build(&[WITHOUT_3]);

@@ -7,6 +7,9 @@
 //!
 //! A member signs nothing while it asks, only above the floor while it has one, and always above
 //! all that it knows itself to have signed. The model check drives this very code.
+//!
+//! A proposal is sent before it is on disk, so a sound disk may lack one. It is made only for the
+//! round after a vote of the same run. Any later run has only a pass for that round.
 
 #[cfg(test)]
 mod model;
@@ -15,8 +18,8 @@ mod unacknowledged;
 use harbourline_types::{Micros, QUORUM, SEATS};
 
 use self::unacknowledged::Unacknowledged;
-use super::dag::{ROUNDS_PER_FORMAT, Vertex};
-use super::{BlockRef, Round, Seats};
+use super::dag::{ROUNDS_PER_FORMAT, Vertex, is_first};
+use super::{BlockRef, Role, Round, Seats};
 use crate::block::EpochRound;
 use crate::message::Standing;
 
@@ -61,10 +64,11 @@ pub struct Reached {
 
 impl Reached {
     /// A higher block is junk from a time when this key lied, unless the member has yet to catch up.
-    /// To honour it would keep the member from voting after it has mended.
+    /// To honour it would keep the member from voting after it has mended. The round between may be
+    /// one of proposals that crashes have lost.
     fn could_have_signed(&self, at: EpochRound) -> bool {
         let (epoch, round) = self.highest;
-        at <= (epoch, round + 1) || at == (epoch + 1, 1)
+        at <= (epoch, round + 2) || at == (epoch + 1, 1)
     }
 }
 
@@ -73,7 +77,20 @@ impl Reached {
 pub struct Response {
     pub decided: EpochRound,
     pub reached: EpochRound,
+    pub may_have_proposed: bool,
     pub yours: Option<(u32, Vertex)>,
+}
+
+impl Response {
+    /// Its sender has sent no block above this round.
+    fn bound(&self) -> EpochRound {
+        (self.reached.0, self.reached.1 + Round::from(self.may_have_proposed))
+    }
+}
+
+/// The last round that a member had on disk when it sent this block.
+fn synced(id: &BlockRef) -> Round {
+    id.round.saturating_sub((id.role() == Role::Proposal).into())
 }
 
 /// What a member has learnt since its start, until nothing forgotten can matter.
@@ -110,8 +127,12 @@ impl Joining {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Signing {
     me: usize,
-    /// The last round that this member is known to have signed.
+    /// The last round that this member is known to have signed, proposals aside, and whether that
+    /// block may be a vote.
     signed: EpochRound,
+    has_voted: bool,
+    /// Its last proposal that it holds.
+    proposed: EpochRound,
     /// The last that it has logged while in doubt. What it hears of rounds up to there is no news.
     logged: EpochRound,
     /// Its last block of this run that is on disk.
@@ -129,6 +150,8 @@ impl Signing {
         Signing {
             me,
             signed: start,
+            has_voted: !is_first(start.1 + 1),
+            proposed: (0, 0),
             logged: (0, 0),
             made: None,
             in_doubt: disk.in_doubt,
@@ -141,7 +164,22 @@ impl Signing {
     pub fn replayed(&mut self, epoch: u32, block: &Vertex) {
         self.unacknowledged.replayed(epoch, block);
         if block.id.author == self.me {
-            self.signed = self.signed.max((epoch, block.id.round));
+            self.hold(epoch, &block.id);
+        }
+    }
+
+    /// This own block is in the log.
+    fn hold(&mut self, epoch: u32, id: &BlockRef) {
+        match id.role() {
+            Role::Proposal => self.proposed = self.proposed.max((epoch, id.round)),
+            role => self.note_signed((epoch, id.round), role == Role::Vote),
+        }
+    }
+
+    fn note_signed(&mut self, at: EpochRound, may_be_vote: bool) {
+        if at >= self.signed {
+            self.has_voted = may_be_vote || (at == self.signed && self.has_voted);
+            self.signed = at;
         }
     }
 
@@ -150,7 +188,8 @@ impl Signing {
         if at.0 > self.signed.0 {
             self.unacknowledged.supplant_all();
         }
-        (self.signed, self.logged) = (self.signed.max(at), self.logged.max(at));
+        self.note_signed(at, true);
+        self.logged = self.logged.max(at);
     }
 
     pub fn saw_sign_of(&mut self, seat: usize) {
@@ -166,7 +205,10 @@ impl Signing {
         // Any answer of this run covers all earlier runs, and the lowest is reached soonest.
         if let Some(earlier) = joining.responses[seat].take() {
             response.decided = response.decided.min(earlier.decided);
-            response.reached = response.reached.min(earlier.reached);
+            if earlier.reached < response.reached {
+                response.reached = earlier.reached;
+                response.may_have_proposed = earlier.may_have_proposed;
+            }
         }
         joining.responses[seat] = Some(response);
     }
@@ -188,18 +230,28 @@ impl Signing {
         if block.id.author != self.me || !reached.could_have_signed(at) {
             return self.unacknowledged.reveal(epoch, block.links[self.me]);
         }
+        let at = (epoch, synced(&block.id));
+        // A run from another disk may have voted where this disk has a twin.
+        self.has_voted |=
+            at == self.signed && matches!(block.id.role(), Role::Vote | Role::Proposal);
         if self.unacknowledged.shared(epoch, block) && self.logged < at && at <= self.signed {
             self.doubt_disk(host);
         }
     }
 
-    /// The group holds a block that this member signed at `at`.
+    /// Another member has given back this own block.
+    pub fn fetched(&mut self, host: &mut impl Host, epoch: u32, id: &BlockRef) {
+        self.found_own_block(host, (epoch, synced(id)));
+        self.hold(epoch, id);
+    }
+
+    /// The group shows that this member has had a block of `at` on its disk.
     pub fn found_own_block(&mut self, host: &mut impl Host, at: EpochRound) {
         if at.0 > self.signed.0 {
             self.unacknowledged.supplant_all();
         }
         if at > self.signed {
-            self.signed = at;
+            self.note_signed(at, true);
             self.doubt_disk(host);
         }
     }
@@ -239,11 +291,11 @@ impl Signing {
             joining.responses.iter().flatten().filter_map(|it| it.yours.clone()).collect();
         let mut counted: Vec<_> = joining.responses.iter().flatten().collect();
         counted.retain(|response| response.decided <= decided && response.reached <= highest);
-        counted.sort_unstable_by_key(|response| response.reached);
+        counted.sort_unstable_by_key(|response| response.bound());
         let shown = counted.iter().filter_map(|response| response.yours.as_ref());
-        let shown = shown.map(|(epoch, block)| (*epoch, block.id.round));
-        let shown = shown.filter(|at| reached.could_have_signed(*at)).max();
-        let (second, all) = (counted.get(1).map(|it| it.reached), counted.len() >= QUORUM);
+        let shown = shown.filter(|(epoch, it)| reached.could_have_signed((*epoch, it.id.round)));
+        let shown = shown.map(|(epoch, block)| (*epoch, synced(&block.id))).max();
+        let (second, all) = (counted.get(1).map(|it| it.bound()), counted.len() >= QUORUM);
         heard.iter().for_each(|(epoch, block)| self.shared(host, reached, *epoch, block));
         shown.into_iter().for_each(|at| self.found_own_block(host, at));
         self.release_unacknowledged(host, highest);
@@ -285,16 +337,39 @@ impl Signing {
 
     /// The first round of `epoch` that this member may sign.
     pub fn first_free(&self, epoch: u32) -> Option<Round> {
-        let signed = if self.signed.0 == epoch { self.signed.1 } else { 0 };
+        let last = self.signed.max(self.proposed);
+        let signed = if last.0 == epoch { last.1 } else { 0 };
         let is_asking = self.joining.as_ref().is_some_and(|joining| joining.floor.is_none());
-        (self.signed.0 <= epoch && !is_asking).then(|| signed.max(self.floor(epoch)) + 1)
+        (last.0 <= epoch && !is_asking).then(|| signed.max(self.floor(epoch)) + 1)
+    }
+
+    fn follows_vote(&self, (epoch, round): EpochRound) -> bool {
+        self.has_voted && self.signed == (epoch, round - 1)
+    }
+
+    /// Whether its block of `at` may be a proposal: its disk shows that there may be one.
+    pub fn may_propose(&self, at: EpochRound) -> bool {
+        self.follows_vote(at) && !self.may_have_proposed()
+    }
+
+    /// Whether an earlier run may have sent a proposal after the last round that it signed.
+    pub fn may_have_proposed(&self) -> bool {
+        self.has_voted && self.made != Some(self.signed)
+    }
+
+    /// Whether its block of `at` can only be a pass.
+    pub fn must_pass(&self, at: EpochRound) -> bool {
+        self.follows_vote(at) && self.may_have_proposed()
     }
 
     /// This member is about to sign `block`.
     pub fn sign(&mut self, epoch: u32, block: &Vertex) {
         let is_free = self.first_free(epoch).is_some_and(|first| first <= block.id.round);
         assert!(is_free, "round {} of epoch {epoch} may have been signed before", block.id.round);
-        self.signed = (epoch, block.id.round);
+        let (at, role) = ((epoch, block.id.round), block.id.role());
+        assert_eq!(role == Role::Pass, self.must_pass(at), "only a pass replaces a proposal");
+        assert!(role != Role::Proposal || self.may_propose(at), "a proposal follows a vote");
+        self.hold(epoch, &block.id);
         self.unacknowledged.shared(epoch, block);
     }
 

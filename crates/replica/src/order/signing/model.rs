@@ -1,6 +1,6 @@
 //! An exhaustive check of [`Signing`], with three honest members around it, in one epoch.
 //!
-//! The member may stop at any step, and start again on its disk, a copy, a damaged one or none. Any wait
+//! The member may stop at any step, and start again on its disk, with or without its last proposal, a copy, a damaged one or none. Any wait
 //! may end at any time. Of its own past it learns only what recovery responses say, which is the least
 //! that a real member learns.
 
@@ -121,9 +121,10 @@ impl State {
         self.run.highest = self.run.highest.max(round);
         self.log.quorum = self.log.quorum.max(round.saturating_sub(1));
         let yours = self.heard[seat].clone().map(|block| (0, block));
-        self.run
-            .signing
-            .heard_all_from(seat, Response { decided: (0, 0), reached: (0, round), yours });
+        self.run.signing.heard_all_from(
+            seat,
+            Response { decided: (0, 0), reached: (0, round), may_have_proposed: false, yours },
+        );
         self.advance(false);
     }
 
@@ -131,20 +132,24 @@ impl State {
         self.log.blocks.iter().filter(|block| !self.run.signing.hides(0, &block.id))
     }
 
-    /// A block that never reaches the disk is never sent, so signing and syncing are one step.
-    fn sign(&mut self, round: Round) {
-        let id = BlockRef { round, author: ME, digest: Digest::of(&[self.starts]) };
+    /// Any block but a proposal is sent only once it is on disk, so signing and syncing are one step.
+    fn sign(&mut self, round: Round, role: Role) {
+        let id = BlockRef { round, author: ME, digest: role.onto(Digest([self.starts; 32])) };
         let own = self.shareable().map(|block| block.id).filter(|id| id.round < round).max();
         let block = Vertex { id, links: [own, None, None, None] };
         self.run.signing.sign(0, &block);
-        self.run.signing.synced((0, round));
+        if role.needs_sync() {
+            self.run.signing.synced((0, round));
+        }
         self.log.blocks.push(block);
         self.advance(false);
     }
 
     /// Returns false if that shows a round to have been signed twice, which ends the path.
     fn send(&mut self, block: &Vertex, to: usize) -> bool {
-        let is_twin = |id: &BlockRef| id.round == block.id.round && *id != block.id;
+        let is_twin = |id: &BlockRef| {
+            id.round == block.id.round && *id != block.id && id.role().excludes(block.id.role())
+        };
         if let Some((_, hearers)) = self.public.iter().find(|(id, _)| is_twin(id)) {
             let unheard = |responded: Seats| !hearers.iter().any(|seat| responded.contains(seat));
             assert!(self.run.settled_for.is_some_and(unheard), "a round is signed twice");
@@ -152,7 +157,8 @@ impl State {
         }
         let hearers = self.public.entry(block.id).or_default();
         *hearers = hearers.with(to);
-        if self.heard[to].as_ref().is_none_or(|known| known.id.round < block.id.round) {
+        let height = |it: &Vertex| (it.id.round, synced(&it.id));
+        if self.heard[to].as_ref().is_none_or(|known| height(known) < height(block)) {
             self.heard[to] = Some(block.clone());
         }
         true
@@ -187,12 +193,19 @@ impl State {
         let first = signing.first_free(0).filter(|_| !signing.is_held(0, quorum));
         for round in first.into_iter().flat_map(|first| first..=last_round.min(quorum + 1)) {
             found.recoveries += usize::from(signing.is_in_doubt());
-            next.push(self.with(|s| s.sign(round)));
+            let roles: &[Role] = match (0, round) {
+                at if signing.must_pass(at) => &[Role::Pass],
+                at if signing.may_propose(at) => &[Role::Full, Role::Proposal],
+                _ => &[Role::Full, Role::Vote],
+            };
+            next.extend(roles.iter().map(|role| self.with(|s| s.sign(round, *role))));
         }
         if self.starts < starts {
             let mut damaged = Log { in_doubt: true, ..self.log.clone() };
             damaged.blocks.pop();
-            let logs = [self.log.clone(), damaged, Log::default()];
+            let mut cut = self.log.clone();
+            cut.blocks.pop_if(|block| !block.id.role().needs_sync());
+            let logs = [self.log.clone(), cut, damaged, Log::default()];
             next.extend(logs.map(|log| self.with(|s| s.restart(log))));
             next.push(self.with(|s| match s.copy.replace(s.log.clone()) {
                 Some(copy) => s.restart(copy),

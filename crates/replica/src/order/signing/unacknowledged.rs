@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::order::dag::{BlockRef, Round, Vertex};
+use crate::order::dag::{BlockRef, Role, Round, Vertex};
 
 /// A block, with its epoch.
 type Name = (u32, BlockRef);
@@ -22,7 +22,7 @@ pub struct Unacknowledged {
     /// Each with the own block that it builds on.
     blocks: BTreeMap<Name, Option<BlockRef>>,
     /// Those that may yet be sent. The rest are *supplanted*: they, or a block under them, are no
-    /// higher than an own block that does not build on them.
+    /// higher than an own block that does not build on them. No proposal is here: it shares the lot of the vote under it.
     standing: BTreeSet<Name>,
 }
 
@@ -32,7 +32,12 @@ impl Unacknowledged {
     }
 
     pub fn contains(&self, epoch: u32, id: &BlockRef) -> bool {
-        self.blocks.contains_key(&(epoch, *id))
+        self.synced(epoch, *id).is_some_and(|id| self.blocks.contains_key(&(epoch, id)))
+    }
+
+    /// The block itself, or for a proposal that was hidden the vote under it.
+    fn synced(&self, epoch: u32, id: BlockRef) -> Option<BlockRef> {
+        if id.role() == Role::Proposal { *self.blocks.get(&(epoch, id))? } else { Some(id) }
     }
 
     /// The round of the highest block that may yet be sent, or 0.
@@ -45,7 +50,7 @@ impl Unacknowledged {
         if block.id.author == self.me {
             self.supplant(epoch, block);
             self.blocks.insert((epoch, block.id), block.links[self.me]);
-            self.standing.insert((epoch, block.id));
+            self.standing.extend((block.id.role() != Role::Proposal).then_some((epoch, block.id)));
         } else {
             self.reveal(epoch, block.links[self.me]);
         }
@@ -69,10 +74,12 @@ impl Unacknowledged {
 
     /// An epoch's standing blocks form a chain, so all go from the place where `own` branches off.
     fn supplant(&mut self, epoch: u32, own: &Vertex) -> bool {
-        let stem = own.links[self.me].filter(|id| self.standing.contains(&(epoch, *id)));
+        let stem = own.links[self.me].and_then(|id| self.synced(epoch, id));
+        let stem = stem.filter(|id| self.standing.contains(&(epoch, *id)));
         let branch = above(epoch, stem.map_or(0, |id| id.round));
         let lowest = self.standing.range(branch.clone()).next();
-        let clashes = lowest.is_some_and(|(_, id)| id.round <= own.id.round && *id != own.id);
+        let clashes =
+            lowest.is_some_and(|(_, id)| id.round <= super::synced(&own.id) && *id != own.id);
         if clashes {
             self.standing.extract_if(branch, |_| true).for_each(drop);
         }
@@ -102,7 +109,7 @@ mod tests {
 
     /// A block that builds on an own one. Those of one round differ by their `copy`.
     fn block(author: usize, round: Round, copy: u8, on: Option<&Vertex>) -> Vertex {
-        let id = BlockRef { round, author, digest: Digest::of(&[copy]) };
+        let id = BlockRef { round, author, digest: Digest([copy; 32]) };
         Vertex { id, links: [None, on.map(|own| own.id), None, None] }
     }
 
