@@ -75,8 +75,6 @@ pub struct Downstream {
     pub unopened: Option<(Round, Micros)>,
     /// This member has parts of keys for its next block.
     pub owes_parts: bool,
-    /// The ledger waits for one more round, whatever that holds.
-    pub needs_round: bool,
     /// Since when a commit has lacked its certificate.
     pub uncertified_since: Option<Micros>,
     /// The group time at which the ledger next has something to do, if it has applied every commit.

@@ -69,7 +69,6 @@ impl Order {
             needed: self.has_unordered_work()
                 || self.highest_round() >= round
                 || downstream.owes_parts
-                || downstream.needs_round
                 || self.keeps_rolling(cx),
             wave_started: self.blocks_of(round).any(|block| block.head().has_work()),
         })

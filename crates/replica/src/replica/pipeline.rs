@@ -1,7 +1,7 @@
 //! A commit's way through the parts: ordered, unsealed, executed and certified.
 
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Handover, Input, Machine, Micros, QUORUM, Record, codec};
+use harbourline_types::{Handover, Machine, Micros, QUORUM, Record, codec};
 
 use super::Replica;
 use crate::block::Entry;
@@ -172,18 +172,11 @@ impl<M: Machine> Replica<M> {
 
     fn downstream(&self) -> Downstream {
         let ledger = self.executor.idle_ledger().filter(|_| !self.unsealer.is_waiting());
-        // J7: cancels wait for the next wave if a member has inputs for one, or else for one round.
-        let awaits_commit = ledger.as_ref().is_some_and(|ledger| ledger.awaits_commit());
-        let is_wave_coming = || {
-            let mut inputs = self.order.recent_blocks().flat_map(|block| &block.inputs);
-            inputs.any(Input::is_promise_of_more)
-        };
         Downstream {
             is_full: self.certifier.is_full(),
             executing: self.executor.oldest(),
             unopened: self.unsealer.waiting(),
             owes_parts: self.unsealer.owes_parts(),
-            needs_round: awaits_commit && !is_wave_coming(),
             uncertified_since: self.certifier.waiting_since(),
             timer: ledger.and_then(|ledger| ledger.next_timer()),
         }
@@ -196,9 +189,10 @@ impl<M: Machine> Replica<M> {
             return Some(now);
         }
         let mut demand = order.demand(cx, downstream)?;
-        // J7: inputs that cancels wait for are not lazy.
-        if demand.has_inputs && executor.idle_ledger().is_some_and(|it| it.awaits_commit()) {
+        // J7: an end that waits only for one more commit rides the next wave, which is not lazy.
+        if executor.idle_ledger().is_some_and(|it| it.awaits_commit()) {
             demand.due = demand.due.min(Some(now));
+            demand.timer = demand.timer.min(Some(now));
         }
         if let Some(at) = insider.as_ref().and_then(|it| it.time_block(cx, order, &mut demand)) {
             return Some(at);
