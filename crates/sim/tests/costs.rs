@@ -18,7 +18,7 @@ const KNOWN: [(&str, [f64; 2]); 10] = [
     ("frames", [30.86, 1.98]),
     ("signatures checked", [50.86, 3.49]),
     ("signatures made", [13.85, 0.34]),
-    ("syncs", [9.62, 0.25]),
+    ("syncs", [4.14, 0.11]),
     ("turns", [55.52, 2.88]),
 ];
 /// Any change to timing moves the counts a little.
