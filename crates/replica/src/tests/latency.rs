@@ -32,11 +32,7 @@ struct Figures {
     messages_per_second: u64,
 }
 
-/// `victim` fails one second into a load on seats 0 and 1.
-fn measure(conditions: Conditions, victim: usize, fault: Fault, seconds: u64) -> Figures {
-    let mut world = World::running(7, conditions);
-    let before = world.messages;
-    world.load(&SOUND, RATE, SECOND);
+fn inflict(world: &mut World, victim: usize, fault: Fault) {
     match fault {
         Fault::None => {}
         Fault::Crash => world.crash(victim),
@@ -46,6 +42,14 @@ fn measure(conditions: Conditions, victim: usize, fault: Fault, seconds: u64) ->
         Fault::Clock => world.processes[victim].skew = 600_000,
         Fault::Lie(lie) => world.set_lie(victim, Some(lie)),
     }
+}
+
+/// `victim` fails one second into a load on seats 0 and 1.
+fn measure(conditions: Conditions, victim: usize, fault: Fault, seconds: u64) -> Figures {
+    let mut world = World::running(7, conditions);
+    let before = world.messages;
+    world.load(&SOUND, RATE, SECOND);
+    inflict(&mut world, victim, fault);
     world.load(&SOUND, RATE, (seconds - 1) * SECOND);
     let messages_per_second = (world.messages - before) / seconds;
     world.settle(&SOUND, false);
@@ -150,5 +154,28 @@ fn figures() {
             "jittery, {fault:?}: {:?}",
             both.map(|conditions| measure(jittery(conditions), 2, fault, 10))
         );
+    }
+}
+
+/// `cargo test -p harbourline-replica -- --ignored --nocapture sealed_figures`
+#[test]
+#[ignore = "prints the tables in the journal"]
+fn sealed_figures() {
+    let lies = [Lie::NoParts, Lie::FalseParts, Lie::Equivocate, Lie::Delay].map(Fault::Lie);
+    for fault in [Fault::None, Fault::Crash].into_iter().chain(lies) {
+        let figures = [MS / 4, 40 * MS].map(|delay| {
+            let (jitter, sync) = (MS / 4, MS);
+            let conditions =
+                Conditions { delay, jitter, sync, has_seals: true, ..Conditions::default() };
+            let mut world = World::running(7, conditions);
+            world.load(&SOUND, 100, 3 * SECOND);
+            let first = world.submitted.len();
+            inflict(&mut world, 2, fault);
+            world.load(&SOUND, 200, 5 * SECOND);
+            world.settle(&SOUND, false);
+            let waits = world.waits(first);
+            [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100] as f32 / 1e3)
+        });
+        println!("{fault:?}: {figures:.1?}");
     }
 }
