@@ -223,7 +223,9 @@ impl<M: Machine> Unsealer<M> {
         }
         self.opened.take_if(|opened| opened.judge(cx, order));
         if let Some((_, Some(hearing))) = &mut self.pending {
-            if hearing.judge(cx, order) && !hearing.opening.is_open() {
+            hearing.judge(cx, order);
+            // The votes that decided it should have opened it.
+            if !hearing.opening.is_open() {
                 order.call_spare(cx);
             }
             self.giver.owe(&hearing.sealed);

@@ -157,6 +157,28 @@ fn figures() {
     }
 }
 
+/// The sorted waits of sealed orders, in the first seconds of a `fault` of seat 2.
+fn sealed_waits(seed: u64, delay: Micros, fault: Fault) -> Vec<Micros> {
+    let (jitter, sync) = (MS / 4 + delay / 10, MS);
+    let conditions = Conditions { delay, jitter, sync, has_seals: true, ..Conditions::default() };
+    let mut world = World::running(seed, conditions);
+    world.load(&SOUND, 100, 2 * SECOND);
+    let first = world.submitted.len();
+    inflict(&mut world, 2, fault);
+    world.load(&SOUND, 100, 5 * SECOND);
+    world.settle(&SOUND, false);
+    world.waits(first)
+}
+
+#[test]
+fn j5_withheld_parts_cost_no_timeout() {
+    for delay in [MS / 4, 40 * MS] {
+        let longest = |fault| *sealed_waits(1, delay, fault).last().unwrap();
+        let [sound, lying] = [Fault::None, Fault::Lie(Lie::NoParts)].map(longest);
+        assert!(lying < 2 * sound, "{lying} µs, against {sound}");
+    }
+}
+
 /// `cargo test -p harbourline-replica -- --ignored --nocapture sealed_figures`
 #[test]
 #[ignore = "prints the tables in the journal"]
@@ -164,17 +186,9 @@ fn sealed_figures() {
     let lies = [Lie::NoParts, Lie::FalseParts, Lie::Equivocate, Lie::Delay].map(Fault::Lie);
     for fault in [Fault::None, Fault::Crash].into_iter().chain(lies) {
         let figures = [MS / 4, 40 * MS].map(|delay| {
-            let (jitter, sync) = (MS / 4, MS);
-            let conditions =
-                Conditions { delay, jitter, sync, has_seals: true, ..Conditions::default() };
-            let mut world = World::running(7, conditions);
-            world.load(&SOUND, 100, 3 * SECOND);
-            let first = world.submitted.len();
-            inflict(&mut world, 2, fault);
-            world.load(&SOUND, 200, 5 * SECOND);
-            world.settle(&SOUND, false);
-            let waits = world.waits(first);
-            [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100] as f32 / 1e3)
+            let mut waits = Vec::from_iter((0..6).flat_map(|it| sealed_waits(it, delay, fault)));
+            waits.sort_unstable();
+            [50, 95, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100] as f32 / 1e3)
         });
         println!("{fault:?}: {figures:.1?}");
     }
