@@ -121,6 +121,12 @@ impl Attendance {
         (0..SEATS).filter(|&seat| absent(&self.members[seat])).collect()
     }
 
+    /// Whether `seat` was on time in the round before `round`.
+    pub fn keeps_pace(&self, seat: usize, round: Round) -> bool {
+        let member = &self.members[seat];
+        member.latest > 0 && member.latest + 1 >= round && member.misses & (1 | LAST_WAVE) == 0
+    }
+
     pub fn accused(&self) -> Seats {
         (0..SEATS).filter(|&seat| self.members[seat].accused).collect()
     }

@@ -107,6 +107,8 @@ impl Order {
         let links = self.links(cx, round).ok_or(None)?;
         cx.counters.slot_timeouts +=
             u64::from(awaited != Seats::NONE && now < wait_ends + self.slot_wait(cx));
+        // Their slots are about to be skipped, and each round is slow until they have none.
+        self.complain_of_regulars(cx, awaited);
         self.judge_unordered(cx);
         let mut vertex = Vertex { id: BlockRef::first(round, cx.me.index()), links };
         let role = self.role_for(&vertex);
@@ -168,9 +170,7 @@ impl Order {
         if is_first(round) || epoch.quorum > parent_round || epoch.dag.authors(round).count() >= 2 {
             return (Seats::NONE, 0);
         }
-        // A member that was taken for absent may only be far away. One that has lied is faulty.
-        let liars = || self.evidence(cx).map(|evidence| evidence.culprit().index()).collect();
-        let excused = if overdue > 0 { liars() } else { epoch.attendance.absent(parent_round) };
+        let excused = self.not_worth_a_wait(cx, parent_round, overdue > 0);
         let missing =
             |&seat: &usize| !excused.contains(seat) && epoch.attendance.latest(seat) < parent_round;
         let wait = (self.slot_wait(cx) << (overdue / 2).min(16))
@@ -180,10 +180,24 @@ impl Order {
         let own = own.filter(|_| overdue == 0 && self.has_called_spare(cx));
         let opened = epoch.opened.1;
         let ends = own.map_or(opened, |own| opened.min(own.seen_at + wait / 2)) + wait;
-        (
-            self.position.holders().without(cx.me.index()).iter().filter(missing).collect(),
-            ends.max(opened + cx.settings.pacing.slot_wait),
-        )
+        let ends = match self.has_just_woken(cx) {
+            // The others have waited already, which is why they have called.
+            true => opened + wait / 8,
+            false => ends.max(opened + cx.settings.pacing.slot_wait),
+        };
+        (self.position.holders().without(cx.me.index()).iter().filter(missing).collect(), ends)
+    }
+
+    fn not_worth_a_wait(&self, cx: &Context, round: Round, is_overdue: bool) -> Seats {
+        let attendance = &self.epoch.attendance;
+        let liars: Seats = self.evidence(cx).map(|evidence| evidence.culprit().index()).collect();
+        // A member that was taken for absent may only be far away. One that has lied is faulty.
+        if is_overdue {
+            return liars;
+        }
+        // To leave out one that keeps pace would send its slot to an anchor, three rounds later.
+        let is_gone = |seat: &usize| liars.contains(*seat) || !attendance.keeps_pace(*seat, round);
+        attendance.absent(round).iter().filter(is_gone).collect()
     }
 
     /// Each member's latest block before `round`. `None` while the parents show an equivocation that

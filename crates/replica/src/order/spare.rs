@@ -85,6 +85,11 @@ impl Order {
         cx.now.monotonic < self.rest.calling_until
     }
 
+    pub(super) fn has_just_woken(&self, cx: &Context) -> bool {
+        let is_recent = |since| cx.now.monotonic < since + self.slot_wait(cx);
+        cx.is_spare() && self.rest.awake_since.is_some_and(is_recent)
+    }
+
     fn is_calling(&self, cx: &Context) -> bool {
         let has_inputs = |id| self.epoch.dag.get(id).is_none_or(|block| block.head().has_work());
         let has_own_work = || {

@@ -175,7 +175,7 @@ fn j5_withheld_parts_cost_no_timeout() {
     for delay in [MS / 4, 40 * MS] {
         let longest = |fault| *sealed_waits(1, delay, fault).last().unwrap();
         let [sound, lying] = [Fault::None, Fault::Lie(Lie::NoParts)].map(longest);
-        assert!(lying < 2 * sound, "{lying} µs, against {sound}");
+        assert!(2 * lying < 3 * sound, "{lying} µs, against {sound}");
     }
 }
 
