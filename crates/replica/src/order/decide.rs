@@ -7,7 +7,7 @@ use harbourline_types::{Committee, Handover, Input, Micros, Millis, Seat, Unseal
 use super::dag::{Dag, decide_round};
 use super::lookahead::may_end_epoch;
 use super::share::Fared;
-use super::{BlockRef, EpochState, Order, Position, Round, Sealed, Source};
+use super::{BlockRef, EpochState, Order, Position, Round, Sealed, Seats, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
 use crate::context::Context;
@@ -71,11 +71,12 @@ impl Gathered {
 }
 
 impl Order {
-    /// Passes decided rounds until one orders some blocks. Gives its slots, and those blocks.
-    fn order_next(&mut self, cx: &mut Context) -> Option<(Vec<BlockRef>, Vec<BlockRef>)> {
+    /// Passes decided rounds until one orders some blocks. Gives its holders, their committed
+    /// slots, and those blocks.
+    fn order_next(&mut self, cx: &mut Context) -> Option<(Seats, Vec<BlockRef>, Vec<BlockRef>)> {
         loop {
-            let round = self.position.frontier.decided + 1;
-            let decision = decide_round(&self.epoch.dag, round, self.position.holders())?;
+            let (round, holders) = (self.position.frontier.decided + 1, self.position.holders());
+            let decision = decide_round(&self.epoch.dag, round, holders)?;
             let judges = self.source != Source::OwnLog && decision.committed.len() > 1;
             for seat in decision.slow.iter().filter(|_| judges) {
                 cx.counters.slow_slots += 1;
@@ -83,7 +84,7 @@ impl Order {
             }
             let ordered = self.position.advance(&self.epoch.dag, &decision.committed);
             if !ordered.is_empty() {
-                return Some((decision.committed, ordered));
+                return Some((holders, decision.committed, ordered));
             }
             self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         }
@@ -91,9 +92,9 @@ impl Order {
 
     /// The next commit, if its round is decided.
     pub fn decide(&mut self, cx: &mut Context) -> Option<Decided> {
-        let (slots, ordered) = self.order_next(cx)?;
+        let (holders, slots, ordered) = self.order_next(cx)?;
         ordered.iter().for_each(|id| self.settle_checks(cx, id));
-        let sealed = self.sealed(self.position.frontier.decided, &slots, &ordered);
+        let sealed = self.sealed(self.position.frontier.decided, (holders, &slots), &ordered);
         let (mut gathered, mut log_bytes) = (Gathered::default(), 0);
         let (now, distance) = (cx.now.monotonic, self.distance(cx));
         for id in ordered {
@@ -112,6 +113,10 @@ impl Order {
             let inputs = std::mem::take(&mut block.inputs);
             gathered.add(block, inputs);
         }
+        // J7: a holder whose slot is skipped may have a claim to order, and could not say so.
+        let skipped = holders.iter().filter(|seat| slots.iter().all(|id| id.author != *seat));
+        let more = |seat| (Seat::wrapping(seat), Input::Unsealing(Unsealing::More));
+        gathered.inputs.extend(skipped.map(more));
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         self.trim_dag(cx);
         Some(Decided { commit: gathered.commit(&self.position, now), sealed, log_bytes })

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use harbourline_types::{Digest, Input, SEATS, Seal, SignedSeal, codec};
 
 use super::dag::{decide_round, foresee};
-use super::{BlockRef, Order, Position, Round, Vertex};
+use super::{BlockRef, Order, Position, Round, Seats, Vertex};
 use crate::context::Context;
 
 /// Where the order will stand once the rounds that are decided have had their turn.
@@ -29,16 +29,16 @@ pub struct Sealed {
 }
 
 impl Sealed {
-    /// Names a round's committed `slots`, and the blocks that carry its seals. A block's digest
+    /// Names a round's `holders`, their committed `slots`, and the blocks that carry its seals. A block's digest
     /// covers its network, group, epoch and round.
     pub fn place<'a>(
-        slots: &[BlockRef],
+        (holders, slots): (Seats, &[BlockRef]),
         carriers: impl IntoIterator<Item = &'a BlockRef>,
     ) -> Digest {
         let mut by_seat = [None; SEATS];
         slots.iter().for_each(|id| by_seat[id.author] = Some(id.digest));
         let carriers = Vec::from_iter(carriers.into_iter().map(|id| id.digest));
-        Digest::of(&codec::encode(&(by_seat, carriers)))
+        Digest::of(&codec::encode(&(holders, by_seat, carriers)))
     }
 
     pub fn seals(&self) -> impl Iterator<Item = &Seal> {
@@ -58,15 +58,15 @@ impl Order {
         let mut found = Vec::new();
         while ahead.as_ref().is_none_or(|ahead| !ahead.may_be_last) {
             let from = ahead.as_ref().map_or(&self.position, |ahead| &ahead.position);
-            let round = from.frontier.decided + 1;
-            let Some(decision) = decide_round(&self.epoch.dag, round, from.holders()) else {
+            let (round, holders) = (from.frontier.decided + 1, from.holders());
+            let Some(decision) = decide_round(&self.epoch.dag, round, holders) else {
                 break;
             };
             let next = ahead.get_or_insert_with(|| self.here());
             let ordered = next.position.advance(&self.epoch.dag, &decision.committed);
             ordered.iter().for_each(|id| self.settle_checks(cx, id));
             next.may_be_last = self.may_end_epoch(&ordered);
-            found.extend(self.sealed(round, &decision.committed, &ordered));
+            found.extend(self.sealed(round, (holders, &decision.committed), &ordered));
         }
         self.epoch.ahead = ahead;
         found
@@ -87,7 +87,7 @@ impl Order {
                 }
             }
             ahead.may_be_last = self.may_end_epoch(&ordered);
-            found.extend(self.sealed(round, &slots, &ordered));
+            found.extend(self.sealed(round, (holders, &slots), &ordered));
         }
         found
     }
@@ -107,7 +107,7 @@ impl Order {
     pub(super) fn sealed(
         &self,
         round: Round,
-        slots: &[BlockRef],
+        slots: (Seats, &[BlockRef]),
         ordered: &[BlockRef],
     ) -> Option<Sealed> {
         let seals: Vec<_> = ordered.iter().flat_map(|id| self.seals_of(id)).cloned().collect();

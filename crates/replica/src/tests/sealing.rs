@@ -180,7 +180,8 @@ fn a_commit_that_one_member_has_opened_opens_for_all() {
     let (carrier, _) = heads.iter().find(|(_, all)| all.iter().any(Input::is_sealed)).unwrap();
     let id = |head: &Head| head.id(world.genesis.id());
     let slots = heads.iter().map(|(head, _)| id(head)).filter(|it| it.round == carrier.round);
-    let place = Sealed::place(&Vec::from_iter(slots), [&id(carrier)]);
+    let place =
+        Sealed::place((SOUND.into_iter().collect(), &Vec::from_iter(slots)), [&id(carrier)]);
     let parts = keyholder(&world, LIAR).give(&place, [&seal.seal]).unwrap();
     let mut lie = parts.clone();
     lie.locks.iter_mut().for_each(|lock| lock.parts[0] = Tag([0; 16]));
