@@ -29,9 +29,13 @@ One more round for each sealed commit, and this is the largest cost among the fi
 
 ## Test
 
-`parts_follow_the_decision` and `no_part_is_given_of_a_seal_that_does_not_run` in `crates/replica/src/tests/sealing.rs`.
+`a_liar_can_read_no_seal_that_does_not_run` in `crates/replica/src/tests/sealing.rs`, and `prying.rs` beside it.
 
 ## Tried, and left
 
 - No rule of order can undo it, since the order cannot depend on who has seen which vote.
 - Two honest votes do fix a round. So parts could go with the vote, link by link, under a mask that only a third member's matching vote lifts. That should win the round back. It needs a new message and a way to log keys that came in no block, and was not built.
+
+## Format 5
+
+[Masks](../270-masked-parts.md) win the round back, and need no new message.
