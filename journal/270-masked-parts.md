@@ -44,7 +44,7 @@ Between sites a cancel's median fell from 380 to 261 ms. The takers' p99 there h
 
 `crates/replica/plant-bugs.sh` plants twelve bugs in J3, and a test finds each.
 
-- `tests/prying.rs` runs the real replica against a liar that hears every message at once, and signs twins and void blocks on any parents. Whatever it can decrypt must run, ahead of all that is made later.
+- `tests/prying.rs` runs the real replica against a liar that hears every message at once, and signs twins and void blocks on any parents. Whatever it can decrypt must run, ahead of all that is made later. It cannot see a liar choose between twins that it made before reading, so that has a test of its own.
 - `order/model.rs` checks that what two honest members foresee is what is decided. It alone finds "a vote that lacks a slot gives parts": the replica's waits make that schedule too rare for 200 seeds.
 - `crates/seal/tests` tries every subset and two orders of true and spoilt parts.
 - `sim --fairness` has two more liars, `jump-twice` and `jump-voiding`, in one room and between sites.

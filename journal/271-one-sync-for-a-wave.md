@@ -41,7 +41,16 @@ The role is in the block's digest, so a link shows whether it is a vote even whe
 
 ## What it gains by itself
 
-@FIGURES@
+A taker's p50/p99 in ms in one room, in six alternating rounds. Each row is on top of the one before.
+
+| | 36 peers, 5,000 actions a second | Syncs an action | 16 peers, 16,000 a second | µs an action |
+|---|---|---|---|---|
+| Masks | 54/94, 52/92, 54/93, 58/102, 53/95, 57/95 | 0.73 | 72/154, 68/147, 70/152, 77/184, 72/163, 72/165 | 368 |
+| Proposals unsynced | 48/85, 49/85, 52/94, 53/91, 53/92, 54/88 | 0.59 | 64/158, 73/171, 65/130, 74/145, 69/143, 72/158 | 363 |
+| No forced round for an end | 44/83, 44/81, 44/81, 44/85, 46/85, 47/79 | 0.37 | 65/141, 67/134, 71/136, 70/173, 72/144, 59/129 | 325 |
+
+The first gains little alone, since a forced round puts the next wave out of step, and that then takes two syncs. Together they give 0.82/0.87, and 0.95/0.89 under the heavier load.
+In `crates/sim/tests/costs.rs`, with the masks, syncs fell from 9.6 to 4.1 an action on a quiet network, and from 0.25 to 0.11 on a busy one.
 
 **The cost.** A crash can lose inputs that were in a proposal which reached nobody, as it always could those in the queue. A restart may take one more round.
 A copy of a disk that lacks only a proposal now looks whole, and is.

@@ -265,6 +265,29 @@ fn parts_go_with_the_votes_and_need_no_round_of_their_own() {
     assert_eq!(rounds(has_parts), rounds(Input::is_sealed).iter().map(|it| it + 1).collect());
 }
 
+/// It could otherwise read the seal, and then choose which of its blocks is to run.
+#[test]
+fn j3_votes_for_a_liars_twins_lift_no_mask() {
+    for twins in [[0, 0], [0, 1]] {
+        let mut world = sealing(1, Conditions::default());
+        let (mut liar, parents) = (keyholder(&world, LIAR), last_round(&world));
+        [LIAR, SPARE].into_iter().for_each(|p| world.crash(p));
+        let seal = submit_sealed(&mut world, 0);
+        for (p, twin) in [0, 2].into_iter().zip(twins) {
+            let entries = vec![block_on(&world, &parents, LIAR, &[super::toy::input(twin)]).1];
+            let broadcast = Broadcast { entries, ..Broadcast::default() };
+            world.inject(p, Seat::wrapping(LIAR), Message(Body::Broadcast(broadcast)));
+        }
+        world.run_for(10 * MS);
+        world.flush(0);
+        let blocks = logged(&world, 0);
+        let heard = Vec::from_iter(blocks.iter().flat_map(|(head, inputs)| {
+            inputs.iter().filter_map(parts_in).map(|parts| (head.author, &**parts))
+        }));
+        assert_eq!((heard.len(), liar.peek(&seal, &heard).is_some()), (2, twins == [0, 0]));
+    }
+}
+
 /// Seals are lost in the liar's void blocks, and in the rounds that run past a handover.
 #[test]
 fn a_liar_can_read_no_seal_that_does_not_run() {
