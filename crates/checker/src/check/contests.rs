@@ -112,7 +112,7 @@ pub fn no_deadlock(view: &View, tally: &mut Tally) {
         // Each claim wants the whole offer, so the last to be served holds it.
         let blocked = waits.iter().filter_map(|wait| {
             // A wait within one commit outlasts nothing, and its holder may have let go just before.
-            let holder = wait.holder.filter(|_| wait.queued.at.height < wait.ended.at.height)?;
+            let holder = wait.holder.filter(|_| wait.ms() > 0)?;
             let counts = match wait.served {
                 // A ring that a timeout breaks leaves one sweep served. With a fault, late news could look the same.
                 true => timed_out(holder) && wait.ms() >= limit / 2 && troubles.is_calm(from, to),
