@@ -9,11 +9,12 @@ use anyhow::{Result, ensure};
 use harbourline_client::Outcome;
 use harbourline_types::{
     Action, ActionId, GroupId, Limit, MarketId, Micros, PeerId, Side, TimeInForce,
-    io::{DiskOp, Effect},
+    io::{DiskOp, Effect, Event},
     remembering_signatures, seed_tables, signatures_so_far,
 };
 use rand::{Rng as _, SeedableRng};
 use std::collections::BTreeMap;
+use std::hint::black_box;
 
 const GROUPS: u16 = 4;
 /// By then the peers are linked and have dealt their locks.
@@ -23,6 +24,45 @@ const TAIL: Micros = 500 * MILLISECOND;
 
 /// Reads how many allocations the process has made so far, and their bytes.
 pub type Heap = fn() -> (usize, usize);
+
+/// What has set off a turn.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cause {
+    /// Only frames of requests, answers, streams or pings.
+    Routing,
+    /// Anything else: a mate's block, the disk, a job or a timer.
+    Ordering,
+}
+
+impl Cause {
+    pub fn of<'a>(events: impl ExactSizeIterator<Item = &'a Event>) -> Cause {
+        let count = events.len().max(1);
+        if events.filter(|it| is_routed(it)).count() == count {
+            Cause::Routing
+        } else {
+            Cause::Ordering
+        }
+    }
+}
+
+/// A replica's message is the first variant.
+fn is_routed(event: &Event) -> bool {
+    match event {
+        Event::Frame { frame, .. } => frame.first() != Some(&0),
+        other => matches!(other, Event::SessionFrame { .. }),
+    }
+}
+
+// `scripts/count-costs` has valgrind count the instructions inside these two.
+#[inline(never)]
+fn metered_work<T>(work: impl FnOnce() -> T) -> T {
+    black_box(work())
+}
+
+#[inline(never)]
+fn metered_routing<T>(work: impl FnOnce() -> T) -> T {
+    black_box(metered_work(work))
+}
 
 /// Adds up what the peers do. The clients and the simulator are left out.
 pub struct Meter {
@@ -46,19 +86,23 @@ impl Meter {
     }
 
     /// Runs a peer's `work`.
-    pub fn around<T>(meter: &mut Option<Meter>, work: impl FnOnce() -> T) -> T {
+    pub fn around<T>(meter: &mut Option<Meter>, cause: Cause, work: impl FnOnce() -> T) -> T {
         let Some(meter) = meter else { return work() };
-        let (before, result, after) = (meter.read(), work(), meter.read());
-        before
-            .into_iter()
-            .zip(after)
-            .for_each(|((name, from), (_, to))| meter.add(name, to - from));
+        let (before, is_routing) = (meter.read(), cause == Cause::Routing);
+        let result = if is_routing { metered_routing(work) } else { metered_work(work) };
+        for ((name, from), (_, to)) in before.into_iter().zip(meter.read()) {
+            meter.add(name, to - from);
+            if is_routing && name == "allocations" {
+                meter.add("allocations in routing", to - from);
+            }
+        }
         result
     }
 
     /// Counts a peer's turn, and what came of it.
-    pub fn turn(&mut self, effects: &[Effect]) {
+    pub fn turn(&mut self, cause: Cause, events: usize, effects: &[Effect]) {
         self.add("turns", 1);
+        self.add("frames routed", if cause == Cause::Routing { events } else { 0 });
         for effect in effects {
             match effect {
                 Effect::Send { frame, .. } | Effect::Reply { frame, .. } => {
@@ -68,6 +112,7 @@ impl Meter {
                 Effect::Disk(DiskOp::Sync(_)) => self.add("syncs", 1),
                 Effect::Disk(DiskOp::Append(entry)) => self.add("bytes logged", entry.len()),
                 Effect::Disk(DiskOp::AppendHistory { commit, .. }) => {
+                    self.add("commits", 1);
                     self.add("bytes of history", commit.len())
                 }
                 _ => {}
