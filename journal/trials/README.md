@@ -156,3 +156,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `check-after-proposing.patch` applies to `bcfdb69`. It lost ([193](../193-small-gains-each-by-itself.md)).
 
 `line-experiments.patch` applies to `c8de5a9b`. It holds the variants of a market's line that [242](../242-limits-of-priority.md) compares, behind the numbers in the environment variable `K`.
+
+`reuse-blocks.patch` and `signature-tables.patch` each apply to `3d99cdb6`. Each gained 3%, and was left out ([331](../331-our-own-arithmetic-and-allocator.md)).
