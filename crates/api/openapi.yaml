@@ -643,6 +643,49 @@ paths:
                   digest: {type: [string, "null"]}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/markets:
+    get:
+      operationId: markets
+      summary: The markets, with their steps and states, as their groups certify them now.
+      description: A market is as this broker last learnt it if both of its groups are `unreachable`.
+      parameters:
+        - {name: assets, in: query, description: "Only the markets of these symbols, with commas between.", schema: {type: string}}
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: What the groups certify.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [markets, unreachable, evidence]
+                properties:
+                  markets: {$ref: "#/components/schemas/Network/properties/markets"}
+                  unreachable: {type: array, items: {type: string}}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/newcomers:
+    get:
+      operationId: newcomers
+      summary: The next asset that has joined since the founding.
+      description: Believe in it once over half of the founding groups certify the same. Ask again until `next` is null.
+      parameters:
+        - {name: known, in: query, description: "The numbers of the groups to leave out, with commas between.", schema: {type: string}}
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: What the groups certify.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [next, evidence]
+                properties:
+                  next: {type: [object, "null"], required: [group, symbol], properties: {group: {type: integer}, symbol: {type: string}}}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/locks:
     get:
       operationId: locks
@@ -769,7 +812,7 @@ components:
     ActionId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ActionId"}}
     At: {name: at, in: path, required: true, schema: {$ref: "#/components/schemas/Place"}}
     Asset: {name: asset, in: query, required: true, description: "A symbol, in any letter case.", schema: {type: string, examples: [BTC]}}
-    Market: {name: market, in: query, required: true, description: "A name, in any letter case.", schema: {type: string, examples: [BTC/EUR]}}
+    Market: {name: market, in: query, required: true, description: "A name in any letter case, or `id:` and an id.", schema: {type: string, examples: [BTC/EUR]}}
     From: {name: from, in: query, description: The `next` of the page before., schema: {$ref: "#/components/schemas/Place"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     Nonce:
@@ -857,7 +900,9 @@ components:
             required: [name, id, base, quote, size_step, price_step]
             properties:
               name: {type: string}
-              id: {type: integer}
+              id: {type: [integer, string], description: A market that was listed after the founding has 64 bits here as a decimal string.}
+              state: {type: string, enum: [open, halted, delisted]}
+              cancel_delay_ms: {type: integer}
               base: {type: string}
               quote: {type: string}
               size_step: {$ref: "#/components/schemas/Decimal", description: One lot.}

@@ -97,6 +97,13 @@ impl FromRequestParts<Arc<App>> for Call {
         }
         let call =
             Call { app: app.showing(pass_in(parts)?), nonce: None, evidence: true, parameters };
+        let symbols = ["asset", "assets"].iter().filter_map(|name| call.parameters.get(*name));
+        let is_unknown = |symbol| app.genesis.find_asset(symbol).is_err();
+        if symbols.flat_map(|list| list.split(',')).any(is_unknown)
+            && let Ok(client) = app.gateway.client().await
+        {
+            client.catch_up().await;
+        }
         let evidence = call.optional("evidence")?.unwrap_or(true);
         Ok(Call { nonce: call.optional("nonce")?, evidence, ..call })
     }
@@ -150,6 +157,13 @@ impl Call {
 
     pub fn market(&self) -> Result<(MarketId, Pair)> {
         Ok(self.app.genesis.find_market(&self.required::<String>("market")?)?)
+    }
+
+    /// The same call, about `market` whatever its name comes to mean.
+    pub fn about(&self, market: MarketId) -> Call {
+        let mut parameters = self.parameters.clone();
+        parameters.insert("market".to_owned(), format!("id:{market}"));
+        Call { app: self.app.clone(), parameters, ..*self }
     }
 
     /// A certified read under the caller's nonce (R3).

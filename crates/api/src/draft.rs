@@ -219,6 +219,23 @@ impl DraftAction {
 }
 
 impl Draft {
+    /// The names of the markets in it, each once.
+    pub fn markets(&self) -> std::collections::BTreeSet<&str> {
+        let mut names = std::collections::BTreeSet::new();
+        for Numbered { action, .. } in &self.actions {
+            match action {
+                DraftAction::Place { market, .. }
+                | DraftAction::Take { market, .. }
+                | DraftAction::CancelAll { market: Some(market) } => _ = names.insert(&**market),
+                DraftAction::Sweep { legs, .. } => {
+                    names.extend(legs.iter().map(|leg| &*leg.market))
+                }
+                _ => {}
+            }
+        }
+        names
+    }
+
     /// The group that admits the request.
     pub fn group(&self, genesis: &Genesis) -> Result<GroupId> {
         if !(1..=limits::MAX_ACTIONS).contains(&self.actions.len()) {

@@ -137,6 +137,7 @@ impl From<harbourline_client::Error> for Error {
         match error {
             Invalid(error) => error.into(),
             Unserved(error) => error.into(),
+            Unknown(name) => name.into(),
             Nonsense => Error::senseless(),
             Timeout => Code::Timeout.because("the group did not answer in time"),
             Unconfirmed => Code::Unavailable.because(

@@ -200,7 +200,7 @@ impl Gateway {
     }
 
     /// The connection's client, as this caller. Nothing is sent on a new one until its peer is ready.
-    async fn client(&self) -> Result<Client> {
+    pub async fn client(&self) -> Result<Client> {
         let connection = self.connection()?;
         connection.greeted.get_or_init(|| connection.await_peer()).await;
         let client = &connection.unless_unready()?.client;

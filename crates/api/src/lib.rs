@@ -9,6 +9,7 @@ mod bundle;
 mod call;
 mod calls;
 mod chain;
+mod directory;
 mod door;
 mod draft;
 mod error;

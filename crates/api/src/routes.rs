@@ -1,8 +1,10 @@
 //! Which call serves which path.
 
 use crate::calls::{
-    accounts, actions, candles, claims, fills, groups, markets, members, network, past, peer,
+    accounts, actions, candles, claims, fills, groups, listings, markets, members, network, past,
+    peer,
 };
+use crate::directory::by_market;
 use crate::lanes::{self, Lane, Lanes};
 use crate::{app::App, call::KnownParameters, door, error::Code, page, stream};
 use axum::http::{Method, StatusCode, header};
@@ -37,6 +39,8 @@ fn admin_calls() -> Routes {
 fn read_calls() -> Routes {
     vec![
         ("/v1/network", get(network::network), &[]),
+        ("/v1/markets", get(listings::markets), &["assets"]),
+        ("/v1/newcomers", get(listings::newcomers), &["known"]),
         ("/v1/matches", post(actions::match_offers), &[]),
         ("/v1/actions/{id}", get(actions::fate), &[]),
         ("/v1/balances", get(accounts::balances), &["accounts", "assets"]),
@@ -47,11 +51,15 @@ fn read_calls() -> Routes {
         ),
         ("/v1/accounts/{account}/keys", get(accounts::keys), &["asset", "viewing"]),
         ("/v1/accounts/{account}/grants", get(accounts::grants), &["asset"]),
-        ("/v1/depth", get(markets::depth), &["market", "limit", "bids_after", "asks_after"]),
+        (
+            "/v1/depth",
+            get(|call| by_market(call, markets::depth)),
+            &["market", "limit", "bids_after", "asks_after"],
+        ),
         ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
         ("/v1/handovers", get(members::handovers), &["asset", "known"]),
         ("/v1/header", get(members::header), &["asset", "height"]),
-        ("/v1/watermark", get(markets::watermark), &["market"]),
+        ("/v1/watermark", get(|call| by_market(call, markets::watermark)), &["market"]),
         ("/v1/locks", get(members::locks), &["asset"]),
         ("/v1/stream", get(stream::open), &[]),
     ]
@@ -64,8 +72,12 @@ fn history_calls() -> Routes {
         ("/v1/demo-traders", get(network::demo_traders), &[]),
         ("/v1/accounts/{account}/history", get(accounts::history), ACCOUNT_PAGE),
         ("/v1/accounts/{account}/fills", get(accounts::fills), ACCOUNT_PAGE),
-        ("/v1/trades", get(markets::trades), &["market", "from", "limit"]),
-        ("/v1/candles", get(candles::candles), &["market", "interval_ms", "from", "limit"]),
+        ("/v1/trades", get(|call| by_market(call, markets::trades)), &["market", "from", "limit"]),
+        (
+            "/v1/candles",
+            get(|call| by_market(call, candles::candles)),
+            &["market", "interval_ms", "from", "limit"],
+        ),
         ("/v1/offers/{id}/claims", get(claims::claims), &["height", "limit"]),
         ("/v1/proofs/{kind}/{id}", get(claims::proof), &["claimant"]),
         ("/v1/fills/{at}", get(fills::certificate), &[]),

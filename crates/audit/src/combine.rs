@@ -42,6 +42,7 @@ pub fn combine(
         violations.extend(groups.values().filter_map(|group| group.evidence.irregular.clone()));
     }
     violations.extend(groups.values().filter_map(|group| group.evidence.outdated.clone()));
+    violations.extend(crate::admissions::check(genesis, &groups, scope.live));
     violations.extend(whole.check(witnesses));
     drop(whole);
     let groups: Vec<_> = groups.into_values().map(|summary| summary.report).collect();

@@ -47,7 +47,8 @@ pub fn audit_dir(dir: &Path) -> anyhow::Result<Report> {
 fn scope(genesis: &Genesis, symbols: &[String]) -> anyhow::Result<Scope> {
     let named = symbols.iter().map(|symbol| Ok(genesis.find_asset(symbol)?.0));
     let named = named.collect::<anyhow::Result<Vec<_>>>()?;
-    let others = genesis.groups().filter(|group| !named.is_empty() && !named.contains(group));
+    let all = (0..genesis.most_groups() as u16).map(harbourline_types::GroupId);
+    let others = all.filter(|group| !named.is_empty() && !named.contains(group));
     Ok(Scope { distrusted: others.collect(), live: false })
 }
 
@@ -57,6 +58,9 @@ fn audit_assets(
     openings: &[PathBuf],
 ) -> anyhow::Result<(Network, Report)> {
     let genesis = Arc::new(load_genesis(&dir.join("genesis.json"))?);
+    if symbols.iter().any(|symbol| genesis.find_asset(symbol).is_err()) {
+        DiskHistory::new(dir).learn_newcomers(&genesis);
+    }
     let (scope, files) =
         (scope(&genesis, symbols)?, [&[dir.join(OPENING_FILE)], openings].concat());
     let lacking = |_: &str| anyhow::bail!("{OPENING_FILE} has only another asset's");
@@ -79,9 +83,12 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
     let is_confirmed = confirmed_at
         .and_then(|at| now.checked_sub(at))
         .is_some_and(|age| age < genesis.roster_lease());
-    let scope = scope(&genesis, &args.assets)?;
     let key = args.key.as_deref().map(keyfile::load).transpose()?;
     let broker = Broker::new(url, ca.as_deref())?.serving(&genesis, key.as_ref(), now)?;
+    if args.assets.is_empty() || scope(&genesis, &args.assets).is_err() {
+        broker.learn_newcomers(&genesis)?;
+    }
+    let scope = scope(&genesis, &args.assets)?;
     let network =
         Network::gather(genesis, (&scope, &args.openings), |asset| broker.opening(asset))?;
     let (report, is_confirmed_now) =

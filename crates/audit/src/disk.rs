@@ -4,7 +4,7 @@ use crate::{Commits, GroupReport, History, Report, Scope, violation::fault};
 use anyhow::Context;
 use harbourline_store::HistoryReader;
 use harbourline_types::{
-    Genesis, GroupId, Height, Opening, OpeningFile, PeerId, Seat, StoredCommit, codec,
+    Genesis, GroupId, Height, Opening, OpeningFile, PeerId, Record, Seat, StoredCommit, codec,
 };
 use std::{
     collections::BTreeMap,
@@ -42,7 +42,7 @@ impl Network {
         };
         let mut files = files.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
         let mut opening = Opening::default();
-        for group in genesis.groups().filter(|group| scope.covers(*group)) {
+        for group in genesis.founders().filter(|group| scope.covers(*group)) {
             let symbol = &genesis[group].symbol;
             let missing = || format!("give the opening balances of {symbol} with --opening");
             if files.iter().all(|file| file.balances(group).is_none()) {
@@ -74,6 +74,20 @@ impl DiskHistory {
 
     fn read(&self) -> MutexGuard<'_, BTreeMap<PeerId, Option<Height>>> {
         self.read.lock().expect("nothing panics under this lock")
+    }
+
+    /// Learns each newcomer that a founding group's history shows, with no replay.
+    pub(crate) fn learn_newcomers(&self, genesis: &Arc<Genesis>) {
+        for group in genesis.founders() {
+            let mut reader = crate::chain::Reader::new(genesis.clone(), group, self.copies(group));
+            let batches =
+                std::iter::from_fn(|| Some(reader.next_batch()).filter(|it| !it.is_empty()));
+            for record in batches.flatten().flat_map(|commit| commit.records) {
+                if let Record::Joined(newcomer) = record {
+                    genesis.learn_newcomer(&newcomer);
+                }
+            }
+        }
     }
 
     /// Adds the damage that reading met. A group has lost its last commits if every copy is damaged

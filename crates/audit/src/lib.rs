@@ -5,6 +5,7 @@
 //! [`combine`] holds the groups' summaries against each other. The first step can run wherever a
 //! group's history is; [`audit`] runs both in one place.
 
+mod admissions;
 mod chain;
 mod combine;
 mod command;
@@ -46,14 +47,27 @@ pub fn summarise(network: &Network, group: GroupId, history: &impl History) -> G
     replay.finish(reader.into_stop())
 }
 
-/// Audits every group in `scope`, and the headers that clients verified.
+/// Audits every group in `scope`, and the headers that clients verified. The genesis learns of
+/// each newcomer that a history shows.
 pub fn audit(
     network: &Network,
     history: &impl History,
     witnesses: &[Witness],
     scope: &Scope,
 ) -> Report {
-    let groups: Vec<_> = network.genesis.groups().filter(|group| scope.covers(*group)).collect();
-    let summaries = groups.into_par_iter().map(|group| summarise(network, group, history));
-    combine(&network.genesis, summaries.collect(), witnesses, scope)
+    let mut summaries = Vec::<GroupSummary>::new();
+    loop {
+        let is_due = |group: &GroupId| {
+            scope.covers(*group) && summaries.iter().all(|it| it.report.group != *group)
+        };
+        let groups: Vec<_> = network.genesis.groups().filter(is_due).collect();
+        if groups.is_empty() {
+            return combine(&network.genesis, summaries, witnesses, scope);
+        }
+        summaries
+            .par_extend(groups.into_par_iter().map(|group| summarise(network, group, history)));
+        for (_, newcomer) in summaries.iter().flat_map(|it| &it.evidence.joined) {
+            network.genesis.learn_newcomer(newcomer);
+        }
+    }
 }

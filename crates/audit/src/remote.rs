@@ -149,6 +149,45 @@ impl Broker {
         answer.evidence.iter().map(decode).collect()
     }
 
+    /// Learns each newcomer that over half of the founding groups certify now (L7).
+    pub(crate) fn learn_newcomers(&self, genesis: &Arc<Genesis>) -> Result<()> {
+        loop {
+            let (nonce, known) =
+                (Tag(rand::random()), genesis.newcomers().map(|it| it.group.to_string()));
+            let query =
+                [("nonce", &*nonce.to_string()), ("known", &Vec::from_iter(known).join(","))];
+            let extracts = self.extracts("/v1/newcomers", &query)?;
+            ensure!(
+                Verifier::new(genesis.clone()).all_valid(&extracts),
+                "the broker sent a forgery"
+            );
+            let told =
+                extracts.iter().flat_map(Extract::decoded).filter_map(
+                    |(at, record)| match record {
+                        Record::Reading { id, reading: Reading::Newcomer(it), .. }
+                            if id.tag == nonce && genesis.is_founder(at.group) =>
+                        {
+                            Some((at.group, it.map(|it| it.newcomer)))
+                        }
+                        _ => None,
+                    },
+                );
+            let told = BTreeMap::from_iter(told);
+            let is_agreed = |it: &&Option<_>| {
+                told.values().filter(|other| other == it).count() >= genesis.confirming_groups()
+            };
+            let why = || match genesis.founders().find(|group| !told.contains_key(group)) {
+                Some(silent) => no_answer(&genesis[silent].symbol),
+                None => "the groups do not agree which assets have joined; try again".to_owned(),
+            };
+            let Some(next) = told.values().find(is_agreed).with_context(why)? else {
+                return Ok(());
+            };
+            let is_news = genesis.asset(next.group).is_none() && genesis.learn_newcomer(next);
+            ensure!(is_news, "{} clashes with a known asset", next.asset.symbol);
+        }
+    }
+
     /// Adds the handovers that each group has pinned, since retired keys would not mention theirs.
     /// Returns how many groups answered by their present members.
     fn survey(&self, genesis: &Arc<Genesis>, roster: &mut Roster, scope: &Scope) -> Result<usize> {
@@ -158,7 +197,7 @@ impl Broker {
         } else {
             self.extracts("/v1/groups", &[])?
         };
-        for (group, asset) in genesis.groups().zip(&genesis.assets) {
+        for (group, asset) in genesis.founders().zip(&genesis.assets) {
             if !scope.covers(group)
                 && answering.iter().all(|health| health.header.header.group != group)
             {
@@ -169,7 +208,7 @@ impl Broker {
                 continue;
             }
             let mut known: Vec<_> = roster.lineages().map(lineage_digest).collect();
-            while known.len() <= 2 * genesis.assets.len() {
+            while known.len() <= 2 * genesis.most_groups() {
                 let lineages = self.pinned(&mut verifier, group, &known)?;
                 let (signed, lineages) = lineages.with_context(|| no_answer(&asset.symbol))?;
                 answered.insert(group, signed);

@@ -2,8 +2,8 @@
 
 use crate::{GroupReport, Violation, votes::Vote};
 use harbourline_types::{
-    ActionId, Digest, FillId, Filled, GroupId, Header, Height, Millis, NetworkId, RecordRef, Tag,
-    codec,
+    ActionId, Digest, FillId, Filled, GroupId, Header, Height, Millis, NetworkId, Newcomer,
+    RecordRef, Tag, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -63,6 +63,9 @@ pub(crate) struct Evidence {
     pub gone: Vec<(ShortId, Millis)>,
     /// The trades of the named claims that this group paid for, each with the claim's admit-by time.
     pub named_trades: Vec<(RecordRef, ActionId, Millis)>,
+    /// The groups that this one has admitted, and those for which it has spoken before that (L6).
+    pub joined: Vec<(RecordRef, Newcomer)>,
+    pub approved: Vec<Newcomer>,
 }
 
 /// This group moved its asset for one fill's trades with one other group.

@@ -120,6 +120,8 @@ fn every_described_call_tells_the_story_of_a_trade() {
     assert_eq!(api.get("/v1/commits?asset=BTC&height=999999")["next"], 999_999);
 
     assert_eq!(items(&api.get(&format!("/v1/locks?asset=EUR&{NONCE}"))["keys"]).len(), 4);
+    assert_eq!(api.get("/v1/markets?assets=BTC")["markets"][0]["state"], "open");
+    assert_eq!(api.get("/v1/newcomers")["next"], json!(null));
     assert_eq!(api.get("/v1/network")["id"], json!(api.genesis.id()));
     assert_eq!(api.get("/v1/demo-traders")["traders"][1]["account"], bob);
     for path in ["/v1/genesis", "/v1/opening", "/v1/openapi.yaml", "/health", "/ready"] {

@@ -4,6 +4,7 @@ mod custodian;
 mod diagnosing;
 mod filling;
 mod gateway;
+mod growing;
 mod handing_over;
 mod privacy;
 mod released;

@@ -99,7 +99,8 @@ impl Dockets {
     /// Takes a mark, and answers it. A group can speak only in cases that name it.
     pub fn mark(&mut self, world: &mut impl World, origin: Origin<'_>, case: &Case, mark: Mark) {
         let from = origin.sender();
-        let known = |group: &GroupId| world.genesis().asset(*group).is_some();
+        // A party may have joined before this group has heard of that (L6).
+        let known = |group: &GroupId| group.index() < world.genesis().most_groups();
         if case.parties.len() > 2 * MAX_LEGS
             || !case.parties.contains(&from)
             || !case.parties.iter().all(known)

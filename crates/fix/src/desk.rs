@@ -87,6 +87,7 @@ impl Desk {
                 self.session.tick(Instant::now());
                 self.notice_disconnect();
                 self.trading.tick(&mut self.session.wire);
+                self.trading.follow_assets(&self.session.wire.state)?;
             }
             self.session.wire.catch_up();
             self.trading.advance(&self.session.wire.state)?;
@@ -142,6 +143,7 @@ impl Desk {
     }
 
     fn serve(&mut self, request: &Message) {
+        self.trading.look_up_symbols(request);
         let wire = &mut self.session.wire;
         let served = check_lengths(request).and_then(|()| match &*request.kind {
             BUSINESS_MESSAGE_REJECT => Ok(()),

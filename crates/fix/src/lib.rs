@@ -27,6 +27,7 @@ mod server;
 mod session;
 mod state;
 mod status;
+mod symbols;
 mod tags;
 mod terms;
 mod trace;

@@ -316,7 +316,7 @@ fn lanes(state: &State, now: Millis) -> (Lane, Lane) {
 
 /// The last unsent steps: of cancels, and of each group's orders.
 fn last_unsent(genesis: &Genesis, state: &State) -> (Option<u64>, Vec<(GroupId, u64)>) {
-    let (mut cancel, mut orders) = (None, vec![None; genesis.assets.len()]);
+    let (mut cancel, mut orders) = (None, vec![None; genesis.group_span()]);
     for (&number, step) in state.steps.iter().filter(|(_, step)| step.sent.is_none()) {
         match step.task {
             Task::Place { .. } => orders[step.group.index()] = Some((step.group, number)),

@@ -1,7 +1,11 @@
-//! A roster on disk: the handovers that have been seen since the genesis file. They prove
+//! A roster on disk: the newcomers and handovers seen since the genesis file. They prove
 //! themselves, so the file can be passed to someone whose genesis file has gone out of date.
 
-use harbourline_types::{Genesis, Handover, Kinship, Millis, NetworkId, Roster, Verifier};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use harbourline_types::{
+    Charter, Extract, Genesis, Handover, Kinship, Millis, NetworkId, Roster, Verifier, codec,
+    group_of,
+};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -13,6 +17,9 @@ use std::sync::Arc;
 struct Contents {
     network: NetworkId,
     lineages: Vec<Vec<Handover>>,
+    /// The readings of each newcomer's charter (L7).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    charters: Vec<String>,
     /// When a client last asked over half of the groups, and so came to know no more (T3).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     confirmed_at: Option<Millis>,
@@ -31,7 +38,8 @@ pub fn of_user(network: &NetworkId) -> Option<PathBuf> {
     Some(state.join("harbourline").join(format!("{network}.roster.json")))
 }
 
-/// Reads and verifies a roster. A file that is missing, or is another network's, is an empty one.
+/// Reads and verifies a roster, and teaches `genesis` its newcomers. A file that is missing, or is
+/// another network's, is an empty one.
 pub fn load(path: &Path, genesis: &Arc<Genesis>) -> io::Result<Roster> {
     Ok(load_dated(path, genesis)?.0)
 }
@@ -59,8 +67,16 @@ pub fn load_dated(path: &Path, genesis: &Arc<Genesis>) -> io::Result<(Roster, Op
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
             text => text?,
         };
-        let Contents { network, lineages, confirmed_at } = serde_json::from_slice(&text)?;
+        let Contents { network, lineages, charters, confirmed_at } = serde_json::from_slice(&text)?;
         let (mut roster, mut verifier) = (Roster::default(), Verifier::new(genesis.clone()));
+        let decode = |text: &String| codec::decode(&BASE64_STANDARD.decode(text).ok()?).ok();
+        let readings: Vec<Extract> = charters.iter().filter_map(decode).collect();
+        if !Charter::among(&mut verifier, &readings).iter().all(|it| genesis.learn_charter(it)) {
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                "it has a group that cannot have joined",
+            ));
+        }
         let mut lineages = lineages.iter().filter(|_| network == *genesis.id());
         match lineages.all(|each| roster.learn(&mut verifier, each) == Some(Kinship::Later)) {
             true => Ok((roster, confirmed_at.filter(|_| network == *genesis.id()))),
@@ -81,6 +97,8 @@ pub fn save_dated(
     genesis: &Arc<Genesis>,
     (roster, confirmed_at): (&Roster, Option<Millis>),
 ) -> io::Result<()> {
+    // Whatever else the file has, this program has not confirmed.
+    let (known, genesis) = (charters_of(genesis).len(), &Arc::new(Genesis::clone(genesis)));
     let write = || {
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let directory = directory.unwrap_or(Path::new("."));
@@ -92,22 +110,35 @@ pub fn save_dated(
         let mut merged = stored.clone();
         let news = roster.lineages().filter(|each| stored.kinship(each) == Kinship::Later);
         news.for_each(|lineage| merged.set(lineage));
-        let lineages = merged.lineages().map(<[_]>::to_vec).collect();
+        let has_proof = |group| genesis.is_founder(group) || genesis.charter(group).is_some();
+        let provable = merged.lineages().filter(|it| group_of(it).is_some_and(has_proof));
+        let (lineages, charters) = (provable.map(<[_]>::to_vec).collect(), charters_of(genesis));
+        let confirmed_at = confirmed_at.filter(|_| charters.len() == known);
         let mut draft = tempfile::NamedTempFile::new_in(directory)?;
         let (network, confirmed_at) = (*genesis.id(), confirmed_at.or(stored_at));
-        let text = serde_json::to_string_pretty(&Contents { network, lineages, confirmed_at })?;
+        let text =
+            serde_json::to_string_pretty(&Contents { network, lineages, charters, confirmed_at })?;
         writeln!(draft, "{text}")?;
         draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         File::open(directory)?.sync_all()
     };
-    let (stored, stored_at) = load_dated(path, genesis)?;
-    let has_grown = roster.lineages().any(|each| stored.kinship(each) == Kinship::Later);
+    let as_stored = Arc::new(genesis.as_founded());
+    let (stored, stored_at) = load_dated(path, &as_stored)?;
+    let is_new = |group| genesis.charter(group).is_some() && as_stored.asset(group).is_none();
+    let has_grown = genesis.groups().any(is_new)
+        || roster.lineages().any(|each| stored.kinship(each) == Kinship::Later);
     match has_grown || confirmed_at.is_some_and(|at| Some(at) != stored_at) {
         true => write().map_err(|error| about(path, &error)),
         false => Ok(()),
     }
+}
+
+fn charters_of(genesis: &Genesis) -> Vec<String> {
+    let readings =
+        genesis.groups().filter_map(|it| genesis.charter(it)).flat_map(|it| &it.readings);
+    readings.map(|it| BASE64_STANDARD.encode(codec::encode(it))).collect()
 }
 
 fn about(path: &Path, error: &io::Error) -> io::Error {

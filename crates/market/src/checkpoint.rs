@@ -226,15 +226,20 @@ impl Parts {
         parts.checked(origin)
     }
 
+    pub fn set_admissions(&mut self, admissions: crate::Admissions) {
+        self.head.listings.admissions = admissions;
+    }
+
     pub fn checked(self, origin: &Origin) -> Result<Parts, DecodeError> {
-        let is_sound = self.offers.can_be_indexed(&origin.genesis, &self.head.offers);
+        let genesis = self.head.listings.admissions.network(&origin.genesis, origin.group);
+        let is_sound = self.offers.can_be_indexed(&genesis, &self.head.offers);
         is_sound.then_some(self).ok_or(postcard::Error::DeserializeBadEncoding.into())
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
         let (Parts { head, accounts, actions, offers, salts }, Origin { genesis, group, .. }) =
             (self, origin);
-        let genesis = &std::sync::Arc::new(genesis.as_founded());
+        let genesis = &std::sync::Arc::new(head.listings.admissions.network(genesis, *group));
         head.listings.changed().for_each(|listing| genesis.learn_listing(*group, listing));
         let cx = Context {
             genesis: genesis.clone(),

@@ -49,7 +49,7 @@ impl Exchange {
         match input {
             Input::Request { request, .. } => self.admit(request, ahead, out),
             Input::Stream(extract) => {
-                if !self.members.believes(&mut self.cx, extract, out) {
+                if !self.members.believes(&mut self.cx, (seat, extract), out) {
                     return;
                 }
                 self.members.follow(&self.cx, &extract.header);
@@ -63,6 +63,9 @@ impl Exchange {
                 self.members.approve((&self.cx.genesis, self.cx.group), (seat, approval));
             }
             Input::Membership(Membership::Motion(signed)) => self.take_motion(seat, signed, out),
+            Input::Membership(Membership::Lineage(lineage)) => {
+                self.members.take_lineage(&mut self.cx, seat, lineage)
+            }
             Input::Membership(input) => {
                 self.members.take(&self.cx, (seat, input), out);
             }

@@ -18,6 +18,8 @@ pub struct Config {
     pub genesis: PathBuf,
     pub key: PathBuf,
     pub data_dir: PathBuf,
+    /// What `asset propose` wrote, if this peer's group joined after the founding.
+    pub asset: Option<PathBuf>,
     /// Such as `BTC/2`. Needed only if the genesis file does not have the key.
     pub seat: Option<String>,
     /// By default, the port of the seat's published address.
@@ -89,6 +91,7 @@ const NOTES: &[(&str, &str, &str)] = &[
     ("genesis", "The network. opening.bin must lie beside it.", ""),
     ("key", "This peer's key file. Keep it outside the data directory.", ""),
     ("data_dir", "The log, checkpoints and history.", ""),
+    ("asset", "Needed only by a member of a group that joined later.", "\"asset.json\""),
     ("seat", "Needed only by a member that replaced another.", "\"BTC/2\""),
     ("listen", "For peers and clients. Default: the published port.", "\"0.0.0.0:7400\""),
     ("http", "The HTTP API and the web page. Default: not served.", "\"127.0.0.1:8400\""),
@@ -136,6 +139,7 @@ impl Config {
             genesis: genesis.into(),
             key: key.into(),
             data_dir: data_dir.into(),
+            asset: None,
             seat: None,
             listen: None,
             http: None,
@@ -161,7 +165,7 @@ impl Config {
         let mut config = read().with_context(|| format!("config file {}", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
         let always = [&mut config.genesis, &mut config.key, &mut config.data_dir];
-        for path in always.into_iter().chain(&mut config.history_archive) {
+        for path in always.into_iter().chain(&mut config.history_archive).chain(&mut config.asset) {
             *path = base.join(&path);
         }
         Ok(config)
@@ -233,6 +237,7 @@ mod tests {
         let path = directory.path().join("node.toml");
         let mut config = Config::new("genesis.json", "/keys/a \"b\"", "data");
         (config.seat, config.history_retention_mb) = (Some("BTC/1".into()), Some(5));
+        config.asset = Some("/asset.json".into());
         (config.listen, config.http) = ("[::1]:1".parse().ok(), "127.0.0.1:2".parse().ok());
         (config.log_level, config.limits.sessions) = ("warn".into(), 7);
         config.addresses.insert("a.example:1".into(), "10.0.0.5:1".into());

@@ -84,7 +84,9 @@ impl Driver {
         let net = Network::new(settings, poll.registry(), waker);
         let clock = Clock::new();
         let roster_path = roster_file::beside(&config.genesis);
-        let (roster, fault) = roster_file::load_or_set_aside(&roster_path, &setup.genesis)?;
+        // A peer learns of newcomers from its own ledger alone.
+        let copy = Arc::new(setup.genesis.as_ref().clone());
+        let (roster, fault) = roster_file::load_or_set_aside(&roster_path, &copy)?;
         if let Some(error) = fault {
             tracing::warn!(%error, "the roster file is set aside, and will be learnt again");
         }

@@ -29,7 +29,7 @@ pub use handle::Handle;
 /// The allocator that a binary which runs peers should install.
 pub use mimalloc::MiMalloc as Allocator;
 pub use process::abort_on_panic;
-pub use seats::{listen_address_for, load_genesis, load_opening, parse_seat, seat_name};
+pub use seats::{AssetFile, listen_address_for, load_genesis, load_opening, parse_seat, seat_name};
 
 use admin::Fault;
 use anyhow::{Context, Result, bail, ensure};

@@ -4,7 +4,9 @@ use crate::Config;
 use anyhow::{Context, Result, anyhow, ensure};
 use harbourline_link::keyfile;
 use harbourline_peer::Setup;
-use harbourline_types::{Disclosure, Genesis, OPENING_FILE, OpeningFile, PeerId, PublicKey, Seat};
+use harbourline_types::{
+    Disclosure, Genesis, NetworkId, Newcomer, OPENING_FILE, OpeningFile, PeerId, PublicKey, Seat,
+};
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
@@ -14,6 +16,26 @@ use std::sync::Arc;
 pub fn load_genesis(path: &Path) -> Result<Genesis> {
     let read = || anyhow::Ok(Genesis::from_json(&fs::read_to_string(path)?)?);
     read().with_context(|| format!("genesis file {}", path.display()))
+}
+
+/// What `asset propose` writes.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AssetFile {
+    pub network: NetworkId,
+    pub newcomer: Newcomer,
+}
+
+impl AssetFile {
+    pub fn load(path: &Path, genesis: &Genesis) -> Result<Newcomer> {
+        let read = || {
+            let AssetFile { network, newcomer } = serde_json::from_slice(&fs::read(path)?)?;
+            ensure!(network == *genesis.id(), "it is for another network");
+            newcomer.check(&genesis.as_founded()).map_err(anyhow::Error::msg)?;
+            Ok(newcomer)
+        };
+        read().with_context(|| format!("asset file {}", path.display()))
+    }
 }
 
 /// Reads the opening balances that lie beside the genesis file at `genesis_path`.
@@ -54,13 +76,22 @@ pub fn listen_address_for(address: &str) -> Result<SocketAddr> {
 }
 
 impl Config {
+    /// The genesis file, with this peer's own group if that joined later.
+    pub fn network(&self) -> Result<Genesis> {
+        let genesis = load_genesis(&self.genesis)?;
+        if let Some(path) = &self.asset {
+            genesis.learn_newcomer(&AssetFile::load(path, &genesis)?);
+        }
+        Ok(genesis)
+    }
+
     /// The seat of the holder of `key`.
     pub fn find_seat(&self, genesis: &Genesis, key: PublicKey) -> Result<PeerId> {
         let holds = |peer: &PeerId| genesis.member(*peer).is_some_and(|member| member.key == key);
         let founded = genesis.peers().find(holds);
         let Some(name) = &self.seat else {
             return founded.with_context(|| {
-                format!("the genesis file has no key {key}; if it replaces a member, name its seat")
+                format!("the genesis file has no key {key}; if it replaces a member, name its seat, and if its group joined later, its asset file")
             });
         };
         let seat = parse_seat(genesis, name)?;
@@ -82,11 +113,13 @@ impl Config {
 
 /// Reads the files that `config` names.
 pub(crate) fn setup(config: &Config) -> Result<Setup> {
-    let genesis = load_genesis(&config.genesis)?;
+    let genesis = config.network()?;
     let key = keyfile::load(&config.key)?;
     let id = config.find_seat(&genesis, key.public())?;
-    let opening =
-        Arc::new(load_opening(&config.genesis, &genesis)?.for_ledger(&genesis, id.group())?);
+    let opening = Arc::new(match genesis.newcomer(id.group()) {
+        Some(newcomer) => newcomer.opening(),
+        None => load_opening(&config.genesis, &genesis)?.for_ledger(&genesis, id.group())?,
+    });
     let (is_public, auditors) = (config.public_accounts, config.auditors.clone());
     let (tuning, disclosure) = (config.tuning.clone(), Disclosure { is_public, auditors });
     Ok(Setup { genesis: Arc::new(genesis), opening, id, key, tuning, disclosure })

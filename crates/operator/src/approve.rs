@@ -189,6 +189,9 @@ impl OwnPeer {
         let report = remote::ask(&self.network.genesis, &self.address, messages, TIMEOUT)
             .with_context(|| format!("asking your peer at {}", self.address))?;
         ensure!(report.key == Some(self.key.public()), "another peer is at {}", self.address);
+        for newcomer in &report.status.admissions.joined {
+            self.network.genesis.learn_newcomer(newcomer);
+        }
         self.network.learn(&report);
         self.network.remember();
         self.status = report.status;

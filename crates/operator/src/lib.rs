@@ -1,6 +1,7 @@
 //! The commands with which firms found a network and look after it.
 
 mod approve;
+mod asset;
 mod balances;
 mod check;
 mod descriptor;
@@ -30,6 +31,9 @@ pub enum Command {
     /// Open, halt, resume or delist a market
     #[command(subcommand)]
     Market(market::Command),
+    /// Propose or approve a new asset, with a group of its own
+    #[command(subcommand)]
+    Asset(asset::Command),
     /// Show each group's height, lag, silent members, fills in doubt and liars
     Status(status::Args),
 }
@@ -72,6 +76,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Genesis(GenesisCommand::Assemble(args)) => found::run(args),
         Command::Genesis(GenesisCommand::Check(args)) => check::run(args),
         Command::Market(command) => market::run(command),
+        Command::Asset(command) => asset::run(command),
         Command::Status(args) => return status::run(args),
     };
     files::print(&report?)

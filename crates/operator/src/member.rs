@@ -4,7 +4,7 @@ use crate::descriptor::Descriptor;
 use crate::files::{self, Readers};
 use anyhow::{Context, Result, ensure};
 use harbourline_link::keyfile;
-use harbourline_node::{Config, load_genesis, seat_name};
+use harbourline_node::{Config, seat_name};
 use harbourline_types::PublicKey;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -52,6 +52,9 @@ pub struct ConfigArgs {
     /// The network's genesis file, with opening.bin beside it
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
+    /// The file that `asset propose` wrote, if this peer's group is not in the genesis file
+    #[arg(long, value_name = "FILE")]
+    asset: Option<PathBuf>,
     /// The seat that this peer takes over, such as BTC/2, if it replaces a member
     #[arg(long)]
     seat: Option<String>,
@@ -67,11 +70,12 @@ pub struct ConfigArgs {
 }
 
 pub fn config(args: ConfigArgs) -> Result<String> {
-    let ConfigArgs { dir, genesis: path, seat, http, public_accounts, auditors } = args;
-    let genesis = load_genesis(&path)?;
+    let ConfigArgs { dir, genesis: path, asset, seat, http, public_accounts, auditors } = args;
+    let genesis = Config { asset: asset.clone(), ..Config::new(&path, KEY, "data") }.network()?;
     let key = keyfile::load(&dir.join(KEY))?.public();
     let mut config = Config {
         seat,
+        asset: asset.map(|it| seen_from(&dir, &it)).transpose()?,
         http,
         public_accounts,
         auditors,

@@ -71,6 +71,12 @@ impl OwnPeer {
                 .filter(|it| it.first() == Some(&motion.by))?;
             let by = Vec::from_iter(seats.into_iter().map(|seat| self.name(seat))).join(", ");
             Some(match &motion.measure {
+                Measure::Admit(it) => format!(
+                    "Motion by {by}: admit {} as group {}, digest {}.",
+                    it.asset.symbol,
+                    it.group,
+                    it.digest()
+                ),
                 Measure::Market(market, change) => {
                     format!(
                         "Motion by {by}: {} {}.",

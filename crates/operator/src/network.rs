@@ -4,7 +4,7 @@ use crate::remote::{self, Report};
 use anyhow::{Result, ensure};
 use harbourline_console::eprintln;
 use harbourline_link::roster_file;
-use harbourline_node::{Config, load_genesis};
+use harbourline_node::Config;
 use harbourline_peer::Status;
 use harbourline_types::{Genesis, Member, PeerId, Roster, Verifier};
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ pub struct Network {
 
 impl Network {
     pub fn load(config: &Config) -> Result<Network> {
-        let genesis = Arc::new(load_genesis(&config.genesis)?);
+        let genesis = Arc::new(config.network()?);
         let roster_file = roster_file::beside(&config.genesis);
         Ok(Network {
             roster: roster_file::load(&roster_file, &genesis)?,

@@ -34,10 +34,10 @@ pub struct Spec {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct AssetSpec {
-    symbol: String,
-    decimals: u8,
-    reserve: Option<Account>,
+pub struct AssetSpec {
+    pub symbol: String,
+    pub decimals: u8,
+    pub reserve: Option<Account>,
 }
 
 /// Steps are quoted decimals, because TOML's own are inexact.
@@ -105,7 +105,7 @@ impl Spec {
 }
 
 impl AssetSpec {
-    fn seated(&self, descriptors: &[Descriptor]) -> Result<Asset> {
+    pub fn seated(&self, descriptors: &[Descriptor]) -> Result<Asset> {
         let AssetSpec { symbol, decimals, reserve } = self;
         let plain = symbol.chars().all(|c| c.is_alphanumeric() || "-._".contains(c));
         ensure!(plain, "the symbol {symbol:?} may have only letters, digits, '-', '.' and '_'");

@@ -59,6 +59,7 @@ impl Peer {
         if std::mem::replace(&mut self.duties.seen, seen) == seen && !is_due {
             return;
         }
+        self.learn_newcomers();
         self.shared.gate.disclosure =
             self.member.replica.machine().members().disclosures().agreed();
         let pinned = self.member.replica.machine().members().pinned().clone();

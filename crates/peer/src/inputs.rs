@@ -112,6 +112,9 @@ impl Peer {
 
     fn admit(&mut self, from: Asker, checked: Checked) {
         match checked {
+            Checked::ToOrder(input) if matches!(&*input, Input::Stream(it) if !self.is_genuine(it)) => {
+                self.admit(from, Checked::Forged(input.into_inner()))
+            }
             Checked::ToOrder(input) => {
                 let urgent = self.is_urgent(from, &input);
                 self.member.order(&mut self.cx, &mut self.shared, from, input, urgent);

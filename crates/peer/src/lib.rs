@@ -23,6 +23,7 @@ mod lineage;
 mod locks;
 mod member;
 mod misbehaviour;
+mod newcomers;
 mod outbox;
 mod peer;
 mod poll;

@@ -19,6 +19,13 @@ impl Peer {
     pub(crate) fn certified(&mut self, Certified { commit, records, inputs }: Certified) {
         let (now, header) = (self.cx.now.monotonic, &commit.stored.header);
         self.learn_lineage(&header.lineage);
+        let is_of_newcomer = |record: &Record| match record {
+            Record::Sent(envelope) => !self.cx.exists(envelope.to),
+            other => matches!(other, Record::Joined(_)),
+        };
+        if records.iter().any(is_of_newcomer) {
+            self.learn_newcomers();
+        }
         self.member.repair.appended(header.header.height);
         self.commits.count(Cause::of_commit(&records));
         let (time, height) = (header.header.time, header.header.height);
@@ -36,7 +43,9 @@ impl Peer {
             if author == self.cx.id.seat() && matches!(input, Input::Stream(_)) {
                 self.cx.sampler.certified(now, height, &input);
             }
-            if let Input::Stream(extract) = input {
+            if let Input::Stream(extract) = input
+                && self.is_genuine(&extract)
+            {
                 self.batching.count_extract();
                 self.shared.admission.repeats.saw(&extract.header.header);
                 self.gateway.ordered(&self.cx, &mut self.shared.routing, author, &extract);
@@ -72,7 +81,9 @@ impl Peer {
     }
 
     /// Handles the extracts that another peer has passed on in one frame.
-    pub(crate) fn extracts_arrived(&mut self, from: PeerId, extracts: Vec<Extract>) {
+    pub(crate) fn extracts_arrived(&mut self, from: PeerId, mut extracts: Vec<Extract>) {
+        // The sender may have admitted a group before this peer has.
+        extracts.retain(|it| self.cx.exists(it.header.header.group));
         let now = self.cx.now.monotonic;
         if !self.pass_spot_check(from, &extracts) {
             self.cx.counters.forged += 1;

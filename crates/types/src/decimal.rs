@@ -150,7 +150,8 @@ impl Genesis {
 
     /// The market with this name, in any letter case, among those that have been learnt.
     pub fn find_market(&self, name: &str) -> Result<(MarketId, Pair), UnknownName> {
-        let market = self.market_named(name).ok_or_else(|| {
+        let by_id = || MarketId::named(name).filter(|id| self.market(*id).is_some());
+        let market = self.market_named(name).or_else(by_id).ok_or_else(|| {
             let live = self.listings().into_iter().filter(|it| it.state() != MarketState::Delisted);
             UnknownName::new("market", name, live.filter_map(|it| self.market_name(it.market)))
         })?;

@@ -163,3 +163,22 @@ pub fn with_handover_gap(genesis: &Genesis, gap: Millis) -> Arc<Genesis> {
     file.timings.handover_gap_ms = Some(gap);
     Arc::new(Genesis::new(file).expect("any gap will do"))
 }
+
+/// A group whose members have the usual keys of a test network.
+pub fn newcomer(
+    group: GroupId,
+    symbol: &str,
+    reserve: crate::Account,
+    supply: crate::Atoms,
+) -> crate::Newcomer {
+    let member = |seat| crate::Member {
+        firm: format!("firm-{seat}"),
+        key: peer_key(PeerId::new(group, seat)).public(),
+        address: String::new(),
+    };
+    let (symbol, members) = (symbol.to_owned(), Seat::ALL.map(member));
+    crate::Newcomer {
+        group,
+        asset: crate::Asset { symbol, decimals: 0, supply, reserve: Some(reserve), members },
+    }
+}

@@ -4,7 +4,7 @@ mod growth;
 
 use crate::{
     Account, Atoms, Committee, Digest, GroupId, MarketId, Member, Millis, NetworkId, Pair, PeerId,
-    SEATS, codec, limits,
+    SEATS, Seat, codec, limits,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +38,7 @@ pub struct GenesisFile {
 }
 
 /// An asset and the group that first holds it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Asset {
     pub symbol: String,
@@ -195,7 +195,7 @@ impl Genesis {
     }
 
     pub fn asset(&self, group: GroupId) -> Option<&Asset> {
-        self.assets.get(group.index())
+        self.assets.get(group.index()).or_else(|| Some(&self.newcomer(group)?.asset))
     }
 
     pub fn founding_market(&self, market: MarketId) -> Option<&Market> {
@@ -241,18 +241,24 @@ impl Genesis {
     }
 
     /// The groups of the genesis file. They alone are the panel.
-    pub fn founders(&self) -> impl Iterator<Item = GroupId> + use<> {
+    pub fn founders(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
         (0..self.assets.len() as u16).map(GroupId)
     }
 
-    /// Every group, in order.
-    pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
-        (0..self.assets.len() as u16).map(GroupId)
+    pub fn is_founder(&self, group: GroupId) -> bool {
+        group.index() < self.assets.len()
     }
 
-    /// Every peer, in order.
+    /// Every group that is known now, in order. A number after the founders' may be left out.
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
+        self.founders().chain(Vec::from_iter(self.newcomers().map(|it| it.group)))
+    }
+
+    /// Every peer that is known now, in order.
     pub fn peers(&self) -> impl Iterator<Item = PeerId> + use<> {
-        (0..(self.assets.len() * SEATS) as u16).map(PeerId)
+        let joined =
+            self.newcomers().flat_map(|it| Seat::ALL.map(|seat| PeerId::new(it.group, seat)));
+        (0..(self.assets.len() * SEATS) as u16).map(PeerId).chain(Vec::from_iter(joined))
     }
 
     /// The first holder of a peer's seat.

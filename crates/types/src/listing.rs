@@ -86,12 +86,14 @@ impl MarketChange {
 #[serde(rename_all = "snake_case")]
 pub enum Measure {
     Market(MarketId, MarketChange),
+    Admit(Box<crate::Newcomer>),
 }
 
 impl Measure {
     pub fn market(&self) -> Option<MarketId> {
         match self {
             Measure::Market(market, _) => Some(*market),
+            Measure::Admit(_) => None,
         }
     }
 
@@ -99,6 +101,10 @@ impl Measure {
     pub fn replaces(&self, other: &Measure) -> bool {
         match (self, other) {
             (Measure::Market(this, _), Measure::Market(that, _)) => this == that,
+            (Measure::Admit(this), Measure::Admit(that)) => {
+                this.check_beside(that.group, &that.asset).is_err()
+            }
+            _ => false,
         }
     }
 }

@@ -77,7 +77,7 @@ impl OpeningFile {
         if let Some(part) = bytes.strip_prefix(PART_MARK) {
             let part: OpeningPart = codec::decode(part).ok()?;
             let is_ours = root(&part.digests) == genesis.opening
-                && genesis.asset(part.asset).is_some()
+                && genesis.is_founder(part.asset)
                 && part.digests.get(part.asset.index()) == Some(&part.opening.digest());
             return is_ours.then_some(OpeningFile::Part(part));
         }

@@ -78,6 +78,11 @@ impl MarketTerms {
 }
 
 impl MarketId {
+    /// Reads `id:NUMBER`, which names a market for good, even once it has a successor.
+    pub fn named(name: &str) -> Option<MarketId> {
+        name.strip_prefix("id:")?.parse().ok().map(MarketId)
+    }
+
     /// The terms that it states. A founding market's are in the genesis file.
     pub fn terms(self) -> Option<MarketTerms> {
         let mut rest = self.0;

@@ -50,6 +50,8 @@ pub enum Query {
     Grants(Account),
     /// The group's markets that are not as the genesis file has them (L5).
     Listings,
+    /// The group of the lowest number that has joined, but for these (L7).
+    Newcomer(Vec<crate::GroupId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub enum Reading {
     Watermark(crate::Watermark),
     Grants(Vec<crate::Grant>),
     Listings(Vec<crate::Listing>),
+    Newcomer(Option<Box<crate::Joined>>),
 }
 
 /// What a record says in answer to a read.

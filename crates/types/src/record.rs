@@ -188,6 +188,8 @@ pub enum Record {
     Restated(Arc<SignedRequest>),
     /// One of a market's groups has decided something of it (L2).
     Listing(crate::Listing),
+    /// A quorum of the founding groups has approved this group (L6).
+    Joined(Box<crate::Newcomer>),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).

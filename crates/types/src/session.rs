@@ -145,4 +145,6 @@ pub enum BrokerMessage {
     /// This granted key may see no commit of the account's stream from the time `ends` on. It comes
     /// before any such commit, for a session that passes one stream on to several keys (A3).
     Expiry { topic: Topic, key: crate::PublicKey, ends: Millis },
+    /// This group has joined, so the founding groups are worth asking about it (L7).
+    Newcomer(GroupId),
 }

@@ -44,6 +44,7 @@ impl Query {
             | Query::Header(_)
             | Query::Watermark(_)
             | Query::Listings
+            | Query::Newcomer(_)
             | Query::Locks => &[],
         }
     }
@@ -65,6 +66,7 @@ impl Record {
             | Record::PairAborted { .. }
             | Record::Handover(_)
             | Record::Listing(_)
+            | Record::Joined(_)
             | Record::Rules(_)
             | Record::Round(_) => true,
             _ => false,

@@ -177,17 +177,27 @@ impl Verifiable for SignedRequest {
     }
 }
 
+fn queue_to_order(extract: &Extract, checks: &mut Checks<'_>) -> bool {
+    let is_by_founder = checks.verifier.genesis.is_founder(extract.header.header.group);
+    extract.is_committed()
+        && if is_by_founder { extract.queue(checks) } else { extract.proof_holds() }
+}
+
+/// Members learn of a newcomer at different moments, and must agree whether a block is void. So a
+/// newcomer's signatures are left to the ledger (L6).
 impl Verifiable for Input {
     fn queue(&self, checks: &mut Checks<'_>) -> bool {
         match self {
             Input::Request { request, .. } => request.queue(checks),
-            Input::Stream(extract) => extract.is_committed() && extract.queue(checks),
+            Input::Stream(extract) => queue_to_order(extract, checks),
             Input::Sealed { seal, .. } => seal.queue(checks),
-            Input::Signer(report) => {
-                report.shown.iter().all(|steps| steps.is_committed() && steps.queue(checks))
+            Input::Signer(report) => report.shown.iter().all(|steps| queue_to_order(steps, checks)),
+            Input::Membership(Membership::Lineage(lineage)) => {
+                group_of(lineage).is_some_and(|group| {
+                    !checks.verifier.genesis.is_founder(group)
+                        || checks.verifier.committee(group, lineage).is_some()
+                })
             }
-            Input::Membership(Membership::Lineage(lineage)) => group_of(lineage)
-                .is_some_and(|group| checks.verifier.committee(group, lineage).is_some()),
             Input::Unsealing(crate::Unsealing::NextRound | crate::Unsealing::Keys(_)) => false,
             // Reads and matches are unsigned. Who may approve or consent depends on the epoch, so
             // the ledger checks that, a few times at most.

@@ -3,10 +3,10 @@
 use crate::proof::{Finding, SavedProof};
 use crate::saved::{evidence, to_text};
 use crate::statement::{self, Statement};
-use crate::{Grounds, Proved, SavedCertificate, SavedError, ServedFill};
-use harbourline_types::{Genesis, Verifier};
+use crate::{Grounds, Proved, SavedCertificate, SavedError, ServedFill, charters};
+use harbourline_types::{Charter, Genesis, GroupId, Newcomer, Verifier};
 use serde::de::{DeserializeOwned, IgnoredAny};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
 
@@ -86,10 +86,12 @@ pub enum Contents {
 pub struct CheckedFile {
     pub contents: Contents,
     pub grounds: Grounds,
+    /// Those that only the file itself has told of.
+    pub newcomers: Vec<Newcomer>,
 }
 
 impl CheckedFile {
-    /// Checks `text` as [`Form::of`] gave it.
+    /// Checks `text` as [`Form::of`] gave it. `genesis` learns of the newcomers in it, so give it a copy.
     pub fn read(genesis: &Arc<Genesis>, form: Form, text: &str) -> Result<CheckedFile, SavedError> {
         match form {
             Form::Certificate | Form::Accusation => {
@@ -101,10 +103,11 @@ impl CheckedFile {
                 CheckedFile::certificate(genesis, saved)
             }
             Form::Statement => {
+                let charters = charters::learn(genesis, &statement::voucher_texts(text.as_bytes()));
                 let (statement, vouchers) = statement::verify_vouched(genesis, text.as_bytes())?;
                 let mut file = CheckedFile::statement(statement);
                 file.grounds.vouchers = vouchers;
-                Ok(file)
+                Ok(file.with_charters(charters))
             }
         }
     }
@@ -113,31 +116,68 @@ impl CheckedFile {
         genesis: &Arc<Genesis>,
         mut saved: SavedCertificate,
     ) -> Result<CheckedFile, SavedError> {
+        let charters = charters::learn(genesis, &saved.vouchers);
         let proved = saved.verify(genesis)?;
         let grounds = grounds(genesis, saved.headers(), std::mem::take(&mut saved.vouchers))?;
-        Ok(CheckedFile { contents: Contents::Certificate(saved, proved.into()), grounds })
+        Ok(CheckedFile {
+            contents: Contents::Certificate(saved, proved.into()),
+            grounds,
+            newcomers: Vec::new(),
+        }
+        .with_charters(charters))
     }
 
     pub fn proof(genesis: &Arc<Genesis>, mut saved: SavedProof) -> Result<CheckedFile, SavedError> {
+        let charters = charters::learn(genesis, &saved.vouchers);
         let finding = saved.verify(genesis)?;
         let grounds = grounds(genesis, saved.headers(), std::mem::take(&mut saved.vouchers))?;
-        Ok(CheckedFile { contents: Contents::Proof(saved, finding.into()), grounds })
+        Ok(CheckedFile {
+            contents: Contents::Proof(saved, finding.into()),
+            grounds,
+            newcomers: Vec::new(),
+        }
+        .with_charters(charters))
     }
 
     pub fn statement(statement: Statement) -> CheckedFile {
         let grounds = Grounds { headers: statement.headers(), vouchers: Vec::new() };
-        CheckedFile { contents: Contents::Statement(statement), grounds }
+        CheckedFile { contents: Contents::Statement(statement), grounds, newcomers: Vec::new() }
+    }
+
+    fn with_charters(mut self, charters: Vec<Charter>) -> CheckedFile {
+        for Charter { newcomer, readings } in charters {
+            self.grounds.headers.extend(readings.into_iter().map(|it| it.header));
+            self.newcomers.push(newcomer);
+        }
+        self
+    }
+
+    /// The groups that a reader must know. If in doubt, all.
+    fn groups(&self, genesis: &Genesis) -> BTreeSet<GroupId> {
+        let Contents::Certificate(_, proved) = &self.contents else {
+            return genesis.groups().collect();
+        };
+        let signers = self.grounds.headers.iter().map(|it| it.header.group);
+        let signed =
+            proved.facts.iter().flat_map(|it| &it.signed).flat_map(|it| it.action.limits());
+        let traded = proved.fills.iter().flat_map(|it| &it.trades).map(|it| it.market);
+        let pairs = signed.map(|it| it.market).chain(traded).filter_map(|it| genesis.market(it));
+        let is_unsigned = proved.facts.as_ref().is_some_and(|it| it.signed.is_none());
+        let named = signers.chain(pairs.flat_map(|it| [it.base, it.quote]));
+        if is_unsigned { genesis.groups().collect() } else { named.collect() }
     }
 
     /// Writes it with the vouchers that it now has.
     pub fn write(&self, genesis: &Genesis, mut out: impl Write) -> std::io::Result<()> {
-        let extracts = self.grounds.vouchers.iter().map(|voucher| voucher.extract());
+        let mut proven = self.grounds.vouchers.clone();
+        charters::enclose(genesis, self.groups(genesis), &mut proven);
+        let extracts = proven.iter().map(|voucher| voucher.extract());
         let vouchers = extracts.map(to_text).collect();
         let json = match &self.contents {
             Contents::Certificate(saved, _) => saved.clone().vouched(vouchers).to_json(),
             Contents::Proof(saved, _) => saved.clone().vouched(vouchers).to_json(),
             Contents::Statement(statement) => {
-                return statement.write_vouched(genesis, &self.grounds.vouchers, out);
+                return statement.write_vouched(genesis, &proven, out);
             }
         };
         out.write_all(json.as_bytes())

@@ -4,6 +4,7 @@
 mod answer;
 mod bookmark;
 pub mod chain;
+mod charters;
 mod evidence;
 mod facts;
 mod file;

@@ -49,7 +49,7 @@ async def _read_halves(brokers: Brokers, market: Market, levels: int) -> Snapsho
             tuple(sorted(set().union(*read.in_doubt.values()))),
         )
 
-    return await brokers.read("/v1/depth", {"market": market.symbol, "limit": levels}, use)
+    return await brokers.read("/v1/depth", {"market": market.key, "limit": levels}, use)
 
 
 def _is_newer(book: OrderBook, shown: OrderBook | None) -> bool:

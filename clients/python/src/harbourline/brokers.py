@@ -16,7 +16,7 @@ from . import records as r
 from .clock import GroupClocks, Instant
 from .decoding import Decoding
 from .errors import BadRequest, Forged, HistoryAway, NotKept, Private, Unavailable
-from .evidence import Evidence, Verifier
+from .evidence import Evidence, UnknownGroup, Verifier
 from .faults import Faults
 from .follow_ups import FollowUps
 from .keys import Key
@@ -135,7 +135,12 @@ class Brokers:
 
         If it is about one `group`, another's extract that nobody vouches for counts as left out.
         """
-        extracts = await self._decoding.extracts(answer)
+        try:
+            extracts = await self._decoding.extracts(answer)
+        except UnknownGroup:
+            with suppress(Unavailable):
+                await self.apart(self.patience).learn_assets()
+            extracts = await self._decoding.extracts(answer)
         await self._survey.catch_up(extracts)
         own = [each for each in extracts if group in (None, each.header.group)]
         await self._vouching.check(own)
@@ -147,6 +152,28 @@ class Brokers:
             if not header.is_countersigned:
                 heights[header.group] = max(heights[header.group], header.height)
         return await self._decoding.evidence(extracts, into)
+
+    async def learn_assets(self) -> None:
+        """Learns each newcomer that over half of the founding groups certify now (L7)."""
+
+        async def learn_next(url: str) -> bool:
+            known, told = tuple(self.network.charters), defaultdict(list)
+            query = {"known": ",".join(map(str, known))}
+            read = await self._ask_about_members(url + "/v1/newcomers", query)
+            await self._survey.catch_up(read.evidence.extracts.values())
+            for group in (founders := range(len(self.network.genesis.assets))):
+                with suppress(Forged):
+                    joined = read.reading(group, r.NewcomerQuery(known), r.NextNewcomer).joined
+                    if not self._roster.retired([read.extracts[group]]):
+                        told[joined.newcomer if joined else None].append(read.extracts[group])
+            for newcomer, readings in told.items():
+                if 2 * len(readings) > len(founders):
+                    return newcomer is not None and self._roster.learn_charter(newcomer, readings)
+            raise Forged("too few groups say which assets have joined")
+
+        while await self.race(learn_next):
+            with suppress(OSError):
+                self._roster.save()
 
     async def confirm(self, extracts: Sequence[Extract]) -> None:
         """Raises unless each group's present members stand behind these signed headers."""

@@ -266,7 +266,7 @@ class DepthChain(Chain[r.Depth]):
     """The changes to half a book. The sell half lists the market's trades, and has pages."""
 
     def __init__(self, brokers: Brokers, market: Market, side: Side) -> None:
-        topic = {"channel": "book", "market": market.symbol, "side": side}
+        topic = {"channel": "book", "market": market.key, "side": side}
         super().__init__(brokers, market.payer(side), topic)
         self._market = market
 
@@ -274,7 +274,7 @@ class DepthChain(Chain[r.Depth]):
         return read.reading(self.group, r.BookQuery(self._market.number, None, levels), r.Book)
 
     async def head(self) -> Position:
-        query: Query = {"market": self._market.symbol, "limit": 1}
+        query: Query = {"market": self._market.key, "limit": 1}
         return await self.brokers.read("/v1/depth", query, partial(self._head_in, 1))
 
     def _page_head(self, read: Read) -> Position:
@@ -285,7 +285,7 @@ class DepthChain(Chain[r.Depth]):
         return Position(book.sequence, str(book.last), read.in_doubt[self.group])
 
     def _page_call(self, start: Position | None, size: int) -> tuple[str, Query]:
-        query: Query = {"market": self._market.symbol, "limit": _TRADES_FOR_A_DELTA * size}
+        query: Query = {"market": self._market.key, "limit": _TRADES_FOR_A_DELTA * size}
         return "/v1/trades", {**query, "from": start.place} if start else query
 
     def links(self, evidence: Evidence) -> dict[int, Link[r.Depth]]:

@@ -29,6 +29,7 @@ from .errors import (
 )
 from .grants import granting
 from .keys import Key, parse_key
+from .listings import learning, with_newcomers
 from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
 from .orders import read_orders
@@ -65,6 +66,7 @@ _NAMESAKES_WITHIN = 2.0
 _TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
 
 
+@learning
 class Client(Reader):
     """Trades for the account of `key`, or for `account` if that has granted the key (O7).
 
@@ -327,7 +329,7 @@ class Client(Reader):
     async def cancel_all_orders(self, symbol: str | None = None) -> Stop:
         """Closes every order, in one market or all, and says how many."""
         market = None if symbol is None else self.network.market(symbol)
-        assets = [market.base, market.quote] if market else self.network.assets
+        assets = self._assets_of(symbol)
         return Stop.of(await self._set(assets, wire.CancelAll(market.number if market else None)))
 
     async def cancel_all_orders_after(
@@ -484,7 +486,13 @@ class Client(Reader):
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])
 
     async def _set(self, assets: Sequence[Asset], action: Action) -> list[r.Acknowledged]:
-        return await self._set_each([(asset.group, action) for asset in assets])
+        """What protects an account in every asset also runs in any that proves to have joined."""
+        setting = self._set_each([(asset.group, action) for asset in assets])
+        protects = action == wire.CancelAll(None) or isinstance(action, wire.RevokeKey)
+        if not protects or len(assets) < len(self.network.assets):
+            return await setting
+        done, newcomers = await with_newcomers(self._brokers, setting)
+        return done + (await self._set(newcomers, action) if newcomers else [])
 
     async def _set_each(self, actions: Sequence[tuple[int, Action]]) -> list[r.Acknowledged]:
         """Runs each group's action, and then raises the least certain error, if any."""

@@ -124,6 +124,10 @@ def signed_record(encoded: bytes) -> Record | None:
     return None
 
 
+class UnknownGroup(Forged):
+    """Unless that group proves to have joined (L7)."""
+
+
 class Verifier:
     """Checks extracts against a genesis file, and recent signatures only once."""
 
@@ -162,15 +166,17 @@ class Verifier:
     def _check_new_header(
         self, header: Header, signatures: Quorum, lineage: tuple[Handover, ...]
     ) -> None:
-        if header.group >= len(self.network.assets) or header.epoch != len(lineage):
-            raise Forged("a header names an unknown group or the wrong epoch")
+        if header.group not in self.network.assets:
+            raise UnknownGroup("a header names an unknown group")
+        if header.epoch != len(lineage):
+            raise Forged("a header names the wrong epoch")
         message = self.network.message(Domain.HEADER, header)
         _check_quorum(self.members(header.group, lineage), message, signatures)
 
     def _follow_lineage(self, group: int, lineage: tuple[Handover, ...]) -> list[bytes]:
-        if group >= len(self.network.assets):
+        if group not in self.network.assets:
             raise Forged("a handover names an unknown group")
-        keys = [member.key for member in self.network.genesis.assets[group].members]
+        keys = [member.key for member in self.network.assets[group].founded.members]
         for epoch, handover in enumerate(lineage, 1):
             change = handover.replacement
             others = keys[: change.seat] + keys[change.seat + 1 :]

@@ -138,9 +138,9 @@ def _completion_checks(action: Action, answer: Answer, done: r.Completed) -> Che
 def _adds_up(network: Network, action: Action, filled: int, totals: r.Totals) -> bool:
     if not isinstance(action, wire.Place) or action.tif is not TimeInForce.IOC:
         return False
-    if action.limit.market >= len(network.markets):
+    if action.limit.market not in network.markets:
         return False
-    limit, market = action.limit, network.genesis.markets[action.limit.market]
+    limit, market = action.limit, network.markets[action.limit.market]
     worst = filled * limit.price * market.tick
     paid = totals.cost if limit.side is wire.Side.BUY else filled * market.lot
     is_in_limit = totals.cost <= worst if limit.side is wire.Side.BUY else totals.cost >= worst
@@ -170,7 +170,7 @@ def _is_all_or_none(action: Action) -> bool:
 
 def _pays_for(network: Network, id: Id, limit: wire.Limit) -> bool:
     markets = network.markets
-    return limit.market < len(markets) and markets[limit.market].payer(limit.side) == id.group
+    return limit.market in markets and markets[limit.market].payer(limit.side) == id.group
 
 
 def _lots(trades: Sequence[Trade]) -> int:

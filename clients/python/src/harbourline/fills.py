@@ -43,7 +43,7 @@ def panel(network: Network, parties: Sequence[int], *, full: bool) -> tuple[list
         name = b"".join(number.to_bytes(2, "little") for number in (*parties, group))
         return group in parties, blake3(name).digest()
 
-    groups = sorted(range(len(network.assets)), key=rank)[: None if full else _DRAWN_GROUPS]
+    groups = sorted(range(len(network.genesis.assets)), key=rank)[: None if full else _DRAWN_GROUPS]
     size = len(groups)
     if size > _DRAWN_GROUPS:
         return groups, max(size // 2 + 2, (11 * size + 19) // 20)
@@ -54,7 +54,7 @@ class _Case:
     """What verified records say about one fill's terms."""
 
     def __init__(self, network: Network, terms: Terms, said: Sequence[Said]) -> None:
-        if not terms.trades or any(t.market >= len(network.markets) for t in terms.trades):
+        if not terms.trades or any(t.market not in network.markets for t in terms.trades):
             raise Forged("a fill's terms are empty or name an unknown market")
         self.network, self.terms = network, terms
         self.digest = network.digest(Domain.TERMS, terms)
@@ -124,7 +124,7 @@ def covers(leg: Leg, trades: Sequence[Trade]) -> bool:
 def _certify_share(evidence: Evidence, at: Ref) -> FillCertificate:
     """One account's share of a fill is certified once both groups of each trade have settled it."""
     terms, markets = evidence.get(at, Filled).terms, evidence.verifier.network.markets
-    if any(trade.market >= len(markets) for trade in terms.trades):
+    if any(trade.market not in markets for trade in terms.trades):
         raise Forged("a fill's terms name an unknown market")
     lacking = {
         (asset.group, position, trade)

@@ -298,7 +298,7 @@ class OrderHistory:
     def _lots_escrowed(self, action: Place | Take, receipt: r.Escrowed) -> int:
         """A taker's receipt has no size, but its escrow is the cost of that, plus the fee (O2)."""
         limit, ppm = action.limit, action.fee.ppm if action.fee else 0
-        listed = self._brokers.network.genesis.markets[limit.market]
+        listed = self._brokers.network.markets[limit.market]
         each = limit.price * listed.tick if limit.side is Side.BUY else listed.lot
 
         def escrow(lots: int) -> int:

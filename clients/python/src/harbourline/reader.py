@@ -29,8 +29,9 @@ from .grants import Grant, grant_view
 from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
+from .listings import learn_markets, learning, look_up, with_newcomers
 from .my_trades import MyTrades
-from .network import Asset, Market, Network
+from .network import Asset, Market, Network, UnknownName
 from .order_history import OrderHistory
 from .order_pages import read_order_page
 from .orders import read_open_orders, read_orders
@@ -59,6 +60,7 @@ _CLAIMS_PAGE = 100
 _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 
 
+@learning
 class Reader:
     """Verified reads of the markets and of one account.
 
@@ -111,7 +113,7 @@ class Reader:
 
     def _assets(self, symbols: Sequence[str] | None) -> list[Asset]:
         if symbols is None:
-            return self.network.assets
+            return list(self.network.assets)
         if isinstance(symbols, str) or not symbols:
             raise BadRequest("assets must be a list of one or more symbols")
         return list(dict.fromkeys(map(self.network.asset, symbols)))
@@ -119,22 +121,34 @@ class Reader:
     def _assets_of(self, symbol: str | None) -> list[Asset]:
         """A market's two assets, or else all."""
         market = None if symbol is None else self.network.market(symbol)
-        return [market.base, market.quote] if market else self.network.assets
+        return [market.base, market.quote] if market else list(self.network.assets)
 
     def _action_id(self, text: str) -> Id:
         id = Id.parse(text)
-        if id.group >= len(self.network.assets):
-            raise BadRequest(f"{text} is not an id of this network")
+        if id.group not in self.network.assets:
+            raise UnknownName(f"{text} is not an id of this network")
         return id
+
+    async def load_markets(self) -> dict[str, Market]:
+        """Asks the network what has been listed, halted or delisted, and gives `markets`."""
+        await self._brokers.learn_assets()
+        await learn_markets(self._brokers, list(self.network.assets))
+        return self.markets
 
     async def fetch_balance(self, assets: Sequence[str] | None = None) -> dict[str, Balance]:
         """Balances by symbol, in `assets` or in all, as they all stood at one moment."""
-        return await read_balances(self._brokers, self._owner, self._assets(assets))
+        reading = read_balances(self._brokers, self._owner, self._assets(assets))
+        if assets is not None:
+            return await reading
+        balances, newcomers = await with_newcomers(self._brokers, reading)
+        return await self.fetch_balance() if newcomers else balances
 
     async def fetch_order_book(self, symbol: str, limit: int = 100) -> OrderBook:
         """The best `limit` levels of each half, up to 1,000."""
         market = self.network.market(symbol)
-        return await read_book(self._brokers, market, _levels(limit))
+        book = await read_book(self._brokers, market, _levels(limit))
+        has_successor = not (book.bids or book.asks) and await look_up(self._brokers, symbol)
+        return await self.fetch_order_book(symbol, limit) if has_successor else book
 
     async def fetch_open_orders(
         self, symbol: str | None = None, since: int | None = None, limit: int | None = None
@@ -142,7 +156,10 @@ class Reader:
         """Every open order, the last `limit`, or the first from `since`, oldest first."""
         market = None if symbol is None else self.network.market(symbol)
         reads = (read_open_orders(self._brokers, self._owner, a) for a in self._assets_of(symbol))
-        orders = (order for orders in await asyncio.gather(*reads) for order in orders)
+        held = asyncio.gather(*reads)
+        if not market and (await with_newcomers(self._brokers, held))[1]:
+            return await self.fetch_open_orders(None, since, limit)
+        orders = (order for orders in await held for order in orders)
         return page((o for o in orders if not market or o.symbol == market.symbol), since, limit)
 
     async def fetch_open_orders_by_id(self, ids: Sequence[str]) -> list[Order]:
@@ -311,7 +328,7 @@ class Reader:
             "/v1/matches",
             {},
             lambda read: read.reading(home, query, r.MatchReading).opened,
-            {"market": market.symbol, **offers},
+            {"market": market.key, **offers},
         )
 
     async def fetch_fill(self, place: str) -> FillCertificate:

@@ -17,7 +17,9 @@ from .wire import (
     Handover,
     Id,
     Limit,
+    Listing,
     Name,
+    Newcomer,
     PublicKey,
     Reason,
     Ref,
@@ -64,8 +66,20 @@ class ByPostOnly:
     pass
 
 
+@struct
+class ByDelisting:
+    pass
+
+
 Cause = (
-    ByCancel | ByCancelAll | ByDeadMansSwitch | ByReplacement | ByExpiry | BySelfTrade | ByPostOnly
+    ByCancel
+    | ByCancelAll
+    | ByDeadMansSwitch
+    | ByReplacement
+    | ByExpiry
+    | BySelfTrade
+    | ByPostOnly
+    | ByDelisting
 )
 
 
@@ -163,7 +177,7 @@ class OpenOrdersQuery:
 
 @struct
 class BookQuery:
-    market: U16
+    market: int
     after: int | None
     levels: U32
 
@@ -218,12 +232,22 @@ class ViewingKeysQuery:
 
 @struct
 class WatermarkQuery:
-    market: U16 | None
+    market: int | None
 
 
 @struct
 class GrantsQuery:
     owner: PublicKey
+
+
+@struct
+class ListingsQuery:
+    pass
+
+
+@struct
+class NewcomerQuery:
+    known: tuple[U16, ...]
 
 
 Query = (
@@ -241,6 +265,8 @@ Query = (
     | ViewingKeysQuery
     | WatermarkQuery
     | GrantsQuery
+    | ListingsQuery
+    | NewcomerQuery
 )
 
 
@@ -371,6 +397,22 @@ class Grants:
     grants: tuple[Grant, ...]
 
 
+@struct
+class Listings:
+    listings: tuple[Listing, ...]
+
+
+@struct
+class Joined:
+    newcomer: Newcomer
+    lineage: tuple[Handover, ...]
+
+
+@struct
+class NextNewcomer:
+    joined: Joined | None
+
+
 Result = (
     Health
     | Balances
@@ -386,6 +428,8 @@ Result = (
     | LocksReading
     | Watermark
     | Grants
+    | Listings
+    | NextNewcomer
 )
 
 
@@ -515,7 +559,7 @@ class Account:
 
 @struct
 class Depth:
-    market: U16
+    market: int
     sequence: int
     previous: Ref | None
     levels: tuple[Level, ...]
@@ -637,7 +681,7 @@ class Stopped:
     """A cancel-all, or with no `by` a fired switch. The fills `under_way` follow their course."""
 
     owner: PublicKey
-    market: U16 | None
+    market: int | None
     by: Id | None
     under_way: Annotated[tuple[FillId, ...], After(b"\x01", ())] = ()
 
@@ -830,6 +874,8 @@ Record = (
     | Salt
     | SwitchDone
     | Restated
+    | Listing
+    | Newcomer
 )
 
 

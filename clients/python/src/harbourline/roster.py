@@ -1,11 +1,12 @@
 """What is known of each group's handovers, and what a signed header is worth in that light."""
 
+import base64
 import json
 import os
 import sys
 import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from enum import Enum, auto
 from pathlib import Path
@@ -13,12 +14,13 @@ from typing import Any
 
 from blake3 import blake3
 
+from . import records as r
 from .clock import Instant
 from .errors import BadRequest, Forged
 from .evidence import Verifier
 from .network import Network
 from .postcard import encode
-from .wire import Extract, Handover, Header, Member, Replacement
+from .wire import Extract, Handover, Header, Member, Newcomer, Replacement
 
 Lineage = tuple[Handover, ...]
 
@@ -49,6 +51,7 @@ class Roster:
         self.confirmed_at: int | None = None
         # The same by the clock that is never set back, if that was in this run.
         self._confirmed_since: int | None = None
+        self._charters_read = 0
         self._load()
 
     def confirm(self, asked: Instant) -> None:
@@ -74,9 +77,33 @@ class Roster:
             self._verifier.members(group, lineage)
             self.lineages[group] = lineage
 
+    def _joined_in(self, reading: Extract) -> Iterator[r.Joined]:
+        if reading.header.group < len(self._network.genesis.assets):
+            for record in self._verifier.verify([reading]).records.values():
+                match record:
+                    case r.Reading(reading=r.NextNewcomer(r.Joined() as joined)):
+                        yield joined
+
+    def learn_charter(self, newcomer: Newcomer, readings: Iterable[Extract]) -> bool:
+        """Adopts a newcomer that more founding groups certify than may be over-faulted (L7)."""
+        network, group = self._network, newcomer.group
+        told = [(it, j) for it in readings for j in self._joined_in(it) if j.newcomer == newcomer]
+        by_group = {reading.header.group: reading for reading, _ in told}
+        needed = _shared_by_two_quorums(len(network.genesis.assets))
+        if len(by_group) < needed or not network.learn_asset(group, newcomer.asset):
+            return False
+        network.charters.setdefault(group, [*by_group.values()][:needed])
+        for _, joined in told:
+            with suppress(Forged):
+                self.learn(joined.lineage)
+        network.first_lineages.setdefault(group, self.lineages.get(group, ()))
+        return True
+
     def warrant(self, extract: Extract) -> Warrant:
         group, lineage = extract.header.group, extract.lineage
-        known = self.lineages.get(group, ())
+        known = max(
+            self.lineages.get(group, ()), self._network.first_lineages.get(group, ()), key=len
+        )
         if _are_rivals(known, lineage):
             return Warrant.RIVAL
         if len(lineage) >= len(known):
@@ -99,10 +126,12 @@ class Roster:
             return
         path.parent.mkdir(parents=True, exist_ok=True)
         with _locked(path):
+            confirmed = len(self._network.charters)
             stored = Roster(self._verifier)
             news = [*filter(stored.is_news, self.lineages.values())]
-            at = self.confirmed_at or stored.confirmed_at
-            if news or at != stored.confirmed_at:
+            is_whole = confirmed == len(self._network.charters)
+            at = (self.confirmed_at if is_whole else None) or stored.confirmed_at
+            if news or at != stored.confirmed_at or stored._charters_read < confirmed:
                 for lineage in news:
                     stored.learn(lineage)
                 _replace(path, _to_json(self._network, stored.lineages, at))
@@ -114,11 +143,22 @@ class Roster:
         try:
             contents = json.loads(path.read_bytes())
             if contents["network"] == self._network.id:
+                texts = map(base64.b64decode, contents.get("charters", ()))
+                readings = [*map(self._verifier.decode, texts)]
+                for newcomer in {it.newcomer for each in readings for it in self._joined_in(each)}:
+                    self._charters_read += self.learn_charter(newcomer, readings)
                 for lineage in contents["lineages"]:
                     self.learn(tuple(map(_handover, lineage)))
                 self.confirmed_at = int(contents.get("confirmed_at") or 0) or None
         except (ValueError, LookupError, TypeError, Forged) as error:
             raise BadRequest(f"{path} is not a roster that verifies: {error!r}") from error
+
+
+def _shared_by_two_quorums(founders: int) -> int:
+    quorum = founders // 2 + 1 if founders < 4 else (founders + 1) // 2 + 1
+    if founders > 8:
+        quorum = max(founders // 2 + 2, -(-11 * founders // 20))
+    return 2 * quorum - founders
 
 
 def _are_rivals(one: Lineage, other: Lineage) -> bool:
@@ -134,7 +174,9 @@ def _handover(row: Any) -> Handover:
 
 def _to_json(network: Network, lineages: dict[int, Lineage], confirmed_at: int | None) -> str:
     rows = [[*map(asdict, lineages[group])] for group in sorted(lineages)]
-    contents = {"network": network.id, "lineages": rows, "confirmed_at": confirmed_at}
+    contents: dict[str, object] = {"network": network.id, "lineages": rows, "confirmed_at": confirmed_at}
+    if readings := [each for charter in network.charters.values() for each in charter]:
+        contents["charters"] = [base64.b64encode(encode(each)).decode() for each in readings]
     return json.dumps(contents, indent=2, default=bytes.hex)
 
 

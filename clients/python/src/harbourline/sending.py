@@ -257,9 +257,7 @@ class Sender:
     def _other_payers(self, home: int, action: Action) -> set[int]:
         markets = self._brokers.network.markets
         limits = [leg.limit for leg in action.legs] if isinstance(action, wire.Sweep) else []
-        return {markets[it.market].payer(it.side) for it in limits if it.market < len(markets)} - {
-            home
-        }
+        return {markets[it.market].payer(it.side) for it in limits if it.market in markets} - {home}
 
     async def _hear_from(self, payer: int) -> None:
         """If it is out of reach, the sweep's home will say so."""
@@ -268,7 +266,7 @@ class Sender:
 
     async def _learn_locks(self, group: int) -> None:
         assets = self._brokers.network.assets
-        if 0 <= group < len(assets):
+        if group in assets:
             async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
                 await self.sealers.of(group)
 
@@ -285,7 +283,7 @@ class Sender:
 
     async def group_time(self, group: int) -> int:
         assets = self._brokers.network.assets
-        if not 0 <= group < len(assets):
+        if group not in assets:
             raise BadRequest(f"there is no group {group}")
         while (now := self._brokers.clocks.time(group)) is None:
             async with self._brokers.before_signing(f"the {assets[group].symbol} group"):

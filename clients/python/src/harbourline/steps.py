@@ -15,6 +15,8 @@ from .wire import (
     Extract,
     Id,
     Limit,
+    MarketState,
+    Newcomer,
     PublicKey,
     Reason,
     Ref,
@@ -40,7 +42,7 @@ class Party:
     owner: PublicKey
 
 
-_Trade = tuple[U16, U16, Side, int, int, Party, Party, TimedFlag]
+_Trade = tuple[U16, int, Side, int, int, Party, Party, TimedFlag]
 
 
 @struct
@@ -48,7 +50,7 @@ class Trade:
     """`side` is the claimant's. A trade from before format 5 has no `time`."""
 
     leg: U16
-    market: U16
+    market: int
     side: Side
     price: int
     lots: int
@@ -349,7 +351,7 @@ class Fill:
 
 @struct
 class Top:
-    market: U16
+    market: int
     price: int | None
 
 
@@ -368,13 +370,13 @@ class Panel:
 
 @struct
 class AskTop:
-    market: U16
+    market: int
     height: int
 
 
 @struct
 class FreshTop:
-    market: U16
+    market: int
     price: int | None
     height: int
 
@@ -439,7 +441,7 @@ ClaimNews = OfOffers | Ended | Awaited | Elders
 
 @struct
 class Ladder:
-    market: U16
+    market: int
     rungs: tuple[Rung, ...]
     news: tuple[tuple[int, ClaimNews], ...]
 
@@ -461,7 +463,7 @@ class Upgraded:
 
 @struct
 class Place:
-    market: U16
+    market: int
     order: Id
     lots: int
     placed_at: int
@@ -473,6 +475,12 @@ class Pins:
     is_repeat: bool
     is_warning: bool
     lineages: tuple[tuple[U16, U32, Digest], ...] | None
+
+
+@struct
+class MarketDecision:
+    market: int
+    decision: MarketState
 
 
 Message = (
@@ -490,6 +498,8 @@ Message = (
     | Upgraded
     | Place
     | Pins
+    | MarketDecision
+    | Newcomer
 )
 
 

@@ -31,7 +31,7 @@ def identified(terms: Terms) -> Iterator[tuple[str, steps.Trade]]:
 
 def payment(network: Network, trade: steps.Trade, side: Side) -> tuple[Asset, int]:
     """What `side` gives in a trade, in atoms."""
-    market, listed = network.markets[trade.market], network.genesis.markets[trade.market]
+    market, listed = network.markets[trade.market], network.markets[trade.market]
     if side is Side.BUY:
         return market.quote, trade.lots * trade.price * listed.tick
     return market.base, trade.lots * listed.lot
@@ -51,7 +51,7 @@ def own_trades(
     rates: Mapping[tuple[Id, int], int],
 ) -> Iterator[Trade]:
     """`rates` has the fees that are known, in parts per million, by order and paying group."""
-    if any(trade.market >= len(network.markets) for trade in terms.trades):
+    if any(trade.market not in network.markets for trade in terms.trades):
         raise Forged("a fill names an unknown market")
     for id, trade in identified(terms):
         for party, side in trade.sides():
@@ -107,7 +107,7 @@ def _payments(network: Network, owner: bytes, terms: Terms, group: int) -> dict[
     paid: dict[Id, list[int]] = {}
     for trade in terms.trades:
         for party, side in trade.sides():
-            if party.owner == owner and trade.market < len(network.markets):
+            if party.owner == owner and trade.market in network.markets:
                 asset, atoms = payment(network, trade, side)
                 if asset.group == group:
                     paid.setdefault(party.order, []).append(atoms)

@@ -25,7 +25,7 @@ async def read_watermark(brokers: Brokers, market: Market) -> tuple[r.Watermark,
         mark = read.reading(group, r.WatermarkQuery(market.number), r.Watermark)
         return mark, bool(read.in_doubt[group])
 
-    return await brokers.read("/v1/watermark", {"market": market.symbol}, use, group=group)
+    return await brokers.read("/v1/watermark", {"market": market.key}, use, group=group)
 
 
 async def passed_watermark(brokers: Brokers, market: Market) -> r.Watermark:

@@ -111,6 +111,33 @@ class Asset:
 
 
 @struct
+class Newcomer:
+    group: U16
+    asset: Asset
+
+
+class MarketState(StrEnum):
+    OPEN = auto()
+    HALTED = auto()
+    UNLISTED = auto()
+    DELISTED = auto()
+
+
+@struct
+class Listing:
+    """What a market's base group and quote group have each decided (L2)."""
+
+    market: int
+    base: MarketState
+    quote: MarketState
+    since: int
+
+    @property
+    def state(self) -> MarketState:
+        return max(self.base, self.quote, key=list(MarketState).index)
+
+
+@struct
 class Market:
     name: str
     base: U16
@@ -180,7 +207,7 @@ class Ref:
 
 @struct
 class Limit:
-    market: U16
+    market: int
     side: Side
     price: int
     lots: int
@@ -236,7 +263,7 @@ class Transfer:
 
 @struct
 class CancelAll:
-    market: U16 | None
+    market: int | None
 
 
 @struct

@@ -82,6 +82,9 @@ struct Hint {
 
 pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     let (app, draft) = (&*call.app, json_body::<Draft>(body).await?);
+    for name in draft.markets() {
+        drop(call.app.look_up(name).await?);
+    }
     let time = app.gateway.time(draft.group(&app.genesis)?).await?;
     let mut request = draft.build(&app.genesis, time.unwrap_or_else(crate::app::wall_clock))?;
     // A cancel goes by this machine's clock, though no answer to it can be believed (T3).
@@ -146,6 +149,7 @@ pub async fn fate(call: Call) -> Result<Response> {
 
 pub async fn match_offers(call: Call, body: Body) -> Result<Response> {
     let hint: Hint = json_body(body).await?;
+    call.app.look_up(&hint.market).await?.await;
     let (market, _) = call.app.genesis.find_market(&hint.market)?;
     let offers = (parse("buy", &hint.buy)?, parse("sell", &hint.sell)?);
     let read = call.app.gateway.match_offers(market, offers, call.nonce).await?;

@@ -6,6 +6,7 @@ pub mod candles;
 pub mod claims;
 pub mod fills;
 pub mod groups;
+pub mod listings;
 pub mod markets;
 pub mod members;
 pub mod network;

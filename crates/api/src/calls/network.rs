@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::try_join_all;
-use harbourline_types::{GroupId, MarketId, Opening, OpeningFile, fixture};
+use harbourline_types::{GroupId, Opening, OpeningFile, fixture};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -16,24 +16,18 @@ const DEMO_TRADERS: u64 = 10;
 
 pub async fn network(call: Call) -> Result<Response> {
     let App { genesis, render, .. } = &*call.app;
-    let assets = genesis.groups().zip(&genesis.assets).map(|(group, asset)| {
+    let assets = genesis.groups().map(|group| {
+        let asset = &genesis[group];
         json!({
             "symbol": asset.symbol, "group": group, "decimals": asset.decimals,
             "supply": render.amount(group, asset.supply), "reserve": asset.reserve,
         })
     });
-    let markets = genesis.markets.iter().enumerate().map(|(position, market)| {
-        let id = MarketId(position as u64);
-        json!({
-            "name": market.name, "id": id,
-            "base": render.symbol(market.base), "quote": render.symbol(market.quote),
-            "size_step": render.size(id, 1u8), "price_step": render.price(id, 1),
-        })
-    });
+    call.app.look_up_all_soon();
     call.plain(json!({
         "id": genesis.id(), "name": genesis.name, "test_network": genesis.test_network,
         "broker": call.app.peer, "time": wall_clock(), "limits": call.app.limits,
-        "assets": assets.collect::<Value>(), "markets": markets.collect::<Value>(),
+        "assets": assets.collect::<Value>(), "markets": render.markets(&Vec::from_iter(genesis.groups())),
     }))
 }
 
@@ -60,6 +54,8 @@ async fn part_of(app: &Arc<App>, asset: GroupId) -> Result<Option<Vec<u8>>> {
     let cut = move || {
         let bytes = std::fs::read(&app.opening_file).map_err(no_opening)?;
         match OpeningFile::read(&bytes, &app.genesis).map_err(no_opening)? {
+            _ if !app.genesis.is_founder(asset) => Err(Code::NotFound
+                .because("that asset joined later, with all of its supply in its reserve")),
             OpeningFile::Whole(_) => Ok(None),
             OpeningFile::Divisible(all) => {
                 Ok(Some(all.split(app.genesis.assets.len()).0[asset.index()].to_bytes()))
@@ -83,7 +79,7 @@ pub async fn opening(call: Call) -> Result<Response> {
     let body = match part {
         Some(part) => app.count(part)?.into(),
         None => {
-            may_read_all(app, app.genesis.groups()).await?;
+            may_read_all(app, app.genesis.founders()).await?;
             let file = tokio::fs::File::open(&app.opening_file).await.map_err(no_opening)?;
             Body::from_stream(tokio_util::io::ReaderStream::with_capacity(file, 32 << 10))
         }

@@ -87,6 +87,23 @@ impl Render {
         self.genesis.market_name(id)
     }
 
+    /// The markets of `groups` that their names now stand for.
+    pub fn markets(&self, groups: &[GroupId]) -> Value {
+        let show = |id: MarketId| {
+            let pair = Some(self.genesis.pair(id))
+                .filter(|it| groups.contains(&it.base) || groups.contains(&it.quote))?;
+            // JavaScript would round a listed market's id.
+            let number = if id.terms().is_some() { text(id) } else { json!(id) };
+            Some(json!({
+                "name": self.market(id), "id": number, "state": self.genesis.market_state(id),
+                "base": self.symbol(pair.base), "quote": self.symbol(pair.quote),
+                "size_step": self.size(id, 1u8), "price_step": self.price(id, 1),
+                "cancel_delay_ms": self.genesis.cancel_delay(id),
+            }))
+        };
+        self.genesis.named_markets().into_iter().filter_map(show).collect()
+    }
+
     pub fn amount(&self, group: GroupId, atoms: impl Into<u128>) -> Option<String> {
         let asset = self.genesis.asset(group)?;
         Some(self.assets.get(group, || asset.scale()).format_wide(atoms.into()))

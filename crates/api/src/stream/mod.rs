@@ -94,7 +94,7 @@ impl Session {
                             self.pace(socket).await?;
                             None
                         }
-                        Ok(incoming) => self.hear(incoming),
+                        Ok(incoming) => self.hear(incoming).await,
                         Err(error) => return closing::for_fault(error),
                     }
                 }
@@ -136,13 +136,13 @@ impl Session {
         }
     }
 
-    fn hear(&mut self, message: Message) -> Option<Message> {
+    async fn hear(&mut self, message: Message) -> Option<Message> {
         let (Message::Text(_) | Message::Binary(_)) = message else { return None };
         let json = serde_json::from_slice::<Value>(&message.into_data());
         let id = json.as_ref().ok().and_then(|json| json["id"].as_str()).map(str::to_owned);
         let request = json.and_then(serde_json::from_value).map_err(malformed);
         let charged = self.visitor.charge(Instant::now().into_std());
-        match charged.and(request).and_then(|request| self.obey(request)) {
+        match async { self.obey(charged.and(request)?).await }.await {
             Ok(reply) => reply,
             Err(error) => {
                 id.as_deref().map(|id| self.subscriptions.remove(id));
@@ -151,12 +151,15 @@ impl Session {
         }
     }
 
-    fn obey(&mut self, request: StreamRequest) -> Result<Option<Message>> {
+    async fn obey(&mut self, request: StreamRequest) -> Result<Option<Message>> {
         let id: Arc<str> = request.id()?.into();
         self.subscriptions.remove(&id);
         if request.op == Op::Unsubscribe {
             let reply = json!({ "type": "unsubscribed", "id": id });
             return Ok(Some(Message::text(reply.to_string())));
+        }
+        if let Some(name) = &request.market {
+            self.app.look_up(name).await?.await;
         }
         let wish = request.wish(&self.app.genesis)?;
         let has_room = self.subscriptions.len() < limits::SUBSCRIPTIONS_PER_SOCKET;

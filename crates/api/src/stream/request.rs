@@ -31,7 +31,7 @@ pub struct StreamRequest {
     account: Option<Account>,
     asset: Option<String>,
     pass: Option<String>,
-    market: Option<String>,
+    pub market: Option<String>,
     side: Option<Side>,
     after: Option<u64>,
     nonce: Option<Tag>,

@@ -42,7 +42,7 @@ function steps(what, text, step, unit) {
 export function place({ market, side, price, size, tif }) {
   const lots = steps("size", size, market.size_step, market.base);
   const ticks = steps("price", price, market.price_step, `${market.quote} per ${market.base}`);
-  const limit = join(varint(market.id), [SIDES.indexOf(side)], varint(ticks), varint(lots));
+  const limit = join(varint(BigInt(market.id)), [SIDES.indexOf(side)], varint(ticks), varint(lots));
   return join([PLACE], limit, [TIMES_IN_FORCE.indexOf(tif)], [NONE, NONE, NONE]);
 }
 

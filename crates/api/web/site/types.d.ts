@@ -6,7 +6,7 @@ import type { Streams } from "./broker.js";
 export interface Stage { network: Network; streams: Streams; market: () => Market | undefined }
 
 export type Side = "buy" | "sell";
-export interface Market { id: number; name: string; base: string; quote: string; size_step: string; price_step: string }
+export interface Market { id: number | string; name: string; state: string; base: string; quote: string; size_step: string; price_step: string }
 export interface Network { id: string; name: string; test_network: boolean; broker: number; markets: Market[] }
 export interface Level { price: string; size: string }
 export interface Print extends Level { id: string; at: string; fill: string; time: number; taker_side: Side }

@@ -2,7 +2,7 @@
 
 use super::Replay;
 use crate::violation::{Check, require};
-use harbourline_types::{ActionId, Listing, MarketId, MarketState};
+use harbourline_types::{ActionId, Listing, MarketId, MarketState, Message, Newcomer};
 
 impl Replay {
     pub(super) fn listed(&mut self, listing: Listing) -> Check {
@@ -11,6 +11,22 @@ impl Replay {
         let is_taken = self.is_own(market) && self.genesis.market_state(market) == state;
         require!(is_taken, TrueRecords, "market {market} cannot become {state} here");
         Ok(())
+    }
+
+    pub(super) fn joined(&mut self, newcomer: Newcomer) -> Check {
+        let fits = self.genesis.learn_newcomer(&newcomer);
+        require!(fits, TrueRecords, "group {} cannot join those that are there", newcomer.group);
+        self.evidence.joined.push((self.at, newcomer));
+        Ok(())
+    }
+
+    pub(super) fn note_approval(&mut self, message: &Message) {
+        if let Message::Newcomer(it) = message
+            && self.genesis.asset(it.group).is_none()
+            && !self.evidence.approved.contains(it)
+        {
+            self.evidence.approved.push(Newcomer::clone(it));
+        }
     }
 
     fn is_own(&self, market: MarketId) -> bool {

@@ -60,15 +60,17 @@ pub(crate) struct Replay {
 
 impl Replay {
     pub fn new(network: &Network, group: GroupId) -> Replay {
+        let (genesis, own) = (network.genesis.as_founded(), network.genesis.newcomer(group));
+        let opening = own.filter(|it| genesis.learn_newcomer(it)).map(|it| Arc::new(it.opening()));
         Replay {
-            genesis: Arc::new(network.genesis.as_founded()),
+            genesis: Arc::new(genesis),
             group,
             epoch: 0,
             rules: Rules::FIRST,
             time: 0,
             at: RecordRef { group, height: 0, index: 0 },
             chain: Vec::new(),
-            accounts: accounts::Accounts::new(&network.opening, group),
+            accounts: accounts::Accounts::new(opening.as_ref().unwrap_or(&network.opening), group),
             actions: Default::default(),
             orders: Default::default(),
             bonds: Default::default(),
@@ -181,7 +183,10 @@ impl Replay {
             }
             Record::Skipped { id, fate } => self.actions.check_fate(id, &fate),
             Record::Claimed(claimed) => self.claimed(&claimed),
-            Record::Sent(envelope) => self.sent(envelope),
+            Record::Sent(envelope) => {
+                self.note_approval(&envelope.message);
+                self.sent(envelope)
+            }
             Record::Filled(filled) => self.filled(filled),
             Record::Aborted { fill, .. } => self.aborted(fill, None),
             Record::PairAborted { fill, with } => self.aborted(fill, Some(with)),
@@ -195,6 +200,7 @@ impl Replay {
                 Ok(())
             }
             Record::Listing(listing) => self.listed(listing),
+            Record::Joined(newcomer) => self.joined(*newcomer),
             Record::Noted { id, owner, action } => self.noted(id, owner, &action),
             Record::Restated(_)
             | Record::Round(_)

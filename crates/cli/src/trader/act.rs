@@ -10,8 +10,8 @@ use clap::{Args, ValueEnum};
 use harbourline_client::{Client, Edit, Effect, Error, Options};
 use harbourline_console::eprintln;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Fee, Genesis, GroupId, Limit, Order, Side, SweepLeg,
-    TimeInForce, limits,
+    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Order, Side, SweepLeg, TimeInForce,
+    limits,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -182,7 +182,8 @@ pub struct Place {
 
 impl Place {
     pub async fn run(self, side: Side) -> Result<()> {
-        let (client, genesis) = self.acting.online.connect()?;
+        let (client, genesis) = self.acting.online.connect().await?;
+        client.find_market_for(&self.market, side).await?;
         let limit = genesis.parse_limit(&self.market, side, &self.size, &self.price)?;
         let tif = self.tif.map(|tif| match tif {
             Tif::Gtc => TimeInForce::Gtc,
@@ -242,7 +243,7 @@ pub struct EditOrder {
 
 impl EditOrder {
     pub async fn run(self) -> Result<()> {
-        let (client, genesis) = self.acting.online.connect()?;
+        let (client, genesis) = self.acting.online.connect().await?;
         let change = |same: Order| {
             let scales = genesis.scales(genesis.market(same.limit.market).ok_or(Error::Nonsense)?);
             let price = self.price.as_ref().map(|price| scales.price.parse(price)).transpose()?;
@@ -283,7 +284,7 @@ pub struct Take {
 
 impl Take {
     pub async fn run(self) -> Result<()> {
-        let (client, genesis) = self.acting.online.connect()?;
+        let (client, genesis) = self.acting.online.connect().await?;
         let take = |limit: Limit| {
             let market = genesis.market(limit.market).ok_or(Error::Nonsense)?;
             let limit = Limit { lots: genesis.scales(market).size.parse(&self.size)?, ..limit };
@@ -303,7 +304,12 @@ impl Take {
             }
             None => {
                 // The offer's market is not known, so any asset that buys the offered one may have paid.
-                let pairs = genesis.markets.iter().map(|market| [market.base, market.quote]);
+                client.learn_markets().await;
+                let pairs = genesis
+                    .listings()
+                    .into_iter()
+                    .map(|it| genesis.pair(it.market))
+                    .map(|market| [market.base, market.quote]);
                 let payers = pairs.filter(|pair| pair.contains(&self.offer.group)).flatten();
                 let groups = payers.filter(|group| *group != self.offer.group).collect();
                 Intent::Recall { groups, rebuild: &rebuild, error: gone(self.offer) }
@@ -324,30 +330,31 @@ pub struct Sweep {
     acting: Acting,
 }
 
-fn leg(genesis: &Genesis, text: &str) -> Result<SweepLeg> {
+async fn leg(client: &Client, text: &str) -> Result<SweepLeg> {
     let words: Vec<_> = text.split_whitespace().collect();
     let [side, market, size, price, offers @ ..] = words.as_slice() else {
         bail!("expected \"buy|sell MARKET SIZE PRICE [OFFER...]\", in quotes");
     };
     let side =
         [Side::Buy, Side::Sell].into_iter().find(|s| s.to_string().eq_ignore_ascii_case(side));
-    let limit = genesis.parse_limit(
-        market,
-        side.context("it must start with buy or sell")?,
-        size,
-        price,
-    )?;
+    let side = side.context("it must start with buy or sell")?;
+    client.find_market_for(market, side).await?;
+    let limit = client.genesis().parse_limit(market, side, size, price)?;
     let offers = offers.iter().map(|offer| offer.parse().map_err(anyhow::Error::msg));
     Ok(SweepLeg { limit, offers: offers.collect::<Result<_>>()? })
 }
 
 impl Sweep {
     pub async fn run(self) -> Result<()> {
-        let (client, genesis) = self.acting.online.connect()?;
-        let legs = self
-            .legs
-            .iter()
-            .map(|text| leg(&genesis, text).with_context(|| format!("leg {text:?}")));
+        let (client, _) = self.acting.online.connect().await?;
+        let mut reading = tokio::task::JoinSet::new();
+        for (position, text) in self.legs.into_iter().enumerate() {
+            let client = client.clone();
+            reading.spawn(async move {
+                (position, leg(&client, &text).await.with_context(|| format!("leg {text:?}")))
+            });
+        }
+        let legs = std::collections::BTreeMap::from_iter(reading.join_all().await).into_values();
         let action = Action::Sweep { legs: legs.collect::<Result<_>>()?, fee: self.fee.fee() };
         self.acting.act(&client, action, Options::default()).await
     }
@@ -365,7 +372,7 @@ pub struct Match {
 
 impl Match {
     pub async fn run(self) -> Result<()> {
-        let (client, _) = self.online.connect()?;
+        let (client, _) = self.online.connect().await?;
         let market = client.open_order(self.buy).await?.ok_or_else(|| gone(self.buy))?.limit.market;
         let opened = client.match_offers(market, self.buy, self.sell).await?;
         if !opened {
@@ -397,7 +404,7 @@ pub struct Cancel {
 
 impl Cancel {
     pub async fn run(self) -> Result<()> {
-        let (client, _) = self.acting.online.connect()?;
+        let (client, _) = self.acting.online.connect().await?;
         self.acting.act(&client, Action::Cancel { order: self.order }, Options::default()).await
     }
 }
@@ -419,15 +426,17 @@ pub struct CancelAll {
 
 impl CancelAll {
     pub async fn run(self) -> Result<()> {
-        let ((client, genesis), trader) = (self.online.connect()?, self.online.signer.trader()?);
+        let ((client, genesis), trader) =
+            (self.online.connect().await?, self.online.signer.trader()?);
         if self.after.is_none() && !self.disarm {
-            let market = self.market.map(|name| genesis.find_market(&name).map(|found| found.0));
-            let results = client.cancel_all(&trader, market.transpose()?).await?;
+            let results = match &self.market {
+                Some(name) => client.cancel_all_in(&trader, name).await?,
+                None => client.cancel_all(&trader, None).await?,
+            };
             return self.online.print_each(&genesis, results, show::cancelled);
         }
         let after_ms = self.after.map(|after| after.as_millis() as u64);
-        let groups: Vec<_> = genesis.groups().collect();
-        let results = client.cancel_all_after(&trader, &groups, after_ms).await;
+        let results = client.act_everywhere(&trader, Action::CancelAllAfter { after_ms }).await;
         let done = if self.disarm { "disarmed" } else { "armed" };
         self.online.print_each(&genesis, results, |answers| show::done_in(&genesis, done, answers))
     }
@@ -447,8 +456,9 @@ pub struct Transfer {
 
 impl Transfer {
     pub async fn run(self, from_reserve: bool) -> Result<()> {
-        let (client, genesis) = self.acting.online.connect()?;
-        let (group, asset) = genesis.find_asset(&self.asset)?;
+        let (client, genesis) = self.acting.online.connect().await?;
+        let group = client.find_asset(&self.asset).await?;
+        let asset = &genesis[group];
         let is_issuer = asset.reserve == Some(self.acting.online.signer.account()?);
         ensure!(
             is_issuer || !from_reserve,
@@ -474,7 +484,8 @@ pub struct Withdraw {
 impl Withdraw {
     pub async fn run(self) -> Result<()> {
         let Withdraw { asset, amount, acting } = self;
-        let reserve = acting.online.offline.genesis()?.find_asset(&asset)?.1.reserve;
+        let (client, genesis) = acting.online.connect().await?;
+        let reserve = genesis[client.find_asset(&asset).await?].reserve;
         let to = reserve.with_context(|| format!("{asset} has no reserve account"))?;
         Transfer { asset, amount, to, acting }.run(false).await
     }

@@ -35,8 +35,12 @@ impl NewFile {
         file: &mut CheckedFile,
         (online, client): (&Online, &Client),
     ) -> Result<()> {
-        if let Err(error) =
-            signers::check(file, (&online.offline, Some(client)), Vouch::Retired).await
+        if let Err(error) = signers::check(
+            (client.genesis(), file),
+            (&online.offline, Some(client)),
+            Vouch::Retired,
+        )
+        .await
         {
             harbourline_console::eprintln!(
                 "warning: {} may not verify offline: {error:#}",
@@ -138,7 +142,7 @@ pub struct Certificate {
 
 impl Certificate {
     pub async fn run(self) -> Result<()> {
-        let ((client, genesis), file) = (self.online.connect()?, self.save.prepare()?);
+        let ((client, genesis), file) = (self.online.connect().await?, self.save.prepare()?);
         let fill = client.fill(self.record).await?;
         let fill =
             fill.with_context(|| format!("no fill's certificate is kept for {}", self.record))?;
@@ -162,8 +166,9 @@ pub struct Statement {
 
 impl Statement {
     pub async fn run(self) -> Result<()> {
-        let ((client, genesis), file) = (self.online.connect()?, NewFile::create(&self.file)?);
-        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&genesis)?);
+        let ((client, genesis), file) =
+            (self.online.connect().await?, NewFile::create(&self.file)?);
+        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&client).await?);
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         for part in statement.assets.iter().filter(|part| part.is_pruned) {
             let (symbol, omitted) = (&genesis[part.asset].symbol, part.omitted());
@@ -194,10 +199,18 @@ pub struct Verify {
 
 impl Verify {
     pub async fn run(self) -> Result<()> {
-        let (genesis, name) = (self.online.offline.genesis()?, self.file.display());
+        let name = self.file.display();
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
         let copy = self.save.as_deref().map(NewFile::create).transpose()?;
-        let checked = self.check(&genesis, &bytes).await;
+        let (client, genesis) = match self.offline {
+            true => (None, self.online.offline.genesis()?),
+            false => {
+                self.online.connect().await.map(|(client, genesis)| (Some(client), genesis))?
+            }
+        };
+        // What only the file says of newcomers must not reach the client, or its roster file.
+        let genesis = Arc::new(Genesis::clone(&genesis));
+        let checked = self.check((&genesis, client), &bytes).await;
         let (report, file) = checked.with_context(|| format!("{name} does not verify"))?;
         if let Some(copy) = copy {
             copy.write(
@@ -211,7 +224,7 @@ impl Verify {
 
     async fn check(
         &self,
-        genesis: &Arc<Genesis>,
+        (genesis, client): (&Arc<Genesis>, Option<Client>),
         bytes: &[u8],
     ) -> Result<(Report, Option<CheckedFile>)> {
         let (form, text) = Form::of(bytes)?;
@@ -219,10 +232,10 @@ impl Verify {
             return Ok((check_accusation(genesis, &form.parse(text)?)?, None));
         }
         let mut file = CheckedFile::read(genesis, form, text)?;
-        let client = (!self.offline).then(|| self.online.connect()).transpose()?.map(|it| it.0);
         let vouch = if self.save.is_some() { Vouch::Afresh } else { Vouch::Retired };
         let signers =
-            signers::check(&mut file, (&self.online.offline, client.as_ref()), vouch).await?;
+            signers::check((genesis, &mut file), (&self.online.offline, client.as_ref()), vouch)
+                .await?;
         if let (Some(client), Contents::Proof(_, finding)) = (&client, &file.contents)
             && let Some(at) = client.with_timeout(REACH_WITHIN).claim_left_out(finding).await
         {

@@ -84,10 +84,11 @@ enum Change {
 
 impl TradingKey {
     async fn run(self, change: Change) -> Result<()> {
-        let ((client, genesis), trader) = (self.online.connect()?, self.online.signer.trader()?);
+        let ((client, genesis), trader) =
+            (self.online.connect().await?, self.online.signer.trader()?);
         let is_own = self.trading_key == trader.account();
         ensure!(!is_own || matches!(change, Change::Revoke), OWN_KEY);
-        let groups = self.assets.groups(&genesis)?;
+        let groups = self.assets.groups(&client).await?;
         let results = match &change {
             Change::Trade(options) => {
                 let rights = options.in_each(&client, &groups).await?;

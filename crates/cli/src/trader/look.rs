@@ -1,14 +1,14 @@
 //! The commands that only read.
 
 use super::files::Save;
-use super::options::{Assets, Offline, Online};
+use super::options::{Assets, Online};
 use super::report::Report;
 use super::{prove, show};
 use anyhow::Result;
 use clap::Args;
 use harbourline_client::proof::{Claim, Dated, Detail, Kind, Question};
 use harbourline_console::eprintln;
-use harbourline_types::{ActionId, FillId, Level, Limit, Side};
+use harbourline_types::{ActionId, FillId, Level, Limit, MarketState, Side};
 use serde_json::json;
 
 /// Names the undecided fills that an answer leaves out, if its JSON has no place for them.
@@ -22,19 +22,27 @@ fn note_doubt(fills: impl IntoIterator<Item = FillId>) {
 #[derive(Args)]
 pub struct Markets {
     #[command(flatten)]
-    offline: Offline,
+    online: Online,
 }
 
 impl Markets {
-    pub fn run(self) -> Result<()> {
-        let genesis = self.offline.genesis()?;
-        let rows = genesis.markets.iter().map(|market| {
-            let scales = genesis.scales(market.pair());
-            let [base, quote] = [market.base, market.quote].map(|g| genesis[g].symbol.clone());
-            [market.name.clone(), base, quote, scales.size.format(1), scales.price.format(1)]
+    pub async fn run(self) -> Result<()> {
+        let (client, genesis) = self.online.connect().await?;
+        let failed = client.learn_markets().await.into_iter().filter(|(_, result)| result.is_err());
+        let silent = Vec::from_iter(failed.map(|(group, _)| &*genesis[group].symbol));
+        if !silent.is_empty() {
+            eprintln!("warning: {} did not answer, so this may be out of date", silent.join(", "));
+        }
+        let rows = genesis.named_markets().into_iter().map(|id| {
+            let (name, pair) = (genesis.market_name(id).unwrap_or_default(), genesis.pair(id));
+            let (scales, state) = (genesis.scales(pair), genesis.market_state(id).to_string());
+            let [base, quote] = [pair.base, pair.quote].map(|g| genesis[g].symbol.clone());
+            [name, base, quote, scales.size.format(1), scales.price.format(1), state]
         });
-        self.offline
-            .print(Report::table(["market", "base", "quote", "size_step", "price_step"], rows))
+        self.online.print(Report::table(
+            ["market", "base", "quote", "size_step", "price_step", "state"],
+            rows,
+        ))
     }
 }
 
@@ -48,9 +56,10 @@ pub struct Holdings {
 
 impl Holdings {
     pub async fn balances(self) -> Result<()> {
-        let (client, genesis) = self.online.connect()?;
-        let read =
-            client.balances(&self.assets.groups(&genesis)?, self.online.signer.account()?).await;
+        let (client, genesis) = self.online.connect().await?;
+        let read = client
+            .balances(&self.assets.groups(&client).await?, self.online.signer.account()?)
+            .await;
         if !read.is_whole && read.each.iter().all(|(_, balance)| balance.is_ok()) {
             eprintln!("a fill is still settling, so it may show in one asset and not in another");
         }
@@ -68,8 +77,8 @@ impl Holdings {
     }
 
     pub async fn keys(self) -> Result<()> {
-        let (client, genesis) = self.online.connect()?;
-        let (groups, owner) = (self.assets.groups(&genesis)?, self.online.signer.account()?);
+        let (client, genesis) = self.online.connect().await?;
+        let (groups, owner) = (self.assets.groups(&client).await?, self.online.signer.account()?);
         let (grants, viewing) =
             tokio::join!(client.grants(&groups, owner), client.viewing_keys(&groups, owner));
         let results = grants.into_iter().zip(viewing).map(|((group, grants), (_, viewing))| {
@@ -84,9 +93,10 @@ impl Holdings {
     }
 
     pub async fn orders(self) -> Result<()> {
-        let (client, genesis) = self.online.connect()?;
-        let results =
-            client.open_orders(&self.assets.groups(&genesis)?, self.online.signer.account()?).await;
+        let (client, genesis) = self.online.connect().await?;
+        let results = client
+            .open_orders(&self.assets.groups(&client).await?, self.online.signer.account()?)
+            .await;
         self.online.print_each(&genesis, results, |orders| {
             let mut names = show::Names::new(&genesis);
             note_doubt(orders.iter().flat_map(|(_, open)| &open.in_doubt).copied());
@@ -118,8 +128,11 @@ pub struct Book {
 
 impl Book {
     pub async fn run(self) -> Result<()> {
-        let (client, genesis) = self.online.connect()?;
-        let (market, _) = genesis.find_market(&self.market)?;
+        let (client, genesis) = self.online.connect().await?;
+        let market = client.find_market(&self.market).await?;
+        if genesis.market_state(market) != MarketState::Open {
+            eprintln!("the market is {}", genesis.market_state(market));
+        }
         let book = client.book(market, if self.follow { 0 } else { self.depth }).await?;
         let mut names = show::Names::new(&genesis);
         let mut row = |side, Level { price, lots }| {
@@ -178,7 +191,7 @@ pub struct Fate {
 
 impl Fate {
     pub async fn run(self) -> Result<()> {
-        let ((client, genesis), file) = (self.online.connect()?, self.save.prepare()?);
+        let ((client, genesis), file) = (self.online.connect().await?, self.save.prepare()?);
         let mut standing = client.fate(self.id).await?;
         if let Some(answer) = &mut standing.answer {
             client.await_own_offers(answer).await;
@@ -206,7 +219,7 @@ pub struct Claims {
 
 impl Claims {
     pub async fn run(self) -> Result<()> {
-        let (client, genesis) = self.online.connect()?;
+        let (client, genesis) = self.online.connect().await?;
         let mut names = show::Names::new(&genesis);
         // An open offer's claims are read from the newest back, which its first need not outlast.
         let mut cut_at = None;

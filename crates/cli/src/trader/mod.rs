@@ -25,7 +25,7 @@ pub enum Command {
     /// Make a trader's key, show its account, or grant and revoke trading keys
     #[command(subcommand)]
     Key(keys::Key),
-    /// List the markets, with their size and price steps
+    /// List the markets, with their steps and states
     Markets(look::Markets),
     /// Place an order to buy
     Buy(act::Place),
@@ -110,7 +110,7 @@ fn run_until_signal(command: Command) -> anyhow::Result<()> {
 async fn dispatch(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Key(args) => args.run().await,
-        Command::Markets(args) => args.run(),
+        Command::Markets(args) => args.run().await,
         Command::Buy(args) => args.run(Side::Buy).await,
         Command::Sell(args) => args.run(Side::Sell).await,
         Command::Edit(args) => args.run().await,

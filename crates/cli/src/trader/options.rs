@@ -52,7 +52,11 @@ pub struct Offline {
 impl Offline {
     pub fn genesis(&self) -> Result<Arc<Genesis>> {
         let genesis = harbourline_node::load_genesis(&self.genesis);
-        Ok(genesis.context("no network (give --genesis or set HARBOURLINE_GENESIS)")?.into())
+        let genesis =
+            genesis.context("no network (give --genesis or set HARBOURLINE_GENESIS)")?.into();
+        // For the assets that have joined. Whatever needs the roster itself reports a fault in it.
+        _ = roster_file::load(&self.roster_file(), &genesis);
+        Ok(genesis)
     }
 
     /// Where the handovers that have been seen since the genesis file are kept.
@@ -104,15 +108,17 @@ pub struct Online {
 }
 
 impl Online {
-    pub fn connect(&self) -> Result<(Client, Arc<Genesis>)> {
+    pub async fn connect(&self) -> Result<(Client, Arc<Genesis>)> {
         let genesis = self.offline.genesis()?;
         let config = self.route.config(&genesis, &self.offline.genesis)?;
         let client = Client::connect(genesis.clone(), config)?;
         let reader = self.signer.reader(&genesis)?;
         let client = reader.map_or(client.clone(), |reader| client.reading_as(&reader));
+        let client = self.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout));
+        client.catch_up().await;
         let as_json = self.offline.json;
         let client = client.with_observer(move |id| sent::note(id, as_json));
-        Ok((self.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout)), genesis))
+        Ok((client, genesis))
     }
 
     pub fn print(&self, report: Report) -> Result<()> {
@@ -189,10 +195,20 @@ impl Assets {
         self.symbols.is_empty()
     }
 
-    pub fn groups(&self, genesis: &Genesis) -> Result<Vec<GroupId>> {
-        let named = self.symbols.iter().map(|symbol| Ok(genesis.find_asset(symbol)?.0));
-        let named = named.collect::<Result<Vec<_>>>()?;
-        Ok(genesis.groups().filter(|group| self.is_all() || named.contains(group)).collect())
+    pub async fn groups(&self, client: &Client) -> Result<Vec<GroupId>> {
+        let mut named = Vec::new();
+        for symbol in &self.symbols {
+            named.push(client.find_asset(symbol).await?);
+        }
+        if self.is_all() {
+            // If too few groups answer this, the command fails for those groups anyway.
+            _ = client.learn_assets().await;
+        }
+        Ok(client
+            .genesis()
+            .groups()
+            .filter(|group| self.is_all() || named.contains(group))
+            .collect())
     }
 }
 

@@ -35,7 +35,7 @@ impl Pass {
         let numbered = numbered.or((self.at == "seatless").then_some(SEATLESS));
         let broker =
             numbered.map_or_else(|| harbourline_node::parse_seat(&genesis, &self.at), Ok)?;
-        let client = self.online.connect()?.0.with_timeout(TIME_WITHIN);
+        let client = self.online.connect().await?.0.with_timeout(TIME_WITHIN);
         let group = if broker == SEATLESS { GroupId(0) } else { broker.group() };
         let (time, secret) = (client.time(group).await, Tag(rand::random()));
         let now = time.as_ref().copied().or_else(own_time)?;

@@ -46,7 +46,7 @@ impl Prepare {
             Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
         };
         let draft = read().with_context(|| format!("cannot read {}", self.file.display()))?;
-        let genesis = self.online.offline.genesis()?;
+        let mut genesis = self.online.offline.genesis()?;
         let request = match self.time {
             Some(time) => {
                 let cite =
@@ -57,7 +57,11 @@ impl Prepare {
                 request
             }
             None => {
-                let client = self.online.connect()?.0;
+                let client;
+                (client, genesis) = self.online.connect().await?;
+                for name in draft.markets() {
+                    client.find_market(name).await?;
+                }
                 let request = draft.build(&genesis, client.time(draft.group(&genesis)?).await?)?;
                 Request { seen: client.seen(&request).await?, ..request }
             }

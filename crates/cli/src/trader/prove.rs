@@ -48,7 +48,7 @@ impl Prove {
             Prove::Claims { about, claimant } => (Kind::Claims, about, claimant),
             Prove::Cancel(about) => (Kind::Cancel, about, None),
         };
-        let ((client, genesis), file) = (online.connect()?, save.prepare()?);
+        let ((client, genesis), file) = (online.connect().await?, save.prepare()?);
         let question = Question { kind, order, claimant };
         let proof = match public {
             true => client.prove_publicly(question).await,

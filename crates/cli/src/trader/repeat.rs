@@ -5,7 +5,7 @@
 
 use harbourline_client::{Answer, Client, Delay, Edit, Error, Options, Trader, Unserved};
 use harbourline_types::{
-    Action, ActionId, Genesis, GroupId, Limit, MarketId, Order, Reason, Record, Side, TimeInForce,
+    Action, ActionId, Genesis, GroupId, Limit, Order, Reason, Record, Side, TimeInForce,
 };
 use tokio::task::JoinSet;
 
@@ -104,10 +104,11 @@ impl Try<'_> {
 
 /// An order for `group` that is refused if its client id is free, and so leaves that free.
 fn expired_order(genesis: &Genesis, group: GroupId) -> Option<Action> {
-    let (market, side) = (0..).zip(&genesis.markets).find_map(|(number, market)| {
-        let side =
-            [Side::Buy, Side::Sell].into_iter().find(|it| market.pair().paying_group(*it) == group);
-        Some((MarketId(number), side?))
+    let (market, side) = genesis.named_markets().into_iter().find_map(|market| {
+        let side = [Side::Buy, Side::Sell]
+            .into_iter()
+            .find(|it| genesis.pair(market).paying_group(*it) == group);
+        Some((market, side?))
     })?;
     let order = Order::new(Limit { market, side, price: 1, lots: 1 }, TimeInForce::PostOnly);
     Some(Action::Place(Order { expires_at: Some(1), ..order }))

@@ -8,6 +8,7 @@ use harbourline_link::{roster_file, verified_list};
 use harbourline_types::{Genesis, GroupId, Header};
 use serde_json::json;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long the network has to show itself, before the check goes on without it.
@@ -25,11 +26,18 @@ pub enum Vouch {
 /// Fails unless present members stand behind the file, or did when this user last checked it. Adds
 /// their vouchers to it, and says what is left unchecked.
 pub async fn check(
-    file: &mut CheckedFile,
+    (genesis, file): (&Arc<Genesis>, &mut CheckedFile),
     (local, client): (&Offline, Option<&Client>),
     vouch: Vouch,
 ) -> Result<Report> {
-    let genesis = local.genesis()?;
+    let genesis = genesis.clone();
+    if let Some(client) = client.filter(|_| !file.newcomers.is_empty())
+        && client.learn_assets().await.is_ok()
+        && let Some(stranger) =
+            file.newcomers.iter().find(|it| client.genesis().newcomer(it.group) != Some(it))
+    {
+        bail!("the group that it names for {} has never joined", stranger.asset.symbol);
+    }
     let (roster, witnesses) = match client {
         Some(client) => client.with_timeout(REACH_WITHIN).survey().await?,
         None => (roster_file::load(&local.roster_file(), &genesis)?, Vec::new()),

@@ -77,9 +77,9 @@ fn row(genesis: &Genesis, names: &mut Names, settled: &SettledTrade) -> [String;
 
 impl Trades {
     pub async fn run(self) -> Result<()> {
-        let (client, genesis) = self.online.connect()?;
+        let (client, genesis) = self.online.connect().await?;
         let start = self.after.map(Start::After).or(self.since.map(Start::Since));
-        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&genesis)?);
+        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&client).await?);
         let page =
             client.trades(account, &assets, start.unwrap_or(Start::Latest), self.limit).await?;
         let [pruned, away] = [&page.pruned, &page.away]

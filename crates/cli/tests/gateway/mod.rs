@@ -2,7 +2,7 @@
 
 #[allow(dead_code)]
 #[path = "../fix/quickfix.rs"]
-mod quickfix;
+pub mod quickfix;
 
 use super::*;
 use quickfix::QuickFix;

@@ -19,6 +19,7 @@ pub enum Purpose {
     Caller(u64),
     Clock,
     Locks,
+    Newcomer,
     /// The records that back this action's answer.
     Answer(ActionId),
     /// Those of many actions at once, whose own fetches follow this one.

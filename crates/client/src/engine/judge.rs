@@ -37,7 +37,7 @@ impl Core {
                 _ if asked != job.first_sent => {}
                 Work::Request { claimed, .. } => self.jobs.patience.observe(claimed, age, now),
                 // A survey goes to groups that the caller may never use, and a voucher waits for disks.
-                Work::Read(_, Purpose::Survey | Purpose::Vouch(_)) => {}
+                Work::Read(_, Purpose::Survey | Purpose::Newcomer | Purpose::Vouch(_)) => {}
                 Work::Read(..) => self.jobs.patience.observe(false, age, now),
                 Work::Match(..) | Work::Fetch(..) => {}
             }

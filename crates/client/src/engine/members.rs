@@ -25,6 +25,7 @@ impl Core {
 
     /// Starts from a roster that was stored, and has been verified.
     pub fn recall(&mut self, roster: &Roster, confirmed_at: Option<Millis>) {
+        self.trust_known_newcomers();
         roster.lineages().for_each(|lineage| self.adopt(lineage));
         (self.survey.settled, self.survey.confirmed_at) = (self.roster.clone(), confirmed_at);
         self.survey.confirmed_since = None;
@@ -35,8 +36,10 @@ impl Core {
     pub fn handle_stranger(&mut self, now: Now, frame: &[u8]) {
         self.now = now;
         let messages = codec::Frame::new(frame).only::<Vec<BrokerMessage>>().unwrap_or_default();
-        for message in messages {
-            if matches!(message, BrokerMessage::Lineage(lineage) if !self.learn_lineage(&lineage)) {
+        for mut message in messages {
+            if self.sift_newcomers(&mut message)
+                && matches!(message, BrokerMessage::Lineage(lineage) if !self.learn_lineage(&lineage))
+            {
                 return;
             }
         }

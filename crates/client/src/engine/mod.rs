@@ -13,6 +13,7 @@ mod judge;
 mod late;
 mod members;
 mod merging;
+mod newcomers;
 mod pace;
 mod pool;
 mod random;
@@ -53,6 +54,7 @@ pub struct Core {
     verifier: Verifier,
     roster: Roster,
     roster_has_news: bool,
+    newcomers: newcomers::Newcomers,
     survey: survey::Survey,
     vouching: vouching::Vouching,
     random: Random,
@@ -77,14 +79,15 @@ impl Core {
     /// `seed` must be secret and never used again, since ids are drawn from it.
     pub fn new(genesis: Arc<Genesis>, config: Config, seed: [u8; 32]) -> Core {
         let mut random = Random::new(seed);
-        Core {
+        let mut core = Core {
+            newcomers: Default::default(),
             verifier: Verifier::new(genesis.clone()),
             roster: Roster::default(),
             roster_has_news: false,
             survey: Default::default(),
             vouching: Default::default(),
             now: Now::default(),
-            clocks: vec![Default::default(); genesis.assets.len()],
+            clocks: vec![Default::default(); genesis.most_groups()],
             pool: pool::Pool::new(&genesis, &config, random.number() as u16),
             session: session::Session { id: random.number() as u32, sequence: 0, stopped_at: 0 },
             jobs: Jobs::default(),
@@ -101,7 +104,9 @@ impl Core {
             genesis,
             config,
             random,
-        }
+        };
+        core.trust_known_newcomers();
+        core
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {
@@ -268,6 +273,7 @@ impl Core {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         self.now = now;
         self.tend_survey();
+        self.tend_newcomers();
         self.read_inbox();
         if self.vouching.has_news {
             self.read_inbox();
@@ -288,7 +294,12 @@ impl Core {
     /// The monotonic time at which to poll, if nothing else happens first.
     pub fn next_wake(&self) -> Option<Micros> {
         let pool = self.pool.next_wake(self.now.monotonic, self.jobs.patience.of(Effort::Plain));
-        let others = [self.jobs.next_wake(), self.survey.next_wake(), self.unsigned.next_wake()];
+        let others = [
+            self.newcomers.next_wake(),
+            self.jobs.next_wake(),
+            self.survey.next_wake(),
+            self.unsigned.next_wake(),
+        ];
         others.into_iter().flatten().chain(pool).min()
     }
 }

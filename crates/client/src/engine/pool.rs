@@ -20,7 +20,9 @@ const TIMING_GAP: Micros = 1_000 * MS;
 
 pub struct Pool {
     /// The holder of every seat, as far as is known.
-    members: Vec<Member>,
+    members: std::collections::BTreeMap<PeerId, Member>,
+    /// The founding groups' peers. It roams among those alone.
+    founders: usize,
     by_peer: Vec<Option<Box<Broker>>>,
     order: Vec<PeerId>,
     /// When the last visit to each peer ends.
@@ -43,11 +45,11 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(genesis: &Genesis, config: &Config, cursor: u16) -> Pool {
-        let members: Vec<_> = genesis.assets.iter().flat_map(|a| a.members.clone()).collect();
         let mut pool = Pool {
-            by_peer: members.iter().map(|_| None).collect(),
-            visited_until: vec![0; members.len()],
-            members,
+            by_peer: Vec::new(),
+            visited_until: Vec::new(),
+            members: Default::default(),
+            founders: genesis.assets.len() * SEATS,
             order: Vec::new(),
             current: None,
             roam: config.roam || config.brokers.is_empty(),
@@ -60,9 +62,20 @@ impl Pool {
             has_undialled: false,
             deserted: Vec::new(),
         };
+        genesis.groups().for_each(|group| pool.add_group(group, &genesis[group].members));
         config.brokers.iter().for_each(|peer| pool.add(*peer, true));
         pool.current = pool.order.first().copied();
         pool
+    }
+
+    /// Takes a group's first members, unless it is known.
+    pub fn add_group(&mut self, group: GroupId, members: &[Member; SEATS]) {
+        let peers = self.by_peer.len().max((group.index() + 1) * SEATS);
+        self.by_peer.resize_with(peers, || None);
+        self.visited_until.resize(peers, 0);
+        for (seat, member) in Seat::ALL.into_iter().zip(members) {
+            self.members.entry(PeerId::new(group, seat)).or_insert_with(|| member.clone());
+        }
     }
 
     fn add(&mut self, peer: PeerId, chosen: bool) {
@@ -150,7 +163,7 @@ impl Pool {
 
     /// How many different brokers could ever be asked.
     pub fn most_brokers(&self) -> usize {
-        if self.roam { self.members.len() } else { self.order.len() }
+        if self.roam { self.founders } else { self.order.len() }
     }
 
     /// Holds against `peer` its failure of a job that was sent at `sent`.
@@ -215,8 +228,7 @@ impl Pool {
     pub fn reseat(&mut self, committee: &Committee, now: Micros) {
         for (seat, member) in Seat::ALL.into_iter().zip(committee.members()) {
             let peer = PeerId::new(committee.group(), seat);
-            if self.members[peer.index()] != *member {
-                self.members[peer.index()] = member.clone();
+            if self.members.insert(peer, member.clone()).is_some_and(|old| old != *member) {
                 self.hang_up(peer, now);
             }
         }
@@ -225,7 +237,7 @@ impl Pool {
     fn wants_more(&self, now: Micros, patience: Micros) -> bool {
         let promising = self.iter().filter(|(_, broker)| broker.is_promising(now, patience));
         self.roam
-            && self.order.len() < self.members.len()
+            && self.order.len() < self.founders
             && (self.exhausted || promising.take(WANTED).count() < WANTED)
     }
 
@@ -271,7 +283,7 @@ impl Pool {
 
     /// Adds a broker from the network at large.
     fn roam(&mut self, now: Micros) {
-        let (is_full, groups) = (self.keep_extras(MOST_EXTRA - 1, now), self.members.len() / SEATS);
+        let (is_full, groups) = (self.keep_extras(MOST_EXTRA - 1, now), self.founders / SEATS);
         let peer = loop {
             self.cursor += 1;
             let group = self.cursor % groups;
@@ -305,7 +317,7 @@ impl Pool {
             let peer = self.order[position];
             match self.get_mut(peer).map(|broker| broker.tick(now, patience, any_heard)) {
                 Some(Due::Dial) => {
-                    out.push(Output::Connect { peer, member: self.members[peer.index()].clone() });
+                    out.push(Output::Connect { peer, member: self.members[&peer].clone() });
                 }
                 Some(Due::HangUp) => self.hang_up(peer, now),
                 Some(Due::Desert) => {

@@ -57,6 +57,9 @@ impl Core {
             {
                 broker.delivered(now.monotonic);
             }
+            if !self.sift_newcomers(&mut message) {
+                continue;
+            }
             match message {
                 BrokerMessage::Welcome { network, .. } if network != *self.genesis.id() => {
                     return self.caught_lying(peer);
@@ -117,6 +120,7 @@ impl Core {
                 BrokerMessage::Lineage(_) => self.caught_lying(peer),
                 BrokerMessage::Welcome { .. }
                 | BrokerMessage::Goodbye(_)
+                | BrokerMessage::Newcomer(_)
                 | BrokerMessage::Status(_) => {}
             }
         }
@@ -260,6 +264,9 @@ impl Core {
                     self.now,
                 );
             }
+            if let Reading::Listings(all) = reading {
+                all.iter().for_each(|it| self.genesis.learn_listing(id.group, *it));
+            }
             let reply = Reply::Reading(reading.clone(), proven.clone());
             self.deliver((number, id.group), purpose, reply, peer, &AtHand::default());
         }
@@ -326,6 +333,9 @@ impl Core {
             (Purpose::Search(by), reply) => self.search_on((by, group), reply),
             (Purpose::Locks, Reply::Reading(reading, _)) => self.take_locks(group, reading),
             (Purpose::Survey, Reply::Reading(it, proof)) => self.take_testimony(group, &it, &proof),
+            (Purpose::Newcomer, Reply::Reading(it, proof)) => {
+                self.hear_of_newcomer(group, it, &proof)
+            }
             (Purpose::Vouch(height), Reply::Reading(reading, _)) => {
                 self.take_voucher((group, height), &reading);
                 self.vouching.has_news = true;
@@ -335,6 +345,7 @@ impl Core {
                 | Purpose::LateFill(_)
                 | Purpose::Locks
                 | Purpose::Merged
+                | Purpose::Newcomer
                 | Purpose::Trace(_)
                 | Purpose::Survey
                 | Purpose::Vouch(_),

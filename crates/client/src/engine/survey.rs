@@ -135,7 +135,7 @@ impl Core {
             self.pool.visit(PeerId::new(*group, Seat::wrapping(round.visits / silent)), now);
         }
         (round.visits, round.visit_at) = (round.visits + 1, Some(now + gap));
-        self.ask_witnesses(self.genesis.groups());
+        self.ask_witnesses(self.genesis.founders());
     }
 
     /// Takes from a message only what the survey needs, and keeps the rest for later.
@@ -218,7 +218,7 @@ impl Core {
         let lineages = if let Reading::Handovers(all) = reading { &all[..] } else { &[] };
         lineages.iter().for_each(|lineage| self.take_pinned(lineage));
         shown.extend(lineages.iter().map(|lineage| lineage_digest(lineage)));
-        let has_more = !lineages.is_empty() && shown.len() < self.genesis.assets.len();
+        let has_more = !lineages.is_empty() && shown.len() < self.genesis.most_groups();
         let again = has_more.then(|| self.ask_witness(group, &shown));
         let Some(round) = &mut self.survey.round else { return };
         match again {
@@ -245,7 +245,7 @@ impl Core {
     }
 
     /// What another group has pinned overrules what a mere broker has just said.
-    fn take_pinned(&mut self, lineage: &[Handover]) {
+    pub(super) fn take_pinned(&mut self, lineage: &[Handover]) {
         let kinship = self.survey.settled.learn(&mut self.verifier, lineage);
         if kinship == Some(Kinship::Later) && self.roster.kinship(lineage) != Kinship::Known {
             self.adopt(lineage);

@@ -5,6 +5,7 @@ mod account;
 mod delay;
 mod follower;
 mod hub;
+mod listings;
 mod old_transfers;
 mod own_offers;
 mod past;
@@ -48,6 +49,12 @@ pub enum Error {
     /// Nothing was sent.
     #[error(transparent)]
     Invalid(#[from] SubmitError),
+    #[error(transparent)]
+    Unknown(harbourline_types::UnknownName),
+    #[error(
+        "this network had no {what} {name:?} when last heard from, and does not answer now; is it running?"
+    )]
+    NotLookedUp { what: &'static str, name: String },
     /// The group's certified refusal. No balance changed.
     #[error("refused: {reason}")]
     Refused { reason: Reason, answer: Box<Answer> },

@@ -350,9 +350,23 @@ impl Client {
         let groups = match market.map(|market| self.genesis.market(market)) {
             Some(None) => return Err(SubmitError::UnknownMarket.into()),
             Some(Some(market)) => vec![market.base, market.quote],
-            None => self.genesis.groups().collect(),
+            None => return Ok(self.act_everywhere(trader, Action::CancelAll { market }).await),
         };
         Ok(self.act_in_each(trader, Action::CancelAll { market }, &groups).await)
+    }
+
+    /// Acts at once in each group that is known, and then in any other that proves to have joined.
+    pub async fn act_everywhere(&self, trader: &Trader, action: Action) -> PerGroup {
+        let known = Vec::from_iter(self.genesis.groups());
+        let elsewhere = async {
+            _ = self.learn_assets().await;
+            let others = Vec::from_iter(self.genesis.groups().filter(|it| !known.contains(it)));
+            self.act_in_each(trader, action.clone(), &others).await
+        };
+        let (mut results, more) =
+            tokio::join!(self.act_in_each(trader, action.clone(), &known), elsewhere);
+        results.extend(more);
+        results
     }
 
     /// The dead man's switch: cancels the trader's orders in `groups` after `after_ms`, unless it

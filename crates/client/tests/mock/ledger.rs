@@ -218,6 +218,8 @@ impl Ledger {
                 Reading::Locks(Some(self.locksmiths[id.group.index()].locks.locks.clone().into()))
             }
             Query::Watermark(_) => Reading::Watermark(self.watermark.clone()),
+            Query::Listings => Reading::Listings(Vec::new()),
+            Query::Newcomer(_) => Reading::Newcomer(None),
             Query::Handovers(_) => Reading::Handovers(Vec::new()),
             Query::Fate(action) => Reading::Fate(self.fate(*action)),
             Query::Balances(accounts) => {

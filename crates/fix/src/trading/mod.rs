@@ -4,10 +4,12 @@ use crate::calls::{Balance, Failure, FailureKind, Line, Outcome, Prepared};
 use crate::desk::Event;
 use crate::drop_copy::{self, Labels};
 use crate::haste::Haste;
+use crate::message::Message;
 use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::state::{Call, Change, State, Step, Task};
 use crate::status::{Head, Questions};
+use crate::tags::{MARKET_DATA_REQUEST, SYMBOL};
 use crate::terms::{Cause, Refusal};
 use crate::trace::{Streak, Trace};
 use crate::turns::{self, Funds};
@@ -75,6 +77,9 @@ pub struct Trading {
     untraced: Vec<((u64, ActionId), Vec<Streak>)>,
     /// When each group last got orders.
     signed_at: HashMap<GroupId, Millis>,
+    symbols: crate::symbols::Symbols,
+    /// The assets that were known when it last looked.
+    assets: HashSet<GroupId>,
     pub haste: Haste,
     pub questions: Questions,
 }
@@ -114,6 +119,8 @@ impl Trading {
             untraced,
             signed_at,
             haste,
+            symbols: Default::default(),
+            assets: HashSet::new(),
             questions: Questions::default(),
         }
     }
@@ -129,16 +136,49 @@ impl Trading {
         Ok(self.line.insert(line).clone())
     }
 
-    /// Takes up what the last run left. A drop copy follows every asset.
-    pub fn resume(&mut self, state: &State) -> Result<()> {
+    pub fn look_up_symbols(&mut self, request: &Message) {
+        for symbol in request.all(SYMBOL) {
+            if self.symbols.is_due(&self.genesis, symbol)
+                && let Ok(line) = self.line()
+            {
+                self.symbols.look_up(line.client, symbol, request.kind == MARKET_DATA_REQUEST);
+            }
+        }
+    }
+
+    /// The journal may name assets that joined after the founding.
+    fn learn_assets(&mut self, state: &State) -> Result<()> {
+        let genesis = self.genesis.clone();
+        let named = || state.cursors.keys().chain(state.steps.values().map(|step| &step.group));
+        let lacking = || named().find(|group| genesis.asset(**group).is_none());
+        if lacking().is_some() {
+            let (client, runtime) = (self.line()?.client, tokio::runtime::Handle::current());
+            if lacking().is_some() {
+                _ = tokio::task::block_in_place(|| runtime.block_on(client.learn_assets()));
+            }
+        }
+        lacking().map_or(Ok(()), |group| anyhow::bail!("the journal names group {group}, which neither the roster file nor the network confirms"))
+    }
+
+    /// A drop copy follows every asset, also one that joins while it runs.
+    pub fn follow_assets(&mut self, state: &State) -> Result<()> {
+        let is_start = self.assets.is_empty();
         let since = state.copies_since.filter(|_| matches!(self.role, Role::DropCopy(_)));
         for asset in self.genesis.groups() {
-            match (state.cursors.get(&asset), since) {
+            match (state.cursors.get(&asset).filter(|_| is_start), since) {
+                _ if !self.assets.insert(asset) => {}
                 (Some(after), _) => drop(tokio::spawn(self.line()?.follow(asset, *after))),
                 (None, Some(since)) => drop(tokio::spawn(self.line()?.begin_copy(asset, since))),
                 (None, None) => {}
             }
         }
+        Ok(())
+    }
+
+    /// Takes up what the last run left.
+    pub fn resume(&mut self, state: &State) -> Result<()> {
+        self.learn_assets(state)?;
+        self.follow_assets(state)?;
         self.unsent.extend(state.calls.values().cloned());
         let due = wall_clock() + PENDING_AFTER_MS;
         let names = state.orders.values().flat_map(Order::live_names);

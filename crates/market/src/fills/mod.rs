@@ -23,6 +23,7 @@ impl Exchange {
             return;
         }
         match event {
+            Event::Newcomer { from, newcomer } => self.hear_of_newcomer(from, &newcomer, out),
             Event::Listing { market, decision } => self.hear_decision(market, decision, out),
             Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
             Event::GrantWanted { fill, open } => self.take_claim(fill, open, out),

@@ -98,18 +98,30 @@ impl Exchange {
         out.push(Record::Listing(listing));
     }
 
-    /// Delists the `chosen` of the other markets that have the name and the groups of `market`.
+    /// The other markets that have the name and the groups of `market`.
+    fn namesakes(&self, market: MarketId) -> Vec<MarketId> {
+        let name = |id| self.cx.genesis.market_name(id).map(|it| it.to_uppercase());
+        let mut others = self.cx.markets_served();
+        others.retain(|id| {
+            *id != market && self.cx.half(*id) == self.cx.half(market) && name(*id) == name(market)
+        });
+        others
+    }
+
+    /// A cancel-all of such a market is refused, since its signer may mean the successor.
+    pub(crate) fn has_successor(&self, market: MarketId) -> bool {
+        let is_live = |id| self.cx.listing(id).is_some_and(|it| it.state() <= MarketState::Halted);
+        self.cx.check_open(market) == Err(Reason::MarketDelisted)
+            && self.namesakes(market).into_iter().any(is_live)
+    }
+
     fn delist_namesakes(
         &mut self,
         market: MarketId,
         chosen: impl Fn(&Listing) -> bool,
         out: &mut Output,
     ) {
-        let name =
-            |id| (self.cx.half(id), self.cx.genesis.market_name(id).map(|it| it.to_uppercase()));
-        let mut others = self.cx.markets_served();
-        others.retain(|id| *id != market && name(*id) == name(market));
-        for other in others {
+        for other in self.namesakes(market) {
             if self.cx.listing(other).is_some_and(|it| chosen(&it)) {
                 self.change_market(other, MarketChange::Delist, out);
             }

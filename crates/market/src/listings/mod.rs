@@ -1,11 +1,13 @@
-//! Which of this group's markets are open (L2).
+//! Which of this group's markets are open (L2), and which groups have joined (L6).
 
+mod admissions;
 mod changing;
 mod motions;
 
 use crate::actions::Verdict;
 use crate::context::Context;
 use crate::rows::Row;
+pub use admissions::Admissions;
 use harbourline_commit::Event;
 use harbourline_types::{Listing, MarketId, MarketState, Motions, Open, Reason};
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,7 @@ pub struct Listings {
     /// The markets that this group has opened, and those of the genesis file that have changed.
     changed: BTreeMap<MarketId, Listing>,
     motions: Motions,
+    pub(crate) admissions: Admissions,
     /// The next position in the table of offers that may hold one of a delisted market (L4).
     clearing_from: Option<u32>,
 }
@@ -30,13 +33,19 @@ impl Listings {
         &self.motions
     }
 
+    pub fn admissions(&self) -> &Admissions {
+        &self.admissions
+    }
+
     pub(crate) fn is_clearing(&self) -> bool {
         self.clearing_from.is_some()
     }
 
     pub(crate) fn rows(&self) -> impl Iterator<Item = Row> {
         let motions = (self.motions != Motions::default()).then(|| self.motions.clone());
-        self.changed().map(Row::Listing).chain(motions.map(Row::Motions))
+        let admissions = (self.admissions != Admissions::default())
+            .then(|| Row::Admissions(self.admissions.clone()));
+        self.changed().map(Row::Listing).chain(motions.map(Row::Motions)).chain(admissions)
     }
 }
 

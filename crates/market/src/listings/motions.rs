@@ -45,12 +45,19 @@ impl Exchange {
     fn would_change(&self, measure: &Measure) -> bool {
         match measure {
             Measure::Market(market, change) => self.decision_after(*market, *change).is_some(),
+            Measure::Admit(it) => self
+                .cx
+                .listings
+                .admissions
+                .check_approval(&self.cx.genesis, self.cx.group, it)
+                .is_ok(),
         }
     }
 
     fn carry(&mut self, measure: &Measure, out: &mut Output) {
         match measure {
             Measure::Market(market, change) => self.change_market(*market, *change, out),
+            Measure::Admit(newcomer) => self.approve_newcomer(newcomer, out),
         }
     }
 

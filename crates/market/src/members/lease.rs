@@ -26,7 +26,7 @@ const SPARES: usize = 2;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lease {
     /// By group, when the question was put that last confirmed its pins. Empty before the first commit.
-    confirmed: Vec<Millis>,
+    confirmed: BTreeMap<GroupId, Millis>,
     /// When the present question was first put, the one before it, and the last copy.
     asked: Millis,
     asked_before: Millis,
@@ -39,15 +39,23 @@ pub struct Lease {
     warned: BTreeMap<GroupId, Millis>,
 }
 
-/// The answers that confirm a group's pins. With up to three groups, no handover needs fewer pins than all.
-fn needed(genesis: &Genesis) -> usize {
-    genesis.confirming_groups().saturating_sub(2)
+/// The answers of founding groups that confirm the pins of `group`. Among up to three founders, no
+/// handover needs fewer pins than all.
+fn needed((genesis, me): (&Genesis, GroupId), group: GroupId) -> usize {
+    let founders = [me, group].into_iter().filter(|it| genesis.is_founder(*it)).count();
+    genesis.confirming_groups().saturating_sub(founders)
 }
 
 impl Lease {
-    pub fn holds(&self, genesis: &Genesis, group: GroupId, now: Millis) -> bool {
+    pub fn holds(&self, (genesis, me): (&Genesis, GroupId), group: GroupId, now: Millis) -> bool {
         let until = |at: &Millis| at.saturating_add(genesis.roster_lease());
-        self.confirmed.get(group.index()).is_none_or(|at| now < until(at))
+        needed((genesis, me), group) == 0
+            || self.confirmed.get(&group).is_some_and(|at| now < until(at))
+    }
+
+    /// A group has joined, whose pins have yet to be confirmed.
+    pub fn hurry(&mut self) {
+        (self.said_at, self.due) = (0, Some(0));
     }
 
     /// A ledger that is idle renews its lease too, so that no taker waits for that.
@@ -58,33 +66,42 @@ impl Lease {
     /// Starts a commit.
     pub fn tend(&mut self, genesis: &Genesis, me: GroupId, engine: &mut Engine, out: &mut Output) {
         let now = out.time();
-        if needed(genesis) == 0 {
+        let leased = genesis.groups().filter(|it| *it != me && needed((genesis, me), *it) > 0);
+        if leased.clone().next().is_none() {
             return;
         }
         if self.confirmed.is_empty() {
-            (self.confirmed, self.asked) = (vec![now; genesis.assets.len()], now);
+            (self.confirmed, self.asked) = (genesis.founders().map(|it| (it, now)).collect(), now);
         }
         let count = genesis.assets.len();
-        let others = (1..count).map(|step| GroupId(((me.index() + step) % count) as u16));
+        let others = (1..=count)
+            .map(|step| GroupId(((me.index() + step) % count) as u16))
+            .filter(|it| *it != me);
         if now >= self.asked.saturating_add(genesis.roster_renewal()) {
             (self.asked_before, self.asked, self.said_at) = (self.asked, now, now);
             self.answers.clear();
-            let first = others.clone().take(needed(genesis) + 1 + SPARES);
+            let most = leased.clone().map(|it| needed((genesis, me), it)).max().unwrap_or(0);
+            let first = others.clone().take(most + 1 + SPARES);
             first.for_each(|to| engine.send_pins(to, self.question(false), out));
         }
-        let open = others.clone().filter(|group| self.confirmed[group.index()] < self.asked);
+        if self.said_at == 0 {
+            self.count((genesis, me));
+        }
+        let open =
+            Vec::from_iter(leased.filter(|group| self.confirmed.get(group) < Some(&self.asked)));
         let soon = now.saturating_add(WINDING_DOWN.min(genesis.roster_renewal()));
-        let ending: Vec<_> = open.clone().filter(|it| !self.holds(genesis, *it, soon)).collect();
+        let ending: Vec<_> =
+            open.iter().copied().filter(|it| !self.holds((genesis, me), *it, soon)).collect();
         let rest = match ending.is_empty() {
             true => REPEAT_AFTER.min(genesis.roster_renewal() / 4),
             false => HURRY_AFTER,
         };
         let is_overdue = |group: &GroupId| {
-            self.confirmed[group.index()] < self.asked_before
+            self.confirmed.get(group) < Some(&self.asked_before)
                 || now >= self.asked.saturating_add(ANSWERS_WITHIN)
         };
         let mut doubted: Vec<_> = ending.into_iter().filter(is_overdue).collect();
-        let is_open = open.clone().next().is_some();
+        let is_open = !open.is_empty();
         if now >= self.said_at.saturating_add(rest) && is_open {
             self.said_at = now;
             let silent = others.filter(|it| self.answers.get(it).is_none_or(|odd| !odd.is_empty()));
@@ -97,7 +114,13 @@ impl Lease {
         self.warned.retain(|_, until| now < *until);
         doubted.extend(self.warned.keys());
         engine.doubt(doubted);
-        engine.confirm_pins(&self.confirmed);
+        let as_of = |group| match needed((genesis, me), group) {
+            0 => Millis::MAX,
+            _ => self.confirmed.get(&group).copied().unwrap_or(0),
+        };
+        engine.confirm_pins(&Vec::from_iter(
+            (0..genesis.group_span() as u16).map(GroupId).map(as_of),
+        ));
     }
 
     /// A group in reach may have a later lease, and would open fills that this one could not hear of.
@@ -121,13 +144,15 @@ impl Lease {
     ) {
         let from = extract.header.header.group;
         let (mut question, mut answer) = (None, None);
-        for pins in pins_in(extract, me).filter(|_| from != me && needed(genesis) > 0) {
+        for pins in pins_in(extract, me).filter(|_| from != me) {
             match pins.lineages {
                 None if pins.is_warning => {
                     self.warned.insert(from, out.time().saturating_add(WARNED_FOR));
                 }
                 None => question = Some(pins),
-                Some(lineages) if pins.asked == self.asked => answer = Some(lineages),
+                Some(lineages) if pins.asked == self.asked && self.asked > 0 => {
+                    answer = Some(lineages)
+                }
                 Some(_) => {}
             }
         }
@@ -136,19 +161,19 @@ impl Lease {
             let lineages = Some(pinned.lineages().filter_map(name).collect());
             engine.send_pins(from, Pins { lineages, ..question }, out);
         }
-        if let Some(lineages) = answer {
+        if let Some(lineages) = answer.filter(|_| genesis.is_founder(from)) {
             self.answers.insert(from, unknown((genesis, me, pinned), &lineages));
-            self.count(genesis);
+            self.count((genesis, me));
         }
     }
 
     /// No group's word counts for itself.
-    fn count(&mut self, genesis: &Genesis) {
-        for (group, confirmed) in genesis.groups().zip(&mut self.confirmed) {
+    fn count(&mut self, (genesis, me): (&Genesis, GroupId)) {
+        for group in genesis.groups() {
             let agree =
                 self.answers.iter().filter(|(by, odd)| **by != group && !odd.contains(&group));
-            if agree.count() >= needed(genesis) {
-                *confirmed = self.asked;
+            if agree.count() >= needed((genesis, me), group) {
+                self.confirmed.insert(group, self.asked);
             }
         }
     }
@@ -173,6 +198,6 @@ fn unknown(
         let ours = pinned.lineage(*group).get(..*epoch as usize);
         *group == me || ours.is_some_and(|ours| lineage_digest(ours) == *digest)
     };
-    let told = lineages.iter().take(genesis.assets.len());
+    let told = lineages.iter().take(genesis.most_groups());
     told.filter(|it| !is_known(it)).map(|(group, ..)| *group).collect()
 }

@@ -47,6 +47,8 @@ pub struct Members {
     awaits_others: bool,
     #[serde(skip)]
     checks: [u8; SEATS],
+    #[serde(skip)]
+    forgers: [bool; SEATS],
 }
 
 impl Members {
@@ -102,14 +104,41 @@ impl Members {
     pub(crate) fn believes(
         &mut self,
         cx: &mut Context,
-        extract: &Extract,
+        (author, extract): (Seat, &Extract),
         out: &mut Output,
     ) -> bool {
-        if self.pinned.warrant(&cx.genesis, &extract.header) != Warrant::Present {
+        if !self.is_genuine(cx, author, extract)
+            || self.pinned.warrant(&cx.genesis, &extract.header) != Warrant::Present
+        {
             return false;
         }
         self.lease.hear((&cx.genesis, cx.group, &self.pinned), extract, &mut cx.engine, out);
-        self.lease.holds(&cx.genesis, extract.header.header.group, out.time())
+        self.lease.holds((&cx.genesis, cx.group), extract.header.header.group, out.time())
+    }
+
+    /// A newcomer's signatures come unchecked (L6). A member that has ordered a forgery has no more
+    /// checked in this commit.
+    fn is_genuine(&mut self, cx: &mut Context, author: Seat, extract: &Extract) -> bool {
+        let (group, has_forged) = (extract.header.header.group, &mut self.forgers[author.index()]);
+        if cx.genesis.newcomer(group).is_none() {
+            return cx.genesis.is_founder(group);
+        }
+        *has_forged = *has_forged || !cx.engine.verifier().all_valid([&extract.header]);
+        !*has_forged
+    }
+
+    pub(crate) fn take_lineage(&mut self, cx: &mut Context, author: Seat, lineage: &[Handover]) {
+        let Some(group) = group_of(lineage) else { return };
+        if cx.genesis.is_founder(group)
+            || self.may_check(author) && cx.engine.verifier().committee(group, lineage).is_some()
+        {
+            self.pin(cx.group, lineage);
+        }
+    }
+
+    pub(crate) fn note_newcomer(&mut self) {
+        self.revision += 1;
+        self.lease.hurry();
     }
 
     /// Pins the handovers of a header that is believed, before anything under it is acknowledged.
@@ -193,11 +222,10 @@ impl Members {
                 };
                 self.revision += u64::from(self.election.attend(committee, (author, now), is_due));
             }
-            Membership::Lineage(lineage) => self.pin(group, lineage),
             Membership::Disclosure(word) => {
                 self.revision += u64::from(self.disclosures.set(author, word));
             }
-            Membership::Upgrade(_) | Membership::Motion(_) => {}
+            Membership::Lineage(_) | Membership::Upgrade(_) | Membership::Motion(_) => {}
             Membership::Vouch { height, header } => {
                 self.inquiries.vouch(*height, (author, *header), out)
             }
@@ -218,7 +246,7 @@ impl Members {
     /// Ends the commit, with the handover that it decided if there is one.
     pub(crate) fn conclude(&mut self, cx: &Context, out: &mut Output) {
         self.note_pins(cx, out.time());
-        self.checks = Default::default();
+        (self.checks, self.forgers) = Default::default();
         self.inquiries.expire(out);
         if let Some(replacement) = self.succession.conclude(out) {
             self.disclosures.set(replacement.seat, &Default::default());

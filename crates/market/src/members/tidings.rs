@@ -17,10 +17,13 @@ impl Tidings {
         Tidings(others.map(|to| (to, engine.ping(to, out))).collect())
     }
 
-    /// Whether over half of the other groups have them. All would let one dead group stop every
+    /// Whether over half of the other founding groups have them. All would let one dead group stop every
     /// handover.
     pub fn are_heard(&self, genesis: &Genesis, engine: &Engine) -> bool {
-        let heard = self.0.iter().filter(|(group, sequence)| engine.acked(*group) >= *sequence);
-        heard.count() >= genesis.pinning_groups()
+        let heard = self.0.iter().filter(|(group, sequence)| {
+            genesis.is_founder(*group) && engine.acked(*group) >= *sequence
+        });
+        let has_other_founder = self.0.iter().any(|(group, _)| genesis.is_founder(*group));
+        heard.count() >= genesis.pinning_groups().max(has_other_founder.into())
     }
 }

@@ -25,6 +25,8 @@ impl Exchange {
         let exists = |it| self.cx.genesis.founding_market(it).is_some() || self.cx.serves(it);
         if market.is_some_and(|market| !exists(market)) {
             return Err(Reason::UnknownMarket);
+        } else if market.is_some_and(|market| self.has_successor(market)) {
+            return Err(Reason::MarketDelisted);
         }
         let account = self.accounts.find(&party.owner);
         let under_way = |it| self.purges.of(it).len() + self.endings.cancel_alls(it);

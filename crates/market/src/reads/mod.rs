@@ -10,8 +10,8 @@ use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
-    Account, Action, Balance, FillId, Holding, MarketId, OrderDetail, Output, Query, Read, Reading,
-    Record, Request, TimeInForce, Watermark, Which,
+    Account, Action, Balance, FillId, Holding, Joined, MAX_NEWCOMERS, MarketId, OrderDetail,
+    Output, Query, Read, Reading, Record, Request, TimeInForce, Watermark, Which,
 };
 use serde::Serialize;
 
@@ -35,7 +35,7 @@ impl Exchange {
             return;
         }
         let reading = match &read.query {
-            Query::Handovers(known) if known.len() > 2 * self.cx.genesis.assets.len() => return,
+            Query::Handovers(known) if known.len() > 2 * self.cx.genesis.most_groups() => return,
             Query::Handovers(known) => self.members.read_handovers(known),
             Query::Header(height) => {
                 return self.members.inquiries.ask(read.id, *height, out.time());
@@ -56,6 +56,16 @@ impl Exchange {
                 Reading::Locks(self.sealing.locks(committee).map(|signed| signed.locks.into()))
             }
             Query::Listings => Reading::Listings(self.cx.listings.changed().collect()),
+            Query::Newcomer(known) => {
+                let unknown =
+                    self.cx.listings.admissions.joined.iter().filter(|it| {
+                        !known.iter().take(MAX_NEWCOMERS).any(|group| *group == it.group)
+                    });
+                Reading::Newcomer(unknown.min_by_key(|it| it.group).map(|it| {
+                    let lineage = self.members.pinned().lineage(it.group).to_vec();
+                    Joined { newcomer: it.clone(), lineage }.into()
+                }))
+            }
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
                 let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });

@@ -21,6 +21,7 @@ fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
     let (accounts, other): (&[_], _) = match query {
         Query::Health
         | Query::Listings
+        | Query::Newcomer(_)
         | Query::Locks
         | Query::Keys(_)
         | Query::Grants(_)

@@ -36,6 +36,7 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
         match Some(row).filter(|row| is_in_range(row, accounts)).ok_or_else(senseless)? {
             Row::Offer(row) => parts.offers.push(offer(row)),
             Row::OfferAhead(row, ahead_ms) => parts.offers.push(Offer { ahead_ms, ..offer(*row) }),
+            Row::Admissions(admissions) => parts.set_admissions(admissions),
             row @ Row::Horizon(_) => rest.push(row),
             row => rest.extend(parts.accounts.import(row).and_then(|it| parts.actions.import(it))),
         }

@@ -147,6 +147,7 @@ pub enum Row {
     },
     Listing(harbourline_types::Listing),
     Motions(harbourline_types::Motions),
+    Admissions(crate::Admissions),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ mod harness;
 mod listings;
 mod matching;
 mod members;
+mod newcomers;
 mod odd;
 mod orders;
 mod overtaking;

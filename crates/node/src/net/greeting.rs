@@ -26,19 +26,22 @@ impl Network {
     /// The holder of a seat of this network.
     pub(super) fn member(&self, peer: PeerId) -> &Member {
         let is_mate = peer.group() == self.mates.group();
-        let committee = if is_mate { &self.mates } else { &self.committees[peer.group().index()] };
+        let committee = if is_mate { &self.mates } else { &self.committees[&peer.group()] };
         &committee.members()[peer.seat().index()]
     }
 
     /// From now on only these members' keys are accepted, unless later ones of another group are known.
     pub fn reseat(&mut self, committee: Arc<Committee>) {
+        self.committees.entry(committee.group()).or_insert_with(|| committee.clone());
+        let peers = self.links.len().max((committee.group().index() + 1) * Seat::ALL.len());
+        self.links.resize_with(peers, || super::Link::new(self.now));
         let changed = self.changing(committee.group(), |net| {
             if committee.group() == net.mates.group() {
                 net.mates = committee.clone();
             }
-            let known = &mut net.committees[committee.group().index()];
+            let known = &net.committees[&committee.group()];
             if kinship(known.lineage(), committee.lineage()) != Kinship::Known {
-                *known = committee;
+                net.committees.insert(committee.group(), committee);
             }
         });
         changed.into_iter().for_each(|peer| self.relink(peer));
@@ -81,7 +84,7 @@ impl Network {
         let mut groups = vec![self.settings.id.group(), to.group()];
         groups.dedup();
         for group in groups {
-            let committee = self.committees.get(group.index()).cloned();
+            let committee = self.committees.get(&group).cloned();
             for handover in committee.iter().flat_map(|committee| committee.lineage()) {
                 self.say(id, &Greeting::Handover(Box::new(handover.clone())));
             }
@@ -115,7 +118,7 @@ impl Network {
 
     /// A stranger can make this peer check one bad handover, and then loses its connection.
     fn take_handover(&mut self, id: Id, handover: &Handover) {
-        let known = self.committees.get(handover.replacement.group.index());
+        let known = self.committees.get(&handover.replacement.group);
         let Some(known) = known.filter(|known| known.epoch() < handover.replacement.epoch) else {
             return;
         };
@@ -124,7 +127,7 @@ impl Network {
         };
         self.events.push(Event::Lineage(next.lineage().to_vec()));
         let group = next.group();
-        for peer in self.changing(group, |net| net.committees[group.index()] = Arc::new(next)) {
+        for peer in self.changing(group, |net| _ = net.committees.insert(group, Arc::new(next))) {
             // The connection that brings the news may well be to the new holder.
             if self.role(id) != Some(Role::Dialled(peer, Stage::Greeted)) {
                 self.relink(peer);
@@ -136,7 +139,7 @@ impl Network {
         self.connections.get(&id).is_some_and(|open| {
             !matches!(open.role, Role::Dialled(dialled, _) if dialled != peer)
                 && peer != self.settings.id
-                && peer.index() < self.links.len()
+                && self.committees.contains_key(&peer.group())
                 && tls::remote_key(&open.stream.tls) == Some(self.member(peer).key)
         })
     }

@@ -116,9 +116,8 @@ impl Resolver {
 impl Network {
     /// The peers that have a connection.
     pub fn linked(&self) -> Vec<PeerId> {
-        self.settings
-            .genesis
-            .peers()
+        (0..self.links.len() as u16)
+            .map(PeerId)
             .filter(|peer| !self.links[peer.index()].up.is_empty())
             .collect()
     }

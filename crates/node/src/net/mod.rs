@@ -87,7 +87,7 @@ pub struct Network {
     server: Arc<ServerConfig>,
     dialler: Arc<ClientConfig>,
     /// Each group's members, as far as greetings and the core have shown them.
-    committees: Vec<Arc<Committee>>,
+    committees: std::collections::BTreeMap<harbourline_types::GroupId, Arc<Committee>>,
     /// The members of this peer's own group. Only the core knows when one of them may be let go.
     mates: Arc<Committee>,
     /// Tells this process from another with the same key.
@@ -123,7 +123,7 @@ impl Network {
             committees: genesis
                 .groups()
                 .filter_map(|g| genesis.committee(g))
-                .map(Arc::new)
+                .map(|it| (it.group(), Arc::new(it)))
                 .collect(),
             mates: genesis
                 .committee(settings.id.group())
@@ -132,7 +132,9 @@ impl Network {
             run: rand::random(),
             connections: HashMap::new(),
             last_id: LISTENER.0 as Id,
-            links: genesis.peers().map(|_| Link::new(now)).collect(),
+            links: (0..genesis.group_span() * harbourline_types::SEATS)
+                .map(|_| Link::new(now))
+                .collect(),
             resolver: Resolver::new(waker),
             strangers: Vec::new(),
             sessions: sessions::Census::default(),

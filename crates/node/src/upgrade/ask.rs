@@ -1,6 +1,6 @@
 //! Finds out, for a member that still runs the format before, whether its group has upgraded (V6).
 
-use crate::{Config, load_genesis};
+use crate::Config;
 use anyhow::{Result, bail, ensure};
 use harbourline_link::{blocking::Session, keyfile, roster_file};
 use harbourline_peer::Status;
@@ -23,7 +23,7 @@ struct Asker<'a> {
 /// Succeeds if the group has upgraded, and prints its signed export if a mate still has that.
 /// One mate can prove it by the export. Otherwise it takes two, of whom one is honest.
 pub fn ask_mates(config: &Config) -> Result<()> {
-    let genesis = Arc::new(load_genesis(&config.genesis)?);
+    let genesis = Arc::new(config.network()?);
     let me = config.find_seat(&genesis, keyfile::load(&config.key)?.public())?;
     let roster = roster_file::load(&roster_file::beside(&config.genesis), &genesis);
     let (verifier, roster) = (Verifier::new(genesis.clone()), roster.unwrap_or_default());

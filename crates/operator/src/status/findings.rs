@@ -46,7 +46,7 @@ fn failure(members: &[Row], group: GroupId) -> Option<String> {
 
 /// What keeps `group` from trading, or makes it slow. `all` has each group's members.
 pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i64) -> Vec<String> {
-    let members = all[group.index()];
+    let members = all[super::position(genesis, group)];
     let those = |holds: &dyn Fn(&Row, &Status) -> bool| {
         let fits = |row: &&Row| row.status.as_ref().is_some_and(|status| holds(row, status));
         Vec::from_iter(members.iter().filter(fits).map(|row| row.seat.as_str()))
@@ -60,7 +60,7 @@ pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i6
     } else if let Some(why) = failure(members, group) {
         found.push(format!("it certifies nothing: a read through each member failed ({why})"));
     }
-    let is_alive = |group: GroupId| quickest(all[group.index()], group).is_some();
+    let is_alive = |group: GroupId| quickest(all[super::position(genesis, group)], group).is_some();
     for other in genesis.groups().filter(|it| *it != group && is_alive(*it) && is_alive(group)) {
         let symbol = &genesis[other].symbol;
         if let Some(why) = failure(members, other) {

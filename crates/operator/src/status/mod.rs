@@ -145,7 +145,7 @@ fn survey(network: &mut Network, timeout: Duration) -> Vec<Row> {
         let is_unasked = |p: &PeerId| rows.get(p).is_none_or(|r| r.member != *network.member(*p));
         let unasked = genesis.peers().filter(is_unasked).take(AT_ONCE);
         let unasked: Vec<_> = unasked.map(|peer| (peer, network.member(peer).clone())).collect();
-        if unasked.is_empty() {
+        if unasked.is_empty() && !learn_newcomers(&genesis, &rows) {
             return rows.into_values().collect();
         }
         let reports = at_once(&unasked, |(_, member)| network.ask(&member.address, timeout));
@@ -162,6 +162,27 @@ fn survey(network: &mut Network, timeout: Duration) -> Vec<Row> {
     }
 }
 
+/// Learns those that two members of a founding group report. Returns whether there were any.
+fn learn_newcomers(genesis: &Genesis, rows: &BTreeMap<PeerId, Row>) -> bool {
+    let founders = rows.iter().filter(|(peer, _)| genesis.is_founder(peer.group()));
+    let reports = founders
+        .filter_map(|(peer, row)| Some((peer.group(), &row.status.as_ref()?.admissions.joined)));
+    let before = genesis.groups().count();
+    for (group, joined) in reports.clone() {
+        for newcomer in joined.iter().filter(|it| genesis.asset(it.group).is_none()) {
+            if reports.clone().filter(|it| it.0 == group && it.1.contains(newcomer)).count() > 1 {
+                genesis.learn_newcomer(newcomer);
+            }
+        }
+    }
+    genesis.groups().count() > before
+}
+
+/// Among the known groups, whose numbers may have gaps.
+fn position(genesis: &Genesis, group: GroupId) -> usize {
+    genesis.groups().take_while(|it| *it < group).count()
+}
+
 /// The group itself, and those with which it has a market.
 fn partners(genesis: &Genesis, group: GroupId) -> BTreeSet<GroupId> {
     let pairs = genesis.markets.iter().map(|market| [market.base, market.quote]);
@@ -172,19 +193,24 @@ fn partners(genesis: &Genesis, group: GroupId) -> BTreeSet<GroupId> {
 fn try_groups(network: &Network, rows: &mut [Row], timeout: Duration) {
     let is_working = |row: &Row| row.status.as_ref().is_some_and(|status| status.working);
     let has_quorum = |group: &GroupId| {
-        rows[group.index() * SEATS..][..SEATS].iter().filter(|row| is_working(row)).count()
+        rows[position(&network.genesis, *group) * SEATS..][..SEATS]
+            .iter()
+            .filter(|row| is_working(row))
+            .count()
             >= QUORUM
     };
+    let row_of =
+        |peer: PeerId| position(&network.genesis, peer.group()) * SEATS + peer.seat().index();
     let peers = network.genesis.peers();
     let tried: Vec<_> =
-        peers.filter(|it| is_working(&rows[it.index()]) && has_quorum(&it.group())).collect();
+        peers.filter(|it| is_working(&rows[row_of(*it)]) && has_quorum(&it.group())).collect();
     let results = at_once(&tried, |peer| {
         let groups = partners(&network.genesis, peer.group()).into_iter().filter(has_quorum);
         let address = network.dialled(&network.member(*peer).address);
         probe::run(&network.genesis, address, &Vec::from_iter(groups), timeout)
     });
     for (peer, (answers, status)) in tried.into_iter().zip(results) {
-        let row = &mut rows[peer.index()];
+        let row = &mut rows[row_of(peer)];
         (row.answers, row.status) = (answers, status.or(row.status.take()));
     }
 }
@@ -193,8 +219,9 @@ fn sum_up(network: &Network, rows: Vec<Row>, reference: i64) -> Vec<Group> {
     let (genesis, all) = (&network.genesis, Vec::from_iter(rows.chunks(SEATS)));
     let troubles =
         genesis.groups().map(|group| findings::troubles(genesis, &all, group, reference));
-    let of_peer =
-        |peer: PeerId| findings::of_peer(genesis, all[peer.group().index()], peer, reference);
+    let of_peer = |peer: PeerId| {
+        findings::of_peer(genesis, all[position(genesis, peer.group())], peer, reference)
+    };
     let (troubles, found) =
         (Vec::from_iter(troubles), Vec::from_iter(genesis.peers().map(of_peer)));
     let mut rows = rows.into_iter().zip(found).map(|(row, findings)| Row { findings, ..row });

@@ -125,7 +125,12 @@ impl Admission {
                 }),
             ) if accounts.len() > limits::MAX_PAGE as usize => Err(Reason::Malformed),
             (_, Input::Read(Read { query: Query::Handovers(known), .. }))
-                if known.len() > 2 * cx.genesis.assets.len() =>
+                if known.len() > 2 * cx.genesis.most_groups() =>
+            {
+                Err(Reason::Malformed)
+            }
+            (_, Input::Read(Read { query: Query::Newcomer(known), .. }))
+                if known.len() > harbourline_types::MAX_NEWCOMERS =>
             {
                 Err(Reason::Malformed)
             }

@@ -34,9 +34,14 @@ pub struct Admission {
 }
 
 impl Admission {
+    pub fn grow(&mut self, peers: usize) {
+        self.peer_rates.resize_with(peers, Default::default);
+        self.scores.resize_with(peers, Default::default);
+    }
+
     /// `secret` keeps senders from knowing which items will be checked.
     pub fn new(cx: &Context, secret: Digest) -> Admission {
-        let peers = cx.genesis.peers().count();
+        let peers = cx.genesis.group_span() * harbourline_types::SEATS;
         Admission {
             unchecked: Vec::new(),
             refusable: BTreeSet::new(),

@@ -34,7 +34,7 @@ impl Admission {
         pass: &Pass,
         asked: Asked,
     ) -> Result<(), Reason> {
-        let fits = pass.leave.scope.fits(cx.genesis.assets.len());
+        let fits = pass.leave.scope.fits(cx.genesis.most_groups());
         let is_relayed = matches!(pass.bearer, Bearer::Relay(..));
         if is_relayed && !self.charge(cx, from, Traffic::Fetches, CHECK_COST) {
             return Err(Reason::RateLimited);

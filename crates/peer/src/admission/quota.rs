@@ -57,7 +57,7 @@ pub fn weight(input: &Input) -> u64 {
             Query::OpenOrders { limit, .. }
             | Query::Orders { which: Which::Page { limit, .. }, .. } => 4 + *limit as usize / 4,
             Query::Book { levels, .. } => 4 + *levels as usize / 8,
-            Query::Handovers(_) | Query::Header(_) | Query::Listings => 40,
+            Query::Handovers(_) | Query::Header(_) | Query::Listings | Query::Newcomer(_) => 40,
             Query::Health
             | Query::Watermark(_)
             | Query::Locks

@@ -77,11 +77,16 @@ fn dispatch(
 }
 
 impl Broker {
+    pub fn grow(&mut self, groups: usize) {
+        self.requests.grow(groups);
+        self.seals.grow(groups);
+    }
+
     pub fn new(cx: &Context, seed: [u8; 32]) -> Broker {
-        let requests = Requests::new(cx.genesis.assets.len());
+        let requests = Requests::new(cx.genesis.group_span());
         Broker {
             requests,
-            seals: sealing::Seals::new(cx.genesis.assets.len(), seed),
+            seals: sealing::Seals::new(cx.genesis.group_span(), seed),
             fetches: Fetches::default(),
             stages: Stages::default(),
         }

@@ -62,6 +62,13 @@ fn is_taker(input: &Input) -> bool {
 }
 
 impl Requests {
+    pub fn grow(&mut self, groups: usize) {
+        self.queues.resize_with(groups, Default::default);
+        self.takers_served.resize_with(groups, Default::default);
+        self.late.resize_with(groups, Default::default);
+        self.copies.resize_with(groups, Default::default);
+    }
+
     pub fn new(groups: usize) -> Requests {
         let queues = vec![VecDeque::new(); groups];
         let takers_served = vec![[0; SEATS]; groups];

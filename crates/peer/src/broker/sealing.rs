@@ -33,6 +33,11 @@ impl Seals {
         Seals { seed, known, kept: BTreeMap::new(), tries: 0, ask_at: Some(0) }
     }
 
+    pub fn grow(&mut self, groups: usize) {
+        self.known.resize_with(groups, || None);
+        self.ask_at = Some(0);
+    }
+
     pub fn locks(&self, group: GroupId) -> Option<&SignedLocks> {
         self.known.get(group.index())?.as_ref().map(|(signed, _)| signed)
     }

@@ -86,9 +86,12 @@ fn direct(group: GroupId) -> Topic {
 }
 
 impl Feeds {
-    /// The run that `group` belongs to.
+    /// The run that `group` belongs to. A newcomer has one of its own.
     fn run_of(&self, group: GroupId) -> RangeInclusive<u16> {
         let groups = self.groups;
+        if group.index() >= groups {
+            return group.0..=group.0;
+        }
         let length = if groups <= FEW_GROUPS { 1 } else { groups.isqrt() as u16 + 1 };
         let first = group.0 - group.0 % length;
         first..=first.saturating_add(length - 1).min(groups as u16 - 1)
@@ -124,13 +127,13 @@ impl Feeds {
     }
 
     /// What would spare the claims in `request`. A gateway leaves that to its brokers.
-    fn topics_for(&self, from: Asker, request: &Request) -> Vec<Topic> {
+    fn topics_for(&self, cx: &Context, from: Asker, request: &Request) -> Vec<Topic> {
         let is_member = matches!(from, Asker::Peer(_));
         if is_member && request.group != self.me.group() {
             return Vec::new();
         }
         let lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
-        let groups = lists.map(|offers| offers[0].group).filter(|g| g.index() < self.groups);
+        let groups = lists.map(|offers| offers[0].group).filter(|g| cx.exists(*g));
         let topic = |group| {
             let has_it = group == self.me.group() || self.interests.follows(&direct(group));
             if is_member || has_it { direct(group) } else { self.relayed(group) }
@@ -147,7 +150,7 @@ impl Feeds {
         from: Asker,
         request: &Request,
     ) {
-        for topic in self.topics_for(from, request) {
+        for topic in self.topics_for(cx, from, request) {
             self.interests.earn(cx.now.monotonic, topic);
         }
         if request.group == self.me.group() {
@@ -163,7 +166,7 @@ impl Feeds {
         from: Asker,
         request: &Request,
     ) {
-        for topic in self.topics_for(from, request) {
+        for topic in self.topics_for(cx, from, request) {
             if self.interests.start(&topic) {
                 self.follow(cx, routing, topic);
                 self.start_relaying(cx, routing, topic);

@@ -9,9 +9,9 @@ use harbourline_types::{GroupId, Millis, PeerId, Seat};
 /// Groups that are asked at a time.
 const GROUPS: usize = 2;
 
-/// The members of the groups whose `turn` it is. All other groups come up in the end.
+/// The members of the groups whose `turn` it is. All other founding groups come up in the end.
 fn witnesses(me: GroupId, groups: usize, turn: usize) -> impl Iterator<Item = PeerId> {
-    let others = groups - 1;
+    let others = groups - usize::from(me.index() < groups);
     (0..GROUPS.min(others)).flat_map(move |step| {
         let ahead = 1 + (turn * GROUPS + step) % others;
         let group = GroupId(((me.index() + ahead) % groups) as u16);

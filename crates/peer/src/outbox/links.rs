@@ -51,6 +51,10 @@ impl Links {
         self.rest = rest;
     }
 
+    pub fn grow(&mut self, peers: usize) {
+        self.links.resize_with(peers, Link::default);
+    }
+
     pub fn send(&mut self, now: Micros, to: PeerId, priority: Priority, message: &PeerMessage) {
         self.schedule(now, to, priority, Cause::of_message(message)).push(message);
     }

@@ -44,6 +44,11 @@ impl RouteHealth {
         }
     }
 
+    pub fn grow(&mut self, groups: usize) {
+        self.down_until.resize(groups, [0; SEATS]);
+        self.warnings.resize_with(groups, Warning::default);
+    }
+
     /// The routes to `group` that should be passed over. If that is all of them, none is better
     /// than another.
     pub fn closed(&self, now: Micros, group: GroupId) -> [bool; SEATS] {

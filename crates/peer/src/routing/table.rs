@@ -50,6 +50,14 @@ pub struct RouteTable {
 
 impl RouteTable {
     pub fn new(me: PeerId, groups: usize, least_wait: Micros) -> RouteTable {
+        let (routes, overall, hedges) = Default::default();
+        let mut table = RouteTable { me, routes, overall, least_wait, hedges, moves: 0 };
+        table.grow(groups);
+        table
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        let me = self.me;
         let route = |group| Route {
             usual: shared_seat(me, group),
             seat: shared_seat(me, group),
@@ -60,9 +68,7 @@ impl RouteTable {
             full_until: [0; SEATS],
             estimator: TimeoutEstimator::default(),
         };
-        let routes = (0..groups as u16).map(GroupId).map(route).collect();
-        let (overall, hedges) = Default::default();
-        RouteTable { me, routes, overall, least_wait, hedges, moves: 0 }
+        self.routes.extend((self.routes.len() as u16..groups as u16).map(GroupId).map(route));
     }
 
     /// Makes the `nearest` gateway the usual way to every group, or with `None` the shared ones.

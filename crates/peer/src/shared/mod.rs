@@ -31,11 +31,11 @@ pub struct Shared {
 impl Shared {
     /// `secret` keeps senders from knowing which of their items will be checked.
     pub fn new(cx: &Context, secret: Digest) -> Shared {
-        let groups = cx.genesis.assets.len();
+        let groups = cx.genesis.group_span();
         Shared {
             routing: Routing::new(cx.id, groups, cx.tuning.links.least_patience_us),
             admission: Admission::new(cx, secret),
-            feeds: Feeds::new(cx.id, groups),
+            feeds: Feeds::new(cx.id, cx.genesis.assets.len()),
             gate: Default::default(),
             shown: Default::default(),
             sealed_claims: Default::default(),

@@ -5,7 +5,7 @@ use crate::{MILLISECOND, Rng, SECOND};
 use harbourline_types::MarketChange::{Delist, Halt, Open, Resume};
 use harbourline_types::{
     Action, GroupId, Limit, MarketId, MarketTerms, Measure, Micros, Pair, PeerId, SEATS, Side,
-    TimeInForce,
+    TimeInForce, fixture,
 };
 use rand::Rng as _;
 
@@ -71,4 +71,27 @@ fn trade(plan: &mut Plan, rng: &mut Rng, market: MarketId, from: Micros) {
         plan.calls.push((at, Call::Act(act)));
     }
     plan.calls.sort_by_key(|(at, _)| *at);
+}
+
+/// The founders admit a group, which then opens a market. This comes after all that makes another
+/// network. Its peers run from the start, but the others learn of it only from their ledgers.
+pub(super) fn draw_newcomer(plan: &mut Plan, rng: &mut Rng) {
+    let (genesis, group) = (plan.network.genesis.clone(), GroupId(plan.groups()));
+    let newcomer = fixture::newcomer(group, "NEW", fixture::trader_key(1).public(), 1_000_000);
+    genesis.learn_newcomer(&newcomer);
+    std::sync::Arc::make_mut(&mut plan.network.opening).join(&newcomer.opening(), group);
+    plan.disturbed.insert(group);
+    let pair = Pair { base: group, quote: GroupId(0), lot: 10, tick: 1 };
+    let market =
+        MarketTerms { pair, cancel_delay_ms: 0, series: 0 }.id().expect("its steps are round");
+    let approvals = genesis.founders().map(|it| (it, Measure::Admit(newcomer.clone().into())));
+    let openings = [pair.base, pair.quote].map(|it| (it, Measure::Market(market, Open)));
+    for (group, measure) in approvals.chain(openings) {
+        plan.agenda.push(Agendum {
+            at: rng.random_range(SECOND / 2..SECOND * 5 / 4),
+            group,
+            measure,
+        });
+    }
+    trade(plan, rng, market, SECOND * 3 / 2);
 }

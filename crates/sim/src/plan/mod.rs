@@ -133,6 +133,9 @@ impl Plan {
                 listings::draw(&mut plan, &mut Rng::seed_from_u64(!seed ^ 2));
             }
             options::draw_privacy(&mut plan, choices);
+            if seed % 6 == 5 && plan.races.is_empty() && plan.over_faulted.is_none() {
+                listings::draw_newcomer(&mut plan, &mut Rng::seed_from_u64(!seed ^ 2));
+            }
         }
         let ends =
             plan.faults.iter().map(|(from, to, _)| if *to == Micros::MAX { from } else { to });
@@ -174,7 +177,7 @@ impl Plan {
     /// Whether `group` always has a quorum of the panel in reach.
     pub fn reaches_panel(&self, group: GroupId) -> bool {
         let genesis = &self.network.genesis;
-        let away = genesis.groups().filter(|other| self.may_lose(group, *other)).count();
+        let away = genesis.founders().filter(|other| self.may_lose(group, *other)).count();
         away <= Panel::full(genesis).may_be_away()
     }
 

@@ -134,7 +134,8 @@ impl<'a> World<'a> {
     fn start_twins(&mut self, index: usize, peers: &[PeerId]) -> Result<()> {
         let (first, is_fork) = (self.processes.len(), peers.len() == SEATS);
         // A fork shows each other group one side. A lone twin is heard by whoever happens to.
-        let sides: Vec<bool> = (0..self.plan.groups()).map(|_| self.rng.random()).collect();
+        let sides: Vec<bool> =
+            self.plan.network.genesis.groups().map(|_| self.rng.random()).collect();
         for (twin, peer) in (first..).zip(peers) {
             let mut process = Process::new(*peer, self.processes[peer.index()].key.clone());
             process.disk = self.processes[peer.index()].disk.clone();

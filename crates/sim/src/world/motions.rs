@@ -9,6 +9,11 @@ use harbourline_types::{Genesis, GroupId, Listing, MarketState, Measure, Millis,
 /// Whether a member of `group` with this `status` would still move `measure`.
 fn is_due(genesis: &Genesis, group: GroupId, measure: &Measure, status: &Status) -> bool {
     match *measure {
+        Measure::Admit(ref newcomer) => {
+            let admissions = &status.admissions;
+            !admissions.joined.contains(newcomer)
+                && admissions.check_approval(&genesis.as_founded(), group, newcomer).is_ok()
+        }
         Measure::Market(market, change) => {
             let changed = status.listings.iter().find(|it| it.market == market).copied();
             let listing =

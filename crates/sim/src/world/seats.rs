@@ -86,7 +86,9 @@ impl World<'_> {
 
     fn recognises(&self, process: usize, other: usize) -> bool {
         let other = &self.processes[other];
-        let founder = self.plan.network.genesis.member(other.id).map(|member| member.key);
+        let (genesis, group) = (&self.plan.network.genesis, other.id.group());
+        let is_known = genesis.is_founder(group) || self.processes[process].id.group() == group;
+        let founder = genesis.member(other.id).filter(|_| is_known).map(|member| member.key);
         self.processes[process].expected(other.id).or(founder) == Some(other.key.public())
     }
 }

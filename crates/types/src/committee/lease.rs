@@ -27,7 +27,7 @@ impl GenesisFile {
         self.roster_lease() / 3
     }
 
-    /// How many groups must say what they have pinned, to confirm a roster.
+    /// How many founding groups must say what they have pinned, to confirm a roster.
     pub fn confirming_groups(&self) -> usize {
         self.assets.len() / 2 + 1
     }

@@ -4,13 +4,25 @@
 //! has a copy of its own.
 
 use super::Genesis;
-use crate::{GroupId, Listing, MarketId, MarketState, Millis};
+use crate::{
+    Charter, GroupId, Listing, MAX_NEWCOMERS, MarketId, MarketState, Millis, Newcomer, limits,
+};
 use std::collections::BTreeMap;
-use std::sync::{RwLock, RwLockReadGuard};
+use std::sync::{Mutex, OnceLock, RwLock, RwLockReadGuard};
 
 #[derive(Debug, Default)]
 pub(super) struct Growth {
     listings: RwLock<BTreeMap<MarketId, Listing>>,
+    /// By number, from the first after the founders'. Each is set once, so readers take no lock.
+    newcomers: OnceLock<Vec<OnceLock<Box<Known>>>>,
+    learning: Mutex<()>,
+}
+
+#[derive(Clone, Debug)]
+struct Known {
+    newcomer: Newcomer,
+    /// Only a client has it. A peer goes by its own ledger.
+    charter: OnceLock<Charter>,
 }
 
 impl Growth {
@@ -21,7 +33,11 @@ impl Growth {
 
 impl Clone for Growth {
     fn clone(&self) -> Growth {
-        Growth { listings: self.listings().clone().into() }
+        Growth {
+            listings: self.listings().clone().into(),
+            newcomers: self.newcomers.clone(),
+            learning: Mutex::default(),
+        }
     }
 }
 
@@ -29,6 +45,54 @@ impl Genesis {
     /// A copy that has learnt nothing.
     pub fn as_founded(&self) -> Genesis {
         Genesis { growth: Growth::default(), ..self.clone() }
+    }
+
+    /// No group's number is ever as high as this.
+    pub fn most_groups(&self) -> usize {
+        (self.assets.len() + MAX_NEWCOMERS).min(limits::MAX_GROUPS)
+    }
+
+    /// No known group's number is as high as this.
+    pub fn group_span(&self) -> usize {
+        self.newcomers().last().map_or(self.assets.len(), |it| it.group.index() + 1)
+    }
+
+    fn known(&self, group: GroupId) -> Option<&Known> {
+        let position = group.index().checked_sub(self.assets.len())?;
+        Some(self.growth.newcomers.get()?.get(position)?.get()?)
+    }
+
+    pub fn newcomer(&self, group: GroupId) -> Option<&Newcomer> {
+        Some(&self.known(group)?.newcomer)
+    }
+
+    /// Those that have been learnt, by number.
+    pub fn newcomers(&self) -> impl Iterator<Item = &Newcomer> {
+        self.growth.newcomers.get().into_iter().flatten().filter_map(|it| Some(&it.get()?.newcomer))
+    }
+
+    pub fn charter(&self, group: GroupId) -> Option<&Charter> {
+        self.known(group)?.charter.get()
+    }
+
+    /// Takes in a group that has joined. Returns false if it clashes with one that is known.
+    pub fn learn_newcomer(&self, newcomer: &Newcomer) -> bool {
+        let _alone = self.growth.learning.lock();
+        if newcomer.check(self).is_ok() {
+            let all = self.growth.newcomers.get_or_init(|| vec![OnceLock::new(); MAX_NEWCOMERS]);
+            let known = || Box::new(Known { newcomer: newcomer.clone(), charter: OnceLock::new() });
+            all[newcomer.group.index() - self.assets.len()].get_or_init(known);
+        }
+        self.newcomer(newcomer.group) == Some(newcomer)
+    }
+
+    /// The same, with the proof that saved files will carry.
+    pub fn learn_charter(&self, charter: &Charter) -> bool {
+        let fits = self.learn_newcomer(&charter.newcomer);
+        if let Some(known) = self.known(charter.newcomer.group).filter(|_| fits) {
+            known.charter.get_or_init(|| charter.clone());
+        }
+        fits
     }
 
     /// Takes in a listing that `group` has certified, if it is news of one of that group's markets.
@@ -58,6 +122,14 @@ impl Genesis {
             BTreeMap::from_iter(self.founding_markets().map(|id| (id, Listing::founding(id))));
         all.extend(self.growth.listings().iter().filter(|(_, it)| it.was_agreed()));
         all.into_values().collect()
+    }
+
+    /// The same markets, but for those that have successors.
+    pub fn named_markets(&self) -> Vec<MarketId> {
+        let has_name =
+            |id| self.market_name(id).and_then(|name| self.market_named(&name)) == Some(id);
+        let named = self.listings().into_iter().filter(|it| it.since == 0 || has_name(it.market));
+        named.map(|it| it.market).collect()
     }
 
     /// The market that has this name now, in any letter case, or else the last that had it.

@@ -9,7 +9,7 @@ mod rows;
 mod verify;
 
 pub use verify::{StatementError, verify};
-pub(crate) use verify::{has_header, verify_vouched};
+pub(crate) use verify::{has_header, verify_vouched, voucher_texts};
 
 use crate::{AccountCommit, Certified, Proven};
 use harbourline_types::{

@@ -111,11 +111,8 @@ fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
     Ok((lines, layout))
 }
 
-/// Each certificate or voucher, verified, with its row's number.
-fn certificates(
-    genesis: &Arc<Genesis>,
-    lines: &[Line],
-) -> Result<Vec<(u64, Arc<Proven>)>, StatementError> {
+/// The rows' numbers and the texts of the certificates and vouchers.
+fn encoded(lines: &[Line]) -> (Vec<u64>, Vec<String>) {
     let (mut numbers, mut texts) = (Vec::new(), Vec::<String>::new());
     for Line { number, cells: [.., cell] } in lines {
         if let Some(first) = cell.strip_prefix(CERTIFICATE).or(cell.strip_prefix(VOUCHER)) {
@@ -125,6 +122,15 @@ fn certificates(
             text.push_str(more);
         }
     }
+    (numbers, texts)
+}
+
+/// Each certificate or voucher, verified, with its row's number.
+fn certificates(
+    genesis: &Arc<Genesis>,
+    lines: &[Line],
+) -> Result<Vec<(u64, Arc<Proven>)>, StatementError> {
+    let (numbers, texts) = encoded(lines);
     let decode = |(row, text): (&u64, &String)| {
         from_text::<Extract>(text).map_err(|_| StatementError::BadCertificate(*row))
     };
@@ -185,14 +191,23 @@ pub fn verify(genesis: &Arc<Genesis>, csv: &[u8]) -> Result<Statement, Statement
     Ok(verify_vouched(genesis, csv)?.0)
 }
 
+pub(crate) fn voucher_texts(csv: &[u8]) -> Vec<String> {
+    let lines = read(csv).map(|(lines, _)| lines).unwrap_or_default();
+    encoded(split_at_vouchers(&lines).1).1
+}
+
+fn split_at_vouchers(lines: &[Line]) -> (&[Line], &[Line]) {
+    let is_voucher = |Line { cells: [.., cell], .. }: &Line| cell.starts_with(VOUCHER);
+    lines.split_at(lines.iter().position(is_voucher).unwrap_or(lines.len()))
+}
+
 /// As [`verify`], with the vouchers that the file carries.
 pub(crate) fn verify_vouched(
     genesis: &Arc<Genesis>,
     csv: &[u8],
 ) -> Result<(Statement, Vec<Arc<Proven>>), StatementError> {
     let (lines, layout) = read(csv)?;
-    let is_voucher = |Line { cells: [.., cell], .. }: &Line| cell.starts_with(VOUCHER);
-    let (own, vouchers) = lines.split_at(lines.iter().position(is_voucher).unwrap_or(lines.len()));
+    let (own, vouchers) = split_at_vouchers(&lines);
     let statement = assemble(certificates(genesis, own)?)?;
     let vouchers: Vec<_> = certificates(genesis, vouchers)?.into_iter().map(|it| it.1).collect();
     let mut lines = lines.iter();

@@ -75,9 +75,11 @@ class Calls(Connection):
         return shown
 
     async def fetch_markets(self, params: Params = None) -> Any:
+        await self.reload()
         return self._markets()
 
     async def fetch_currencies(self, params: Params = None) -> Any:
+        await self.reload()
         return self._currencies()
 
     async def fetch_order_book(

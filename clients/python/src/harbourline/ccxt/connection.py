@@ -11,6 +11,7 @@ import ccxt
 from ..client import Client
 from ..errors import HarbourlineError
 from ..keys import Key, parse_key
+from ..listings import look_up
 from ..network import Market, Network
 from .settings import Settings
 from .structures import Json, Structures
@@ -35,6 +36,8 @@ class Connection:
 
     def adopt(self, settings: Settings) -> None:
         """Takes new settings for the same identity. Streams and the session go on."""
+        if self._revision != self._network.revision:
+            self._load_markets()
         if (before := self.settings) != settings:
             self._apply(settings)
             if (before.fee, before.number) != (settings.fee, settings.number):
@@ -51,7 +54,14 @@ class Connection:
         self._client.seal, self._client.quotes = settings.seal, settings.quotes
         self.settings = settings
 
+    async def reload(self) -> bool:
+        """Returns whether a name has come to mean something else."""
+        has_changed = await look_up(self._client._brokers, None)
+        self._load_markets()
+        return has_changed
+
     def _load_markets(self) -> None:
+        self._revision = self._network.revision
         self._exchange.set_markets(self._markets(), self._currencies())
 
     def _markets(self) -> list[Any]:

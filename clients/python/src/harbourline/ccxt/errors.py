@@ -29,6 +29,8 @@ _REASONS = {
     Reason.SUPERSEDED: ccxt.OperationRejected,
     Reason.STALE_CITATION: ccxt.OperationRejected,
     Reason.REFUSED_MEANWHILE: ccxt.OperationRejected,
+    Reason.MARKET_HALTED: ccxt.MarketClosed,
+    Reason.MARKET_DELISTED: ccxt.MarketClosed,
     Reason.UNUSABLE_ACCOUNT: ccxt.InvalidAddress,
 }
 # A CCXT program takes `RequestTimeout` to mean that an order may have been placed.

@@ -102,6 +102,11 @@ def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, 
         with translating():
             calls = self._current()
             async with calls.turn(is_paced=not name.startswith("watch")):
+                try:
+                    return await getattr(calls, name)(*arguments, **keywords)
+                except ccxt.BadSymbol:
+                    if not await calls.reload():
+                        raise
                 return await getattr(calls, name)(*arguments, **keywords)
 
     return call

@@ -46,7 +46,7 @@ class Structures:
             names
             | kinds
             | {"base": base, "quote": quote, "baseId": base, "quoteId": quote}
-            | {"type": "spot", "spot": True, "active": True}
+            | {"type": "spot", "spot": True, "active": market.state == "open"}
             | {"maker": rate, "taker": rate, "feeSide": "give"}
             | {"precision": {name: self.number(steps[name]) for name in steps}}
             | {"limits": {name: {"min": self.number(steps[name]), "max": None} for name in steps}}

@@ -1,0 +1,110 @@
+"""Learns of the assets and markets that the genesis file does not have (L5, L7)."""
+
+import asyncio
+import inspect
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from contextlib import aclosing, suppress
+from functools import wraps
+from typing import Any, TypeVar
+
+from . import records as r
+from .brokers import Brokers
+from .errors import Forged, HarbourlineError, Refused, Unavailable
+from .network import Asset, UnknownName, UnknownNumber
+from .reading import Read
+from .wire import Reason
+
+T = TypeVar("T")
+# Seconds for which a call waits to hear what a name stands for.
+_WITHIN = 3.0
+
+
+async def learn_markets(brokers: Brokers, assets: Sequence[Asset]) -> None:
+    """Asks these groups which of their markets have changed. It raises only if none answers."""
+
+    def use(read: Read) -> dict[int, r.Listings]:
+        told = {}
+        for asset in assets:
+            with suppress(Forged):
+                told[asset.group] = read.reading(asset.group, r.ListingsQuery(), r.Listings)
+        if not told:
+            raise Forged("no group has listed its markets")
+        return told
+
+    query = {"assets": ",".join(asset.symbol for asset in assets)}
+    for group, told in (await brokers.read("/v1/markets", query, use)).items():
+        for listing in told.listings:
+            brokers.network.learn_listing(group, listing)
+
+
+async def look_up(brokers: Brokers, symbol: str | None) -> bool:
+    """Asks about one market, or about all. Returns whether anything has changed."""
+    network, before = brokers.network, brokers.network.revision
+    with suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(_WITHIN):
+            if not network.assets_of(symbol or ""):
+                await brokers.apart().learn_assets()
+            if assets := list(network.assets) if symbol is None else network.assets_of(symbol):
+                await learn_markets(brokers.apart(), assets)
+    return network.revision != before
+
+
+async def with_newcomers(brokers: Brokers, work: Awaitable[T]) -> tuple[T, list[Asset]]:
+    """The result of `work` in every known asset, and the assets that prove to have joined."""
+    known = set(brokers.network.assets)
+    looking = asyncio.create_task(look_up(brokers, ""))
+    try:
+        result = await work
+        await looking
+    finally:
+        looking.cancel()
+    return result, [asset for asset in brokers.network.assets if asset not in known]
+
+
+async def _was_out_of_date(brokers: Brokers, error: HarbourlineError, only_reads: bool) -> bool:
+    """Each of these errors means that nothing has run."""
+    if isinstance(error, UnknownName) and (only_reads or not isinstance(error, UnknownNumber)):
+        return await look_up(brokers, error.market)
+    is_delisted = isinstance(error, Refused) and error.reason is Reason.MARKET_DELISTED
+    return is_delisted and await look_up(brokers, None)
+
+
+def _call_again(method: Callable[..., Any]) -> Callable[..., Any]:
+    @wraps(method)
+    async def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
+        while True:
+            try:
+                return await method(self, *arguments, **keywords)
+            except HarbourlineError as error:
+                if not await _was_out_of_date(self._brokers, error, "fetch" in method.__name__):
+                    raise
+
+    return call
+
+
+def _watch_again(method: Callable[..., Any]) -> Callable[..., Any]:
+    @wraps(method)
+    async def watch(self: Any, *arguments: Any, **keywords: Any) -> AsyncGenerator[Any, None]:
+        has_begun = False
+        while True:
+            try:
+                async with aclosing(method(self, *arguments, **keywords)) as stream:
+                    async for item in stream:
+                        has_begun = True
+                        yield item
+                return
+            except HarbourlineError as error:
+                if not await _was_out_of_date(self._brokers, error, True) or has_begun:
+                    raise
+
+    return watch
+
+
+def learning(cls: type[T]) -> type[T]:
+    """Has each public call look up a name that it does not know, and then start afresh."""
+    for name, method in list(vars(cls).items()):
+        if name.startswith("watch"):
+            setattr(cls, name, _watch_again(method))
+        elif not name.startswith("_") and inspect.iscoroutinefunction(method):
+            setattr(cls, name, _call_again(method))
+    return cls

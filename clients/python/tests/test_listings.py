@@ -1,0 +1,89 @@
+"""Clients that are already running learn of new assets and markets."""
+
+import json
+import socket
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import BINARY, Dev, NewTrader, run
+
+import harbourline as hl
+
+BTC, EUR = range(2)
+
+
+def configs(dev: Dev, *groups: int) -> list[Path]:
+    return [dev.folder / f"setup/{4 * group + seat}.toml" for group in groups for seat in range(3)]
+
+
+def decide(command: str, members: list[Path]) -> None:
+    for config in members:
+        run(*command.split(), "--config", config)
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as entered:
+        yield entered
+
+
+def add_tin(dev: Dev, folder: Path, reserve: str, stack: ExitStack) -> list[Path]:
+    members, file = [folder / str(firm) for firm in range(4)], folder / "tin.json"
+    for member in members:
+        with socket.create_server(("127.0.57.1", 0)) as free:
+            address = "{}:{}".format(*free.getsockname())
+        run("member", "new", member, "--firm", member.name, "--asset", "TIN", "--address", address)
+    terms = f"TIN --decimals 2 --supply 100 --reserve {reserve} --genesis {dev.genesis}".split()
+    run("asset", "propose", *terms, "--out", file, *(it / "member.json" for it in members))
+    decide(f"asset approve {file}", configs(dev, *range(len(dev.network.genesis.assets))))
+    for member in members:
+        run("member", "config", member, "--genesis", dev.genesis, "--asset", file)
+        peer = subprocess.Popen([BINARY, "node", "--config", member / "node.toml"])
+        stack.callback(stack.enter_context(peer).kill)
+    for _ in range(600):
+        groups = json.loads(run("status", "--json", "--genesis", dev.genesis, check=False))
+        if (groups[-1]["asset"], groups[-1]["ready"]) == ("TIN", 4):
+            break
+    return [member / "node.toml" for member in members[:3]]
+
+
+async def test_a_name_passes_to_its_successor(dev: Dev, trader: NewTrader) -> None:
+    seller = await trader()
+    decide("market open BTC/EUR --size-step 0.5 --price-step 100", configs(dev, BTC, EUR))
+    await seller.create_order("BTC/EUR", "limit", "sell", 1, 60_000)
+    assert seller.markets["BTC/EUR"].size.step == Decimal("0.5")
+    async with hl.Reader(hl.Network.load(dev.genesis), dev.urls) as reader:
+        assert list((await reader.fetch_order_book("BTC/EUR")).asks) == [(60_000, 1)]
+
+
+async def test_a_new_assets_market_is_traded_halted_and_delisted(
+    stack: ExitStack, dev: Dev, trader: NewTrader, exchange: Callable[..., Any], tmp_path: Path
+) -> None:
+    issuer, buyer = await trader(), await exchange()
+    await buyer.load_markets()
+    unaware = hl.Network.load(dev.genesis)
+    unaware.roster_file = None
+    tin = add_tin(dev, tmp_path, issuer.account, stack)
+    decide("market open TIN/EUR --size-step 1 --price-step 0.5", tin)
+    with pytest.raises(hl.BadRequest, match="no market"):
+        await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)
+    decide("market open TIN/EUR --size-step 1 --price-step 0.5", configs(dev, EUR))
+
+    await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)
+    assert (await buyer.create_order("TIN/EUR", "limit", "buy", 3, 20))["filled"] == 3
+    async with hl.Reader(unaware, dev.urls, account=issuer.account) as reader:
+        assert (await reader.fetch_balance())["TIN"].total == 97
+
+    decide("market halt TIN/EUR", tin)
+    with pytest.raises(hl.Refused, match="market_halted"):
+        await issuer.create_order("TIN/EUR", "limit", "sell", 1, 20)
+    assert not (await buyer.load_markets(reload=True))["TIN/EUR"]["active"]
+    decide("market delist TIN/EUR", tin)
+    assert (await issuer.fetch_balance(["TIN"]))["TIN"].free == 97
+    assert "audit ok" in run("audit", "--from", dev.urls[0], "--genesis", dev.genesis)
+    assert "100.00" in run("audit", "--from", dev.urls[0], "--genesis", dev.genesis, "--asset=TIN")

@@ -1,0 +1,28 @@
+//! Every group has admitted the same newcomers, and only those that a quorum had approved (L6).
+
+use crate::violation::fault;
+use crate::{GroupSummary, Violation};
+use harbourline_types::{Genesis, GroupId, Panel};
+use std::collections::BTreeMap;
+
+pub(crate) fn check(
+    genesis: &Genesis,
+    groups: &BTreeMap<GroupId, GroupSummary>,
+    is_live: bool,
+) -> Vec<Violation> {
+    // A running network's histories end at different moments, and a lone founder has nobody to tell.
+    let is_whole = |it: &&GroupSummary| !is_live && it.gap.is_none() && it.violation.is_none();
+    let founders = genesis.founders().filter_map(|it| groups.get(&it)).filter(is_whole);
+    let joined = groups.values().flat_map(|summary| &summary.evidence.joined);
+    let wrong = joined.filter(|(_, newcomer)| {
+        let silent = founders.clone().filter(|it| !it.evidence.approved.contains(newcomer));
+        genesis.newcomer(newcomer.group) != Some(newcomer)
+            || genesis.assets.len() > 1 && silent.count() > Panel::full(genesis).may_be_away()
+    });
+    wrong
+        .map(|(at, it)| {
+            fault!(Certified, "no quorum has approved {} as group {}", it.asset.symbol, it.group)
+                .at(*at)
+        })
+        .collect()
+}

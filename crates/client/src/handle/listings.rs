@@ -1,0 +1,160 @@
+//! Learns of the assets and markets that the genesis file does not have (L5, L7).
+
+use super::{Client, Error, PerGroup};
+use crate::{Certified, Trader};
+use harbourline_types::{
+    GroupId, Listing, MarketId, MarketState, Query, Reading, Reason, Side, UnknownName,
+};
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+const GAP: Duration = Duration::from_millis(1);
+/// How long the groups have to say what a name stands for.
+const LOOK_WITHIN: Duration = Duration::from_secs(3);
+/// How long a broker has to greet a new client, with its hints.
+const GREET_WITHIN: Duration = Duration::from_secs(1);
+
+fn unknown(name: UnknownName, was_asked: bool) -> Error {
+    if was_asked {
+        Error::Unknown(name)
+    } else {
+        Error::NotLookedUp { what: name.what, name: name.name }
+    }
+}
+
+impl Client {
+    /// Asks the founding groups which assets have joined. [`Client::genesis`] then knows them.
+    pub async fn learn_assets(&self) -> Result<(), Error> {
+        let deadline = Instant::now() + self.read_timeout.min(LOOK_WITHIN);
+        let inquiry = self.call(|hub| hub.driver.core().look_for_newcomers()).await?;
+        loop {
+            match self.call(move |hub| hub.driver.core().has_found_newcomers(inquiry)).await? {
+                Some(true) => return Ok(()),
+                None if Instant::now() < deadline => sleep(GAP).await,
+                _ => return Err(Error::Timeout),
+            }
+        }
+    }
+
+    /// Waits a little for a broker, and for word of any new asset that it names. It asks nothing if
+    /// there is none.
+    pub async fn catch_up(&self) {
+        let began = Instant::now();
+        let look = |hub: &mut super::Hub| {
+            let core = hub.driver.core();
+            let is_alone = core.answering_brokers().next().is_none();
+            core.expects_newcomers().then_some(LOOK_WITHIN).or(is_alone.then_some(GREET_WITHIN))
+        };
+        while matches!(self.call(look).await, Ok(Some(time)) if began.elapsed() < time.min(self.read_timeout))
+        {
+            sleep(GAP).await;
+        }
+    }
+
+    /// The asset with this symbol. The network is asked only if it is not yet known.
+    pub async fn find_asset(&self, symbol: &str) -> Result<GroupId, Error> {
+        let was_asked =
+            self.genesis.find_asset(symbol).is_ok() || self.learn_assets().await.is_ok();
+        self.genesis.find_asset(symbol).map(|it| it.0).map_err(|name| unknown(name, was_asked))
+    }
+
+    /// The markets of `group` that are not as the genesis file has them. [`Client::genesis`] then knows them.
+    pub async fn listings(&self, group: GroupId) -> Result<Certified<Vec<Listing>>, Error> {
+        match self.read(group, Query::Listings).await? {
+            Certified { value: Reading::Listings(value), proof } => Ok(Certified { value, proof }),
+            _ => Err(Error::Nonsense),
+        }
+    }
+
+    /// Brings [`harbourline_types::Genesis::listings`] up to date. Gives each group's result.
+    pub async fn learn_markets(&self) -> PerGroup<()> {
+        let client = self.with_timeout(self.read_timeout.min(LOOK_WITHIN));
+        loop {
+            let (mut reads, known) = (JoinSet::new(), self.genesis.groups().count());
+            for group in self.genesis.groups() {
+                let client = client.clone();
+                reads.spawn(async move { (group, client.listings(group).await) });
+            }
+            let mut results = reads.join_all().await;
+            results.sort_by_key(|(group, _)| *group);
+            let is_strange = |it: &Listing| self.genesis.market(it.market).is_none();
+            if results.iter().flat_map(|it| &it.1).any(|it| it.value.iter().any(is_strange)) {
+                _ = client.learn_assets().await;
+            }
+            if self.genesis.groups().count() == known {
+                return results.into_iter().map(|(group, it)| (group, it.map(drop))).collect();
+            }
+        }
+    }
+
+    /// The market that has this name now, or else the last that had it. One of its groups is asked,
+    /// since it may be new, or have a successor. If neither answers, it is the last that was known.
+    pub async fn find_market(&self, name: &str) -> Result<MarketId, Error> {
+        self.look_up_market(name, &[Side::Sell, Side::Buy]).await
+    }
+
+    /// The same, by the group that pays for `side`. A client must read that one before its first
+    /// order anyway, so this adds no wait to that order.
+    pub async fn find_market_for(&self, name: &str, side: Side) -> Result<MarketId, Error> {
+        self.look_up_market(name, &[side]).await
+    }
+
+    /// As [`Client::cancel_all`], for the market with this name. It waits for no look-up unless the name
+    /// is unknown, or has passed to a successor.
+    pub async fn cancel_all_in(&self, trader: &Trader, name: &str) -> Result<PerGroup, Error> {
+        if let Ok((market, _)) = self.genesis.find_market(name) {
+            let results = self.cancel_all(trader, Some(market)).await?;
+            if !results.iter().any(|it| {
+                matches!(it.1, Err(Error::Refused { reason: Reason::MarketDelisted, .. }))
+            }) {
+                return Ok(results);
+            }
+        }
+        self.cancel_all(trader, Some(self.find_market(name).await?)).await
+    }
+
+    async fn look_up_market(&self, name: &str, sides: &[Side]) -> Result<MarketId, Error> {
+        let was_asked = match self.groups_of_market(name).await {
+            Ok([base, quote]) => {
+                let groups =
+                    sides.iter().map(|side| if *side == Side::Sell { base } else { quote });
+                timeout(LOOK_WITHIN, self.read_until_live(name, groups.collect()))
+                    .await
+                    .unwrap_or(false)
+            }
+            Err(was_asked) => was_asked,
+        };
+        self.genesis.find_market(name).map(|it| it.0).map_err(|name| unknown(name, was_asked))
+    }
+
+    /// The error says whether it is certain that there are none.
+    async fn groups_of_market(&self, name: &str) -> Result<[GroupId; 2], bool> {
+        if let Ok((_, pair)) = self.genesis.find_market(name) {
+            return Ok([pair.base, pair.quote]);
+        }
+        if MarketId::named(name).is_some() {
+            return Err(self.learn_assets().await.is_ok());
+        }
+        let (base, quote) = name.split_once('/').ok_or(true)?;
+        let found = tokio::try_join!(self.find_asset(base), self.find_asset(quote));
+        found.map(Into::into).map_err(|error| matches!(error, Error::Unknown(_)))
+    }
+
+    /// Returns whether any group answered.
+    async fn read_until_live(&self, name: &str, groups: Vec<GroupId>) -> bool {
+        let (mut reads, mut was_answered) = (JoinSet::new(), false);
+        for group in groups {
+            let client = self.clone();
+            reads.spawn(async move { client.listings(group).await.is_ok() });
+        }
+        while let Some(is_answer) = reads.join_next().await {
+            was_answered |= is_answer.unwrap_or(false);
+            let state = self.genesis.find_market(name).map(|it| self.genesis.market_state(it.0));
+            if was_answered && state.is_ok_and(|state| state != MarketState::Delisted) {
+                break;
+            }
+        }
+        was_answered
+    }
+}

@@ -1,0 +1,158 @@
+//! Groups that join after the founding (L6).
+
+use crate::harness::Conditions;
+use crate::listings::within;
+use crate::script::*;
+use harbourline_types::*;
+
+const FOUNDERS: u16 = 4;
+const TIN: GroupId = GroupId(FOUNDERS);
+const LEAD: GroupId = GroupId(FOUNDERS + 1);
+
+/// Trader 0 is its issuer.
+fn newcomer(group: GroupId, symbol: &str) -> Newcomer {
+    fixture::newcomer(group, symbol, account(0), FUNDS)
+}
+
+/// The ledgers of TIN and LEAD run from the start, but no other knows them.
+fn network() -> Script {
+    let (genesis, opening) = fixture::small_network(FOUNDERS, 2, FUNDS);
+    let mut opening = Opening::clone(&opening);
+    for it in [newcomer(TIN, "TIN"), newcomer(LEAD, "LEAD")] {
+        genesis.learn_newcomer(&it);
+        opening.join(&it.opening(), it.group);
+    }
+    Script::on(
+        (genesis, opening.into()),
+        Conditions { repeats: 0.5, restores: 0.1, ..Conditions::CALM },
+        1,
+    )
+}
+
+impl Script {
+    fn approve(&mut self, groups: &[u16], newcomer: &Newcomer) {
+        let measure = Measure::Admit(newcomer.clone().into());
+        groups.iter().for_each(|group| self.support(GroupId(*group), &[0, 1, 2], &measure));
+        self.run_for(3_000);
+    }
+
+    fn joined(&self, group: u16) -> Vec<&str> {
+        let admissions = self.groups[usize::from(group)].exchange.listings().admissions();
+        admissions.joined.iter().map(|it| &*it.asset.symbol).collect()
+    }
+
+    fn open(&mut self, base: GroupId, quote: GroupId) -> MarketId {
+        let pair = Pair { base, quote, lot: 10, tick: 1 };
+        let market = MarketTerms { pair, cancel_delay_ms: 0, series: 0 }.id().unwrap();
+        self.decide(&[base, quote], market, MarketChange::Open);
+        market
+    }
+}
+
+#[test]
+fn a_group_joins_by_a_quorum_and_one_that_was_cut_off_admits_it_later() {
+    let (mut s, tin) = (network(), newcomer(TIN, "TIN"));
+    s.cut.insert(GroupId(3));
+    s.approve(&[0, 1], &tin);
+    s.support(GroupId(2), &[0, 1], &Measure::Admit(tin.clone().into()));
+    s.run_for(100);
+    assert!((0..FOUNDERS).all(|group| s.joined(group).is_empty()));
+    s.approve(&[2], &tin);
+
+    let market = s.open(TIN, BASE);
+    s.rest(0, within(market, sell(7, 3)));
+    s.rest(0, sell(100, 1));
+    let sweep = s.sweep(1, &[(buy(100, 1), &[]), (within(market, buy(7, 2)), &[])]);
+    assert_eq!(s.outcome(sweep), Ok(3));
+    assert!(s.joined(3).is_empty());
+    s.finish();
+    assert_eq!(s.joined(3), ["TIN"]);
+}
+
+#[test]
+fn rivals_for_a_symbol_or_a_number_never_both_join() {
+    for rival in [newcomer(LEAD, "tin"), newcomer(TIN, "ZINC")] {
+        let mut s = network();
+        s.approve(&[3], &rival);
+        s.cut.extend([BASE, QUOTE]);
+        s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+        s.approve(&[0, 1, 2], &rival);
+        s.finish();
+        s.approve(&[0, 1, 2, 3], &rival);
+        s.approve(&[0, 1, 2, 3], &newcomer(LEAD, "a1"));
+        assert!((0..FOUNDERS).all(|group| s.joined(group) == ["TIN"]));
+    }
+}
+
+#[test]
+fn newcomers_learn_of_each_other_and_have_no_say_in_who_joins() {
+    let (mut s, lead) = (network(), newcomer(LEAD, "LEAD"));
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    s.approve(&[0, 1, TIN.0], &lead);
+    assert_eq!(s.joined(0), ["TIN"]);
+    s.approve(&[3], &lead);
+    let market = s.open(TIN, LEAD);
+    s.act(0, LEAD, Action::Transfer { to: account(1), amount: 100 });
+    s.rest(0, within(market, sell(7, 3)));
+    let taker = s.place(1, within(market, buy(7, 2)), Ioc);
+    assert_eq!(s.outcome(taker), Ok(2));
+    s.finish();
+}
+
+#[test]
+fn the_founders_decide_a_newcomers_fill_when_its_partner_is_cut_off() {
+    for cut_after in 6..24 {
+        let mut s = network();
+        s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+        let market = s.open(TIN, BASE);
+        s.rest(0, within(market, sell(7, 3)));
+        s.place(1, within(market, buy(7, 2)), Ioc);
+        s.run_for(cut_after);
+        s.cut.insert(BASE);
+        s.run_for(10_000);
+        assert_eq!(s.groups[TIN.index()].exchange.counts().open_fills, 0);
+        s.finish();
+    }
+}
+
+#[test]
+fn a_ledger_checks_a_newcomers_signatures_itself() {
+    let mut s = network();
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let market = s.open(TIN, BASE);
+    s.run_for(3_000);
+    let sequence = s.groups[TIN.index()].exchange.engine().acked(BASE) + 1;
+    let message = Message::Listing(market, MarketState::Halted);
+    let sent = Record::Sent(Envelope { to: BASE, sequence, ack: 0, message });
+    let genuine =
+        fixture::certify(&s.genesis, (TIN, 99, s.now), Digest::ZERO, &[sent]).extract(&[0]);
+    let mut forged = genuine.clone();
+    std::sync::Arc::make_mut(&mut forged.header).header.time += 1;
+    let mut members = fixture::Succession::new(&s.genesis, TIN);
+    members.replace(Seat(0), 1);
+    let mut lineage = members.lineage().to_vec();
+    lineage[0].replacement.member.address.push('0');
+    s.send(BASE, Input::Membership(Membership::Lineage(lineage)));
+    for (extract, expected) in [(forged, Ok(0)), (genuine, Err(Reason::MarketHalted))] {
+        let input = Input::Stream(extract);
+        let members = [s.genesis.clone(), s.genesis.as_founded().into()];
+        assert_eq!(members.map(|it| Verifier::new(it).all_valid([&input])), [true; 2]);
+        s.send(BASE, input);
+        s.run_for(20);
+        let order = s.rest(1, within(market, buy(7, 2)));
+        assert_eq!(s.outcome(order), expected);
+    }
+}
+
+#[test]
+fn a_newcomer_and_its_book_outlast_an_upgrade() {
+    let mut s = network();
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let (market, now) = (s.open(TIN, BASE), s.now + 100);
+    s.rest(1, within(market, buy(7, 2)));
+    (0..=TIN.0).for_each(|group| s.stage(GroupId(group), &[0, 1, 2], Some(now)));
+    s.run_for(20_000);
+    assert!(s.groups[BASE.index()].upgraded_at.is_some());
+    let taker = s.place(0, within(market, sell(7, 3)), Ioc);
+    assert_eq!(s.outcome(taker), Ok(2));
+}
