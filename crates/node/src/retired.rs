@@ -4,10 +4,11 @@ use harbourline_peer::Tuning;
 use serde::{Deserialize, Deserializer, de::Error};
 
 /// Each table under `[tuning]`, with the keys that it has lost.
-const RETIRED: &[(&str, &[&str])] = &[(
-    "tempo",
-    &["fill_wait_percent", "hub_check_percent", "pressing_gap_percent", "urgent_gap_percent"],
-)];
+const RETIRED: &[(&str, &[&str])] = &[
+    ("ordering.pacing", &["signature_hold"]),
+    ("tempo", &["fill_wait_percent", "hub_check_percent"]),
+    ("tempo", &["pressing_gap_percent", "urgent_gap_percent"]),
+];
 
 /// Reads the `[tuning]` table without them.
 pub fn tuning<'de, D: Deserializer<'de>>(from: D) -> Result<Tuning, D::Error> {

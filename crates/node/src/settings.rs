@@ -57,7 +57,7 @@ fn numbers(Config { limits, http_limits, tuning, .. }: &Config) -> Vec<Bounded> 
             checkpoint_bytes in 1 << 10..=1 << 40,
         ),
         bounded!("tuning.ordering.pacing", tuning.ordering.pacing,
-            round_gap | wave_gap | signature_hold in 0..=TENTH,
+            round_gap | wave_gap in 0..=TENTH,
             lazy_wait | rest_flush in 0..=SECOND,
             tolerated_lateness | max_round_trip in 0..=10 * SECOND,
             slot_wait in 1_000..=SECOND,

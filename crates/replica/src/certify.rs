@@ -63,8 +63,8 @@ pub struct Certifier {
     unchecked: [BTreeMap<Height, Signature>; SEATS],
     /// The certificates from each member, to be tried once the blocks that came with them are executed.
     offered: [BTreeMap<Height, Signatures>; SEATS],
-    /// This member's signatures that wait for a ride, and since when.
-    unsent: (Vec<Endorsement>, Micros),
+    /// This member's signatures that have yet to be sent.
+    unsent: Vec<Endorsement>,
     recent: VecDeque<(Height, Signatures)>,
     /// Their records and inputs, and the bound on those.
     open_items: usize,
@@ -158,9 +158,6 @@ impl Certifier {
     /// author's disk, with its ancestors, before anyone counted it (G3).
     pub fn endorse(&mut self, cx: &Context) {
         let (me, key) = (cx.me, &cx.key);
-        if self.unsent.0.is_empty() {
-            self.unsent.1 = cx.now.monotonic;
-        }
         let sign = |open: &mut Open| {
             let commit = &open.commit;
             let needed = open.signatures[me.index()].is_none() && open.quorum().is_none();
@@ -171,16 +168,11 @@ impl Certifier {
                 )
             })
         };
-        self.unsent.0.extend(self.open.iter_mut().filter_map(sign));
+        self.unsent.extend(self.open.iter_mut().filter_map(sign));
     }
 
-    /// The signatures to send now. They wait a moment for a block that is to go at `ride`, which
-    /// saves a packet.
-    pub fn take_unsent(&mut self, cx: &mut Context, ride: Option<Micros>) -> Vec<Endorsement> {
-        let until = self.unsent.1 + cx.settings.pacing.signature_hold;
-        let hold =
-            self.unsent.0.is_empty() || (ride.is_some_and(|at| at <= until) && !cx.is_due(until));
-        if hold { Vec::new() } else { std::mem::take(&mut self.unsent.0) }
+    pub fn take_unsent(&mut self) -> Vec<Endorsement> {
+        std::mem::take(&mut self.unsent)
     }
 
     /// Keeps a certificate that `from` has sent. The highest gives way, since it waits for all the others.

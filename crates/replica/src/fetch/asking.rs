@@ -121,8 +121,7 @@ impl Asker {
     ) {
         let Some(since) = certifier.waiting_since() else { return };
         let (now, pacing) = (cx.now.monotonic, &cx.settings.pacing);
-        let paced = pacing.signature_hold + pacing.round_gap;
-        let overdue = since + paced + order.slot_wait(cx) * 3 / 2 + order.rest_lag(cx);
+        let overdue = since + pacing.round_gap + order.slot_wait(cx) * 3 / 2 + order.rest_lag(cx);
         if cx.is_due(overdue.max(self.certificate_fetched_at + STALL)) {
             self.certificate_fetched_at = now;
             cx.others()

@@ -33,8 +33,6 @@ pub struct Pacing {
     pub max_round_trip: u64,
     /// How often seat 3 fetches the news while it rests. With 0, all four members always work.
     pub rest_flush: u64,
-    /// How long header signatures wait for a block to ride on, if one is about to go.
-    pub signature_hold: u64,
 }
 
 impl Default for Pacing {
@@ -48,7 +46,6 @@ impl Default for Pacing {
             rest_flush: 150_000,
             tolerated_lateness: 4_000,
             max_round_trip: 300_000,
-            signature_hold: 3_000,
         }
     }
 }

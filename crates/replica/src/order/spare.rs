@@ -185,10 +185,9 @@ impl Order {
         }
         let pacing = cx.settings.pacing;
         let round = self.short_of_quorum_since(cx);
-        let certificate = downstream.uncertified_since.map(|since| since + pacing.signature_hold);
         let waiting_since = round
             .into_iter()
-            .chain(certificate)
+            .chain(downstream.uncertified_since)
             .min()
             .filter(|_| !cx.is_spare() && self.is_caught_up(cx));
         if waiting_since

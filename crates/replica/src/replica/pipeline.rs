@@ -213,12 +213,9 @@ impl<M: Machine> Replica<M> {
         Some(now)
     }
 
-    /// Sends blocks and header signatures. The next block is to go at `next_block_at`.
-    pub(super) fn broadcast(&mut self, next_block_at: Option<Micros>) {
-        let Replica { cx, order, .. } = self;
-        let (_, goes_to_all) = order.has_blocks_for(cx);
-        let endorsements = self.certifier.take_unsent(cx, next_block_at.filter(|_| !goes_to_all));
-        order.broadcast(cx, endorsements);
+    /// Sends blocks and header signatures.
+    pub(super) fn broadcast(&mut self) {
+        self.order.broadcast(&mut self.cx, self.certifier.take_unsent());
     }
 }
 

@@ -124,13 +124,7 @@ fn the_slot_wait_follows_a_long_round_trip() {
 fn figures() {
     let base = Conditions::default();
     let paced = |round_gap, wave_gap, wave_rounds| {
-        let pacing = Pacing {
-            round_gap,
-            wave_gap,
-            wave_rounds,
-            signature_hold: round_gap.max(3 * MS),
-            ..Pacing::default()
-        };
+        let pacing = Pacing { round_gap, wave_gap, wave_rounds, ..Pacing::default() };
         Conditions { settings: Settings { pacing, ..base.settings }, ..base }
     };
     let jittery = |conditions| Conditions { delay: 2 * MS, jitter: 6 * MS, ..conditions };
