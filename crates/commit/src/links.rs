@@ -86,6 +86,10 @@ impl Links {
         self.each.get(&to).map_or(0, |link| link.outbox.acked())
     }
 
+    pub fn applied(&self, from: GroupId) -> u64 {
+        self.each.get(&from).map_or(0, |link| link.inbox.reached().1)
+    }
+
     pub fn hold_top(&mut self, to: GroupId, market: MarketId, price: Option<Ticks>) {
         self.with(to).tops.insert(market, price);
     }

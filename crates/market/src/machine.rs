@@ -69,6 +69,7 @@ impl Exchange {
             Input::Membership(input) => {
                 self.members.take(&self.cx, (seat, input), out);
             }
+            Input::Word(_) => {}
             Input::Revise | Input::Sealed { .. } | Input::Unsealing(_) | Input::Signer(_) => {}
         }
     }
@@ -139,7 +140,7 @@ impl Exchange {
         self.cx.engine.give_notice(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
-        self.endings.clock.begin_commit(inputs);
+        self.endings.begin_commit(inputs, self.cx.now);
         self.claims.begin_commit();
         self.purges.closes_left = CLOSES_PER_COMMIT;
     }

@@ -27,7 +27,7 @@ impl Cause {
     pub fn of_message(message: &PeerMessage) -> Cause {
         match message {
             PeerMessage::Replica(_) => Cause::Ordering,
-            PeerMessage::Input(Input::Stream(_)) => Cause::Streams,
+            PeerMessage::Input(Input::Stream(_) | Input::Word(_)) => Cause::Streams,
             PeerMessage::Input(_) | PeerMessage::Claim(_) => Cause::Requests,
             PeerMessage::Rejected { .. }
             | PeerMessage::Stale { .. }

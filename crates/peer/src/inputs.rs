@@ -121,7 +121,7 @@ impl Peer {
             }
             Checked::ToPassOn(input) => self.pass_on(from, input),
             Checked::Forged(input) => {
-                if let (Asker::Peer(peer), Input::Stream(_)) = (from, &input) {
+                if let (Asker::Peer(peer), Input::Stream(_) | Input::Word(_)) = (from, &input) {
                     self.shared.routing.forged_by(self.cx.now.monotonic, peer);
                 }
                 self.shared.turn_away(&mut self.cx, from, &input, Reason::BadSignature);

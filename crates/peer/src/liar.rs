@@ -148,6 +148,13 @@ impl Liar {
                 self.forge(extract);
                 true
             }
+            PeerMessage::Input(Input::Word(word)) if self.lie == Lie::Forge => {
+                match word.body.as_mut().and_then(|body| body.records.first_mut()) {
+                    Some((_, record)) => flip_last_bit(record),
+                    None => word.signature.0[0] ^= 1,
+                }
+                true
+            }
             PeerMessage::Repair(RepairMessage::Commits { commits, .. })
                 if self.lie == Lie::Forge =>
             {

@@ -48,6 +48,7 @@ impl Peer {
             {
                 self.batching.count_extract();
                 self.shared.admission.repeats.saw(&extract.header.header);
+                self.shared.admission.words.matched(&extract.header.header);
                 self.gateway.ordered(&self.cx, &mut self.shared.routing, author, &extract);
                 self.learn_lineage(&extract.header.lineage);
                 self.member.cache.insert(time, Source::part(extract), Keep::ForAppeals);

@@ -143,6 +143,8 @@ pub enum Event {
     /// The inputs of a commit that opened seals and made no record, so that it gets no certificate.
     /// What they held may run in a later one.
     Unrecorded(Vec<(Seat, Input)>),
+    /// What a commit says to this group, under this member's signature alone (R7).
+    Word(harbourline_types::GroupId, Box<harbourline_types::Word>),
     /// From now on `member` holds `seat`.
     Reseat {
         seat: Seat,

@@ -1,6 +1,7 @@
 //! Gathers signatures on executed commits' headers (R1).
 
 mod history;
+mod words;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use crate::context::Context;
 use crate::execute::Applied;
 use crate::message::{Endorsement, MAX_ENTRIES};
 use crate::order::{Commit, Order, Seats};
-use crate::{Certified, Disagreement};
+use crate::{Certified, Disagreement, Event};
 
 /// Executed commits that may lack a certificate. At this bound the member stops ordering.
 const MAX_OPEN: usize = 1024;
@@ -73,6 +74,7 @@ pub struct Certifier {
     endorsed: [Height; SEATS],
     /// The last header in this member's history, until its ledger has made the same (K10).
     last_kept: Option<Header>,
+    pub gives_words: bool,
 }
 
 impl Certifier {
@@ -156,19 +158,22 @@ impl Certifier {
     ///
     /// The signatures need no sync of their own: a commit rests on three votes, and each was on its
     /// author's disk, with its ancestors, before anyone counted it (G3).
-    pub fn endorse(&mut self, cx: &Context) {
-        let (me, key) = (cx.me, &cx.key);
-        let sign = |open: &mut Open| {
-            let commit = &open.commit;
+    pub fn endorse(&mut self, cx: &mut Context) {
+        for open in &mut self.open {
+            let (me, commit) = (cx.me, &open.commit);
             let needed = open.signatures[me.index()].is_none() && open.quorum().is_none();
-            (needed && commit.committee.key(me) == Some(key.public())).then(|| {
-                (
-                    commit.header.height,
-                    *open.signatures[me.index()].insert(key.sign(&commit.message)),
-                )
-            })
-        };
-        self.unsent.extend(self.open.iter_mut().filter_map(sign));
+            if !needed || commit.committee.key(me) != Some(cx.key.public()) {
+                continue;
+            }
+            let signature = *open.signatures[me.index()].insert(cx.key.sign(&commit.message));
+            self.unsent.push((commit.header.height, signature));
+            if self.gives_words {
+                for (to, mut word) in commit.words((me, signature)) {
+                    cx.liar.iter().for_each(|liar| liar.falsify(&mut word));
+                    cx.events.push_back(Event::Word(to, word.into()));
+                }
+            }
+        }
     }
 
     pub fn take_unsent(&mut self) -> Vec<Endorsement> {

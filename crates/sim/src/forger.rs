@@ -16,6 +16,11 @@ pub fn rewrite(genesis: &Genesis, group: GroupId, frame: &[u8]) -> Bytes {
             PeerMessage::Input(Input::Stream(extract)) if extract.header.header.group == group => {
                 PeerMessage::Input(Input::Stream(forge(genesis, &extract)))
             }
+            // True records would come first, and the forged ones count as repeats.
+            PeerMessage::Input(Input::Word(mut word)) => {
+                word.body = None;
+                PeerMessage::Input(Input::Word(word))
+            }
             PeerMessage::Fetched { token, mut extracts } => {
                 extracts.retain(|extract| extract.header.header.group != group);
                 PeerMessage::Fetched { token, extracts }

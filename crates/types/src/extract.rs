@@ -53,7 +53,9 @@ pub struct Extract {
 }
 
 /// Decodes an extract's records so that they share one allocation.
-fn in_one_buffer<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(u32, Bytes)>, D::Error> {
+pub(crate) fn in_one_buffer<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Vec<(u32, Bytes)>, D::Error> {
     if from.is_human_readable() {
         return Vec::deserialize(from);
     }
@@ -133,7 +135,11 @@ impl Extract {
 
     /// The index and hash of each record.
     pub fn leaves(&self) -> Vec<(u32, Digest)> {
-        let hashes = merkle::leaves(self.records.iter().map(|(_, bytes)| &bytes[..]));
-        self.records.iter().map(|(index, _)| *index).zip(hashes).collect()
+        leaves_of(&self.records)
     }
+}
+
+pub(crate) fn leaves_of(records: &[(u32, Bytes)]) -> Vec<(u32, Digest)> {
+    let hashes = merkle::leaves(records.iter().map(|(_, bytes)| &bytes[..]));
+    records.iter().map(|(index, _)| *index).zip(hashes).collect()
 }

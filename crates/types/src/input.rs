@@ -31,11 +31,18 @@ pub enum Input {
         broker: PeerId,
     },
     Unsealing(crate::Unsealing),
+    /// Three of these become a `Stream` (R7).
+    Word(Box<crate::Word>),
 }
 
 impl Input {
     pub fn is_sealed(&self) -> bool {
         matches!(self, Input::Sealed { .. })
+    }
+
+    /// Whether it comes from another group's ledger.
+    pub fn is_of_a_stream(&self) -> bool {
+        matches!(self, Input::Stream(_) | Input::Word(_))
     }
 
     /// How many of a block's slots for seals it takes.

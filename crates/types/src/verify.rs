@@ -1,8 +1,8 @@
 //! The only way to a [`Verified`] value.
 
 use crate::{
-    Committee, Extract, Genesis, GroupId, Handover, Input, Membership, SignatureBatch,
-    SignedHeader, SignedRequest, group_of,
+    Committee, Extract, Genesis, GroupId, Handover, Header, Input, Membership, PublicKey,
+    Signature, SignatureBatch, SignedHeader, SignedRequest, group_of,
 };
 use foldhash::fast::RandomState;
 use harbourline_flow::Generations;
@@ -11,6 +11,9 @@ use std::sync::Arc;
 
 /// Signed headers remembered in each of the cache's two generations.
 const CACHED_HEADERS: usize = 1024;
+
+/// One key's signature on a header.
+type Endorsed = (Header, PublicKey, Signature);
 
 /// A value whose signatures and proofs have been checked. It cannot be decoded or changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,6 +44,8 @@ pub struct Verifier {
     genesis: Arc<Genesis>,
     latest: HashMap<GroupId, Arc<Committee>, RandomState>,
     headers: Generations<HashSet<Arc<SignedHeader>, RandomState>>,
+    /// The signatures of words, which come again in their certificates.
+    words: Generations<HashSet<Endorsed, RandomState>>,
 }
 
 /// The signatures of one batch.
@@ -48,6 +53,7 @@ pub struct Checks<'a> {
     verifier: &'a mut Verifier,
     batch: SignatureBatch,
     headers: HashSet<Arc<SignedHeader>, RandomState>,
+    words: Vec<Endorsed>,
 }
 
 impl Checks<'_> {
@@ -55,19 +61,35 @@ impl Checks<'_> {
         self.verifier.genesis.id()
     }
 
-    pub(crate) fn push(
-        &mut self,
-        key: crate::PublicKey,
-        message: Vec<u8>,
-        signature: crate::Signature,
-    ) {
+    pub(crate) fn push(&mut self, key: PublicKey, message: Vec<u8>, signature: Signature) {
         self.batch.push(key, message, signature);
+    }
+
+    pub(crate) fn push_word(&mut self, word @ (header, key, signature): Endorsed) {
+        if !self.verifier.has_checked(&word) {
+            self.batch.push(key, header.message(self.network()), signature);
+            self.words.push(word);
+        }
+    }
+
+    /// Who may sign `header`, if `lineage` leads to its epoch.
+    pub(crate) fn signers_of(
+        &mut self,
+        header: &Header,
+        lineage: &[Handover],
+    ) -> Option<Arc<Committee>> {
+        self.verifier.committee(header.group, lineage).filter(|it| it.epoch() == header.epoch)
     }
 }
 
 impl Verifier {
     pub fn new(genesis: Arc<Genesis>) -> Verifier {
-        Verifier { genesis, latest: HashMap::default(), headers: Default::default() }
+        let (latest, headers, words) = Default::default();
+        Verifier { genesis, latest, headers, words }
+    }
+
+    fn has_checked(&self, word: &Endorsed) -> bool {
+        self.words.iter().any(|seen| seen.contains(word))
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {
@@ -83,11 +105,13 @@ impl Verifier {
             verifier: self,
             batch: SignatureBatch::default(),
             headers: HashSet::default(),
+            words: Vec::new(),
         };
         if !items.into_iter().all(|item| item.queue(&mut checks)) || !checks.batch.verify() {
             return false;
         }
-        let fresh = checks.headers;
+        let (fresh, words) = (checks.headers, checks.words);
+        self.words.with_room(|newer| newer.len() >= CACHED_HEADERS).extend(words);
         self.headers.with_room(|newer| newer.len() >= CACHED_HEADERS).extend(fresh);
         true
     }
@@ -150,14 +174,15 @@ impl Verifiable for Arc<SignedHeader> {
         {
             return true;
         }
-        let signers = verifier
-            .committee(self.header.group, &self.lineage)
-            .filter(|committee| committee.epoch() == self.header.epoch)
-            .and_then(|committee| committee.signers(&self.signatures));
-        let Some(signers) = signers else { return false };
-        let message = self.header.message(verifier.genesis.id());
+        let committee = checks.signers_of(&self.header, &self.lineage);
+        let Some(signers) = committee.and_then(|it| it.signers(&self.signatures)) else {
+            return false;
+        };
+        let message = self.header.message(checks.network());
         for (key, signature) in signers {
-            checks.batch.push(key, &message, signature);
+            if !checks.verifier.has_checked(&(self.header, key, signature)) {
+                checks.batch.push(key, &message, signature);
+            }
         }
         true
     }
@@ -190,6 +215,7 @@ impl Verifiable for Input {
         match self {
             Input::Request { request, .. } => request.queue(checks),
             Input::Stream(extract) => queue_to_order(extract, checks),
+            Input::Word(word) => word.queue(checks),
             Input::Sealed { seal, .. } => seal.queue(checks),
             Input::Signer(report) => report.shown.iter().all(|steps| queue_to_order(steps, checks)),
             Input::Membership(Membership::Lineage(lineage)) => {

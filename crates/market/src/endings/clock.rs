@@ -4,11 +4,11 @@ use harbourline_types::{Input, Millis, SEATS, Seat};
 use serde::{Deserialize, Serialize};
 
 /// The longest that a member can make an end wait by saying that it has more to order.
-const LONGEST_LAG_MS: Millis = 50;
+pub const LONGEST_LAG_MS: Millis = 50;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Clock {
-    commit: u64,
+    pub commit: u64,
     /// For each seat, the last commit after which it had nothing left to order.
     caught_up: [u64; SEATS],
 }
@@ -17,7 +17,7 @@ pub struct Clock {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fence {
     /// The commit in which the end began.
-    commit: u64,
+    pub commit: u64,
     /// It passes no sooner.
     pub time: Millis,
 }

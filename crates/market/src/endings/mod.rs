@@ -5,16 +5,19 @@
 //! fence, and the claims that came by then have had their answers (`turns`).
 
 mod ahead;
+mod announced;
 mod clock;
 mod takers;
 mod turns;
 
 use crate::accounts::AccountNo;
+use crate::context::Context;
 use crate::orders::replacing::Successor;
 use crate::purges::Purge;
 use crate::tables::Key;
+use announced::Announced;
 use clock::{Clock, Fence};
-use harbourline_types::{Atoms, Height, Millis, Output};
+use harbourline_types::{Atoms, GroupId, Height, Input, MarketId, Millis, Output, Seat};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
@@ -45,20 +48,41 @@ impl End {
     }
 }
 
+/// What an end waits for.
+#[derive(Clone, Copy, Debug)]
+pub struct Guard {
+    pub delay: Millis,
+    /// The group whose orders claim the offers, unless they are in every market.
+    payer: Option<GroupId>,
+}
+
+impl Guard {
+    /// For offers in one market, or in all.
+    pub fn of(cx: &Context, market: Option<MarketId>) -> Guard {
+        let longest = || cx.genesis.longest_cancel_delay(cx.group);
+        let delay = market.map_or_else(longest, |it| cx.genesis.cancel_delay(it));
+        Guard { delay, payer: market.filter(|it| cx.serves(*it)).map(|it| cx.half(it).1) }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
     pub owner: AccountNo,
     pub end: End,
     height: Height,
-    /// Once it has passed, its time is that of the commit in which it did.
+    payer: Option<GroupId>,
+    /// Once it has passed, it names the commit in which it did.
     fence: Fence,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Endings {
-    pub clock: Clock,
+    clock: Clock,
+    announced: Announced,
     /// Those whose fences have yet to pass, by their delay, oldest first.
     fenced: BTreeMap<Millis, VecDeque<Ending>>,
+    /// Those that wait for a claim which had been announced by then.
+    held: VecDeque<Ending>,
     /// Those that wait only for their turn.
     due: VecDeque<Ending>,
     /// Whether the last commit has left one of those whose turn has come.
@@ -88,8 +112,19 @@ fn shift<K: Ord>(sums: &mut BTreeMap<K, u128>, key: K, (before, after): (u64, u6
 }
 
 impl Endings {
-    pub fn begin(&mut self, owner: AccountNo, end: End, delay: Millis, out: &Output) {
-        self.begin_as_of(owner, end, (out.time(), delay), out.height());
+    pub fn begin_commit(&mut self, inputs: &[(Seat, &Input)], now: Millis) {
+        self.clock.begin_commit(inputs);
+        for (author, input) in inputs {
+            if let Input::Word(word) = input
+                && word.claim > 0
+            {
+                self.announced.hear(*author, word, (self.clock.commit, now));
+            }
+        }
+    }
+
+    pub fn begin(&mut self, owner: AccountNo, end: End, guard: Guard, out: &Output) {
+        self.begin_as_of(owner, end, (out.time(), guard), out.height());
     }
 
     /// The same for an end that its owner may have known of since `height`.
@@ -97,10 +132,10 @@ impl Endings {
         &mut self,
         owner: AccountNo,
         end: End,
-        (now, delay): (Millis, Millis),
+        (now, Guard { delay, payer }): (Millis, Guard),
         height: Height,
     ) {
-        let ending = Ending { owner, end, height, fence: self.clock.fence(now, delay) };
+        let ending = Ending { owner, end, height, payer, fence: self.clock.fence(now, delay) };
         self.count(&ending, (0, 1));
         self.fenced.entry(delay).or_default().push_back(ending);
     }
@@ -116,19 +151,26 @@ impl Endings {
         }
     }
 
-    fn pass_fences(&mut self, now: Millis) {
+    fn pass_fences(&mut self, cx: &Context) {
+        let (now, passed) = (cx.now, self.clock.fence(cx.now, 0));
+        self.announced.prune(|group| cx.engine.applied(group), (passed.commit, now));
         for line in self.fenced.values_mut() {
-            while let Some(mut ending) =
-                line.pop_front_if(|it| self.clock.has_passed(it.fence, now))
-            {
-                ending.fence.time = now;
-                self.due.push_back(ending);
+            while let Some(ending) = line.pop_front_if(|it| self.clock.has_passed(it.fence, now)) {
+                self.held.push_back(Ending { fence: passed, ..ending });
+            }
+        }
+        for _ in 0..self.held.len() {
+            let Some(ending) = self.held.pop_front() else { break };
+            match self.announced.has_any(ending.payer, ending.fence.commit) {
+                true => self.held.push_back(ending),
+                false => self.due.push_back(Ending { fence: passed, ..ending }),
             }
         }
     }
 
     fn next_fence(&self) -> Option<Millis> {
-        self.fenced.values().filter_map(|line| Some(line.front()?.fence.time)).min()
+        let held = self.held.front().and_then(|_| self.announced.next_timer());
+        self.fenced.values().filter_map(|line| Some(line.front()?.fence.time)).chain(held).min()
     }
 
     /// Whether an end waits for no time, but only for one more commit (J7).
@@ -137,7 +179,7 @@ impl Endings {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Ending> {
-        self.due.iter().chain(self.fenced.values().flatten())
+        self.due.iter().chain(&self.held).chain(self.fenced.values().flatten())
     }
 
     /// Whether `owner` has an end under way that began at `height` or before.
@@ -186,12 +228,12 @@ impl Endings {
     }
 
     /// Notes that the owner's switch has been set anew. If it is `due` soon, that is an end.
-    pub fn note_setting(&mut self, owner: AccountNo, due: Option<(Millis, Millis)>, out: &Output) {
+    pub fn note_setting(&mut self, owner: AccountNo, due: Option<(Millis, Guard)>, out: &Output) {
         self.settings.remove(&owner);
-        if let Some((due, delay)) = due {
+        if let Some((due, guard)) = due {
             self.settings_made += 1;
             self.settings.insert(owner, (self.settings_made, due));
-            self.begin(owner, End::Setting(self.settings_made), delay, out);
+            self.begin(owner, End::Setting(self.settings_made), guard, out);
         }
     }
 

@@ -9,7 +9,7 @@ use harbourline_types::{CloseCause, Millis, Output, Party};
 impl Exchange {
     /// Carries out the ends whose turn it is. One may be what another waits for.
     pub(crate) fn run_ends(&mut self, out: &mut Output) {
-        self.endings.pass_fences(self.cx.now);
+        self.endings.pass_fences(&self.cx);
         let mut room = ENDS_PER_COMMIT;
         while !self.endings.due.is_empty() && room > 0 {
             let (room_before, mut ahead) = (room, Ahead::default());

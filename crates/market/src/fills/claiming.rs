@@ -4,7 +4,7 @@ use crate::book::offer::Slot;
 use crate::claims::hold::Hold;
 use crate::claims::line::{Holder, Turn, Wait};
 use crate::claims::serving::Judged;
-use crate::endings::End;
+use crate::endings::{End, Guard};
 use crate::exchange::Exchange;
 use crate::waits::ForTies;
 use harbourline_types::{
@@ -162,11 +162,11 @@ impl Exchange {
 
     fn end_own_offer(&mut self, slot: Slot, met_at: Height) {
         let offer = &self.offers[slot];
-        let delay = self.cx.genesis.cancel_delay(offer.market);
+        let guard = Guard::of(&self.cx, Some(offer.market));
         self.endings.begin_as_of(
             offer.owner,
             End::SelfTrade(offer.key),
-            (self.cx.now, delay),
+            (self.cx.now, guard),
             met_at,
         );
     }

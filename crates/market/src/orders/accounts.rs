@@ -6,6 +6,7 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::Verdict;
+use crate::endings::Guard;
 use crate::exchange::Exchange;
 use harbourline_types::{
     Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights,
@@ -106,9 +107,9 @@ impl Exchange {
 
         let account = self.enter_for_setting(party, false, out)?;
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
-        let latest = |delay| out.time() + delay + self.cx.genesis.timings.longest_hold_ms();
-        let soon = due.zip(self.delay_of_all(account, None)).filter(|(due, it)| *due < latest(*it));
-        let armed = soon.map(|(_, delay)| latest(delay)).or(due);
+        let latest = |it: Guard| out.time() + it.delay + self.cx.genesis.timings.longest_hold_ms();
+        let soon = due.zip(self.guard_of_all(account, None)).filter(|(due, it)| *due < latest(*it));
+        let armed = soon.map(|(_, guard)| latest(guard)).or(due);
         self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
         self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);

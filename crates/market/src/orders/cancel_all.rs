@@ -5,11 +5,11 @@ use crate::accounts::stops::Signing;
 use crate::actions::{Stage, Verdict};
 use crate::book::owners::Pick;
 use crate::bounds::MAX_WAITING;
-use crate::endings::End;
+use crate::endings::{End, Guard};
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::tables::Mark;
-use harbourline_types::{MarketId, Millis, Output, Party, Reason, Request};
+use harbourline_types::{MarketId, Output, Party, Reason, Request};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -37,9 +37,9 @@ impl Exchange {
         let signed = Signing::of(request, self.cx.group, out.height());
         let purge =
             Purge { id: Some(party.order), market, signed, earlier, ..Purge::of_switch(out) };
-        match account.and_then(|it| Some((it, self.delay_of_all(it, market)?))) {
-            Some((account, delay)) => {
-                self.endings.begin(account, End::CancelAll(purge.into()), delay, out);
+        match account.and_then(|it| Some((it, self.guard_of_all(it, market)?))) {
+            Some((account, guard)) => {
+                self.endings.begin(account, End::CancelAll(purge.into()), guard, out);
                 self.actions.go_on(&party.order, Stage::Ending);
             }
             None => self.cancel_all_now(party, purge, out),
@@ -47,17 +47,10 @@ impl Exchange {
         Ok(())
     }
 
-    /// The delay for ending the owner's offers in one market or in all; `None` if it has none. It
+    /// What an end of the owner's offers in one market or in all waits for; `None` if it has none. It
     /// may have a million, so they are not searched for their markets.
-    pub(super) fn delay_of_all(
-        &self,
-        owner: AccountNo,
-        market: Option<MarketId>,
-    ) -> Option<Millis> {
-        (self.accounts.get(owner).open_orders > 0).then(|| match market {
-            Some(market) => self.cx.genesis.cancel_delay(market),
-            None => self.cx.genesis.longest_cancel_delay(self.cx.group),
-        })
+    pub(super) fn guard_of_all(&self, owner: AccountNo, market: Option<MarketId>) -> Option<Guard> {
+        (self.accounts.get(owner).open_orders > 0).then(|| Guard::of(&self.cx, market))
     }
 
     /// Goes on with a cancel-all whose turn has come (J7).

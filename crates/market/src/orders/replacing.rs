@@ -4,7 +4,7 @@ use crate::accounts::AccountNo;
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::Activity;
 use crate::claims::coming::Coming;
-use crate::endings::End;
+use crate::endings::{End, Guard};
 use crate::exchange::Exchange;
 use crate::money;
 use crate::orders::placing::Manner;
@@ -128,8 +128,8 @@ impl Exchange {
             vacated: None,
         };
         self.endings.put_successor(old.owner, id, successor);
-        let delay = self.cx.genesis.cancel_delay(old.market);
-        self.endings.begin(old.owner, End::Replacement(id), delay, out);
+        let guard = Guard::of(&self.cx, Some(old.market));
+        self.endings.begin(old.owner, End::Replacement(id), guard, out);
         self.actions.go_on(&party.order, Stage::Ending);
         if self.claims_at_once(order) {
             let limit = Limit { lots: order.limit.lots - counted, ..order.limit };

@@ -27,6 +27,7 @@ pub fn ids(input: &Input) -> Vec<ActionId> {
         Input::Read(read) => vec![read.id],
         Input::Match(hint) => vec![hint.id],
         Input::Stream(_)
+        | Input::Word(_)
         | Input::Approval(_)
         | Input::Membership(_)
         | Input::Revise
@@ -40,7 +41,7 @@ pub fn destination(cx: &Context, input: &Input) -> Option<GroupId> {
     let group = match input {
         Input::Request { request, .. } => request.request.group,
         Input::Sealed { seal, .. } => seal.seal.group,
-        Input::Stream(_) => cx.group(),
+        Input::Stream(_) | Input::Word(_) => cx.group(),
         Input::Read(read) => read.id.group,
         Input::Match(hint) => hint.id.group,
         Input::Membership(Membership::Consent(signed)) => signed.consent.group,
@@ -97,6 +98,9 @@ impl Admission {
                         REPEAT_FACTOR * weight(input),
                     ),
                 }
+            }
+            (Asker::Peer(peer), Input::Word(word)) => {
+                !cx.is_mate(peer) && self.words.admits(cx.now.monotonic, peer, word)
             }
             (Asker::Peer(peer), _) => self.charge_input(cx, health, peer, input),
             (Asker::Client(session), _) => {
@@ -177,6 +181,9 @@ impl Admission {
         input: &Input,
         reason: Reason,
     ) {
+        if matches!(input, Input::Word(_)) {
+            return;
+        }
         cx.counters.rejected += 1;
         if !self.deserves_reply(cx.now.monotonic, health, from) {
             return;
@@ -248,7 +255,7 @@ impl Admission {
             Ok(input) if is_ours_to_order(cx, from, &input) => Checked::ToOrder(input),
             Ok(input) => Checked::ToPassOn(input.into_inner()),
             Err(input) => {
-                let is_stream = matches!(input, Input::Stream(_));
+                let is_stream = input.is_of_a_stream();
                 let traffic = if is_stream { Traffic::Streams } else { Traffic::Inputs };
                 self.charge(cx, from, traffic, FORGERY_COST);
                 Checked::Forged(input)

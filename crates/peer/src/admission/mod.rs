@@ -7,6 +7,7 @@ mod peer_score;
 pub mod quota;
 mod repeats;
 pub mod spot_checks;
+pub mod words;
 
 use crate::context::Context;
 use crate::outbox::Asker;
@@ -26,6 +27,7 @@ pub struct Admission {
     pub spot_checks: SpotChecks,
     pub backpressure: Backpressure,
     pub repeats: Repeats,
+    pub words: words::WordCredit,
     /// By sender too, since anyone can send a trader's requests again.
     pub trader_use: Usage<(Asker, PublicKey)>,
     passes: passes::Passes,
@@ -48,6 +50,7 @@ impl Admission {
             spot_checks: SpotChecks::new(secret),
             backpressure: Backpressure::new(cx.tuning.limits.peer_rate),
             repeats: Repeats::default(),
+            words: Default::default(),
             trader_use: Usage::default(),
             passes: Default::default(),
             peer_rates: vec![Rates::default(); peers],

@@ -52,6 +52,7 @@ pub fn weight(input: &Input) -> u64 {
             by_size.max(SLOT_COST * usize::from(seal.seal.slots() - 1))
         }
         Input::Stream(extract) => 4 * HEADER_COST as usize + extract.records.len(),
+        Input::Word(_) => HEADER_COST as usize,
         Input::Read(read) => match &read.query {
             Query::Balances(accounts) | Query::Holdings(accounts) => 4 + accounts.len() / 4,
             Query::OpenOrders { limit, .. }

@@ -4,17 +4,20 @@
 mod reach;
 mod stream_sender;
 
+use crate::admission::words::MAX_WORD_BYTES;
 use crate::context::Context;
+use crate::member::Member;
 use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::priority::on_a_fills_path;
 use crate::routing::Routing;
-use crate::routing::pairing::usual_seat;
+use crate::routing::pairing::{ROUTES, usual_seat};
+use crate::routing::route_health::RouteHealth;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
-    ActionId, Envelope, Extract, GroupId, Height, Input, Message, PeerId, Record, Seat, codec,
+    ActionId, Envelope, Extract, GroupId, Height, Input, Message, PeerId, Record, Seat, Word, codec,
 };
 use reach::Reach;
 use std::collections::BTreeMap;
@@ -127,6 +130,27 @@ impl Gateway {
         {
             routing.detector.suspect(now, PeerId::new(from, cx.id.seat()));
         }
+    }
+
+    /// Sends this member's word to its counterpart in the group `to` (R7). The spare has none, and
+    /// borrows its nearest mate's. That group's spare stands in for a counterpart that has failed.
+    pub fn send_word(
+        &self,
+        cx: &mut Context,
+        (member, health): (&Member, &RouteHealth),
+        to: GroupId,
+        mut word: Box<Word>,
+    ) {
+        let now = cx.now.monotonic;
+        let Some(seat) = member.replica.nearest_regular().filter(|_| member.has_news(now)) else {
+            return;
+        };
+        if !self.streams.carries(now, to, health) || word.bytes() > MAX_WORD_BYTES {
+            word.body = None;
+        }
+        let has_failed = health.has_failed(now, PeerId::new(to, seat));
+        let seat = if has_failed { Seat::wrapping(ROUTES) } else { seat };
+        cx.send(PeerId::new(to, seat), Priority::Now, &PeerMessage::Input(Input::Word(word)));
     }
 
     /// Sends what a commit of this group says to others.

@@ -135,6 +135,12 @@ impl StreamSender {
                 && !self.streams.get(&group).is_some_and(is_proven))
     }
 
+    /// Whether this member is the one to send its group's records to `group`.
+    pub fn carries(&self, now: Micros, group: GroupId, health: &RouteHealth) -> bool {
+        let stands_in = self.streams.get(&group).is_some_and(|it| it.duty_until.is_some());
+        self.me.seat().index() < ROUTES && (stands_in || self.is_on_duty(now, group, health))
+    }
+
     /// Whether `from` sent its stream by way of `author`, though this member should be its way.
     pub fn was_passed_over(
         &self,

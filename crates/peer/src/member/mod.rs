@@ -198,7 +198,7 @@ impl Member {
             let balance = || self.replica.machine().balance(owner);
             self.replica.is_executing() || balance().free > 0 || balance().escrowed > 0
         };
-        if matches!(input, Input::Stream(_)) {
+        if input.is_of_a_stream() {
             return Ok(());
         }
         if !self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds) {
@@ -253,7 +253,7 @@ impl Member {
         if from != Asker::Peer(cx.id) {
             shared.watch(now, from, &input);
         }
-        let is_stream = matches!(*input, Input::Stream(_));
+        let is_stream = input.is_of_a_stream();
         // Offers may have expired by the true time, so nothing may claim them before the drain (V6).
         let is_early =
             self.replica.is_time_held_back() && self.replica.machine().upgrade().is_trading();

@@ -68,6 +68,12 @@ impl RouteHealth {
         seat.filter(|_| now < until)
     }
 
+    /// Whether `peer` is down or in disgrace.
+    pub fn has_failed(&self, now: Micros, peer: PeerId) -> bool {
+        now < self.down_until[peer.group().index()][peer.seat().index()]
+            || self.is_in_disgrace(now, peer)
+    }
+
     /// Whether `peer`'s own group holds it to be faulty.
     pub fn is_in_disgrace(&self, now: Micros, peer: PeerId) -> bool {
         match peer.group() == self.ours {

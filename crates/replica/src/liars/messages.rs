@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use harbourline_types::io::Lie;
 use harbourline_types::{
-    Action, Digest, Input, Micros, NetworkId, PeerId, Request, SEATS, Seat, SecretKey, Signature,
-    SignedRequest, codec, fixture,
+    Action, Digest, Envelope, Input, Message, Micros, NetworkId, PeerId, Record, Request, SEATS,
+    Seat, SecretKey, Signature, SignedRequest, Word, codec, fixture, merkle::Tree,
 };
 
 use super::Distortion;
@@ -71,6 +71,22 @@ impl Distortion for Liar {
 
     fn release(&mut self, now: Micros) -> Option<(usize, Body)> {
         Some(self.delayed.first_entry().filter(|first| first.key().0 <= now)?.remove())
+    }
+
+    /// An equivocator signs a commit in which each message has its number, and says nothing.
+    fn falsify(&self, word: &mut Word) {
+        let Some(body) = word.body.as_mut().filter(|_| self.lie == Lie::Equivocate) else { return };
+        let hollow = |(to, sequence, ack)| {
+            codec::encode(&Record::Sent(Envelope { to, sequence, ack, message: Message::Ack }))
+                .into()
+        };
+        let numbers = body.records.iter().filter_map(|(_, it)| Envelope::numbers_in(it));
+        let records: Vec<Bytes> = numbers.map(hollow).collect();
+        (word.header.records, word.header.root) =
+            (records.len() as u32, Tree::new(&records).root());
+        (body.records, body.proof) = ((0..).zip(records).collect(), Vec::new());
+        (word.signature, word.claim) =
+            (self.key.sign(&word.header.message(&self.network)), u64::MAX);
     }
 
     /// A censor leaves out the next member's blocks whenever it has a quorum without them.

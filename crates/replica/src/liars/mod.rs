@@ -21,6 +21,7 @@ pub trait Distortion: Send {
     fn distort(&mut self, to: usize, body: Body, now: Micros) -> Vec<Body>;
     /// From now on nothing goes to `seats`.
     fn hide_from(&mut self, seats: Seats);
+    fn falsify(&self, word: &mut harbourline_types::Word);
     fn next_release(&self) -> Option<Micros>;
     /// A message that was held back until `now`, and whom it is for.
     fn release(&mut self, now: Micros) -> Option<(usize, Body)>;

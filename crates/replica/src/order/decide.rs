@@ -119,6 +119,7 @@ impl Order {
         gathered.inputs.extend(skipped.map(more));
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         self.trim_dag(cx);
+        self.epoch.words.join(&mut gathered.inputs, self.position.is_checkpoint_due());
         Some(Decided { commit: gathered.commit(&self.position, now), sealed, log_bytes })
     }
 

@@ -27,6 +27,7 @@ mod supply;
 mod timing;
 mod waiting;
 mod wall_clock;
+mod words;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -140,6 +141,7 @@ struct EpochState {
     own_unordered: VecDeque<BlockRef>,
     /// Members that have answered a fetch with blocks, and so have no safer checkpoint to offer (T7).
     without_checkpoint: Seats,
+    words: words::Words,
 }
 
 impl EpochState {

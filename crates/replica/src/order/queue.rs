@@ -58,7 +58,7 @@ impl InputQueue {
         now: Micros,
     ) -> Result<(), SubmitError> {
         // Requests cannot crowd out other groups' streams, which end fills and free their locks.
-        let shares = if matches!(input, Input::Stream(_)) { 2 } else { 1 };
+        let shares = if input.is_of_a_stream() { 2 } else { 1 };
         if self.bytes >= settings.max_queue_bytes.saturating_mul(shares) {
             return Err(SubmitError::Full);
         }
@@ -88,7 +88,7 @@ impl InputQueue {
         let first_with_room = |limit| self.batches.iter().position(|batch| fits(batch, limit));
         let place = match urgency {
             // A fill has waited its turn once, as an order, and holds others' funds until it ends.
-            _ if matches!(input, Input::Stream(_)) => first_with_room(2 * settings.block_bytes),
+            _ if input.is_of_a_stream() => first_with_room(2 * settings.block_bytes),
             Urgency::Foremost => first_with_room(2 * share),
             _ => {
                 (self.batches.len().checked_sub(1)).filter(|last| fits(&self.batches[*last], share))

@@ -49,6 +49,11 @@ impl RoundTrips {
         timed.min_by_key(|seat| self.0[*seat].least.into_iter().min())
     }
 
+    /// The least round trip to the farthest of `seats`.
+    pub fn farthest(&self, seats: Seats) -> Micros {
+        seats.iter().filter_map(|seat| self.0[seat].least.into_iter().min()).max().unwrap_or(0)
+    }
+
     /// No single member can raise this.
     fn second_highest(&self, seats: Seats, measure: impl Fn(&Path) -> Micros) -> Micros {
         let of = |seat| if seats.contains(seat) { measure(&self.0[seat]) } else { 0 };

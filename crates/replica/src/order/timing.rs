@@ -85,6 +85,11 @@ impl Order {
         self.distance(cx) >= SPREAD
     }
 
+    /// The round trip to the farthest working member, who can make it seem longer.
+    pub fn span(&self, cx: &Context) -> Micros {
+        self.timing.round_trips.farthest(self.audience(cx))
+    }
+
     /// This member, or for the spare the nearest of the other three.
     pub fn nearest_regular(&self, cx: &Context) -> Option<Seat> {
         let nearest = || self.timing.round_trips.nearest(cx.others()).map(Seat::wrapping);

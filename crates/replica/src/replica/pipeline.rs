@@ -114,7 +114,7 @@ impl<M: Machine> Replica<M> {
         }
         let may_sign = self.order.has_heard_the_group() && self.certifier.history_ahead().is_none();
         if may_sign && !self.order.is_resting(&self.cx) {
-            self.certifier.endorse(&self.cx);
+            self.certifier.endorse(&mut self.cx);
         }
         let was_full = self.certifier.is_full();
         while let Some((certified, executed_at)) = self.certifier.pop() {

@@ -120,6 +120,11 @@ impl<M: Machine> Replica<M> {
         self.order.nearest_regular(&self.cx)
     }
 
+    /// The round trip to the farthest working member, who can make it seem longer.
+    pub fn span(&self) -> Micros {
+        self.order.span(&self.cx)
+    }
+
     /// How far the round trip to the working members is above its least in the last 15 to 30 s. No
     /// single member can raise it.
     pub fn queueing_delay(&self) -> Micros {

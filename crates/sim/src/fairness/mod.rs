@@ -35,6 +35,8 @@ enum Reach {
 enum Row {
     Honest,
     Liar(Lie, Place),
+    /// The same between sites, where claims come by words.
+    Far(Lie, Place),
     /// The same in a market that delays cancels.
     Delayed(Lie, Place, Millis),
     /// A liar that has set a scene, in a market with the delay that founding gives it.
@@ -43,7 +45,7 @@ enum Row {
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 52] = {
+const ROWS: [Row; 55] = {
     use {Lie::*, Place::*, Reach::*, Row::*, Scene::*};
     [
         Honest,
@@ -68,6 +70,9 @@ const ROWS: [Row; 52] = {
         Liar(LastLook, OnClaims),
         Liar(LastLook, OffClaims),
         Liar(HoldClaims, OnClaims),
+        Far(LastLook, OnClaims),
+        Far(LastLook, OffClaims),
+        Far(HoldClaims, OnClaims),
         Delayed(LastLook, OnClaims, 50),
         Delayed(HoldClaims, OnClaims, 50),
         Delayed(TipOff, OnRoute, 50),
@@ -133,6 +138,7 @@ impl fmt::Display for Row {
         f.pad(&match *self {
             Row::Honest => "No liar".to_owned(),
             Row::Liar(lie, at) => format!("{lie:?}, {}", place(at)),
+            Row::Far(lie, at) => format!("{lie:?}, {}, between sites", place(at)),
             Row::Delayed(lie, at, ms) => format!("{lie:?}, {}, {ms} ms delay", place(at)),
             Row::Trick(lie, scene, Reach::Room) => format!("{lie:?}, {scene:?}"),
             Row::Trick(lie, scene, Reach::Sites) => format!("{lie:?}, {scene:?}, between sites"),

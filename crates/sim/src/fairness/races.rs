@@ -53,7 +53,7 @@ impl Races {
             sync_time: pick(&mut rng, &[100, 500, 1_000]),
             checkpoint_bytes: 16 << 20,
         };
-        let is_far = matches!(row, Row::Trick(.., Reach::Sites));
+        let is_far = matches!(row, Row::Far(..) | Row::Trick(.., Reach::Sites));
         if is_far {
             (conditions.latency, conditions.jitter) = (40 * MS, 2 * MS);
         }
@@ -62,7 +62,7 @@ impl Races {
         let mut races =
             Races { plan, rng, pace: if is_far { 6 } else { 1 }, liar: None, victims: Vec::new() };
         let (mut maker, mut count) = (MAKER, 4);
-        if let Row::Liar(lie, place) | Row::Delayed(lie, place, _) = row {
+        if let Row::Liar(lie, place) | Row::Far(lie, place) | Row::Delayed(lie, place, _) = row {
             races.seat_liar(lie, place, route);
             if matches!(lie, Lie::LastLook | Lie::HoldClaims | Lie::TipOff) {
                 maker = INSIDER;
@@ -83,7 +83,7 @@ impl Races {
             (route, rival, count) = (one, Some(other), 8);
         }
         for race in 0..count {
-            races.add(FIRST_OFFER + race * SECOND, maker, (route, rival));
+            races.add(races.pace * (FIRST_OFFER + race * SECOND), maker, (route, rival));
         }
         races
     }
@@ -147,15 +147,15 @@ impl Races {
         let mut bid = order(limit(Side::Buy, 100), TimeInForce::Gtc);
         if let Action::Place(order) = &mut bid {
             // What a race leaves must not be there for the next.
-            order.expires_at = Some(crate::plan::EPOCH + (start + SECOND) / MS);
+            order.expires_at = Some(crate::plan::EPOCH + (start + self.pace * SECOND) / MS);
         }
         if maker == INSIDER && start > SECOND {
             // Its client must have heard of its last cancel-all, or that would end this offer too (O8).
             let transfer = Action::Transfer { to: trader_key(MAKER).public(), amount: 1 };
-            self.call(start - 200 * MS, (maker, 0), transfer, OFFERING, self.broker(2));
+            self.call(start - self.pace * 200 * MS, (maker, 0), transfer, OFFERING, self.broker(2));
         }
         let offer = self.call(start, (maker, 0), bid, OFFERING, self.broker(2));
-        let at = start + OFFER_TO_ORDER + self.rng.random_range(0..20 * MS);
+        let at = start + self.pace * (OFFER_TO_ORDER + self.rng.random_range(0..20 * MS));
         let sell = self.any_sale(offer);
         let client = self.rng.random_range(0..2);
         let victim = self.call(at, (VICTIM, client), sell.clone(), PAYING, self.broker(route));
@@ -164,7 +164,7 @@ impl Races {
             self.call(at, (RIVAL, 1 - client), sell, PAYING, self.broker(route));
         }
         self.add_others(at);
-        self.plan.healed_at = start + SECOND;
+        self.plan.healed_at = start + self.pace * SECOND;
     }
 
     fn add_others(&mut self, around: Micros) {

@@ -5,8 +5,8 @@ use super::{Task, World};
 use crate::{MILLISECOND, plan::Stage};
 use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::{
-    Bytes, Envelope, Extract, FillId, GroupId, Input, Message, Micros, PanelStep, PeerId, Record,
-    Step, codec,
+    Bytes, Envelope, FillId, GroupId, Input, Message, Micros, PanelStep, PeerId, Record, Step,
+    codec,
 };
 use rand::Rng as _;
 use std::{collections::BTreeMap, ops::Range};
@@ -69,7 +69,12 @@ impl World<'_> {
         let mut prompt = Vec::new();
         for message in decode_frame(frame).unwrap_or_default() {
             let until = match &message {
-                PeerMessage::Input(Input::Stream(extract)) => self.held_until(stages, extract),
+                PeerMessage::Input(Input::Stream(extract)) => {
+                    self.held_until(stages, extract.header.header.group, &extract.records)
+                }
+                PeerMessage::Input(Input::Word(word)) if let Some(body) = &word.body => {
+                    self.held_until(stages, word.header.group, &body.records)
+                }
                 _ => 0,
             };
             if until > self.now {
@@ -84,10 +89,10 @@ impl World<'_> {
         prompt.into()
     }
 
-    fn held_until(&mut self, stages: &[Stage], extract: &Extract) -> Micros {
-        let until = |(at, record): (harbourline_types::RecordRef, Record)| {
-            let Record::Sent(envelope) = record else { return None };
-            let step = step(at.group, &envelope).filter(|step| stages.contains(&step.1))?;
+    fn held_until(&mut self, stages: &[Stage], from: GroupId, records: &[(u32, Bytes)]) -> Micros {
+        let until = |(_, record): &(u32, Bytes)| {
+            let Ok(Record::Sent(envelope)) = codec::decode(record) else { return None };
+            let step = step(from, &envelope).filter(|step| stages.contains(&step.1))?;
             let (chance, wait) = odds(step.1);
             let draw = || match self.rng.random_bool(chance) {
                 true => self.now + self.rng.random_range(wait) * MILLISECOND,
@@ -95,6 +100,6 @@ impl World<'_> {
             };
             Some(*self.held.entry(step).or_insert_with(draw))
         };
-        extract.decoded().filter_map(until).max().unwrap_or(0)
+        records.iter().filter_map(until).max().unwrap_or(0)
     }
 }

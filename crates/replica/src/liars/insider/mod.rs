@@ -118,6 +118,7 @@ impl<M: Machine> Scheme<M> for Insider {
         self.seen.push((cx.me, 0, input.clone()));
         match self.lie {
             Lie::DropSeals if input.is_sealed() => return None,
+            Lie::HoldClaims if matches!(input, Input::Word(_)) => return None,
             Lie::HoldClaims if claim_in(&input).is_some() => {
                 self.held.push_back((cx.now.monotonic + HOLD, input));
                 return None;
@@ -155,7 +156,10 @@ impl<M: Machine> Scheme<M> for Insider {
         let others: Vec<_> = order.blocks_of(round).map(|block| block.seen_at).collect();
         let glance = (others.len() < 2 && self.own.is_empty()).then(|| others.first());
         let until = late.map(|(.., until)| *until).chain(glance.flatten().map(|at| at + GLANCE));
-        until.max().filter(|until| !cx.is_due(*until))
+        // It lags a hop, so that its cancel is in a round whose other blocks were made before the word.
+        let lags = self.lie == Lie::HoldClaims && order.is_spread(cx) && glance.is_some();
+        let parents = order.blocks_of(round - 1).map(|block| block.seen_at + order.distance(cx));
+        until.chain(parents.filter(|_| lags)).max().filter(|until| !cx.is_due(*until))
     }
 }
 
@@ -169,6 +173,7 @@ fn spoil(lie: Lie, mut input: Input) -> Option<Input> {
         (Lie::FalseParts, Input::Unsealing(Unsealing::Parts(parts))) => {
             prying::falsify(Arc::make_mut(parts));
         }
+        (Lie::LastLook, Input::Word(word)) => (word.body, word.claim) = (None, 0),
         (Lie::BadDeals, Input::Unsealing(Unsealing::Deal(deal))) => {
             deal.secrets[usize::from(deal.key.0[0] % 4)].0[0] ^= 1;
         }
@@ -180,8 +185,12 @@ fn spoil(lie: Lie, mut input: Input) -> Option<Input> {
 
 /// The first claim that another group's stream opens.
 fn claim_in(input: &Input) -> Option<ActionId> {
-    let Input::Stream(extract) = input else { return None };
-    extract.decoded().find_map(|(_, record)| match record {
+    let records = match input {
+        Input::Stream(extract) => &extract.records,
+        Input::Word(word) => &word.body.as_ref()?.records,
+        _ => return None,
+    };
+    records.iter().find_map(|(_, record)| match codec::decode(record).ok()? {
         Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) => {
             Some(open.legs.first()?.claimant.order)
         }

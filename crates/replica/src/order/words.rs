@@ -1,0 +1,74 @@
+//! Joins the words of another group's members into its stream's extracts (R7).
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use harbourline_types::{
+    Handover, Header, Input, SEATS, Seat, Signature, Signatures, SignedHeader, WordBody,
+};
+
+/// Words count together only under one lineage, since that says whose keys have signed.
+type Subject = (Header, Vec<Handover>);
+
+#[derive(Default)]
+struct Heard {
+    signatures: [Option<Signature>; SEATS],
+    /// Those that wait for the third signature, each with the member that ordered it.
+    bodies: Vec<(Seat, WordBody)>,
+}
+
+impl Heard {
+    fn quorum(&self) -> Option<Signatures> {
+        let mut signed =
+            Seat::ALL.into_iter().filter_map(|seat| Some((seat, self.signatures[seat.index()]?)));
+        Some([signed.next()?, signed.next()?, signed.next()?])
+    }
+}
+
+/// The headers whose first words were in the last commit that had any. Every member has the same.
+#[derive(Default)]
+pub struct Words(HashMap<Subject, Heard>);
+
+impl Words {
+    /// Adds to a commit's `inputs` the extracts that its words complete. No checkpoint holds words, so
+    /// none is kept from a commit that comes `before_checkpoint`.
+    pub fn join(&mut self, inputs: &mut Vec<(Seat, Input)>, before_checkpoint: bool) {
+        if inputs.iter().any(|(_, input)| matches!(input, Input::Word(_))) {
+            let mut earlier = std::mem::take(&mut self.0);
+            let joined = self.hear(&mut earlier, inputs);
+            inputs.extend(joined);
+        }
+        if before_checkpoint {
+            self.0.clear();
+        }
+    }
+
+    /// A liar's body may leave records out, so every body makes an extract.
+    fn hear(
+        &mut self,
+        earlier: &mut HashMap<Subject, Heard>,
+        inputs: &mut [(Seat, Input)],
+    ) -> Vec<(Seat, Input)> {
+        let mut joined = Vec::new();
+        for (author, input) in inputs {
+            let Input::Word(word) = input else { continue };
+            let subject = (word.header, word.lineage.clone());
+            let heard = match earlier.get_mut(&subject) {
+                Some(heard) => heard,
+                None => self.0.entry(subject).or_default(),
+            };
+            heard.signatures[word.by.index()].get_or_insert(word.signature);
+            heard.bodies.extend(word.body.take().map(|body| (*author, body)));
+            if let Some(signatures) = heard.quorum() {
+                let (header, lineage) = (word.header, word.lineage.clone());
+                let header = Arc::new(SignedHeader { header, signatures, lineage });
+                let bodies = heard.bodies.drain(..);
+                joined.extend(bodies.map(|(by, it)| (by, Input::Stream(it.under(header.clone())))));
+            }
+        }
+        joined
+    }
+}
+
+#[cfg(test)]
+mod tests;
