@@ -93,6 +93,8 @@ impl Default for Rig {
     fn default() -> Rig {
         let mut tuning = Tuning::default();
         tuning.ordering.checkpoint_bytes = 8 << 10;
+        // So that there are words among the samples.
+        tuning.links.far_us = 0;
         let mut rig = Rig { net: Net::new(3, &BROKERS, &tuning), samples: Vec::new() };
         rig.sample_frames();
         rig.sample_passes();

@@ -45,3 +45,4 @@ mod times;
 mod traces;
 mod upgrades;
 mod waiting;
+mod words;

@@ -145,12 +145,20 @@ impl Gateway {
         let Some(seat) = member.replica.nearest_regular().filter(|_| member.has_news(now)) else {
             return;
         };
-        if !self.streams.carries(now, to, health) || word.bytes() > MAX_WORD_BYTES {
-            word.body = None;
+        let brings_records =
+            self.streams.carries(now, to, health) && word.bytes() <= MAX_WORD_BYTES;
+        let body = word.body.take().filter(|_| brings_records);
+        let mut send = |seat: usize, word| {
+            let message = PeerMessage::Input(Input::Word(word));
+            cx.send(PeerId::new(to, Seat::wrapping(seat)), Priority::Now, &message);
+        };
+        // J6: no member is the only one to know of a claim, however late this one's mates sign.
+        if body.is_some() && word.claim > 0 {
+            send((seat.index() + 1) % ROUTES, word.clone());
         }
+        word.body = body;
         let has_failed = health.has_failed(now, PeerId::new(to, seat));
-        let seat = if has_failed { Seat::wrapping(ROUTES) } else { seat };
-        cx.send(PeerId::new(to, seat), Priority::Now, &PeerMessage::Input(Input::Word(word)));
+        send(if has_failed { ROUTES } else { seat.index() }, word);
     }
 
     /// Sends what a commit of this group says to others.

@@ -455,7 +455,7 @@ impl World {
                     self.executions += 1;
                     self.in_background(p, Background::Job(job))
                 }
-                Event::Unrecorded(_) => {}
+                Event::Unrecorded(_) | Event::Word(..) => {}
                 Event::Certified(_) if self.processes[p].is_on_a_fork => {}
                 Event::Certified(certified) => {
                     self.checker.certified(&mut self.verifier, &certified);
