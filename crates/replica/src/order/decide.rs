@@ -119,7 +119,8 @@ impl Order {
         gathered.inputs.extend(skipped.map(more));
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         self.trim_dag(cx);
-        self.epoch.words.join(&mut gathered.inputs, self.position.is_checkpoint_due());
+        let joined = self.epoch.words.join(&mut gathered.inputs, self.position.is_checkpoint_due());
+        self.standby.note_joined(joined);
         Some(Decided { commit: gathered.commit(&self.position, now), sealed, log_bytes })
     }
 

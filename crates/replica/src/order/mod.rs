@@ -23,6 +23,7 @@ mod round_trips;
 mod share;
 mod signing;
 mod spare;
+mod standby;
 mod supply;
 mod timing;
 mod waiting;
@@ -101,6 +102,7 @@ pub struct Order {
     accepted: Option<(BlockRef, EpochRound)>,
 
     queue: InputQueue,
+    standby: standby::Standby,
     pacer: Pacer,
     clock: Clock,
     signing: Signing,
@@ -171,6 +173,7 @@ impl Order {
             signing: Signing::new(cx.me.index(), position.at(), disk),
             history_height,
             has_upgraded: false,
+            standby: Default::default(),
             returning: true,
             position,
             committee,
@@ -208,6 +211,7 @@ impl Order {
         input: Input,
         urgency: Urgency,
     ) -> Result<(), SubmitError> {
+        let Some(input) = self.standby.keep(input, urgency) else { return Ok(()) };
         self.queue.push(input, urgency, &cx.settings, cx.now.monotonic)
     }
 

@@ -138,7 +138,7 @@ impl Order {
 
     /// The first round that this member may sign and can build. It passes over only rounds that are
     /// decided, in which its vote is of no use (G3).
-    fn next_round(&self) -> Option<Round> {
+    pub(super) fn next_round(&self) -> Option<Round> {
         let first = self.signing.first_free(self.position.epoch())?;
         let first = first.max(self.last_decided() + 1);
         let buildable =

@@ -30,9 +30,14 @@ impl Heard {
 pub struct Words(HashMap<Subject, Heard>);
 
 impl Words {
-    /// Adds to a commit's `inputs` the extracts that its words complete. No checkpoint holds words, so
-    /// none is kept from a commit that comes `before_checkpoint`.
-    pub fn join(&mut self, inputs: &mut Vec<(Seat, Input)>, before_checkpoint: bool) {
+    /// Adds to a commit's `inputs` the extracts that its words complete, and gives those. No checkpoint
+    /// holds words, so none is kept from a commit that comes `before_checkpoint`.
+    pub fn join<'a>(
+        &mut self,
+        inputs: &'a mut Vec<(Seat, Input)>,
+        before_checkpoint: bool,
+    ) -> &'a [(Seat, Input)] {
+        let ordered = inputs.len();
         if inputs.iter().any(|(_, input)| matches!(input, Input::Word(_))) {
             let mut earlier = std::mem::take(&mut self.0);
             let joined = self.hear(&mut earlier, inputs);
@@ -41,6 +46,7 @@ impl Words {
         if before_checkpoint {
             self.0.clear();
         }
+        &inputs[ordered..]
     }
 
     /// A liar's body may leave records out, so every body makes an extract.

@@ -164,6 +164,7 @@ impl<M: Machine> Replica<M> {
     /// that is known.
     pub(super) fn take_part(&mut self) -> Option<Micros> {
         self.unsealer.tend(&mut self.cx, &mut self.order, &self.executor);
+        self.order.review_standby(&self.cx);
         let downstream = self.downstream();
         self.order.tend_spare(&mut self.cx, &downstream);
         self.spy();
