@@ -1,6 +1,7 @@
 //! The gateway's role: it joins its group to a third of the others. It passes on its own group's
 //! brokers' inputs, and sends its group's streams.
 
+mod nearest;
 mod reach;
 mod stream_sender;
 
@@ -29,6 +30,7 @@ pub struct Gateway {
     heard: BTreeMap<GroupId, Height>,
     pub streams: StreamSender,
     pub reach: Reach,
+    pub nearest: nearest::Nearest,
 }
 
 /// How much of `group`'s stream the signer of `extract` has applied.
@@ -50,6 +52,7 @@ impl Gateway {
         Gateway {
             heard: Default::default(),
             reach: Reach::default(),
+            nearest: Default::default(),
             streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us),
         }
     }
@@ -132,10 +135,9 @@ impl Gateway {
         }
     }
 
-    /// Sends this member's word to its counterpart in the group `to` (R7). The spare has none, and
-    /// borrows its nearest mate's. That group's spare stands in for a counterpart that has failed.
+    /// Sends this member's word to the nearest working member of the group `to` (R7).
     pub fn send_word(
-        &self,
+        &mut self,
         cx: &mut Context,
         (member, health): (&Member, &RouteHealth),
         to: GroupId,
@@ -145,6 +147,7 @@ impl Gateway {
         let Some(seat) = member.replica.nearest_regular().filter(|_| member.has_news(now)) else {
             return;
         };
+        let seat = self.nearest.seat(cx, health, PeerId::new(to, seat));
         let brings_records =
             self.streams.carries(now, to, health) && word.bytes() <= MAX_WORD_BYTES;
         let body = word.body.take().filter(|_| brings_records);
@@ -157,8 +160,7 @@ impl Gateway {
             send((seat.index() + 1) % ROUTES, word.clone());
         }
         word.body = body;
-        let has_failed = health.has_failed(now, PeerId::new(to, seat));
-        send(if has_failed { ROUTES } else { seat.index() }, word);
+        send(seat.index(), word);
     }
 
     /// Sends what a commit of this group says to others.

@@ -427,14 +427,11 @@ fn ten_stale_claims_for_each_live_order_raise_its_p99_by_under_a_quarter() {
 }
 
 #[test]
-#[should_panic(expected = "stale claims raise the p99")]
-fn known_issue_so_do_sealed_ones_that_must_all_be_ordered() {
+fn so_do_sealed_ones_that_must_all_be_ordered() {
     assert_little_slower(&[(Net::submit, true)]);
 }
 
-/// Both kept within the bound while members signed guesses. The second now lies close to it (journal 250).
 #[test]
-#[should_panic(expected = "stale claims raise the p99")]
-fn known_issue_so_do_plain_ones_that_must_be_ordered_and_sealed_ones_that_need_not() {
+fn so_do_plain_ones_that_must_be_ordered_and_sealed_ones_that_need_not() {
     assert_little_slower(&[(send, true), (Net::submit, false)]);
 }

@@ -13,7 +13,7 @@ type Subject = (Header, Vec<Handover>);
 #[derive(Default)]
 struct Heard {
     signatures: [Option<Signature>; SEATS],
-    /// Those that wait for the third signature, each with the member that ordered it.
+    /// Those that wait for the third signature, each with its signer's seat, which is its route.
     bodies: Vec<(Seat, WordBody)>,
 }
 
@@ -56,7 +56,7 @@ impl Words {
         inputs: &mut [(Seat, Input)],
     ) -> Vec<(Seat, Input)> {
         let mut joined = Vec::new();
-        for (author, input) in inputs {
+        for (_, input) in inputs {
             let Input::Word(word) = input else { continue };
             let subject = (word.header, word.lineage.clone());
             let heard = match earlier.get_mut(&subject) {
@@ -64,7 +64,7 @@ impl Words {
                 None => self.0.entry(subject).or_default(),
             };
             heard.signatures[word.by.index()].get_or_insert(word.signature);
-            heard.bodies.extend(word.body.take().map(|body| (*author, body)));
+            heard.bodies.extend(word.body.take().map(|body| (word.by, body)));
             if let Some(signatures) = heard.quorum() {
                 let (header, lineage) = (word.header, word.lineage.clone());
                 let header = Arc::new(SignedHeader { header, signatures, lineage });
