@@ -57,4 +57,18 @@ in_models 'K2: a restart forgets that it may have proposed' replica/src/order/si
     'self.has_voted && self.made != Some(self.signed)' 'false'
 in_models 'K2: a lost proposal puts the disk in doubt' replica/src/order/signing/mod.rs \
     '(id.role() == Role::Proposal).into()' '0'
+
+in_words() { plant "$@" order::words; }
+in_words "R7: words outlive a checkpoint" replica/src/order/words.rs \
+    'if before_checkpoint {' 'if before_checkpoint && false {'
+in_words "R7: words of different headers join" replica/src/order/words.rs \
+    'let subject = (word.header, word.lineage.clone())' 'let subject = (Header { time: 0, ..word.header }, word.lineage.clone())'
+in_words "R7: words of rival lineages join" replica/src/order/words.rs \
+    'let subject = (word.header, word.lineage.clone())' 'let subject = (word.header, Vec::new())'
+in_words "R7: two words are enough" replica/src/order/words.rs \
+    'Some([signed.next()?, signed.next()?, signed.next()?])' 'Some([signed.clone().next()?, signed.next()?, signed.next()?])'
+in_words "R7: only the first word's records count" replica/src/order/words.rs \
+    'heard.bodies.drain(..);' 'heard.bodies.drain(..).take(1);'
+in_words "R7: a word's records need no proof" types/src/word.rs \
+    'body.belongs_to(&self.header)' 'body.belongs_to(&self.header) || true'
 exit $missed
