@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 /// A claim is waited for in so many later commits, and for so long.
 const COMMITS: u64 = 2;
 const LONGEST_WAIT_MS: Millis = 500;
-/// For so long after one has not come, its author's next from that group get [`LONGEST_LAG_MS`].
+/// For so long after one has not come, its author's next get [`LONGEST_LAG_MS`], unless another
+/// member of each group has announced the same.
 const DOUBT_MS: Millis = 60_000;
 /// What one member may have announced of one group's claims.
 const MAX_OF_AN_AUTHOR: usize = 16;
@@ -19,8 +20,9 @@ const MAX_OF_AN_AUTHOR: usize = 16;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Claim {
     sequence: u64,
-    /// The member that ordered the word.
+    /// The member that ordered the word, and the other group's that signed it.
     author: Seat,
+    signer: Seat,
     commit: u64,
     until: Millis,
 }
@@ -28,17 +30,20 @@ struct Claim {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Announced {
     claims: BTreeMap<GroupId, Vec<Claim>>,
-    doubted_until: BTreeMap<(GroupId, Seat), Millis>,
+    doubted_until: BTreeMap<Seat, Millis>,
 }
 
 impl Announced {
     pub fn hear(&mut self, author: Seat, word: &Word, (commit, now): (u64, Millis)) {
-        let group = word.header.group;
-        let is_doubted = self.doubted_until.get(&(group, author)).is_some_and(|it| now < *it);
-        let until = now + if is_doubted { LONGEST_LAG_MS } else { LONGEST_WAIT_MS };
-        let claims = self.claims.entry(group).or_default();
+        let (sequence, signer) = (word.claim, word.by);
+        let claims = self.claims.entry(word.header.group).or_default();
+        let confirms =
+            |it: &Claim| it.sequence == sequence && it.author != author && it.signer != signer;
+        let is_believed = self.doubted_until.get(&author).is_none_or(|it| now >= *it)
+            || claims.iter().any(confirms);
+        let until = now + if is_believed { LONGEST_WAIT_MS } else { LONGEST_LAG_MS };
         if claims.iter().filter(|it| it.author == author).count() < MAX_OF_AN_AUTHOR {
-            claims.push(Claim { sequence: word.claim, author, commit, until });
+            claims.push(Claim { sequence, author, signer, commit, until });
         }
     }
 
@@ -50,7 +55,7 @@ impl Announced {
             for lapsed in
                 claims.extract_if(.., |it| now >= it.until && commit >= it.commit + COMMITS)
             {
-                self.doubted_until.insert((*group, lapsed.author), now + DOUBT_MS);
+                self.doubted_until.insert(lapsed.author, now + DOUBT_MS);
             }
             !claims.is_empty()
         });

@@ -4,17 +4,19 @@ use crate::script::*;
 use harbourline_types::*;
 
 /// A word of `group`, as the ledger gets it. The replica has checked its signature.
-fn word(group: GroupId, claim: u64) -> Input {
+fn word(group: GroupId, by: Seat, claim: u64) -> Input {
     let (root, previous, signature) = (Digest::ZERO, Digest::ZERO, Signature([0; 64]));
     let header = Header { group, epoch: 0, height: 1, time: 0, records: 1, root, previous };
-    Input::Word(
-        Word { header, lineage: Vec::new(), by: Seat(0), signature, claim, body: None }.into(),
-    )
+    Input::Word(Word { header, lineage: Vec::new(), by, signature, claim, body: None }.into())
 }
 
-/// An offer is cancelled just as seat 1 orders a word `from` some group, whose claim comes `lag`
+/// An offer is cancelled just as so many `seats` order a word `from` some group, whose claim comes `lag`
 /// later. Gives what the ioc got, and the cancel's wait.
-fn race(mut s: Script, from: GroupId, lag: Millis) -> (Result<Lots, Reason>, Millis) {
+fn race(
+    mut s: Script,
+    (from, seats): (GroupId, u8),
+    lag: Millis,
+) -> (Result<Lots, Reason>, Millis) {
     let offer = s.rest(0, sell(100, 1));
     s.run_for(2_000);
     let ioc = s.place(1, buy(100, 1), Ioc);
@@ -32,7 +34,9 @@ fn race(mut s: Script, from: GroupId, lag: Millis) -> (Result<Lots, Reason>, Mil
         }
     };
     s.conditions.delay_ms = (1, 1);
-    s.order_block(BASE, Seat(1), vec![word(from, claim)]);
+    for seat in (1..=seats).map(Seat) {
+        s.order_block(BASE, seat, vec![word(from, seat, claim)]);
+    }
     let (began, cancel) = (s.now, s.cancel(0, offer));
     s.answer(cancel);
     let (waited, outcome) = (s.now - began, s.outcome(ioc));
@@ -42,22 +46,25 @@ fn race(mut s: Script, from: GroupId, lag: Millis) -> (Result<Lots, Reason>, Mil
 
 #[test]
 fn a_cancel_waits_for_a_claim_that_its_markets_other_group_has_announced() {
-    let (outcome, waited) = race(Script::new(3, 2), QUOTE, 300);
+    let (outcome, waited) = race(Script::new(3, 2), (QUOTE, 1), 300);
     assert!(outcome == Ok(1) && waited < 320, "{outcome:?} after {waited} ms");
-    let (outcome, waited) = race(Script::new(3, 2), GroupId(2), 300);
+    let (outcome, waited) = race(Script::new(3, 2), (GroupId(2), 1), 300);
     assert!(outcome == Ok(0) && waited < 20, "{outcome:?} after {waited} ms");
-    assert!(race(Script::new(3, 2), QUOTE, 900).1 < 520);
+    assert!(race(Script::new(3, 2), (QUOTE, 1), 900).1 < 520);
 }
 
 #[test]
 fn a_member_whose_claim_did_not_come_holds_cancels_only_briefly_for_a_minute() {
-    let wait = |author, ago| {
+    let wait = |authors: &[u8], ago, seats| {
         let mut s = Script::new(3, 2);
-        s.order_block(BASE, Seat(author), vec![word(QUOTE, u64::MAX)]);
+        for author in authors {
+            s.order_block(BASE, Seat(*author), vec![word(GroupId(2), Seat(0), u64::MAX)]);
+        }
         s.run_for(1_000);
         s.read(BASE, Query::Health);
         s.run_for(ago);
-        race(s, QUOTE, 300).1
+        race(s, (QUOTE, seats), 300).1
     };
-    assert!(wait(1, 0) < 60 && wait(2, 0) > 290 && wait(1, 60_000) > 290);
+    assert!(wait(&[1], 0, 1) < 60);
+    assert!(wait(&[2], 0, 1) > 290 && wait(&[1], 60_000, 1) > 290 && wait(&[1, 2], 0, 2) > 290);
 }

@@ -17,6 +17,9 @@ const REMEMBERED: usize = 8;
 /// Past so many certificates, or so many bytes of their records, the next is queued at once.
 const MAX_WAITING: (usize, usize) = (512, 4 << 20);
 
+/// The header and the indices of an extract that words have made.
+type Joined = (Arc<SignedHeader>, Vec<u32>);
+
 struct Waiting {
     extract: Extract,
     urgency: Urgency,
@@ -26,8 +29,7 @@ struct Waiting {
 
 #[derive(Default)]
 pub struct Standby {
-    /// The header and the indices of what words have lately made.
-    joined: HashMap<GroupId, VecDeque<(Arc<SignedHeader>, Vec<u32>)>>,
+    joined: HashMap<GroupId, VecDeque<Joined>>,
     waiting: Vec<Waiting>,
     bytes: usize,
 }
