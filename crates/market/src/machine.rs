@@ -237,6 +237,7 @@ impl Machine for Exchange {
         self.leave_places(out);
         self.tend_lines(out);
         self.tend_markets(out);
+        self.send_fences(out);
         self.end_if_quiet(out);
         self.note_free_ends();
         self.close_books(out);

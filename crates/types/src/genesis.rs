@@ -12,10 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The longest delay for cancels that a market may choose.
 pub const MAX_CANCEL_DELAY_MS: Millis = 1_000;
 
+/// In place of a delay: an end waits for the answer of the market's other group, and this long at most (J7).
+pub const FENCED: Millis = MAX_CANCEL_DELAY_MS + 1;
+
 /// A new market's delay for cancels. It is longer than a claim takes from its opening to the offer's
-/// group, even if a member holds that up (J7).
+/// group, even if a member holds that up (J7). Between sites a fence is quicker. In one room it is
+/// not, and costs takers a tenth (journal 282).
 pub fn fitting_cancel_delay(round_trip_ms: Millis) -> Millis {
-    (50 + round_trip_ms.saturating_mul(4).min(1_000)).min(MAX_CANCEL_DELAY_MS)
+    if round_trip_ms < 20 { 50 + 4 * round_trip_ms } else { FENCED }
 }
 
 /// What `genesis.json` says. Its hash is the network's id.
@@ -322,9 +326,9 @@ fn check_cancel_delays(file: &GenesisFile) -> Result<(), String> {
         if !names.contains(name) {
             return Err(format!("cancel_delays names {name:?}, which is no market"));
         }
-        if !(1..=MAX_CANCEL_DELAY_MS).contains(delay) {
+        if !(1..=FENCED).contains(delay) {
             return Err(format!(
-                "the cancel delay of {name} must be 1 to {MAX_CANCEL_DELAY_MS} ms"
+                "the cancel delay of {name} must be 1 to {MAX_CANCEL_DELAY_MS} ms, or {FENCED} for a fence"
             ));
         }
     }

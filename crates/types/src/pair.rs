@@ -1,6 +1,6 @@
 //! A market's terms, and the id that states them (L1).
 
-use crate::{Atoms, GroupId, Lots, MAX_CANCEL_DELAY_MS, MarketId, Millis, Side, Ticks};
+use crate::{Atoms, FENCED, GroupId, Lots, MarketId, Millis, Side, Ticks};
 
 /// `lots` at `price` swap `lots * lot` base atoms for `lots * price * tick` quote atoms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,7 +94,7 @@ impl MarketId {
         let (base, quote) = (GroupId(base as u16), GroupId(quote as u16));
         let pair = Pair { base, quote, lot: step_of(lot)?, tick: step_of(tick)? };
         let terms = MarketTerms { pair, cancel_delay_ms, series: series as u8 };
-        (base != quote && cancel_delay_ms <= MAX_CANCEL_DELAY_MS).then_some(terms)
+        (base != quote && cancel_delay_ms <= FENCED).then_some(terms)
     }
 }
 

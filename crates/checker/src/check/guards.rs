@@ -22,6 +22,9 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
     }
 }
 
+/// In place of a delay, a wait of at most this long for the other group (J7).
+const FENCED: u64 = 1_001;
+
 /// The longest delay for cancels among the markets in which `group` holds offers.
 fn longest_delay(view: &View, group: u16) -> u64 {
     let own = view.genesis.markets.iter().filter(|it| [it.base, it.quote].contains(&group));
@@ -42,8 +45,9 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
             let switch = switches.entry((act.request.owner, id.group)).or_default();
             let sent_ms = act.sent_us() / 1000;
             let delay = longest_delay(view, id.group);
-            let due = delay.max(*after_ms);
-            let held = if troubles.is_calm(sent_ms, sent_ms + due) { 0 } else { longest_hold };
+            let due = if delay == FENCED { *after_ms } else { delay.max(*after_ms) };
+            let held =
+                if troubles.is_calm(sent_ms, sent_ms + due.max(delay)) { 0 } else { longest_hold };
             switch.push((armed.at, armed.time + due, armed.time + due.max(delay + held)));
         }
     }

@@ -257,6 +257,11 @@ impl Offers {
         owned.map(|(key, slot)| (key, slot, self[slot].market))
     }
 
+    /// The markets in which `owner` has offers.
+    pub fn markets_of(&self, owner: AccountNo) -> BTreeSet<MarketId> {
+        self.by_owner.markets(owner, |slot| self[slot].market).collect()
+    }
+
     pub fn warm_index(&self, key: &Key) {
         self.by_id[period(key)].warm(key);
     }

@@ -80,6 +80,17 @@ impl Owners {
         all.filter(move |shelf| pick.has(*shelf))
     }
 
+    /// The markets of the owner's offers. Some come more than once.
+    pub fn markets(
+        &self,
+        owner: AccountNo,
+        market_of: impl Fn(Slot) -> MarketId,
+    ) -> impl Iterator<Item = MarketId> {
+        let list = self.lists.get(owner.0 as usize).copied().unwrap_or_default();
+        let unlisted = self.shelves(owner, Pick::default()).map(|shelf| shelf.market);
+        self.links.iter(list).map(Slot).map(market_of).chain(unlisted)
+    }
+
     /// The offers of `owner` that `pick` has and whose keys come after `after`, in order.
     pub fn owned(
         &self,

@@ -7,19 +7,23 @@
 mod ahead;
 mod announced;
 mod clock;
+mod guard;
 mod takers;
 mod turns;
 
 use crate::accounts::AccountNo;
 use crate::context::Context;
+use crate::feeds::tops::Tops;
 use crate::orders::replacing::Successor;
 use crate::purges::Purge;
 use crate::tables::Key;
 use announced::Announced;
 use clock::{Clock, Fence};
-use harbourline_types::{Atoms, GroupId, Height, Input, MarketId, Millis, Output, Seat};
+use harbourline_types::{Atoms, FENCED, Height, Input, MarketId, Millis, Output, Seat};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
+
+pub use guard::Guard;
 
 /// What takes offers back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,29 +52,14 @@ impl End {
     }
 }
 
-/// What an end waits for.
-#[derive(Clone, Copy, Debug)]
-pub struct Guard {
-    pub delay: Millis,
-    /// The group whose orders claim the offers, unless they are in every market.
-    payer: Option<GroupId>,
-}
-
-impl Guard {
-    /// For offers in one market, or in all.
-    pub fn of(cx: &Context, market: Option<MarketId>) -> Guard {
-        let longest = || cx.genesis.longest_cancel_delay(cx.group);
-        let delay = market.map_or_else(longest, |it| cx.genesis.cancel_delay(it));
-        Guard { delay, payer: market.filter(|it| cx.serves(*it)).map(|it| cx.half(it).1) }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
     pub owner: AccountNo,
     pub end: End,
     height: Height,
-    payer: Option<GroupId>,
+    guard: Guard,
+    /// The height and time of the commit in which it began.
+    began: (Height, Millis),
     /// Once it has passed, it names the commit in which it did.
     fence: Fence,
 }
@@ -81,8 +70,11 @@ pub struct Endings {
     announced: Announced,
     /// Those whose fences have yet to pass, by their delay, oldest first.
     fenced: BTreeMap<Millis, VecDeque<Ending>>,
-    /// Those that wait for a claim which had been announced by then.
-    held: VecDeque<Ending>,
+    /// By market, those that wait for another group: for its answer, or for a claim that it had announced.
+    held: BTreeMap<Option<MarketId>, VecDeque<Ending>>,
+    /// The markets in which this commit is to ask.
+    #[serde(skip)]
+    to_ask: BTreeSet<MarketId>,
     /// Those that wait only for their turn.
     due: VecDeque<Ending>,
     /// Whether the last commit has left one of those whose turn has come.
@@ -124,18 +116,21 @@ impl Endings {
     }
 
     pub fn begin(&mut self, owner: AccountNo, end: End, guard: Guard, out: &Output) {
-        self.begin_as_of(owner, end, (out.time(), guard), out.height());
+        self.begin_as_of((owner, out.height()), end, guard, out);
     }
 
     /// The same for an end that its owner may have known of since `height`.
     pub fn begin_as_of(
         &mut self,
-        owner: AccountNo,
+        (owner, height): (AccountNo, Height),
         end: End,
-        (now, Guard { delay, payer }): (Millis, Guard),
-        height: Height,
+        guard: Guard,
+        out: &Output,
     ) {
-        let ending = Ending { owner, end, height, payer, fence: self.clock.fence(now, delay) };
+        self.to_ask.extend(&guard.fenced);
+        let (delay, began) = (guard.delay, (out.height(), out.time()));
+        let ending =
+            Ending { owner, end, height, guard, began, fence: self.clock.fence(out.time(), delay) };
         self.count(&ending, (0, 1));
         self.fenced.entry(delay).or_default().push_back(ending);
     }
@@ -151,35 +146,46 @@ impl Endings {
         }
     }
 
-    fn pass_fences(&mut self, cx: &Context) {
+    fn pass_fences(&mut self, cx: &Context, tops: &Tops) {
         let (now, passed) = (cx.now, self.clock.fence(cx.now, 0));
         self.announced.prune(|group| cx.engine.applied(group), (passed.commit, now));
+        let is_free = |Ending { guard, began: (height, time), fence, .. }: &Ending| {
+            let payer = guard.market.filter(|it| cx.serves(*it)).map(|it| cx.half(it).1);
+            let has_one_fence = payer.is_some() && !guard.fenced.is_empty();
+            (guard.is_answered(tops, *height) || now >= time + FENCED)
+                && (has_one_fence || !self.announced.has_any(payer, fence.commit))
+        };
+        self.held.retain(|_, line| {
+            while let Some(ending) = line.pop_front_if(|it| is_free(it)) {
+                self.due.push_back(Ending { fence: passed, ..ending });
+            }
+            !line.is_empty()
+        });
         for line in self.fenced.values_mut() {
             while let Some(ending) = line.pop_front_if(|it| self.clock.has_passed(it.fence, now)) {
-                self.held.push_back(Ending { fence: passed, ..ending });
-            }
-        }
-        for _ in 0..self.held.len() {
-            let Some(ending) = self.held.pop_front() else { break };
-            match self.announced.has_any(ending.payer, ending.fence.commit) {
-                true => self.held.push_back(ending),
-                false => self.due.push_back(Ending { fence: passed, ..ending }),
+                let (market, ending) = (ending.guard.market, Ending { fence: passed, ..ending });
+                match is_free(&ending) && !self.held.contains_key(&market) {
+                    true => self.due.push_back(ending),
+                    false => self.held.entry(market).or_default().push_back(ending),
+                }
             }
         }
     }
 
-    fn next_fence(&self) -> Option<Millis> {
-        let held = self.held.front().and_then(|_| self.announced.next_timer());
+    fn next_fence(&self, now: Millis) -> Option<Millis> {
+        let given_up = self.held.values().filter_map(|line| Some(line.front()?.began.1 + FENCED));
+        let announced = self.announced.next_timer().filter(|_| !self.held.is_empty());
+        let held = given_up.filter(|at| *at > now).chain(announced);
         self.fenced.values().filter_map(|line| Some(line.front()?.fence.time)).chain(held).min()
     }
 
     /// Whether an end waits for no time, but only for one more commit (J7).
     pub fn awaits_commit(&self, now: Millis) -> bool {
-        self.next_fence().is_some_and(|time| time <= now)
+        self.next_fence(now).is_some_and(|time| time <= now)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Ending> {
-        self.due.iter().chain(&self.held).chain(self.fenced.values().flatten())
+        self.due.iter().chain(self.held.values().chain(self.fenced.values()).flatten())
     }
 
     /// Whether `owner` has an end under way that began at `height` or before.

@@ -9,7 +9,7 @@ use harbourline_types::{CloseCause, Millis, Output, Party};
 impl Exchange {
     /// Carries out the ends whose turn it is. One may be what another waits for.
     pub(crate) fn run_ends(&mut self, out: &mut Output) {
-        self.endings.pass_fences(&self.cx);
+        self.endings.pass_fences(&self.cx, &self.tops);
         let mut room = ENDS_PER_COMMIT;
         while !self.endings.due.is_empty() && room > 0 {
             let (room_before, mut ahead) = (room, Ahead::default());
@@ -43,7 +43,7 @@ impl Exchange {
         let (endings, hold) = (&self.endings, self.cx.genesis.timings.longest_hold_ms());
         let held = endings.due.iter().map(|it| it.fence.time + hold).filter(|at| *at > self.cx.now);
         let behind = endings.is_behind.then_some(self.cx.now);
-        held.take(1).chain(behind).chain(endings.next_fence()).min()
+        held.take(1).chain(behind).chain(endings.next_fence(self.cx.now)).min()
     }
 
     fn take_turn(&mut self, ending: Ending, out: &mut Output) {

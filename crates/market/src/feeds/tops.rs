@@ -83,6 +83,10 @@ impl Tops {
         self.questions.entry(market).or_default()
     }
 
+    pub fn answered(&self, market: MarketId) -> Height {
+        self.questions.get(&market).map_or(0, |question| question.answered)
+    }
+
     pub fn want(&mut self, market: MarketId, height: Height) {
         self.wanted.insert(market, height);
     }

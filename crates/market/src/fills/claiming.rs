@@ -4,7 +4,7 @@ use crate::book::offer::Slot;
 use crate::claims::hold::Hold;
 use crate::claims::line::{Holder, Turn, Wait};
 use crate::claims::serving::Judged;
-use crate::endings::{End, Guard};
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::waits::ForTies;
 use harbourline_types::{
@@ -143,7 +143,7 @@ impl Exchange {
                 self.close(slot, CloseCause::WouldTake, out);
             } else if legs.self_trades.contains(&position) && self.is_live(&self.offers[slot]) {
                 self.desk().give_way(fill, slot, out);
-                self.end_own_offer(slot, out.height());
+                self.end_own_offer(slot, out.height(), out);
             }
         }
     }
@@ -152,7 +152,7 @@ impl Exchange {
     pub(super) fn end_evicted(&mut self, fill: FillId, with: GroupId, out: &mut Output) {
         for slot in self.desk().evicted_by(fill, with) {
             if self.offers[slot].activity().gives_way_to.contains(&fill) {
-                self.end_own_offer(slot, self.claims.holds()[&fill].came.mark.height());
+                self.end_own_offer(slot, self.claims.holds()[&fill].came.mark.height(), out);
             } else {
                 let cause = self.desk().cause_of_aside(fill, slot);
                 self.close(slot, cause, out);
@@ -160,14 +160,9 @@ impl Exchange {
         }
     }
 
-    fn end_own_offer(&mut self, slot: Slot, met_at: Height) {
+    fn end_own_offer(&mut self, slot: Slot, met_at: Height, out: &Output) {
         let offer = &self.offers[slot];
-        let guard = Guard::of(&self.cx, Some(offer.market));
-        self.endings.begin_as_of(
-            offer.owner,
-            End::SelfTrade(offer.key),
-            (self.cx.now, guard),
-            met_at,
-        );
+        let (end, guard) = (End::SelfTrade(offer.key), self.guard(offer.market));
+        self.endings.begin_as_of((offer.owner, met_at), end, guard, out);
     }
 }

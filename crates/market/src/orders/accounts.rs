@@ -107,9 +107,10 @@ impl Exchange {
 
         let account = self.enter_for_setting(party, false, out)?;
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
-        let latest = |it: Guard| out.time() + it.delay + self.cx.genesis.timings.longest_hold_ms();
-        let soon = due.zip(self.guard_of_all(account, None)).filter(|(due, it)| *due < latest(*it));
-        let armed = soon.map(|(_, guard)| latest(guard)).or(due);
+        let latest =
+            |it: &Guard| out.time() + it.longest() + self.cx.genesis.timings.longest_hold_ms();
+        let soon = due.zip(self.guard_of_all(account, None)).filter(|(due, it)| *due < latest(it));
+        let armed = soon.as_ref().map(|(_, guard)| latest(guard)).or(due);
         self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
         self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);

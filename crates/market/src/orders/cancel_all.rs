@@ -5,7 +5,7 @@ use crate::accounts::stops::Signing;
 use crate::actions::{Stage, Verdict};
 use crate::book::owners::Pick;
 use crate::bounds::MAX_WAITING;
-use crate::endings::{End, Guard};
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::tables::Mark;
@@ -45,12 +45,6 @@ impl Exchange {
             None => self.cancel_all_now(party, purge, out),
         }
         Ok(())
-    }
-
-    /// What an end of the owner's offers in one market or in all waits for; `None` if it has none. It
-    /// may have a million, so they are not searched for their markets.
-    pub(super) fn guard_of_all(&self, owner: AccountNo, market: Option<MarketId>) -> Option<Guard> {
-        (self.accounts.get(owner).open_orders > 0).then(|| Guard::of(&self.cx, market))
     }
 
     /// Goes on with a cancel-all whose turn has come (J7).

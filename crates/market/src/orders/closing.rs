@@ -6,7 +6,7 @@ use crate::bounds::{
     CLOSES_PER_COMMIT, MAX_WAITING, URGENT_WITHDRAWALS_PER_COMMIT, WITHDRAWALS_PER_COMMIT,
 };
 use crate::claims::line::Wait;
-use crate::endings::{End, Guard};
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::waits::ForEnd;
@@ -28,7 +28,7 @@ impl Exchange {
         };
         let Some((owner, market)) = claimable else { return self.cancel_now(party, order, out) };
         let end = End::Cancel { id: (&party.order).into(), order: order.into() };
-        self.endings.begin(owner, end, Guard::of(&self.cx, Some(market)), out);
+        self.endings.begin(owner, end, self.guard(market), out);
         self.actions.go_on(&party.order, Stage::Ending);
         Ok(())
     }

@@ -4,7 +4,7 @@ use crate::accounts::AccountNo;
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::Activity;
 use crate::claims::coming::Coming;
-use crate::endings::{End, Guard};
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::orders::placing::Manner;
@@ -128,7 +128,7 @@ impl Exchange {
             vacated: None,
         };
         self.endings.put_successor(old.owner, id, successor);
-        let guard = Guard::of(&self.cx, Some(old.market));
+        let guard = self.guard(old.market);
         self.endings.begin(old.owner, End::Replacement(id), guard, out);
         self.actions.go_on(&party.order, Stage::Ending);
         if self.claims_at_once(order) {

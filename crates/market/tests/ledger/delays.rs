@@ -93,7 +93,7 @@ fn a_delay_names_a_market_has_a_limit_and_is_part_of_the_networks_id() {
         let cancel_delays = [(name.to_owned(), delay)].into();
         Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&plain) })
     };
-    assert!([with("A0/A9", 1), with("A0/A1", 0), with("A0/A1", 1_001)].iter().all(Result::is_err));
+    assert!([with("A0/A9", 1), with("A0/A1", 0), with("A0/A1", 1_002)].iter().all(Result::is_err));
     let delayed = Genesis::from_json(&with("A0/A1", 50).unwrap().to_json()).unwrap();
     assert!(delayed.cancel_delay(MarketId(0)) == 50 && delayed.id() != plain.id());
     assert!(!plain.to_json().contains("cancel_delays"));

@@ -18,6 +18,7 @@ mod ending_limits;
 mod endings;
 mod gone;
 
+mod fences;
 mod harness;
 mod listings;
 mod matching;

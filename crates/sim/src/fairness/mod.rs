@@ -28,6 +28,8 @@ enum Reach {
     Room,
     /// With a round trip of 80 ms.
     Sites,
+    /// The same, in a market with a fence in place of a delay.
+    Fenced,
 }
 
 /// What each seed tries.
@@ -39,13 +41,13 @@ enum Row {
     Far(Lie, Place),
     /// The same in a market that delays cancels.
     Delayed(Lie, Place, Millis),
-    /// A liar that has set a scene, in a market with the delay that founding gives it.
+    /// A liar that has set a scene, in a market with a delay of 50 ms and four round trips.
     Trick(Lie, Scene, Reach),
     /// Two orders reach these seats at once. The victim is the one at the first.
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 55] = {
+const ROWS: [Row; 64] = {
     use {Lie::*, Place::*, Reach::*, Row::*, Scene::*};
     [
         Honest,
@@ -100,6 +102,15 @@ const ROWS: [Row; 55] = {
         Trick(JumpTwice, Plain, Sites),
         Trick(JumpVoiding, Plain, Sites),
         Trick(NoParts, Plain, Sites),
+        Trick(TipOff, Plain, Fenced),
+        Trick(TipOffSwitching, Plain, Fenced),
+        Trick(TipOffReplacing, FarSweep, Fenced),
+        Trick(TipOff, FarSweep, Fenced),
+        Trick(TipOffSelfTrading, FarSweep, Fenced),
+        Trick(TipOff, LateStream, Fenced),
+        Trick(TipOff, OwnOffers, Fenced),
+        Trick(TipOff, Replacement, Fenced),
+        Trick(Jump, Replacement, Fenced),
         DeadHeat(0, 1),
         DeadHeat(0, 2),
         DeadHeat(1, 2),
@@ -142,6 +153,7 @@ impl fmt::Display for Row {
             Row::Delayed(lie, at, ms) => format!("{lie:?}, {}, {ms} ms delay", place(at)),
             Row::Trick(lie, scene, Reach::Room) => format!("{lie:?}, {scene:?}"),
             Row::Trick(lie, scene, Reach::Sites) => format!("{lie:?}, {scene:?}, between sites"),
+            Row::Trick(lie, scene, Reach::Fenced) => format!("{lie:?}, {scene:?}, fenced"),
             Row::DeadHeat(one, other) => format!("Seat {one} in a dead heat with seat {other}"),
         })
     }

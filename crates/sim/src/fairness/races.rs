@@ -53,7 +53,7 @@ impl Races {
             sync_time: pick(&mut rng, &[100, 500, 1_000]),
             checkpoint_bytes: 16 << 20,
         };
-        let is_far = matches!(row, Row::Far(..) | Row::Trick(.., Reach::Sites));
+        let is_far = matches!(row, Row::Far(..) | Row::Trick(.., Reach::Sites | Reach::Fenced));
         if is_far {
             (conditions.latency, conditions.jitter) = (40 * MS, 2 * MS);
         }
@@ -73,9 +73,13 @@ impl Races {
         if let Row::Delayed(.., delay) = row {
             races.plan.delay_cancels(delay);
         }
-        if let Row::Trick(lie, scene, _) = row {
+        if let Row::Trick(lie, scene, reach) = row {
             races.add_trick(lie, scene, route);
-            races.plan.delay_cancels(if is_far { 50 + 4 * 80 } else { 50 });
+            races.plan.delay_cancels(match reach {
+                Reach::Room => 50,
+                Reach::Sites => 50 + 4 * 80,
+                Reach::Fenced => harbourline_types::FENCED,
+            });
             return races;
         }
         let mut rival = None;

@@ -2,7 +2,7 @@
 
 use super::{Fault, Plan, pick};
 use crate::Rng;
-use harbourline_types::{Genesis, GenesisFile, Timings, fixture::trader_key};
+use harbourline_types::{FENCED, Genesis, GenesisFile, Timings, fixture::trader_key};
 use rand::Rng as _;
 
 /// What the clients do differently from the usual.
@@ -28,7 +28,9 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng) {
     let [delays, steps, timers, reserves] = [0.6, 0.4, 0.3, 0.2].map(|it| rng.random_bool(it));
     for market in &mut file.markets {
         if delays && rng.random_bool(0.8) {
-            file.cancel_delays.insert(market.name.clone(), pick(rng, &[1, 20, 50, 50, 250, 1_000]));
+            let delay = pick(rng, &[1, 20, 50, 50, 250, 1_000]);
+            let is_fenced = plan.seed.is_multiple_of(7) && delay >= 50;
+            file.cancel_delays.insert(market.name.clone(), if is_fenced { FENCED } else { delay });
         }
         if steps {
             (market.lot, market.tick) = (pick(rng, &[1, 7, 10]), pick(rng, &[1, 3]));

@@ -1,0 +1,92 @@
+//! In a fenced market an end waits for the other group's answer, in place of a delay (J7).
+
+use crate::script::*;
+use harbourline_types::*;
+
+fn fenced(link_ms: Millis) -> (Script, ActionId) {
+    let mut s = Script::delaying((3, 2), FENCED);
+    let offer = s.rest(0, sell(100, 1));
+    s.conditions.delay_ms = (link_ms, link_ms);
+    (s, offer)
+}
+
+fn ways_back(order: ActionId) -> [Action; 5] {
+    [
+        Action::Cancel { order },
+        Action::CancelAll { market: None },
+        Action::CancelAll { market: Some(MarketId(0)) },
+        Action::CancelAllAfter { after_ms: Some(0) },
+        Action::Place(Order { replaces: Some(order), ..Order::new(sell(200, 1), Gtc) }),
+    ]
+}
+
+fn time_to_close(s: &mut Script, offer: ActionId) -> Millis {
+    let began = s.now;
+    while s.closed(offer).is_none() && s.now < began + 5_000 {
+        s.run_for(1);
+    }
+    s.now - began
+}
+
+#[test]
+fn no_way_back_passes_an_order_that_had_opened_however_late_its_claim_is() {
+    for way in 0..5 {
+        let (mut s, offer) = fenced(1);
+        let ioc = s.place(1, buy(100, 1), Ioc);
+        s.conditions.delay_ms = (400, 400);
+        s.run_for(3);
+        // The answer overtakes the claim on its way, and must not count before it.
+        s.conditions.delay_ms = (1, 1);
+        s.act(0, BASE, ways_back(offer)[way].clone());
+        assert_eq!(s.outcome(ioc), Ok(1), "way {way}");
+        s.finish();
+    }
+}
+
+#[test]
+fn an_end_takes_one_round_trip_between_the_groups() {
+    for (way, link_ms) in (0..5).flat_map(|way| [(way, 5), (way, 100)]) {
+        let (mut s, offer) = fenced(link_ms);
+        s.act(0, BASE, ways_back(offer)[way].clone());
+        assert!(
+            (3 * link_ms..3 * link_ms + 5).contains(&time_to_close(&mut s, offer)),
+            "way {way}"
+        );
+        s.finish();
+    }
+}
+
+#[test]
+fn a_group_that_does_not_answer_holds_an_end_for_a_second() {
+    for (way, cut_for) in (0..5).flat_map(|way| [(way, 0), (way, 5_000)]) {
+        let (mut s, offer) = fenced(5);
+        s.cut.insert(QUOTE);
+        s.rest(1, sell(99, 1));
+        s.run_for(cut_for);
+        s.act(0, BASE, ways_back(offer)[way].clone());
+        assert!((FENCED..FENCED + 20).contains(&time_to_close(&mut s, offer)), "way {way}");
+        s.finish();
+    }
+}
+
+#[test]
+fn a_cancel_all_waits_for_no_market_in_which_its_owner_has_no_offer() {
+    let (mut s, _) = fenced(5);
+    let elsewhere = s.rest(1, on(1, sell(100, 1)));
+    s.cut.insert(QUOTE);
+    s.act(1, BASE, Action::CancelAll { market: None });
+    assert!(time_to_close(&mut s, elsewhere) < 10);
+}
+
+#[test]
+fn a_maker_moves_both_its_quotes_past_each_other() {
+    let (mut s, ask) = fenced(20);
+    let bid = s.rest(0, buy(99, 1));
+    let began = s.now;
+    let moved = [(ask, sell(110, 1)), (bid, buy(109, 1))].map(|(old, limit)| {
+        s.order(0, Order { replaces: Some(old), ..Order::new(limit, PostOnly) })
+    });
+    assert_eq!(moved.map(|id| s.outcome(id)), [Ok(0); 2]);
+    assert!(s.now - began < 200);
+    s.finish();
+}
