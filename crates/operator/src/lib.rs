@@ -3,6 +3,7 @@
 mod approve;
 mod asset;
 mod balances;
+mod cancel_delay;
 mod check;
 mod descriptor;
 mod files;

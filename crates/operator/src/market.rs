@@ -1,13 +1,14 @@
 //! `harbourline market`: one operator's part in opening, halting, resuming or delisting a market.
 
 use crate::approve::{Own, OwnPeer};
+use crate::cancel_delay::CancelDelay;
 use crate::spec;
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_types::MarketState::{Delisted, Halted, Open, Unlisted};
 use harbourline_types::genesis::fitting_cancel_delay;
 use harbourline_types::{
-    Listing, MAX_CANCEL_DELAY_MS, MAX_LISTINGS, MarketChange, MarketId, MarketState, MarketTerms,
-    Measure, Millis, Pair, QUORUM,
+    Listing, MAX_LISTINGS, MarketChange, MarketId, MarketState, MarketTerms, Measure, Millis, Pair,
+    QUORUM,
 };
 
 #[derive(clap::Subcommand)]
@@ -44,8 +45,8 @@ pub struct OpenArgs {
     #[arg(long, value_name = "DECIMAL")]
     price_step: String,
     /// How long cancels wait [default: as in the market that it succeeds, or the genesis file's longest]
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(..=MAX_CANCEL_DELAY_MS))]
-    cancel_delay_ms: Option<Millis>,
+    #[arg(long, value_name = "MS|fence")]
+    cancel_delay_ms: Option<CancelDelay>,
 }
 
 pub fn run(command: Command) -> Result<String> {
@@ -73,7 +74,10 @@ fn open(OpenArgs { named, size_step, price_step, cancel_delay_ms }: OpenArgs) ->
         "the genesis file gives the name {name} to a market of other assets"
     );
     let usual = genesis.cancel_delays.values().copied().max().unwrap_or(fitting_cancel_delay(0));
-    let delay = cancel_delay_ms.or(last.map(|(id, _)| genesis.cancel_delay(id))).unwrap_or(usual);
+    let delay = cancel_delay_ms
+        .map(|it| it.0)
+        .or(last.map(|(id, _)| genesis.cancel_delay(id)))
+        .unwrap_or(usual);
     let same = last.filter(|&(id, its)| (its, genesis.cancel_delay(id)) == (pair, delay));
     let market = match same.filter(|(id, _)| genesis.market_state(*id) != Delisted) {
         Some((id, _)) => id,
@@ -188,7 +192,7 @@ impl OwnPeer {
             (genesis.market_name(market).unwrap_or_default(), genesis.scales(genesis.pair(market)));
         let (size, price, delay) =
             (scales.size.format(1), scales.price.format(1), genesis.cancel_delay(market));
-        format!("{name} (size step {size}, price step {price}, cancel delay {delay} ms)")
+        format!("{name} (size step {size}, price step {price}, {})", CancelDelay(delay))
     }
 
     fn describe_market(&self, market: MarketId) -> String {

@@ -1,5 +1,6 @@
 //! The network spec: the assets and markets that the founders agree on, in people's units.
 
+use crate::cancel_delay::CancelDelay;
 use crate::descriptor::Descriptor;
 use anyhow::{Context, Result, anyhow, ensure};
 use harbourline_types::genesis::fitting_cancel_delay;
@@ -48,7 +49,7 @@ struct MarketSpec {
     quote: String,
     size_step: String,
     price_step: String,
-    cancel_delay_ms: Option<u64>,
+    cancel_delay_ms: Option<CancelDelay>,
 }
 
 impl Spec {
@@ -77,7 +78,8 @@ impl Spec {
                 [&market.size_step, &market.price_step],
             )
             .with_context(name)?;
-            let delay = market.cancel_delay_ms.unwrap_or(fitting_cancel_delay(self.round_trip_ms));
+            let delay =
+                market.cancel_delay_ms.map_or(fitting_cancel_delay(self.round_trip_ms), |it| it.0);
             if delay > 0 {
                 file.cancel_delays.insert(in_atoms.name.clone(), delay);
             }
