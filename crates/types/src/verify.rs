@@ -72,6 +72,10 @@ impl Checks<'_> {
         }
     }
 
+    pub(crate) fn is_founder(&self, group: GroupId) -> bool {
+        self.verifier.genesis.is_founder(group)
+    }
+
     /// Who may sign `header`, if `lineage` leads to its epoch.
     pub(crate) fn signers_of(
         &mut self,

@@ -55,7 +55,10 @@ impl WordBody {
 impl Verifiable for Word {
     fn queue(&self, checks: &mut Checks<'_>) -> bool {
         let signer = checks.signers_of(&self.header, &self.lineage).and_then(|it| it.key(self.by));
-        let Some(key) = signer else { return false };
+        // Members learn a newcomer's keys at different times, and must agree on which blocks are void.
+        let Some(key) = signer.filter(|_| checks.is_founder(self.header.group)) else {
+            return false;
+        };
         checks.push_word((self.header, key, self.signature));
         self.header.countersigned().is_none()
             && self.body.as_ref().is_none_or(|body| body.belongs_to(&self.header))

@@ -144,7 +144,9 @@ impl Gateway {
         mut word: Box<Word>,
     ) {
         let now = cx.now.monotonic;
-        let Some(seat) = member.replica.nearest_regular().filter(|_| member.has_news(now)) else {
+        let is_of_use =
+            member.has_news(now) && [cx.group(), to].iter().all(|it| cx.genesis.is_founder(*it));
+        let Some(seat) = member.replica.nearest_regular().filter(|_| is_of_use) else {
             return;
         };
         let seat = self.nearest.seat(cx, health, PeerId::new(to, seat));
