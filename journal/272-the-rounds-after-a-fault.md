@@ -35,3 +35,17 @@ In one room each is within 1.5 times the p99 with no fault. Between sites the la
 - **Twins** cost a fetch of the other twin and three rounds for an anchor. That is once too, since the proof is kept.
 - **A member that is steadily late by less than a round trip is tolerated for good,** because it looks just like one at a farther site. In one room a steady 10 ms, on hops of 1, took a commit's p99 from 16 to 40 ms.
   It is late only in every other round, which halves its mean. Judging pairs of rounds would halve its allowance. That was not tried: false complaints under load wake the spare, and a shared machine cannot show how many there would be.
+
+## On real peers
+
+One run each: 12 unoptimised peers on four cores of a busy machine, at 700 actions a second. One member of every group is at fault for 9 s. The figures are a taker's p50/p99 in ms, before and during that.
+
+| Fault | One room | Three sites 80 ms apart |
+|---|---|---|
+| Signs twice | 32/62, 37/69 | 475/867, 470/774 |
+| Delays | 27/49, 30/59 | 480/880, 491/823 |
+| Is killed | 39/63, 27/53 | 477/763, 478/718 |
+| Gives no parts | 34/64, **65/114** | 472/768, 514/1025 |
+
+Nobody was refused for load, and every audit passed. The last row misses 1.5 in one room. That liar also trades on every order that it reads, holds its blocks for up to 3 ms, and tries keys on the same cores.
+Those costs were not told apart, nor were its 8 and 4 refusals in 968 takers traced.

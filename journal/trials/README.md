@@ -158,3 +158,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `line-experiments.patch` applies to `c8de5a9b`. It holds the variants of a market's line that [242](../242-limits-of-priority.md) compares, behind the numbers in the environment variable `K`.
 
 `reuse-blocks.patch` and `signature-tables.patch` each apply to `3d99cdb6`. Each gained 3%, and was left out ([331](../331-our-own-arithmetic-and-allocator.md)).
+
+`carried-requests.patch` applies to `af788a7e`. It has the timing of [carried requests](../273-carried-requests.md) and not their safety, behind the environment variable `HL_TRIAL`.
