@@ -17,3 +17,6 @@
 
 - Saving a checkpoint only with three votes. While one member is away, a liar could then make the log grow without bound.
 - Signing a handover only with such a checkpoint. A chosen replacement cannot be taken back, so a member that is gone for good could then never be replaced.
+
+A third way was thought through, and not built. A member would answer the roll call only with a checkpoint that two members who stay have signed. That comes before the choice, so nothing need be taken back.
+But a member that is merely busy leaves a checkpoint out, so the roll call would also have to ask for a new one.

@@ -53,4 +53,8 @@ If a quorum is back well before the partner, the appeals must go on, and each st
 ## Test
 
 `a_healed_split_ends_a_window_of_fills_with_none_appealing_alone` and `an_appeal_that_was_paused_goes_on_if_the_partner_is_lost_again` in `crates/commit/tests/engine/backlogs.rs`, and those in `outbox.rs`.
-Expected to fail: `known_issue_fills_go_on_with_their_appeals_after_an_even_split_has_healed` in `impossible.rs`, where the partner is heard 3 s after the quorum. It counts the messages, since the time depends on the machine.
+
+## In format 5
+
+With [marks](../300-appeals-by-marks.md), a Ready group's first step binds it to nothing, and any quorum shows it the other side's abort. All of that is bundled, so the pause is gone.
+`fills_do_not_each_appeal_alone_after_an_even_split_has_healed` passes. It counts messages. The time on a starved core was not measured again.

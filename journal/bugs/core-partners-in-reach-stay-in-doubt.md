@@ -27,10 +27,14 @@ One more message for each proposal, while the partner is in reach. A fill that w
 
 `a_group_that_gave_up_joins_a_partner_that_has_proposed_to_commit` and `two_groups_that_have_both_proposed_end_their_fill_alone` in `crates/commit/tests/engine/faults.rs`.
 The model checks require of every state that "two partners end with no panel", and `plant-bugs.sh` breaks both halves of the rule.
-Expected to fail: `known_issue_three_groups_cannot_end_their_fill_alone_once_one_has_proposed_to_commit` in `impossible.rs`.
 
 ## Tried, and left
 
 - **A second Ready**, which a group that had proposed to commit sent on hearing a GiveUp. It served only a partner that had never proposed to abort, and this rule replaces it.
 - **Three or more groups.** A group may yield only if all others have, so a commit needs a new word from each, and a certificate of those. Readys cannot serve, since the old one of a group that has since
   proposed to abort would complete a false certificate. Any other form is refused by released clients. Not built.
+
+## In format 5
+
+All the participants are a quorum for [marks](../300-appeals-by-marks.md), however many they are, and their acceptances are a certificate. F9 is gone.
+`three_groups_end_their_fill_alone_once_one_has_proposed_to_commit` passes.

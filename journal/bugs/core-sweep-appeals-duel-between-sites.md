@@ -23,4 +23,6 @@ The script now gives 6.9 s with round trips of 200 ms, 8.5 s with 300 ms, and 9.
 
 **Tried.** Longer waits gained nothing at 500 ms, and made the longest run at 600 ms worse: 46 s, with 2 s a time for up to 10 s.
 
-**Test.** `market` `sweeps::distant_groups_of_a_sweep_do_not_outbid_each_other_past_ten_seconds`. `known_issue_a_sweeps_appeals_outlast_ten_seconds_if_each_hop_takes_600_ms` is expected to fail.
+**Test.** `market` `sweeps::distant_groups_of_a_sweep_do_not_outbid_each_other_past_ten_seconds`.
+
+**In format 5** [marks](../300-appeals-by-marks.md) have no owner, so the duel and the wait are gone. `a_sweeps_appeals_end_within_ten_seconds_if_each_hop_takes_600_ms` passes.

@@ -1,6 +1,6 @@
 # A partner whose link flaps keeps fills in doubt past 10 s
 
-**It is open. A fix was built, and taken out again.** It came with [the pause of appeals](core-healed-split-holds-escrow-on-few-cores.md).
+**Fixed in format 5, whose [marks](../300-appeals-by-marks.md) need no pause.** It came with [the pause of appeals](core-healed-split-holds-escrow-on-few-cores.md).
 
 **Found by** an independent test of that fix (`flap-pauses-appeals-again`).
 
@@ -22,4 +22,4 @@ flaps one way at that pace, so the renewals stay. A bound on the sum of a fill's
 
 **Not tried.** Ending a pause once the partner has been silent for 2 s or so, which tells the two cases apart. It needs a timer for each link, in the checkpoint.
 
-**Test.** `commit` `known_issue_a_partner_whose_link_flaps_pauses_appeals_again`, which is expected to fail.
+**Test.** `commit` `a_partner_whose_link_flaps_holds_up_no_appeal`.

@@ -52,3 +52,10 @@ In a small network an over-faulted proposer could still stall the case through o
 The group would then have no `Certified` record before those legs. Makers' certificates, the tallies of S4 and the audit all rest on that record. It would turn a wait into wrong answers, and was not built.
 
 **Asking the pledge's author.** A sound group that never saw the Open could say so. That ends the case in the test, but the attacker need only withhold its own pledge and replace two members. Not built.
+
+## In format 5
+
+With [marks](../300-appeals-by-marks.md), a witness by retired keys proves nothing, and no sound fill waits on one. The first three of the expected failures above now pass, as `a_sweep_with_retired_signers_needs_only_the_panel`,
+`a_trade_with_retired_signers_needs_only_a_bare_quorum` and `an_over_faulted_home_cannot_keep_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked`.
+
+One case is left, by reasoning. An over-faulted participant shows its mark to one group, and replaces two members. If the quorum needs that group, its word looks like a forgery by retired keys, and the appeal waits.

@@ -13,3 +13,5 @@ After a partition, such a pair may trade up to 2 s later.
 **Test.** `peer` `no_fill_opens_toward_a_group_whose_lease_on_the_home_has_ended`.
 
 **Still open, by reading only, with no test.** A group that restarts with no lease on the small side opens fills for its first 2 s. Those stay in doubt until it reaches half of the groups.
+
+Refusing those fills would refuse takers after every long stop. Holding their orders would need a wait that keeps all owners' orders in sequence, which the ledger lacks.

@@ -22,3 +22,5 @@ and `a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a
 The tests are `an_aborted_ioc_that_replaced_an_order_says_that_it_was_aborted` and the three after it.
 
 **Tried.** Refusing an ioc that had not traded said `fill_aborted` of orders that had closed others, and left those unnamed. Listing the `Aborted` record in the answer made released clients reject it as forged.
+
+The maker group no longer waits for the home: [its mark carries the note](../301-own-offers-in-the-mark.md).

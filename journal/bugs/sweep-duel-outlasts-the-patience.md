@@ -1,6 +1,6 @@
 # A sweep's locks still pass 10 s between distant sites
 
-**It is open. Seven changes were tried, and none brought it under 10 s.**
+**Fixed in format 5, by [marks](../300-appeals-by-marks.md). Seven changes to the waits had been tried, and none brought it under 10 s.**
 
 **Found by** an independent test of [the wait for a rival](core-sweep-appeals-duel-between-sites.md) (`sweep-duel-outlasts-the-patience`).
 
@@ -24,4 +24,4 @@ for up to 19.8 s. Before that fix it was 8 of 9. On busy cores it also showed at
 
 The figures move without a trend, so none was kept. What is likely needed is a turn that passes on when its owner does not propose, which changes the panel's rules.
 
-**Test.** `market` `known_issue_so_do_they_at_300_ms_if_a_second_of_its_groups_hears_nothing`, which is expected to fail.
+**Test.** `market` `so_do_they_at_300_ms_if_a_second_of_its_groups_hears_nothing`.

@@ -160,3 +160,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `reuse-blocks.patch` and `signature-tables.patch` each apply to `3d99cdb6`. Each gained 3%, and was left out ([331](../331-our-own-arithmetic-and-allocator.md)).
 
 `carried-requests.patch` applies to `af788a7e`. It has the timing of [carried requests](../273-carried-requests.md) and not their safety, behind the environment variable `HL_TRIAL`.
+
+`marks-by-parity.patch` turns marks back into their first form, in which rivals leapfrog ([300](../300-appeals-by-marks.md)).

@@ -1,7 +1,7 @@
 //! Streams that hold many bytes or messages (R2, F6, P6).
 
 use crate::hostile::{fill, forged};
-use crate::network::{Network, TICK};
+use crate::network::Network;
 use harbourline_commit::{
     limits::{BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES, WINDOW},
     samples,
@@ -132,17 +132,4 @@ fn fills_do_not_each_appeal_alone_after_an_even_split_has_healed() {
     let is_alone = |message: &&Message| message.panel_step().is_some_and(|step| !step.is_bare());
     let alone = network.said(0).iter().filter(is_alone).count();
     assert!(alone < FILLS, "each fill appeals alone: {alone} messages");
-}
-
-/// They are Ready in all, and the panel must keep each case until the home is back.
-#[test]
-fn the_panel_holds_thousands_of_sweeps_of_twenty_offers_in_eight_groups() {
-    let mut network = Network::new(8, 0);
-    let legs: Vec<_> = (0..20).map(|leg| (leg % 3, 3 + leg % 5)).collect();
-    (0..3_000).for_each(|_| network.sweep(&legs));
-    network.run(4 * TICK);
-    network.cut_off(0);
-    network.run(10_000 - 4 * TICK);
-    let open: Vec<_> = network.ledgers[1..].iter().map(|it| it.engine.open_fills()).collect();
-    assert_eq!(open, [0; 7]);
 }

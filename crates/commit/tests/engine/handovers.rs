@@ -156,11 +156,12 @@ fn by_founders(network: &Network, group: u16, message: Message) -> Extract {
 }
 
 /// The over-faulted home 2 tells group 0 that group 1 has granted, which knows nothing of the sweep.
-fn forge_a_grant() -> Network {
+fn forge_a_grant(forge: fn(&Network, u16, Message) -> Extract) -> Network {
     let mut network = Network::new(5, 0);
 
     network.hand_over(1, 3);
     network.pin_all();
+    network.ledgers[0].engine.confirm_pins(&[0; 5]);
     network.cut_off(2);
     let (id, open) = (fill(2, 1), samples::sweep(&network.genesis, &[(2, 0), (0, 1)], 5));
     let [ours, theirs] = [0, 1].map(|it| samples::grant(&network.genesis, &open, GroupId(it)));
@@ -171,7 +172,7 @@ fn forge_a_grant() -> Network {
         Relayed { group: at.group, funded: (group != 1).then_some(at), granted, time: None }
     };
     let pledges = [(0, &ours[..]), (1, &theirs), (2, &[])].map(relay).into();
-    let forged = vec![by_founders(&network, 1, Message::Fill(id, Step::Granted(theirs.into())))];
+    let forged = vec![forge(&network, 1, Message::Fill(id, Step::Granted(theirs.into())))];
     let gathered = Gathered { pledges, witnesses: forged.clone() };
     let terms = Some(terms.digest(network.genesis.id()));
     let steps = [
@@ -190,15 +191,31 @@ fn forge_a_grant() -> Network {
 
 #[test]
 fn retired_keys_cannot_pledge_for_their_group() {
-    let network = forge_a_grant();
+    let network = forge_a_grant(by_founders);
     let outcome = network.ledgers[0].stories[&fill(2, 1)].outcomes.get(&GroupId(1));
     assert!(!outcome.is_some_and(Option::is_some));
 }
 
 #[test]
 fn an_over_faulted_home_cannot_keep_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked() {
-    let network = forge_a_grant();
+    let network = forge_a_grant(by_founders);
     assert_eq!(network.ledgers[0].engine.in_doubt(), [], "the sweep stays in doubt");
+}
+
+#[test]
+fn one_that_claims_later_handovers_holds_its_pair_only_until_the_lease_is_renewed() {
+    let mut network = forge_a_grant(|network, group, message| {
+        let mut members = network.members[usize::from(group)].clone();
+        (0..2).for_each(|seat| members.replace(harbourline_types::Seat(seat), 9));
+        let sent = Record::Sent(Envelope { to: GroupId(0), sequence: 1, ack: 0, message });
+        let mut witness = members.certify((1, 0), Digest::ZERO, &[sent]).extract(&[0]);
+        witness.abridge();
+        witness
+    });
+    assert_eq!(network.ledgers[0].engine.in_doubt().len(), 1);
+    network.ledgers[0].engine.confirm_pins(&[network.now; 5]);
+    network.run(3_000);
+    assert_eq!(network.ledgers[0].stories[&fill(2, 1)].outcomes[&GroupId(1)], None);
 }
 
 #[test]

@@ -28,7 +28,7 @@ impl Ledger {
     }
 
     fn among(groups: u16) -> Ledger {
-        let (genesis, opening) = fixture::small_network(groups, 1, 1);
+        let (genesis, opening) = fixture::small_network(groups, 1, 1 << 40);
         let origin = Origin { genesis, opening, group: OURS };
         let keys = Seat::ALL.map(|seat| fixture::peer_key(PeerId::new(OURS, seat)));
         Ledger { exchange: Machine::new(&origin), origin, keys, now: 1 }
@@ -218,6 +218,36 @@ fn a_newcomer_that_fails_and_a_member_that_moves_wait_for_no_gap_and_shorten_non
     assert_eq!(ledger.run(&[0, 2, 3]), None);
     ledger.now += USUAL_HANDOVER_GAP / 2;
     assert_eq!(ledger.run(&[0, 2, 3]), Some(1));
+}
+
+/// Its partners would take its pledge for a forgery, and could abort a leg of a certified sweep (P7).
+#[test]
+fn a_second_key_retires_only_once_the_sweeps_from_before_the_first_have_ended() {
+    let mut ledger = Ledger::among(3);
+    let (genesis, fill) = (ledger.origin.genesis.clone(), FillId { home: OTHER, sequence: 1 });
+    let from = |group, sequence, message| {
+        let sent = Record::Sent(Envelope { to: OURS, sequence, ack: u64::MAX, message });
+        let commit = fixture::certify(&genesis, (GroupId(group), 1, 1), Digest::ZERO, &[sent]);
+        (0, Input::Stream(commit.extract(&[0])))
+    };
+    let mut open = harbourline_commit::samples::sweep(&genesis, &[(1, 2), (0, 2)], 1);
+    let mut request = open.kind.sweep().unwrap().request.clone();
+    (request.admit_by, request.seen) = (10_000, [(OURS, 0), (OTHER, 0)].into_iter().collect());
+    open.legs.iter_mut().for_each(|leg| leg.claimant.order = request.id_at(0));
+    open.kind = FillKind::Star(request.sign(genesis.id(), &fixture::trader_key(0)).into());
+    let records = ledger.commit(&[from(1, 1, Message::Fill(fill, Step::Open(open.into())))]);
+    assert_eq!(ledger.exchange.counts().open_fills, 1, "{records:?}");
+    ledger.approve(&[0, 1, 2], (3, 1));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+    ledger.commit(&[]);
+    ledger.commit(&[1, 2].map(|group| from(group, 0, Message::Ack)));
+    ledger.keys[3] = newcomer(3, 1).0;
+    ledger.now += USUAL_HANDOVER_GAP;
+    ledger.approve(&[0, 1, 3], (2, 1));
+    assert_eq!(ledger.run(&[0, 1, 3]), None);
+    let refused = || Message::Fill(fill, Step::Refused(Reason::FillAborted));
+    ledger.commit(&[from(1, 2, refused()), from(2, 1, refused())]);
+    assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
 }
 
 /// A group whose first handover was heard, and that has then been cut off and had a second.
