@@ -59,6 +59,13 @@ async def test_a_name_passes_to_its_successor(dev: Dev, trader: NewTrader) -> No
     assert seller.markets["BTC/EUR"].size.step == Decimal("0.5")
     async with hl.Reader(hl.Network.load(dev.genesis), dev.urls) as reader:
         assert list((await reader.fetch_order_book("BTC/EUR")).asks) == [(60_000, 1)]
+    async with hl.Reader(hl.Network.load(dev.genesis), dev.urls) as reader:
+        books = reader.watch_order_book("BTC/EUR")
+        assert list((await anext(books)).asks) == [(60_000, 1)]
+        await books.aclose()
+    await (await trader()).create_order("BTC/EUR", "limit", "buy", 1, 60_000)
+    async with hl.Reader(hl.Network.load(dev.genesis), dev.urls, account=seller.account) as reader:
+        assert [trade.amount for trade in await reader.fetch_my_trades("BTC/EUR")] == [1]
 
 
 async def test_a_new_assets_market_is_traded_halted_and_delisted(

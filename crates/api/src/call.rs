@@ -99,7 +99,8 @@ impl FromRequestParts<Arc<App>> for Call {
             Call { app: app.showing(pass_in(parts)?), nonce: None, evidence: true, parameters };
         let symbols = ["asset", "assets"].iter().filter_map(|name| call.parameters.get(*name));
         let is_unknown = |symbol| app.genesis.find_asset(symbol).is_err();
-        if symbols.flat_map(|list| list.split(',')).any(is_unknown)
+        let means_all = known.0.contains(&"assets") && !call.parameters.contains_key("assets");
+        if (means_all || symbols.flat_map(|list| list.split(',')).any(is_unknown))
             && let Ok(client) = app.gateway.client().await
         {
             client.catch_up().await;

@@ -194,6 +194,30 @@ fn requests(genesis: &Genesis) -> Value {
     older.chain(stamped.map(|it| vector(Form::Fifth, it))).collect()
 }
 
+fn listing_records() -> Vec<Record> {
+    let pair = Pair { base: GroupId(4), quote: GroupId(1), lot: 100, tick: 25 };
+    let market = MarketTerms { pair, cancel_delay_ms: 50, series: 0 }.id().unwrap();
+    let listing =
+        Listing { market, base: MarketState::Open, quote: MarketState::Halted, since: TIME };
+    let owner = fixture::trader_key(0).public();
+    let (newcomer, id) = (
+        fixture::newcomer(pair.base, "TIN", owner, 1_000),
+        ActionId::new(pair.quote, TIME, &owner, 0),
+    );
+    let read = |query, reading| Record::Reading { id, query: Box::new(query), reading };
+    let sent = |message| Record::Sent(Envelope { to: GroupId(0), sequence: 3, ack: 2, message });
+    let joined = Joined { newcomer: newcomer.clone(), lineage: Vec::new() };
+    vec![
+        Record::Listing(listing),
+        Record::Joined(newcomer.clone().into()),
+        read(Query::Listings, Reading::Listings(vec![listing])),
+        read(Query::Newcomer(vec![GroupId(3)]), Reading::Newcomer(Some(joined.into()))),
+        sent(Message::Listing(market, MarketState::Delisted)),
+        sent(Message::Newcomer(newcomer.into())),
+        Record::Refused { id, owner, reason: Reason::MarketDelisted },
+    ]
+}
+
 fn records() -> Vec<Record> {
     let Party { order: id, owner } = party(0, 1);
     let (fee, expires_at) = (Some(Fee { to: owner, ppm: 250 }), Some(TIME));
@@ -579,7 +603,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "genesis": GenesisFile::clone(&genesis),
         "network": genesis.id(),
         "requests": requests(&genesis),
-        "records": records().iter().chain(&later_records()).map(both).collect::<Value>(),
+        "records": records().iter().chain(&later_records()).chain(&listing_records()).map(both).collect::<Value>(),
         "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
         "merkle": merkle_trees(),
         "seal": seal(&genesis),

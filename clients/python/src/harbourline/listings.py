@@ -2,13 +2,14 @@
 
 import asyncio
 import inspect
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import aclosing, asynccontextmanager, suppress
 from functools import wraps
 from typing import Any, TypeVar
 
 from . import records as r
 from .brokers import Brokers
+from .clock import Instant
 from .errors import Forged, HarbourlineError, Refused, Unavailable
 from .network import Asset, UnknownName, UnknownNumber
 from .reading import Read
@@ -17,6 +18,20 @@ from .wire import Reason
 T = TypeVar("T")
 # Seconds for which a call waits to hear what a name stands for.
 _WITHIN = 3.0
+# The same for a name that it knows, and the milliseconds for which that answer serves.
+_CONFIRM_WITHIN, _CONFIRMED_MS = 0.5, 2_000
+# The calls whose answers would not show that their market is delisted.
+_OF_THE_PAST = {
+    "fetch_orders",
+    "fetch_my_trades",
+    "fetch_trades",
+    "fetch_last_trade",
+    "fetch_ohlcv",
+}
+
+
+class _Succeeded(HarbourlineError):
+    """The read was of a market whose name has passed to a successor."""
 
 
 async def learn_markets(brokers: Brokers, assets: Sequence[Asset]) -> None:
@@ -63,10 +78,46 @@ async def with_newcomers(brokers: Brokers, work: Awaitable[T]) -> tuple[T, list[
 
 async def _was_out_of_date(brokers: Brokers, error: HarbourlineError, only_reads: bool) -> bool:
     """Each of these errors means that nothing has run."""
+    if isinstance(error, _Succeeded):
+        return True
     if isinstance(error, UnknownName) and (only_reads or not isinstance(error, UnknownNumber)):
         return await look_up(brokers, error.market)
     is_delisted = isinstance(error, Refused) and error.reason is Reason.MARKET_DELISTED
     return is_delisted and await look_up(brokers, None)
+
+
+async def _has_successor(brokers: Brokers, symbol: object) -> bool:
+    market = brokers.network.markets.by_name.get(str(symbol).strip().upper())
+    if not market or (market.looked_up and market.looked_up.is_within(_CONFIRMED_MS)):
+        return False
+    began = Instant.now()
+    await look_up(brokers, market.symbol)
+    market.looked_up = began
+    return brokers.network.market(market.symbol) is not market
+
+
+@asynccontextmanager
+async def _confirming(brokers: Brokers, symbol: object) -> AsyncIterator[None]:
+    """Raises `_Succeeded` if the name proves to have passed on while a read is under way."""
+
+    async def interrupt() -> bool:
+        if (has_successor := await _has_successor(brokers, symbol)) and is_reading:
+            reading.reschedule(0)
+        return has_successor
+
+    is_reading, looking = True, asyncio.create_task(interrupt())
+    try:
+        async with asyncio.timeout(None) as reading:
+            yield
+            is_reading = False
+        if (await asyncio.wait([looking], timeout=_CONFIRM_WITHIN))[0] and looking.result():
+            raise _Succeeded
+    except TimeoutError:
+        if not reading.expired():
+            raise
+        raise _Succeeded from None
+    finally:
+        looking.cancel()
 
 
 def _call_again(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -74,7 +125,10 @@ def _call_again(method: Callable[..., Any]) -> Callable[..., Any]:
     async def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
         while True:
             try:
-                return await method(self, *arguments, **keywords)
+                if method.__name__ not in _OF_THE_PAST:
+                    return await method(self, *arguments, **keywords)
+                async with _confirming(self._brokers, keywords.get("symbol", *arguments[:1])):
+                    return await method(self, *arguments, **keywords)
             except HarbourlineError as error:
                 if not await _was_out_of_date(self._brokers, error, "fetch" in method.__name__):
                     raise
@@ -89,8 +143,11 @@ def _watch_again(method: Callable[..., Any]) -> Callable[..., Any]:
         while True:
             try:
                 async with aclosing(method(self, *arguments, **keywords)) as stream:
+                    async with _confirming(self._brokers, keywords.get("symbol", *arguments[:1])):
+                        item = await anext(stream)
+                    has_begun = True
+                    yield item
                     async for item in stream:
-                        has_begun = True
                         yield item
                 return
             except HarbourlineError as error:

@@ -13,6 +13,7 @@ from typing import Any, Generic, Self, TypeVar
 from blake3 import blake3
 
 from . import wire
+from .clock import Instant
 from .errors import BadRequest
 from .postcard import encode
 
@@ -128,6 +129,7 @@ class Market:
         self.lot, self.tick = market.lot, market.tick
         # As last learnt, with the time of that change.
         self.state, self.since = wire.MarketState.OPEN, 0
+        self.looked_up: Instant | None = None
         lot, tick = market.lot * self.base.atom, market.tick * self.quote.atom
         self.size = Scale(f"a size in {market.name}", lot, market.name)
         self.price = Scale(f"a price in {market.name}", tick / lot, market.name)

@@ -174,7 +174,11 @@ def _handover(row: Any) -> Handover:
 
 def _to_json(network: Network, lineages: dict[int, Lineage], confirmed_at: int | None) -> str:
     rows = [[*map(asdict, lineages[group])] for group in sorted(lineages)]
-    contents: dict[str, object] = {"network": network.id, "lineages": rows, "confirmed_at": confirmed_at}
+    contents: dict[str, object] = {
+        "network": network.id,
+        "lineages": rows,
+        "confirmed_at": confirmed_at,
+    }
     if readings := [each for charter in network.charters.values() for each in charter]:
         contents["charters"] = [base64.b64encode(encode(each)).decode() for each in readings]
     return json.dumps(contents, indent=2, default=bytes.hex)

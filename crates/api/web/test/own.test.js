@@ -1,7 +1,7 @@
 // Who serves the page: a broker, which may only show markets, or the trader's own program.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -46,4 +46,19 @@ test("no order is sealed while its group certifies no locks", async (context) =>
   await place(page, 1, "buy", "0.1", "100");
   await shows(page, "#result", "Nothing was sent");
   assert.deepEqual(posted, []);
+});
+
+test("an open page follows a market to its successor, and shows its halt", async (context) => {
+  const page = await open(context, undefined, { origin: await servePage(context) });
+  const decide = (words, peers) => {
+    for (const peer of peers) execFileSync(process.env.HARBOURLINE, ["market", ...words.split(" "), "--config", join(dir, `net/setup/${peer}.toml`)]);
+  };
+  await shows(page, "#balances", "EUR");
+  decide("open BTC/EUR --size-step 0.5 --price-step 100", [0, 1, 2, 4, 5, 6]);
+  decide("halt BTC/EUR", [0, 1, 2]);
+  await shows(page, "#market", "BTC/EUR (halted)");
+  decide("resume BTC/EUR", [0, 1, 2]);
+  await place(page, 0, "sell", "0.5", "60100");
+  await shows(page, "#result", "resting in the book");
+  assert.deepEqual((await call("depth?market=BTC/EUR")).asks.levels, [{ price: "60100", size: "0.5" }]);
 });

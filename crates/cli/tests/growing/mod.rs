@@ -192,6 +192,11 @@ fn two_assets_that_joined_at_different_times_trade_with_each_other() {
     network.ok(&format!("buy TIN/LEAD 1 2 --tif fok --key buyer {}", network.afresh()));
     network.ok(&format!("cancel-all --key seller {}", network.afresh()));
     assert!(network.ok("balances --asset TIN --key seller").contains("999.000"));
+    network.ok("sell TIN/LEAD 1 3 --key buyer");
+    let mut bot = network.log_on_as_buyer();
+    bot.send("35=q|11=all|530=7|60=20270101-00:00:00");
+    bot.until("35=r|531=7");
+    assert!(!network.ok("orders --key buyer").contains("TIN/LEAD"));
     assert!(network.audit_disks(&[0, 1, 2, 3]).starts_with("4 groups"));
 }
 

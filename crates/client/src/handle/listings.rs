@@ -40,15 +40,17 @@ impl Client {
     /// Waits a little for a broker, and for word of any new asset that it names. It asks nothing if
     /// there is none.
     pub async fn catch_up(&self) {
-        let began = Instant::now();
+        let deadline = Instant::now() + GREET_WITHIN.min(self.read_timeout);
         let look = |hub: &mut super::Hub| {
             let core = hub.driver.core();
-            let is_alone = core.answering_brokers().next().is_none();
-            core.expects_newcomers().then_some(LOOK_WITHIN).or(is_alone.then_some(GREET_WITHIN))
+            (core.expects_newcomers(), core.answering_brokers().next().is_some())
         };
-        while matches!(self.call(look).await, Ok(Some(time)) if began.elapsed() < time.min(self.read_timeout))
-        {
-            sleep(GAP).await;
+        loop {
+            match self.call(look).await {
+                Ok((true, _)) => return drop(self.learn_assets().await),
+                Ok((_, false)) if Instant::now() < deadline => sleep(GAP).await,
+                _ => return,
+            }
         }
     }
 

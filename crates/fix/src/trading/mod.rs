@@ -137,6 +137,15 @@ impl Trading {
     }
 
     pub fn look_up_symbols(&mut self, request: &Message) {
+        // It needs a broker anyway, whose greeting names the assets that have joined.
+        if request.kind == crate::tags::ORDER_MASS_CANCEL_REQUEST
+            && self.line.is_none()
+            && let Ok(line) = self.line()
+        {
+            tokio::task::block_in_place(|| {
+                tokio::runtime::Handle::current().block_on(line.client.catch_up())
+            });
+        }
         for symbol in request.all(SYMBOL) {
             if self.symbols.is_due(&self.genesis, symbol)
                 && let Ok(line) = self.line()
