@@ -12,6 +12,7 @@ from .wire import (
     U16,
     U32,
     Action,
+    Asset,
     Digest,
     Fee,
     Handover,
@@ -403,14 +404,14 @@ class Listings:
 
 
 @struct
-class Joined:
+class Admission:
     newcomer: Newcomer
     lineage: tuple[Handover, ...]
 
 
 @struct
 class NextNewcomer:
-    joined: Joined | None
+    joined: Admission | None
 
 
 Result = (
@@ -833,6 +834,12 @@ class Tape:
     entries: Annotated[tuple[TapeEntry, ...], TIMES_ONCE]
 
 
+@struct
+class Joined:
+    group: U16
+    asset: Asset
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -875,7 +882,7 @@ Record = (
     | SwitchDone
     | Restated
     | Listing
-    | Newcomer
+    | Joined
 )
 
 

@@ -77,11 +77,11 @@ class Roster:
             self._verifier.members(group, lineage)
             self.lineages[group] = lineage
 
-    def _joined_in(self, reading: Extract) -> Iterator[r.Joined]:
+    def _joined_in(self, reading: Extract) -> Iterator[r.Admission]:
         if reading.header.group < len(self._network.genesis.assets):
             for record in self._verifier.verify([reading]).records.values():
                 match record:
-                    case r.Reading(reading=r.NextNewcomer(r.Joined() as joined)):
+                    case r.Reading(reading=r.NextNewcomer(r.Admission() as joined)):
                         yield joined
 
     def learn_charter(self, newcomer: Newcomer, readings: Iterable[Extract]) -> bool:
