@@ -12,7 +12,7 @@
 
 **Test.** `a_client_whose_sealed_claims_prove_stale_soon_refuses_them_itself` and `ten_stale_claims_for_each_live_order_raise_its_p99_by_under_a_quarter`, in `crates/peer/tests/peers/stale.rs`.
 
-**Still open.** A client's first sealed claims on dead offers cost their commits, and so do all that it insists on having ordered. `known_issue_a_sealed_take_of_an_offer_that_is_gone_costs_no_commit` and `known_issue_so_do_sealed_ones_that_must_all_be_ordered` are expected to fail.
+**Still open.** A client's first sealed claims on dead offers cost their commits, and so do all that it insists on having ordered. `known_issue_a_sealed_take_of_an_offer_that_is_gone_costs_no_commit` is expected to fail.
 A peer that could refuse such a claim could tell which offer it names, and jump a live one ([157](../157-stale-claims-under-seal.md)). Following `Gone` from a client's first take was not built: every taker would draw that feed, and its first claim would still be ordered.
 
 No mark that needs only public facts can fix it. Whoever refuses a claim before its commit must tell it from a live one, by the seal and what it knows of dead offers. A lying member can run that same test as if any live offer were dead, and so learn which one a seal names.
