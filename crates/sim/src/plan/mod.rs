@@ -150,7 +150,9 @@ impl Plan {
     /// No action's id changes.
     pub fn make_private(&mut self) {
         let file = GenesisFile { test_network: false, ..GenesisFile::clone(&self.network.genesis) };
-        self.network.genesis = Genesis::new(file).expect("it was in range").into();
+        let private = Genesis::new(file).expect("it was in range");
+        self.network.genesis.newcomers().for_each(|it| _ = private.learn_newcomer(it));
+        self.network.genesis = private.into();
     }
 
     /// Has every market delay cancels. This makes another network, so it comes before any call.
