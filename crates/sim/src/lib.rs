@@ -42,17 +42,22 @@ pub struct Run {
 /// Runs one seed, with `only` these kinds of fault if any are named. With `verbose`, prints its
 /// plan, its answers and its history.
 pub fn simulate(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
-    play(plan::Plan::draw(seed, only, false), only, verbose)
+    play(plan::Plan::draw(seed, only, false, true), only, verbose)
+}
+
+/// The same, but no market or group is listed. Seeds that were pinned without those keep their plans.
+pub fn simulate_unlisted(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
+    play(plan::Plan::draw(seed, only, false, false), only, verbose)
 }
 
 /// The same on a network and clients with no options, and with no requests sent again by others.
 pub fn simulate_plain(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
-    play(plan::Plan::draw(seed, only, true), only, verbose)
+    play(plan::Plan::draw(seed, only, true, false), only, verbose)
 }
 
 /// As [`simulate`], but accounts are always private, also where members lie.
 pub fn simulate_private(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
-    let mut plan = plan::Plan::draw(seed, only, false);
+    let mut plan = plan::Plan::draw(seed, only, false, true);
     plan.make_private();
     play(plan, only, verbose)
 }

@@ -84,7 +84,8 @@ impl Plan {
     }
 
     /// With `only`, its faults are all of those kinds. Unless it is `plain`, it may have options.
-    pub fn draw(seed: u64, only: &[Kind], plain: bool) -> Plan {
+    /// If it `lists`, operators may change its markets or add a group.
+    pub fn draw(seed: u64, only: &[Kind], plain: bool, lists: bool) -> Plan {
         let rng = &mut Rng::seed_from_u64(seed);
         let conditions = Conditions {
             latency: pick(rng, &[100, 500, 2_000, 10_000]),
@@ -129,11 +130,11 @@ impl Plan {
             if !plan.faults.is_empty() {
                 workload::draw_latecomers(&mut plan, &mut Rng::seed_from_u64(!seed ^ 1));
             }
-            if seed % 3 == 1 && plan.races.is_empty() && plan.over_faulted.is_none() {
+            if lists && seed % 3 == 1 && plan.races.is_empty() && plan.over_faulted.is_none() {
                 listings::draw(&mut plan, &mut Rng::seed_from_u64(!seed ^ 2));
             }
             options::draw_privacy(&mut plan, choices);
-            if seed % 6 == 5 && plan.races.is_empty() && plan.over_faulted.is_none() {
+            if lists && seed % 6 == 5 && plan.races.is_empty() && plan.over_faulted.is_none() {
                 listings::draw_newcomer(&mut plan, &mut Rng::seed_from_u64(!seed ^ 2));
             }
         }
