@@ -225,3 +225,22 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 261 [A reset sends unread reports again](261-a-reset-sends-unread-reports-again.md)
 - 262 [Who serves the trading page](262-who-serves-the-trading-page.md)
 - 263 [The page's ciphers](263-the-pages-ciphers.md)
+- 270 [Parts go with the vote, under masks](270-masked-parts.md)
+- 271 [One sync for a wave](271-one-sync-for-a-wave.md)
+- 272 [The rounds after a fault](272-the-rounds-after-a-fault.md)
+- 273 [Carried requests and guessed headers: not built](273-carried-requests.md)
+- 274 [The beat stays as it is](274-the-beat-stays.md)
+- 280 [No waits on a fill's path](280-no-waits-on-a-fills-path.md)
+- 281 [Words: the receiving group gathers the certificate](281-words.md)
+- 282 [A fence in place of the delay for cancels](282-fences.md)
+- 290 [Who may go before a claim that waits](290-who-may-go-before-a-claim-that-waits.md)
+- 300 [Appeals by marks](300-appeals-by-marks.md)
+- 301 [An order that meets its owner's offer takes three commits](301-own-offers-in-the-mark.md)
+- 302 [A group is back in reach at its first answer](302-back-in-reach.md)
+- 320 [A market's id is its terms](320-a-markets-id-is-its-terms.md)
+- 321 [Groups join by the founders' streams](321-groups-join-by-streams.md)
+- 325 [A broker with no seat](325-a-broker-with-no-seat.md)
+- 330 [What a round, a frame and an action cost](330-what-a-round-a-frame-and-an-action-cost.md)
+- 331 [Our own arithmetic and allocator](331-our-own-arithmetic-and-allocator.md)
+- 332 [Spare cores for the hottest member](332-spare-cores.md)
+- 333 [Acknowledgements on frames](333-acknowledgements-on-frames.md)
