@@ -2,7 +2,7 @@
 
 With [masks](270-masked-parts.md) and [one sync](271-one-sync-for-a-wave.md) a wave costs less, and under the heavier load hosts were only 60% busy. So a shorter beat might have cut the wait for a wave to start.
 
-A taker's p50/p99 in ms in one room, in three alternating rounds at `d35845d7`. That build has the masks and the one sync.
+A taker's p50/p99 in ms in one room, in three alternating rounds at `af788a7e`. That build has the masks and the one sync.
 
 | Setting | 36 peers, 5,000 actions a second | 16 peers, 16,000 a second |
 |---|---|---|
