@@ -407,3 +407,25 @@ fn a_pass_goes_by_the_networks_time_or_says_that_it_does_not() {
         assert!((in_minutes(55)..in_minutes(65)).contains(&until), "{skew}: {until}");
     }
 }
+
+#[test]
+fn a_seatless_broker_whose_clock_is_slow_serves_a_good_pass() {
+    let mut network = Network::found(17516);
+    founders().for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
+    // `faketime` would leave the broker behind when it is killed.
+    let library = Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]).output();
+    let address = network.http_address(&founders().next().unwrap());
+    let mut broker = Command::new(BINARY);
+    broker.args(["broker", "--genesis", "genesis.json", "--http", &address]);
+    broker.env("LD_PRELOAD", String::from_utf8(library.unwrap().stdout).unwrap().trim());
+    broker.envs([("FAKETIME", "-90"), ("DONT_FAKE_MONOTONIC", "1")]).current_dir(&network.root);
+    network.running.push(("broker".into(), broker.spawn().unwrap()));
+    eventually("the broker to listen", || std::net::TcpStream::connect(&address).ok());
+
+    let history = format!("accounts/{}/history?asset=EUR", network.public_key("buyer"));
+    for (named, status) in [("seatless", 200), ("seatless --for 1ms", 403)] {
+        let pass = Some(network.ok(&format!("pass {named} --key buyer")).trim().into());
+        assert_eq!(Caller { address: address.clone(), pass }.get(&history).0, status, "{named}");
+    }
+}

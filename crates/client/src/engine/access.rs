@@ -5,7 +5,7 @@ use super::jobs::Job;
 use crate::{Ticket, Trader};
 use harbourline_types::{
     ActionId, Asked, ClientMessage, Credentials, Digest, Extract, GroupId, Leave, Millis, Pass,
-    PeerId, Scope, Select, SignedRequest, Tag,
+    PeerId, SEATLESS, Scope, Select, SignedRequest, Tag,
 };
 use std::sync::Arc;
 
@@ -152,7 +152,12 @@ impl Core {
     /// If so it asks the time, and the job's next copy has a new pass.
     pub(super) fn mends_pass(&mut self, number: u64) -> bool {
         let Some(job) = self.jobs.table.get(&number) else { return false };
-        let signs = |access: &Access| matches!(access.reader, Some(Reader::Key(_)));
+        let is_unset = !self.knows_time(self.now, job.group);
+        let signs = |access: &Access| match &access.reader {
+            // This client dates only the relay, so with a set clock the fault is the pass's own.
+            Some(Reader::Pass(pass)) => pass.leave.broker == SEATLESS && is_unset,
+            reader => reader.is_some(),
+        };
         let (group, signs) = (job.group, job.access.as_deref().is_some_and(signs));
         if signs {
             self.sync_clock(group);
