@@ -79,10 +79,25 @@ fn report_waits(net: &Net, tag: &str, sent: &[(ActionId, Millis)]) {
     if answers.len() < sent.len() {
         println!("{tag}: {} actions were dropped from a full backlog", sent.len() - answers.len());
     }
-    let mut waits: Vec<_> = answers.iter().map(|((answered, _), at)| answered - *at).collect();
+    // An order's wait ends with the last fill in which it is the taker, though that be a match.
+    let wait = |(id, at): &(ActionId, Millis)| {
+        Some(net.answers.get(id)?.0.max(net.matched_at.get(id).copied().unwrap_or(0)) - at)
+    };
+    let mut waits: Vec<_> = sent.iter().filter_map(wait).collect();
     waits.sort_unstable();
     let [p50, p99] = [50, 99].map(|percent| waits.get(waits.len() * percent / 100).unwrap_or(&0));
     println!("{tag}: {} actions, answered in {p50} ms at p50 and {p99} ms at p99", waits.len());
+    let claims = || sent.iter().filter_map(|(id, _)| net.claims_of.get(id));
+    let [claimed, waited, again, matched] = [
+        claims().filter(|all| !all.is_empty()).count(),
+        claims().filter(|all| all.iter().any(|fill| net.waits.contains_key(fill))).count(),
+        claims().filter(|all| all.len() > 1).count(),
+        sent.iter().filter(|(id, _)| net.matched_at.contains_key(id)).count(),
+    ]
+    .map(|count| 100.0 * count as f64 / sent.len() as f64);
+    println!(
+        "  {claimed:.2}% claimed, {waited:.2}% waited, {again:.2}% claimed again, {matched:.2}% took in a match"
+    );
     let mut refusals = BTreeMap::<_, u64>::new();
     for ((_, answer), _) in answers {
         if let Record::Refused { reason, .. } = answer {

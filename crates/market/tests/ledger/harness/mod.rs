@@ -102,6 +102,9 @@ pub struct Net {
     pub claims: u64,
     pub matches: u64,
     pub waits: HashMap<FillId, u64>,
+    /// Each order's claims of its own, and when a match in which it is the taker last settled.
+    pub claims_of: HashMap<ActionId, BTreeSet<FillId>>,
+    pub matched_at: HashMap<ActionId, Millis>,
     transit: BTreeMap<Millis, Vec<(GroupId, Input)>>,
 }
 
@@ -145,6 +148,8 @@ impl Net {
             claims: 0,
             matches: 0,
             waits: HashMap::default(),
+            claims_of: HashMap::default(),
+            matched_at: HashMap::default(),
             transit: BTreeMap::new(),
             genesis,
             opening,
@@ -260,7 +265,9 @@ impl Net {
                         envelope.message,
                         Message::Top { .. } | Message::Ladder(_)
                     ));
-                    if let Message::Fill(_, Step::Open(open)) = &envelope.message {
+                    if let Message::Fill(fill, Step::Open(open)) = &envelope.message {
+                        let own = self.claims_of.entry(open.legs[0].claimant.order).or_default();
+                        own.extend((open.kind != FillKind::Match).then_some(*fill));
                         self.claims += 1;
                         self.matches += u64::from(open.kind == FillKind::Match);
                     }
@@ -268,6 +275,17 @@ impl Net {
                 Record::Filled(filled) if filled.stage != FillStage::Certified => {
                     let is_base = |trade: &&Trade| self.genesis.pair(trade.market).base == id;
                     self.trades += filled.terms.trades.iter().filter(is_base).count() as u64;
+                    let Terms { fill, trades, .. } = &filled.terms;
+                    for it in trades.iter().filter(|_| fill.home == id) {
+                        if self
+                            .claims_of
+                            .get(&it.claimant.order)
+                            .is_none_or(|own| !own.contains(fill))
+                        {
+                            let taker = if it.offer_is_taker { it.offer } else { it.claimant };
+                            self.matched_at.insert(taker.order, self.now);
+                        }
+                    }
                 }
                 _ => {}
             }
