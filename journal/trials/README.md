@@ -162,3 +162,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `carried-requests.patch` applies to `af788a7e`. It has the timing of [carried requests](../273-carried-requests.md) and not their safety, behind the environment variable `HL_TRIAL`.
 
 `marks-by-parity.patch` turns marks back into their first form, in which rivals leapfrog ([300](../300-appeals-by-marks.md)).
+
+`setting-aside.patch`, `setting-aside-by-age.patch` and `divide.patch` let fewer claims wait. [291](../291-setting-aside.md) has their state, and the wrong answers that kept the first two out.

@@ -1,6 +1,7 @@
 //! The limits of priority: which orders can still go before an earlier one, and what a wait costs others.
 
 use crate::harness::{Conditions, Player};
+use crate::passing::count_passes_of_known_offers;
 use crate::priority::{BOTH_WAYS, Sides, prices_paid, quiet};
 use crate::script::*;
 use harbourline_trace::generate::Generator;
@@ -331,4 +332,20 @@ fn a_busy_market_on_slow_links_refuses_no_line() {
         });
         assert!(refusals.count() < 100, "a line was refused with no fault");
     }
+}
+
+/// An answer needs one trip to reach a trader, and its order another.
+#[test]
+fn in_a_busy_market_between_sites_no_claim_passes_an_offer_that_its_trader_could_know() {
+    for_each_seed("1..2", |seed| {
+        let spec = format!("assets=12,rate=8000,seconds=5,seed={seed}").parse().unwrap();
+        let generator = Generator::new(&spec).unwrap();
+        let sites =
+            Conditions { commit_ms: 40, delay_ms: (180, 220), seats: 4, ..Conditions::CALM };
+        let mut player = Player::new(generator.setup(), sites, 1);
+        generator.for_each(|line| _ = player.play(&line));
+        player.net.finish();
+        let (legs, passes) = count_passes_of_known_offers(&player.net, 2 * sites.delay_ms.0);
+        assert!(legs > 5_000 && passes == 0, "{passes} of {legs} passed");
+    });
 }

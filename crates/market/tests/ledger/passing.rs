@@ -13,6 +13,8 @@ struct Offer {
     /// Where it began to close.
     closed: Option<RecordRef>,
     claims: Vec<(RecordRef, ClaimResult)>,
+    /// The fills in which it claims.
+    own: BTreeSet<FillId>,
 }
 
 #[derive(Default)]
@@ -79,7 +81,10 @@ impl<'a> Story<'a> {
         match record {
             &Record::Escrowed(Escrowed { id, owner, offer: Some(limit), .. }) => {
                 let (party, claims) = (Party { order: id, owner }, Vec::new());
-                self.offers.insert(id, Offer { party, limit, receipt: at, closed: None, claims });
+                self.offers.insert(
+                    id,
+                    Offer { party, limit, receipt: at, closed: None, claims, own: BTreeSet::new() },
+                );
             }
             Record::Closing { order, .. } | Record::Closed(Closed { order, .. }) => {
                 self.offers.entry(*order).and_modify(|it| _ = it.closed.get_or_insert(at));
@@ -96,9 +101,14 @@ impl<'a> Story<'a> {
                 self.fills.entry(*fill).or_default().aborted.insert(at.group, at);
             }
             Record::Sent(Envelope { message: Message::Fill(fill, step), .. }) => {
-                let fill = self.fills.entry(*fill).or_default();
+                let (id, fill) = (*fill, self.fills.entry(*fill).or_default());
                 let trades = match step {
                     Step::Open(open) => {
+                        for leg in &open.legs {
+                            self.offers
+                                .entry(leg.claimant.order)
+                                .and_modify(|it| _ = it.own.insert(id));
+                        }
                         return fill.open = fill.open.take().or(Some((at, open.clone())));
                     }
                     Step::Granted(trades) => trades.clone(),
@@ -146,12 +156,11 @@ impl<'a> Story<'a> {
 
     /// An offer's own claims, each with what it was granted.
     fn own_claims(&self, order: ActionId) -> impl Iterator<Item = (FillId, &Fill, Lots)> {
-        self.fills.iter().filter_map(move |(id, fill)| {
-            let (_, open) = fill.open.as_ref()?;
-            open.legs.iter().find(|leg| leg.claimant.order == order)?;
+        self.offers[&order].own.iter().map(move |id| {
+            let fill = &self.fills[id];
             let trades = fill.answers.values().flat_map(|(_, trades)| trades.iter());
             let own = trades.filter(|it| it.claimant.order == order);
-            Some((*id, fill, own.map(|trade| trade.lots).sum()))
+            (*id, fill, own.map(|trade| trade.lots).sum())
         })
     }
 
@@ -195,30 +204,31 @@ impl<'a> Story<'a> {
         })
     }
 
-    /// M7: an older offer that is better than what a book claim got.
-    fn better_offer(&self, it: &Served) -> Option<&Offer> {
+    /// M7: the older offers that are better than what a book claim got.
+    fn better_offers(&self, it: &Served) -> impl Iterator<Item = &Offer> {
         let Limit { market, side, price, lots } = it.leg.limit;
         let is_short = it.trades.iter().map(|trade| trade.lots).sum::<Lots>() < lots;
-        let is_one_leg = it.fill.open.as_ref()?.1.legs.len() == 1;
+        let is_one_leg = it.fill.open.as_ref().is_some_and(|it| it.1.legs.len() == 1);
         let worst = it.trades.last().map(|trade| priority(&self.offers[&trade.offer.order]));
         let is_earlier = |fill: &Fill| {
             fill.open.iter().any(|(at, _)| *at < it.answered) && fill.stands_at(it.answered)
         };
-        self.half(market, side.opposite()).filter(|_| it.leg.offers.is_empty()).find(|offer| {
-            let is_partial =
-                || it.fill.open.as_ref().is_some_and(|it| it.1.kind == FillKind::Partial);
-            self.time(offer.receipt) < self.time(it.opened)
-                && side.accepts(price, offer.limit.price)
-                && offer.party.owner != it.leg.claimant.owner
-                && (if is_short {
-                    is_partial()
-                } else {
-                    is_one_leg && Some(priority(offer)) < worst
-                })
-                && it.trades.iter().all(|trade| trade.offer != offer.party)
-                && self.has_rest(offer, it.answered, is_earlier)
-                && !self.is_excused(offer, it)
-        })
+        self.half(market, side.opposite()).filter(|_| it.leg.offers.is_empty()).filter(
+            move |offer| {
+                let is_partial =
+                    || it.fill.open.as_ref().is_some_and(|it| it.1.kind == FillKind::Partial);
+                self.time(offer.receipt) < self.time(it.opened)
+                    && side.accepts(price, offer.limit.price)
+                    && offer.party.owner != it.leg.claimant.owner
+                    && (if is_short {
+                        is_partial()
+                    } else {
+                        is_one_leg && Some(priority(offer)) < worst
+                    })
+                    && it.trades.iter().all(|trade| trade.offer != offer.party)
+                    && self.has_rest(offer, it.answered, is_earlier)
+            },
+        )
     }
 
     /// What an offer's own group had settled of it before `time`.
@@ -268,11 +278,23 @@ impl<'a> Story<'a> {
 pub fn assert_none_passed(net: &Net) -> usize {
     let story = Story::of(net);
     let judge = |it: &Served| {
-        for (side, offer) in [("own", story.older_rival(it)), ("other", story.better_offer(it))] {
+        let better = story.better_offers(it).find(|offer| !story.is_excused(offer, it));
+        for (side, offer) in [("own", story.older_rival(it)), ("other", better)] {
             let passed = offer.map(|offer| (offer.receipt, offer.limit));
             let (id, at, limit) = (it.id, it.answered, it.leg.limit);
             assert_eq!(passed, None, "{id} for {limit:?} passed on its {side} side, at {at}");
         }
     };
     story.served().inspect(judge).count()
+}
+
+/// Counts the legs served, and those that passed an offer whose answer was over `known_after` older
+/// than they were. Unlike [`assert_none_passed`], it excuses nothing.
+pub fn count_passes_of_known_offers(net: &Net, known_after: Millis) -> (usize, usize) {
+    let story = Story::of(net);
+    let passes = |it: &Served| {
+        let answered = |offer: &Offer| net.answers[&offer.party.order].0;
+        story.better_offers(it).any(|offer| answered(offer) + known_after < story.time(it.opened))
+    };
+    (story.served().count(), story.served().filter(passes).count())
 }
