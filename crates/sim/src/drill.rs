@@ -151,6 +151,14 @@ fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
     assert_quick_failover(40 * MILLISECOND, 4_000, 230);
 }
 
+/// Every two peers are a hop apart here, so a fill takes over 16 hops without words.
+#[test]
+fn words_spare_a_fill_two_hops() {
+    let hop = 40 * MILLISECOND;
+    let [median, ..] = waits(trade(hop, Vec::new(), 0, 0, ORDER_GAP).iter());
+    assert!(median * MILLISECOND < 16 * hop, "{median} ms");
+}
+
 #[test]
 fn a_failover_on_long_links_is_not_taken_for_overload() {
     let paused = vec![Fault::Pause(vec![PeerId::new(GroupId(0), Seat(1))])];
