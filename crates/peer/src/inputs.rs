@@ -116,7 +116,7 @@ impl Peer {
                 self.admit(from, Checked::Forged(input.into_inner()))
             }
             Checked::ToOrder(input) => {
-                let urgent = self.is_urgent(from, &input);
+                let urgent = self.is_urgent(&input);
                 self.member.order(&mut self.cx, &mut self.shared, from, input, urgent);
             }
             Checked::ToPassOn(input) => self.pass_on(from, input),
@@ -133,7 +133,7 @@ impl Peer {
     fn pass_on(&mut self, from: Asker, input: Input) {
         let Some(group) = destination(&self.cx, &input) else { return };
         let urgent = match self.shared.let_through(&self.cx, from, group, &input) {
-            Ok(may_hurry) => may_hurry && self.is_urgent(from, &input),
+            Ok(may_hurry) => may_hurry && self.is_urgent(&input),
             Err(reason) => return self.shared.turn_away(&mut self.cx, from, &input, reason),
         };
         let (cx, shared) = (&mut self.cx, &mut self.shared);
@@ -149,10 +149,10 @@ impl Peer {
 
     /// Whether a fill may be waiting on `input`. A member can see whether an order crosses, and
     /// others go by its kind.
-    fn is_urgent(&mut self, from: Asker, input: &Input) -> bool {
+    fn is_urgent(&mut self, input: &Input) -> bool {
         let request = match input {
             Input::Request { request, .. } => &request.request,
-            Input::Stream(extract) => return self.gateway.stream_arrived(&self.cx, from, extract),
+            Input::Stream(extract) => return self.gateway.stream_arrived(extract),
             _ => return true,
         };
         let is_ours = request.group == self.cx.group();

@@ -18,7 +18,7 @@ use crate::routing::route_health::RouteHealth;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
-    ActionId, Envelope, Extract, GroupId, Height, Input, Message, PeerId, Record, Seat, Word, codec,
+    ActionId, Envelope, Extract, GroupId, Height, Input, PeerId, Record, Seat, Word, codec,
 };
 use reach::Reach;
 use std::collections::BTreeMap;
@@ -99,22 +99,12 @@ impl Gateway {
     }
 
     /// Takes note of another group's stream `extract`, and says whether a fill is waiting on it.
-    pub fn stream_arrived(&mut self, cx: &Context, from: Asker, extract: &Extract) -> bool {
-        self.heard.insert(extract.header.header.group, extract.header.header.height);
-        let (source, mut urgent, mut news) = (extract.header.header.group, false, false);
-        for (_, record) in &extract.records {
-            if let Ok(Record::Sent(envelope)) = codec::decode(record) {
-                urgent = on_a_fills_path(source, &envelope.message);
-                news |= envelope.message != Message::Ack;
-            }
-            if urgent {
-                break;
-            }
-        }
-        if news && from == Asker::Peer(PeerId::new(source, cx.id.seat())) {
-            self.streams.heard(cx.now.monotonic, source);
-        }
-        urgent
+    pub fn stream_arrived(&mut self, extract: &Extract) -> bool {
+        let source = extract.header.header.group;
+        self.heard.insert(source, extract.header.header.height);
+        extract.records.iter().any(|(_, record)| {
+            matches!(codec::decode(record), Ok(Record::Sent(it)) if on_a_fills_path(source, &it.message))
+        })
     }
 
     /// Notes that `author` has ordered another group's stream `extract`.

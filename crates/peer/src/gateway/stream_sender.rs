@@ -7,13 +7,13 @@
 use crate::outbox::bundle::Source;
 use crate::outbox::links::{Links, Priority};
 use crate::priority::{is_claim, is_rescue, on_a_fills_path};
-use crate::routing::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
+use crate::routing::pairing::{ROUTES, route_after, usual_seat};
 use crate::routing::route_health::RouteHealth;
 use crate::wire::PeerMessage;
 use harbourline_flow::Due;
 use harbourline_flow::TimeoutEstimator;
 use harbourline_replica::Timer;
-use harbourline_types::{Envelope, GroupId, Input, Message, Micros, PeerId, SEATS, Seat, Step};
+use harbourline_types::{Envelope, GroupId, Input, Message, Micros, PeerId, Seat, Step};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -29,7 +29,6 @@ const LONGEST_TURN: Micros = 600_000;
 /// again.
 const FIRST_DUTY: Micros = 500_000;
 const LONGEST_DUTY: Micros = 60_000_000;
-const LONGEST_OVERLAP: Micros = 1_500_000;
 
 /// An extract ends with the record that takes it to this size, since it must fit in a block.
 const EXTRACT_BYTES: usize = 2 << 20;
@@ -59,14 +58,8 @@ struct Stream {
     progressed: Micros,
     /// While this member stands in: the earliest that it may stop.
     duty_until: Option<Micros>,
-    /// Since when it has carried the stream because the usual route is closed.
-    detour_since: Option<Micros>,
     last_duty: Micros,
     stood_down: Micros,
-    /// Until then the counterpart is the backup, so acknowledgements must go its way too.
-    echo_until: Micros,
-    /// For each route, until when it is known to work.
-    proven_until: [Micros; SEATS],
 }
 
 pub struct StreamSender {
@@ -122,17 +115,11 @@ impl StreamSender {
         self.ahead(group).filter(|seat| !closed[seat.index()]).count() as u64
     }
 
-    /// Whether this member is to send to `group` at once. A detour that has yet to prove itself may
-    /// end at the other faulty member, so the third route carries the stream too.
+    /// Whether this member is to send to `group` at once. A detour may end at the other faulty member,
+    /// so both carry the stream.
     fn is_on_duty(&self, now: Micros, group: GroupId, health: &RouteHealth) -> bool {
         let (usual, closed) = (usual_seat(self.me.group(), group), health.closed(now, group));
-        let is_proven = |stream: &Stream| {
-            now < stream.proven_until[route_after((self.me.group(), group), usual, 1).index()]
-        };
-        self.turn(now, group, health) == 0
-            || (closed[usual.index()]
-                && !closed[self.me.seat().index()]
-                && !self.streams.get(&group).is_some_and(is_proven))
+        !closed[self.me.seat().index()] && (usual == self.me.seat() || closed[usual.index()])
     }
 
     /// Whether this member is the one to send its group's records to `group`.
@@ -196,34 +183,23 @@ impl StreamSender {
             }
         }
         for (to, mut segment) in segments {
-            let is_first = self.is_on_duty(now, to, health);
-            let is_usual = self.me.seat() == usual_seat(self.me.group(), to);
-            let is_detour = !is_usual && self.turn(now, to, health) == 0;
+            let carries = self.carries(now, to, health);
             let is_backed = segment.has_claim || (self.is_spread && segment.expects_reply);
             let backs_claim = is_backed && self.turn(now, to, health) == 1;
             let stream = self.streams.entry(to).or_default();
-            stream.overlap(now, is_detour);
             if backs_claim {
                 // A claim waits for all that is before it in the stream.
                 stream.send_unsent(now, PeerId::new(to, self.me.seat()), links);
             }
-            let bare_ack = segment.last_sequence == 0;
-            let echoes = bare_ack && now < stream.echo_until;
-            if is_first || backs_claim || segment.is_rescue || stream.duty_until.is_some() || echoes
-            {
+            if carries || backs_claim || segment.is_rescue {
                 segment.send(now, PeerId::new(to, self.me.seat()), links);
             }
-            if !bare_ack {
+            if segment.last_sequence > 0 {
                 stream.unacknowledged.push_back(segment);
                 let check = now + self.least_wait;
                 self.due.by(check);
             }
         }
-    }
-
-    /// Notes that the counterpart in `from` sent more than an acknowledgement.
-    pub fn heard(&mut self, now: Micros, from: GroupId) {
-        self.streams.entry(from).or_default().echo_until = now + KEEP_FOR;
     }
 
     /// Backs up because `counterpart` has. A route that failed one way has most likely failed both
@@ -247,7 +223,6 @@ impl StreamSender {
     pub fn ordered(&mut self, now: Micros, from: GroupId, author: Seat, acked: u64) {
         let earlier_seat_works = self.ahead(from).any(|seat| seat == author);
         let stream = self.streams.entry(from).or_default();
-        stream.proven_until[author.index()] = now + PROVEN_FOR;
         while let Some(segment) = stream.unacknowledged.pop_front_if(|p| p.last_sequence <= acked) {
             stream.progressed = now;
             if segment.expects_reply {
@@ -310,15 +285,6 @@ impl StreamSender {
 }
 
 impl Stream {
-    /// Keeps a detour on duty past the reopening of the usual route, which not all see at once. It
-    /// stays as long again as it has served, so a false alarm costs little.
-    fn overlap(&mut self, now: Micros, is_detour: bool) {
-        self.detour_since = is_detour.then(|| self.detour_since.unwrap_or(now));
-        if let Some(since) = self.detour_since {
-            self.duty_until = self.duty_until.max(Some(now + (now - since).min(LONGEST_OVERLAP)));
-        }
-    }
-
     fn back_up(&mut self, now: Micros, counterpart: PeerId, links: &mut Links) {
         let relapse = now < self.stood_down + 4 * self.last_duty;
         self.last_duty = if relapse { (self.last_duty * 4).min(LONGEST_DUTY) } else { FIRST_DUTY };
