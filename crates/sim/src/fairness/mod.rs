@@ -214,7 +214,7 @@ mod tests {
     #[should_panic(expected = "the liar wins")]
     fn known_issue_with_no_delay_a_member_cannot_cancel_on_seeing_an_order_open() {
         let row = Row::Liar(Lie::TipOff, Place::OnRoute);
-        for seed in 0..40 {
+        for seed in 0..400 {
             let score = Races::draw(seed, row).run(false).unwrap();
             assert!(row.allows(score), "the liar wins in seed {seed}: {score:?}");
         }
