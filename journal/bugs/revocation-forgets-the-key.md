@@ -13,4 +13,6 @@
 **Fix.** An account keeps each key that it revoked in the last day, and a new grant goes on from that. It keeps 64, or 2 if it holds less than a bond.
 One that is dropped for room ends the earlier lasting passes of all granted keys. Its day's total is then lost, which only the owner can bring about.
 
+The first fix missed a key that became a viewing key in between: revoking that wrote a blank record over the old one. A second reader found it, and the old record now stays.
+
 **Tests.** `rights.rs` and `signing.rs` of the ledger's tests, and `a_revoked_keys_lasting_pass_stays_ended_when_the_key_is_granted_again`.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Revoked {
-    /// Each key as it was at its last revocation, oldest first. A viewing key has the default rights.
+    /// Each key as it last could trade, oldest revocation first. One that never could has the default rights.
     pub keys: Vec<(TradingKey, Withdrawal)>,
     /// The last revocation for which there was no room. It ends the passes of every other key.
     pub dropped: Option<Withdrawal>,

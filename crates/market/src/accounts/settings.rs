@@ -120,6 +120,8 @@ impl Settings {
     /// Takes a granted key off both lists.
     pub fn revoke(&mut self, key: &PublicKey, at: harbourline_types::Withdrawal, is_backed: bool) {
         let held = self.keys.extract_if(.., |it| it.key == *key).next();
+        // A viewing key may have been a trading key earlier in the day.
+        let held = held.or_else(|| self.revoked.as_it_was(key).cloned());
         self.viewers.retain(|it| it != key);
         let most = if is_backed { MAX_REMEMBERED } else { MAX_REMEMBERED_UNBACKED };
         self.revoked.note(held.unwrap_or(TradingKey::new(*key)), at, most);

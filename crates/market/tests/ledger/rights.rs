@@ -139,6 +139,24 @@ fn a_key_withdraws_or_transfers_within_its_daily_limit() {
 }
 
 #[test]
+fn no_change_of_a_key_restarts_its_day() {
+    let (mut s, key) = (with_issuer(2), account(KEY));
+    let limited = Rights { daily_limit: 100, ..Rights::default() };
+    assert_eq!((grant(&mut s, QUOTE, limited), by_key(&mut s, pay(MAKER, 100))), (Ok(0), Ok(0)));
+    let revoke = || Action::RevokeKey { key };
+    let narrowing = vec![Action::grant(key, Rights { trade: false, ..limited })];
+    for changes in [narrowing, vec![revoke(), Action::GrantViewingKey { key }, revoke()]] {
+        for change in changes {
+            let id = s.act(OWNER, QUOTE, change);
+            assert_eq!(s.outcome(id), Ok(0));
+        }
+        assert_eq!(grant(&mut s, QUOTE, limited), Ok(0));
+        assert_eq!(by_key(&mut s, pay(MAKER, 1)), Err(Reason::OverDailyLimit));
+    }
+    s.finish();
+}
+
+#[test]
 fn a_key_places_nothing_once_its_grant_has_expired() {
     let mut s = with_issuer(2);
     let ending = Rights { expires_at: Some(s.now + 5_000), ..Rights::default() };
