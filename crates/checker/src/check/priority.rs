@@ -119,9 +119,11 @@ pub fn best_first(view: &View, tally: &mut Tally) {
                 let by_book = act.legs().get(leg).is_some_and(|(_, named)| named.is_empty());
                 let Some(at) = taken.served(fill).filter(|_| by_book) else { continue };
                 let is_free = |rung: &&Rung| {
+                    // A match leaves out a newer offer that a waiting claim comes before (M2).
+                    let is_in_no_match = rung.gave_way_before(at) || rung.receipt > taken.receipt;
                     rung.passive_from.is_some_and(|from| from.height < at.height)
                         && rung.is_free_for(act.request.owner, at.height)
-                        && !(rung.gave_way_before(at) && is_match(id, act, fill))
+                        && !(is_in_no_match && is_match(id, act, fill))
                 };
                 let passed = book[..place].iter().find(is_free).map(|rung| rung.id);
                 // It counts only if the claim had a choice.
