@@ -119,9 +119,9 @@ fn one_faulty_member_keeps_no_input_waiting_long_on_links_with_much_jitter() {
     simulate_unlisted(32_004_605, &[], false).unwrap();
 }
 
-/// The same seed with a newcomer's traffic besides. An input waits 288 ms, where 250 are allowed.
+/// The same seed with a newcomer's traffic besides. An input waits over the 250 ms allowed, which is not traced.
 #[test]
-#[ignore = "a known issue that has not been traced; any change of timing may hide it"]
+#[should_panic(expected = "stalled for")]
 fn known_issue_nor_does_one_while_a_group_joins() {
     simulate(32_004_605, &[], false).unwrap();
 }
