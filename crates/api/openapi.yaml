@@ -79,6 +79,7 @@ paths:
         - {name: records, in: query, description: "False leaves `record`, `fills` and `result` empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
         - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
         - {name: quote, in: query, description: "Marks a plain request's gtc orders as a maker's quotes, which the broker does not seal. They cost less, but a member can jump one that crosses.", schema: {type: boolean, default: false}}
+        - {name: cancels, in: query, description: "Says that a seal holds only cancels and their like, so that it does not wait behind orders.", schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Evidence"
       requestBody:
         required: true
@@ -103,6 +104,27 @@ paths:
                 properties:
                   answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
                   evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/room:
+    get:
+      operationId: room
+      summary: Waits, for 2 s at most, until the broker has room for orders that are yet to be signed.
+      description: |
+        Call it while answers name the asset in their `Harbourline-Crowded` header, and then post the
+        request here at once. After `overloaded` or `group_unreachable` nothing has been signed, so
+        nothing can run. `/v1/prepare` waits in the same way. A cancel needs no room.
+      parameters:
+        - {name: asset, in: query, required: true, description: The asset that pays., schema: {type: string, examples: [EUR]}}
+        - {name: actions, in: query, schema: {type: integer, minimum: 1, maximum: 256, default: 1}}
+      responses:
+        "200":
+          description: There is room.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [actions]
+                properties: {actions: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
   /v1/matches:
     post:

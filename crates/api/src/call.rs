@@ -71,6 +71,9 @@ pub async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T> {
     serde_json::from_slice(json).map_err(|error| malformed(format!("the JSON body: {error}")))
 }
 
+/// The header that lists the assets for which a caller should ask for room before it signs.
+const CROWDED: &str = "harbourline-crowded";
+
 /// The pass that a call bears. A proxy's own scheme of authorisation is left alone.
 fn pass_in(parts: &Parts) -> Result<Option<Pass>> {
     let value = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
@@ -173,7 +176,16 @@ impl Call {
     }
 
     pub fn plain(&self, answer: Value) -> Result<Response> {
-        Ok(json_response(self.app.text(&answer)?))
+        let mut response = json_response(self.app.text(&answer)?);
+        let crowded =
+            self.app.gateway.crowded().into_iter().filter_map(|it| self.app.genesis.asset(it));
+        let symbols = Vec::from_iter(crowded.map(|asset| asset.symbol.as_str())).join(",");
+        if !symbols.is_empty()
+            && let Ok(value) = symbols.try_into()
+        {
+            response.headers_mut().insert(CROWDED, value);
+        }
+        Ok(response)
     }
 
     pub async fn proven(&self, mut answer: Value, bundle: Bundle) -> Result<Response> {

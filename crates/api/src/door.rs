@@ -28,7 +28,7 @@ pub async fn around(
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::CACHE_CONTROL, "no-store"),
         (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
-        (header::ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after"),
+        (header::ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after, harbourline-crowded"),
     ];
     for (name, value) in common.into_iter().chain(wait.map(|wait| (header::RETRY_AFTER, wait))) {
         response.headers_mut().insert(name, HeaderValue::from_static(value));

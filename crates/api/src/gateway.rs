@@ -289,6 +289,17 @@ impl Gateway {
         Ok(self.sender(place).await?.send_sealed(Arc::new(signed), options).await?)
     }
 
+    /// Waits until the peer has room for so many `actions`, which are yet to be signed.
+    pub async fn room(&self, group: GroupId, actions: usize) -> Result<()> {
+        Ok(self.client().await?.room(group, actions).await?)
+    }
+
+    /// The groups for which orders wait for room.
+    pub fn crowded(&self) -> Vec<GroupId> {
+        let connection = self.connection.lock().unwrap_or_else(PoisonError::into_inner).upgrade();
+        connection.map(|it| it.client.crowded()).unwrap_or_default()
+    }
+
     /// The time of `group`, from its certified headers. `None` while the members are unconfirmed.
     pub async fn time(&self, group: GroupId) -> Result<Option<Millis>> {
         match self.client().await?.time(group).await {

@@ -22,7 +22,12 @@ const ACCOUNT_PAGE: &[&str] = &["asset", "height", "records", "certificates", "r
 fn order_calls() -> Routes {
     vec![
         ("/v1/prepare", post(actions::prepare), &[]),
-        ("/v1/requests", post(actions::submit), &["wait_ms", "records", "early", "quote"]),
+        (
+            "/v1/requests",
+            post(actions::submit),
+            &["wait_ms", "records", "early", "quote", "cancels"],
+        ),
+        ("/v1/room", get(actions::room), &["asset", "actions"]),
         ("/v1/openapi.yaml", get(network::openapi), &[]),
     ]
 }

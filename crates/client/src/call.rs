@@ -107,6 +107,9 @@ pub struct Options {
     pub quote: bool,
     /// Seals any action, and hides the signing key too, which costs each member one more check.
     pub seal: bool,
+    /// Tells brokers that a seal which was made elsewhere holds only cancels and their like, so
+    /// that it does not wait behind orders.
+    pub only_cancels: bool,
 }
 
 impl Options {
@@ -176,6 +179,8 @@ pub enum Event {
     /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] after
     /// its admit-by time. A request with nothing but orders is not sent again; any other is.
     Overloaded { id: ActionId, tag: u64, reason: Reason },
+    /// The end of a wait for room. A `refusal` is the word of two brokers.
+    Room { ticket: Ticket, refusal: Option<Reason> },
     /// A seal that was passed on has its place, and held `request`. Its actions' outcomes follow.
     Opened { ticket: Ticket, request: Arc<harbourline_types::SignedRequest> },
     /// As `Overloaded`, of a seal that has not been opened.
@@ -206,6 +211,9 @@ pub enum Outcome {
     /// It names offers that are gone, and their group certifies that it had none of them (M5). So
     /// it has filled nothing and never will. Its own group may never hear of it.
     OfferGone(GoneProof),
+    /// It was never signed, since brokers had no room for it. They say that its group is `Overloaded`
+    /// or `GroupUnreachable`. That shows nothing of an earlier try under the same id or client id.
+    NotSent(Reason),
 }
 
 /// Why an action has no outcome yet. In no case is it safe to sign anew.

@@ -14,6 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 pub const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A cancel that comes meanwhile waits too, so orders are signed if there is no word by then.
+const ROOM_WITHIN: Duration = Duration::from_millis(500);
 pub const RETRY_GAP: Duration = Duration::from_millis(500);
 /// How often the fates of a call's open actions are read.
 const FATES_EVERY: Duration = Duration::from_secs(4);
@@ -86,7 +88,17 @@ impl Line {
         }
     }
 
-    pub async fn prepare(self, group: GroupId, reads_balance: bool) -> News {
+    /// Whether brokers refuse room for so many `orders`. Those then stay unsigned for another turn.
+    async fn lacks_room(&self, group: GroupId, orders: usize) -> bool {
+        let room = tokio::time::timeout(ROOM_WITHIN, self.client.room(group, orders));
+        orders > 0
+            && self.client.crowded().contains(&group)
+            && matches!(room.await, Ok(Err(Error::NotSent(_))))
+    }
+
+    /// Gets what is needed to sign a request with so many `orders`, or with none for cancels.
+    pub async fn prepare(self, group: GroupId, reads_balance: bool, orders: usize) -> News {
+        let lacks_room = self.lacks_room(group, orders).await;
         let client = self.client.with_timeout(READ_TIMEOUT);
         let read = async {
             let balance = if reads_balance { Some(self.balance(group).await?) } else { None };
@@ -95,7 +107,7 @@ impl Line {
         let prepared = async {
             let ((balance, stamp), is_for_cancels) = match read.await {
                 Err(Error::Unconfirmed) => ((None, client.stamp_so_far(group).await?), true),
-                read => (read?, false),
+                read => (read?, lacks_room),
             };
             let seen = client.seen_so_far(Request::new(self.account, group, 0, Vec::new())).await?;
             Ok::<_, Error>(Prepared { stamp, seen, balance, is_for_cancels })
@@ -219,7 +231,7 @@ mod tests {
         let (account, events) = (fixture::trader_key(0).public(), mpsc::channel(1).0);
         let line = Line { client, account, events };
         for reads_balance in [false, true] {
-            let news = line.clone().prepare(GroupId(0), reads_balance).await;
+            let news = line.clone().prepare(GroupId(0), reads_balance, 0).await;
             assert!(matches!(news, News::Prepared(_, Some(it)) if it.is_for_cancels));
         }
     }

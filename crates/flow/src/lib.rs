@@ -6,6 +6,7 @@ mod due;
 mod estimator;
 mod fair_queue;
 mod generations;
+mod line;
 mod rate;
 
 pub use derived::Derived;
@@ -13,6 +14,7 @@ pub use due::Due;
 pub use estimator::{Peak, TimeoutEstimator};
 pub use fair_queue::FairQueue;
 pub use generations::Generations;
+pub use line::Line;
 pub use rate::RateLimiter;
 
 /// Microseconds, or a reading of a clock that counts them and never falls.

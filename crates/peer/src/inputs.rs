@@ -1,7 +1,9 @@
 //! Hands each input, and each refusal of one, to the role that it concerns.
 
-use crate::admission::intake::{Checked, destination, is_ours_to_order};
+use crate::admission::Admission;
+use crate::admission::intake::{Checked, destination, ids, is_ours_to_order};
 use crate::broker::private::is_private;
+use crate::broker::room::Arrival;
 use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::priority::may_take;
@@ -93,6 +95,11 @@ impl Peer {
 
     /// Checks this turn's inputs in one batch, and sends each on its way.
     pub(crate) fn admit_inputs(&mut self) {
+        if self.broker.room.is_refusing(self.cx.group()) {
+            self.member.note_overload(self.cx.now.monotonic);
+        }
+        let replica = &self.member.replica;
+        self.broker.room.distance = replica.round_trip().saturating_sub(replica.queueing_delay());
         while let Some(mut batch) = self.shared.admission.take_batch() {
             let cx = &mut self.cx;
             batch.retain(|(from, input)| {
@@ -108,6 +115,7 @@ impl Peer {
             }
         }
         self.shared.admission.refusable.clear();
+        self.shared.admission.called_cancels.clear();
     }
 
     fn admit(&mut self, from: Asker, checked: Checked) {
@@ -132,7 +140,7 @@ impl Peer {
     /// Passes on a client's input as its broker, or a broker's as its gateway.
     fn pass_on(&mut self, from: Asker, input: Input) {
         let Some(group) = destination(&self.cx, &input) else { return };
-        let urgent = match self.shared.let_through(&self.cx, from, group, &input) {
+        let urgent = match self.shared.let_through(&self.cx, from, &input) {
             Ok(may_hurry) => may_hurry && self.is_urgent(&input),
             Err(reason) => return self.shared.turn_away(&mut self.cx, from, &input, reason),
         };
@@ -141,7 +149,14 @@ impl Peer {
             Asker::Client(client) => {
                 let verifier = self.member.replica.verifier();
                 let is_stale = !urgent && shared.is_surely_stale(cx, verifier, &input);
-                self.broker.take(cx, shared, (client, group), (input, urgent), is_stale);
+                let Admission { refusable, called_cancels, .. } = &mut shared.admission;
+                let is_refusable = !refusable.is_empty()
+                    && ids(&input).first().is_some_and(|first| refusable.contains(first));
+                let is_called_cancel = matches!(&input, Input::Sealed { seal, .. }
+                    if seal.seal.ids.first().is_some_and(|id| called_cancels.contains(&(client, *id))));
+                let arrival =
+                    Arrival { outgoing: (input, urgent), is_stale, is_refusable, is_called_cancel };
+                self.broker.take(cx, shared, (client, group), arrival);
             }
             Asker::Peer(broker) => self.gateway.pass_on(cx, shared, (broker, group), input, urgent),
         }

@@ -143,12 +143,7 @@ impl Peer {
     fn deliver(&mut self, cache: &RecordCache, found: Found, from: PeerId) {
         let Found { source, record, .. } = found;
         let (cx, table) = (&mut self.cx, &mut self.shared.routing.table);
-        self.broker.saw(
-            cx,
-            (table, &mut self.shared.admission.backpressure),
-            (source.header().group, record),
-            from,
-        );
+        self.broker.saw(cx, table, (source.header().group, record), from);
         self.shared.deliver(cx, cache, found, from);
     }
 }

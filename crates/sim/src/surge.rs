@@ -1,4 +1,4 @@
-//! Three times the load that a network of slow peers can hold.
+//! More load than a network of slow peers can hold.
 
 use crate::{
     MILLISECOND, Rng, SECOND, check,
@@ -20,7 +20,8 @@ const SURGE: Range<Micros> = 3 * SECOND..9 * SECOND;
 const WATCHED: Micros = 2 * SECOND;
 /// In actions a second.
 const CALM_RATE: u64 = 100;
-const BEST_RATE: u64 = 1_000;
+const BEST_RATE: u64 = 600;
+const SURGE_RATE: u64 = 3_000;
 
 /// Of every ten actions two take, seven quote, and one cancels a quote of a second before.
 fn plan(rate: u64, ends: Micros) -> Plan {
@@ -120,16 +121,25 @@ fn run(rate: u64, recovery: Micros) -> Figures {
 
 #[test]
 fn a_surge_holds_no_lock_for_long_and_is_over_within_ten_seconds() {
-    let over = run(3 * BEST_RATE, 10 * SECOND);
+    let over = run(SURGE_RATE, 10 * SECOND);
     assert!(over.refusal_p99_ms > 0, "there was no overload");
     assert!(over.undone_after == 0 && over.longest_after_ms < 1_000, "{over:?}");
 }
 
-/// Refusals take most of these peers' time (journal/bugs/kb13-overload.md).
+#[test]
+fn at_half_as_much_again_a_network_does_its_best_and_refuses_the_rest_for_certain() {
+    let [best, over] = [BEST_RATE, 3 * BEST_RATE / 2].map(|rate| run(rate, 2 * SECOND));
+    assert_eq!((best.refused_cancels, best.refusal_p99_ms), (0, 0));
+    assert!(10 * over.filled >= 9 * best.filled && 10 * over.done >= 9 * best.done, "{over:?}");
+    assert!(over.refused_cancels == 0 && (1..2_000).contains(&over.refusal_p99_ms), "{over:?}");
+    assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
+}
+
+/// The first windows hold three seconds of these peers' work, and the surge lasts six (journal/bugs/kb13-overload.md).
 #[test]
 #[should_panic(expected = "too little is done in the surge")]
-fn at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal() {
-    let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run(rate, 2 * SECOND));
+fn at_five_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal() {
+    let [best, over] = [BEST_RATE, SURGE_RATE].map(|rate| run(rate, 2 * SECOND));
     println!("{best:?}\n{over:?}");
     assert_eq!((best.refused_cancels, best.refusal_p99_ms), (0, 0));
     assert!(
@@ -137,7 +147,7 @@ fn at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal(
         "too little is done in the surge"
     );
     assert!((1..1_000).contains(&over.refusal_p99_ms));
-    let cancels = 3 * BEST_RATE * (SURGE.end - SURGE.start - 2 * SECOND) / SECOND / 10;
+    let cancels = SURGE_RATE * (SURGE.end - SURGE.start - 2 * SECOND) / SECOND / 10;
     assert!(4 * (over.refused_cancels as u64) < cancels);
     assert!(over.undone_after == 0 && over.longest_after_ms < 500);
 }

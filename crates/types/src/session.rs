@@ -50,6 +50,14 @@ pub enum ClientMessage {
     /// [`BrokerMessage::Opened`] for its seals.
     Relay(Arc<crate::SignedSeal>),
     Motion(Box<crate::SignedMotion>),
+    /// Asks for room for so many actions, before they are signed. Answered by [`BrokerMessage::Room`].
+    WantRoom {
+        token: u64,
+        group: GroupId,
+        actions: u16,
+    },
+    /// The seal that comes next, whose first action has this id, holds only cancels and their like.
+    Cancels(ActionId),
 }
 
 /// A request for certified history.
@@ -147,4 +155,8 @@ pub enum BrokerMessage {
     Expiry { topic: Topic, key: crate::PublicKey, ends: Millis },
     /// This group has joined, so the founding groups are worth asking about it (L7).
     Newcomer(GroupId),
+    /// From now on, orders wait for room at this broker for these groups and no others.
+    Crowded(Vec<GroupId>),
+    /// Unless it is refused, the actions will not wait if they come within half a second.
+    Room { token: u64, refusal: Option<Reason> },
 }

@@ -115,6 +115,10 @@ class Brokers:
     def is_unconfirmed(self) -> bool:
         return self._survey.lacks_witnesses
 
+    def prefer(self, url: str) -> None:
+        """Makes `url` the first choice."""
+        self.urls.sort(key=lambda other: other != url)
+
     def demote(self, url: str, why: object) -> str:
         """Makes `url` the last choice, and returns a description of its fault."""
         self.urls.sort(key=lambda other: other == url)

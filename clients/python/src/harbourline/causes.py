@@ -1,6 +1,7 @@
 """Brokers' word on why a request has no outcome yet. It is only ever a reason for "unknown"."""
 
 import asyncio
+import math
 import time
 from contextlib import suppress
 from typing import Any
@@ -25,13 +26,15 @@ _REFUSALS = {
     "rate_limited": "brokers say that this program sends too much",
 }
 _ANSWERED, _SLOW = "answered", "timeout"
+# Seconds in which a broker that calls a request slow must show that it still reaches the group.
+_SHOWN_WITHIN = 2.0
 
 
 class Causes:
     def __init__(self, brokers: int) -> None:
         self._brokers, self._began = brokers, time.monotonic()
         self._enough, self._last, self._ever = min(2, brokers), dict[str, str](), set[str]()
-        self._refusers = set[str]()
+        self._refusers, self._slow_since = set[str](), dict[str, float]()
 
     def answered(self, url: str, answer: Any) -> None:
         codes = []
@@ -44,8 +47,14 @@ class Causes:
     def failed(self, url: str, fault: Exception) -> None:
         self._note(url, str(fault.code) if isinstance(fault, BrokerError) else "no_connection")
 
+    def reached(self, url: str) -> None:
+        """That broker has brought a fresh answer from the group."""
+        self._slow_since.pop(url, None)
+
     def _note(self, url: str, code: str) -> None:
         self._last[url] = code
+        if code == _SLOW:
+            self._slow_since.setdefault(url, time.monotonic())
         if code in _REFUSALS:
             self._ever.add(code)
             self._refusers.add(url)
@@ -66,8 +75,13 @@ class Causes:
     async def until_cut_off(self) -> None:
         """Returns once the trader is owed the cause, unless the request is only slow or refused."""
         await asyncio.sleep(EXPLAIN_AFTER)
-        while any(code in (_ANSWERED, _SLOW, *_REFUSALS) for code in self._last.values()):  # noqa: ASYNC110
+        while any(map(self._is_in_touch, self._last)):  # noqa: ASYNC110
             await asyncio.sleep(FIRST_PAUSE)
+
+    def _is_in_touch(self, url: str) -> bool:
+        if self._last[url] == _SLOW:
+            return time.monotonic() < self._slow_since.get(url, math.inf) + _SHOWN_WITHIN
+        return self._last[url] in (_ANSWERED, *_REFUSALS)
 
     def partition(self) -> str:
         said = (

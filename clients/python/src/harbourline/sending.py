@@ -28,6 +28,7 @@ from .errors import (
 from .keys import Key, is_usable
 from .network import Asset, Domain
 from .postcard import encode
+from .room import wait_for_room
 from .sealing import Sealers
 from .submitting import Submission
 from .tasks import running
@@ -172,6 +173,8 @@ class Sender:
 
     async def _run(self, items: Sequence[Item], sequence: int, tries: int = 1) -> list[Outcome]:
         try:
+            if not any(_is_cancel(item[1]) for item in items):
+                await wait_for_room(self._brokers, items[0][0], len(items))
             signed = await self._sign(items, sequence)
             # From here on, no error may say that nothing was sent.
             self._brokers.transport.check_home()

@@ -125,9 +125,11 @@ class Submission:
                 raise BrokerError("it proved no outcome")
 
     async def _post(self, url: str, query: Query) -> dict[str, Any]:
-        # Under load a seal is refused like an order, since nobody can see what it holds.
-        if self._causes.refusal() and is_protective(self._signed.request):
-            self._sealers = None
+        if self._sealers and is_protective(self._signed.request):
+            query = {**query, "cancels": "true"}
+            # Members cannot see what a seal holds, so a full disk refuses it like an order.
+            if self._causes.is_turned_away():
+                self._sealers = None
         name, sealers = "seal" if self._sealers else "request", self._sealers
         plain = self._signed.request, self._signed.signature
         value, signature = await sealers.seal(self._signed) if sealers else plain
@@ -163,6 +165,7 @@ class Submission:
         ran = first_uses(evidence, [id]).get(id, id)
         read = await self._ask(f"{url}/v1/actions/{ran}", evidence)
         fate = read.reading(id.group, r.FateQuery(ran), r.FateReading).fate
+        self._causes.reached(url)
         if isinstance(fate, r.Forgotten) and ran == id:
             self._forgotten.add(id)
         if isinstance(fate, r.Answered) and fate.answer not in evidence.records:

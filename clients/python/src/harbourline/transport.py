@@ -88,6 +88,8 @@ class Transport:
     def __init__(self) -> None:
         self._session: aiohttp.ClientSession | None = None
         self.route = Route()
+        # The assets for which each broker last said that orders wait for room.
+        self.crowded: dict[str, list[str]] = {}
         self.passes: PassMaker | None = None
         self._home: tuple[int, asyncio.AbstractEventLoop] | None = None
 
@@ -137,6 +139,9 @@ class Transport:
             async with session.request(
                 method, url, params=query, json=body, allow_redirects=False, **way
             ) as response:
+                if response.ok:
+                    said = response.headers.get("Harbourline-Crowded", "")
+                    self.crowded[broker] = said.split(",")
                 async for chunk in response.content.iter_any():
                     text += chunk
                     if max(len(text), response.content_length or 0) > MOST_BYTES:

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use harbourline_client::{EXPLAIN_AFTER, Options, Sent, SubmitError, may_take};
 use harbourline_types::{
     Action, ActionId, Fate, Query, Reading, Request, Seal, Signature, SignedRequest, SignedSeal,
-    codec,
+    codec, limits,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -91,8 +91,17 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     if time.is_none() && !request.actions.iter().all(|(_, action)| action.is_protective()) {
         return Err(harbourline_client::Error::Unconfirmed.into());
     }
+    if !request.actions.iter().any(|(_, action)| action.is_protective()) {
+        app.gateway.room(request.group, request.actions.len()).await?;
+    }
     request.seen = app.gateway.seen(&request).await?;
     call.plain(Draft::to_sign(&app.genesis, &request))
+}
+
+pub async fn room(call: Call) -> Result<Response> {
+    let actions = call.number("actions", 1..=limits::MAX_ACTIONS as u64)?.unwrap_or(1);
+    call.app.gateway.room(call.asset()?, actions as usize).await?;
+    call.plain(json!({ "actions": actions }))
 }
 
 pub async fn submit(
@@ -103,7 +112,8 @@ pub async fn submit(
     let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.map(Duration::from_millis);
     let early = call.optional("early")?.unwrap_or(false);
     let quote = call.optional("quote")?.unwrap_or(false);
-    let options = Options { always_order: !early, quote, ..Options::default() };
+    let only_cancels = call.optional("cancels")?.unwrap_or(false);
+    let options = Options { always_order: !early, quote, only_cancels, ..Options::default() };
     let is_readable = call.optional("records")?.unwrap_or(true);
     let posted: Posted = json_body(body).await?;
     let [deadline, explain_at] =

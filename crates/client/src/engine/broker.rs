@@ -1,7 +1,7 @@
 //! What the client knows of one broker: its connection, and how it has behaved.
 
 use super::pace::{MS, SECOND};
-use harbourline_types::{ClientMessage, Micros};
+use harbourline_types::{ClientMessage, GroupId, Micros};
 
 /// How long a connection may take to say Welcome, or stay mute, before it is dialled again.
 const GIVE_UP_AFTER: Micros = 4 * SECOND;
@@ -88,6 +88,8 @@ pub struct Broker {
     struck_at: Micros,
     /// Whether the caller named it, so that it stays in the pool.
     pub chosen: bool,
+    /// The groups for which it says that orders wait for room.
+    pub crowded: Vec<GroupId>,
     pub outbox: Vec<ClientMessage>,
 }
 
@@ -111,6 +113,7 @@ impl Broker {
             strikes: 0,
             struck_at: 0,
             chosen,
+            crowded: Vec::new(),
             outbox: Vec::new(),
         }
     }
@@ -122,6 +125,10 @@ impl Broker {
     /// Whether it takes messages.
     pub fn is_ready(&self) -> bool {
         self.link == Link::Up { ready: true }
+    }
+
+    pub fn is_crowded(&self, group: GroupId) -> bool {
+        self.crowded.contains(&group) && self.is_ready() && !self.mute
     }
 
     pub fn is_mute(&self) -> bool {
@@ -264,6 +271,7 @@ impl Broker {
         (self.asked, self.pinged, self.doubted, self.mute) = (None, None, None, false);
         self.timing = None;
         self.session += 1;
+        self.crowded.clear();
         self.outbox.clear();
     }
 

@@ -65,6 +65,10 @@ fn may_claim((_, action): &(u64, Action)) -> bool {
 }
 
 impl Body {
+    pub fn is_protective(&self) -> bool {
+        matches!(self, Body::Plain(it) | Body::ToSeal(it) if it.request.is_protective())
+    }
+
     /// Whether it has nothing but orders, as far as can be seen.
     pub fn only_trades(&self) -> bool {
         match self {
@@ -146,8 +150,6 @@ pub enum Wait {
     Broker,
     Until(Micros),
     Credit,
-    /// Room among the follow-ups.
-    Window,
     Locks,
 }
 
@@ -159,6 +161,8 @@ pub struct Job {
     pub insists_on: Option<PeerId>,
     /// Whether it went to a mate of a broker that called it overloaded.
     pub tests_overload: bool,
+    /// Whether it passes on a seal that is said to hold only cancels.
+    pub only_cancels: bool,
     /// Oldest first.
     pub attempts: SmallVec<[Attempt; 2]>,
     pub sends: u32,
@@ -172,10 +176,14 @@ pub struct Job {
 }
 
 impl Job {
-    /// Whether a broker has turned it away for want of room.
-    pub fn has_met_load(&self) -> bool {
+    pub fn is_refused_cancel(&self) -> bool {
         self.turned_away.is_some()
-            || self.attempts.iter().any(|it| it.excuse.is_some_and(Excuse::is_overload))
+            && matches!(&self.work, Work::Request { body, .. } if body.is_protective())
+    }
+
+    /// How many brokers have turned it away for want of room.
+    pub fn overloads(&self) -> usize {
+        self.attempts.iter().filter(|it| it.excuse.is_some_and(Excuse::is_overload)).count()
     }
 }
 
@@ -248,6 +256,7 @@ impl Jobs {
             preferred,
             insists_on,
             tests_overload: false,
+            only_cancels: false,
             attempts,
             sends,
             first_sent,
@@ -324,7 +333,6 @@ impl Jobs {
         let starved = self.budgets.values().filter(|budget| !budget.queue.is_empty());
         let timers = [self.timers.peek(), self.debts_due.peek()];
         let timers = timers.into_iter().flatten().map(|Reverse((due, _))| *due);
-        let follow_ups = self.budgets.values().any(|it| it.follow_ups.is_due()).then_some(0);
-        timers.chain(follow_ups).chain(starved.map(Budget::next_credit)).min()
+        timers.chain(starved.map(Budget::next_credit)).min()
     }
 }

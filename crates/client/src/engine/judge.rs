@@ -14,7 +14,6 @@ impl Core {
     /// Ends a job that `by` has answered, and draws the lessons.
     pub(super) fn answered(&mut self, number: u64, by: PeerId, subject: Subject) -> Option<Job> {
         let now = self.now.monotonic;
-        self.time_follow_ups(number, by);
         let job = self.jobs.remove(number)?;
         let patience = self.jobs.patience.of(job.work.effort());
         let budget = self.jobs.budgets.entry(job.group).or_default();

@@ -7,7 +7,6 @@ mod citing;
 mod clock;
 mod delay;
 mod feeds;
-mod follow_ups;
 mod jobs;
 mod judge;
 mod late;
@@ -21,6 +20,7 @@ mod receive;
 mod relaying;
 mod resolve;
 mod retry;
+mod room;
 mod sealing;
 mod search;
 mod session;
@@ -64,6 +64,7 @@ pub struct Core {
     pool: pool::Pool,
     jobs: Jobs,
     unsigned: submit::Unsigned,
+    wishes: room::Wishes,
     actions: HashMap<ActionId, resolve::Pending>,
     searches: search::Searches,
     resting: late::Resting,
@@ -92,6 +93,7 @@ impl Core {
             session: session::Session { id: random.number() as u32, sequence: 0, stopped_at: 0 },
             jobs: Jobs::default(),
             unsigned: Default::default(),
+            wishes: Default::default(),
             actions: HashMap::new(),
             searches: Default::default(),
             resting: Default::default(),
@@ -165,7 +167,8 @@ impl Core {
     fn admit(&mut self, now: Now, group: GroupId) -> Result<(), SubmitError> {
         self.now = now;
         self.genesis.asset(group).ok_or(SubmitError::UnknownGroup)?;
-        let has_room = self.actions.len().max(self.jobs.len()) < self.config.max_pending;
+        let has_room =
+            self.actions.len().max(self.jobs.len() + self.wishes.len()) < self.config.max_pending;
         has_room.then_some(()).ok_or(SubmitError::TooManyPending)
     }
 
@@ -280,6 +283,7 @@ impl Core {
         }
         self.sign(now.monotonic);
         self.pool.tick(now.monotonic, self.jobs.patience.of(Effort::Plain), out);
+        self.tend_wishes();
         self.retry();
         if self.pool.has_undialled {
             self.pool.tick(now.monotonic, self.jobs.patience.of(Effort::Plain), out);
@@ -296,6 +300,7 @@ impl Core {
         let pool = self.pool.next_wake(self.now.monotonic, self.jobs.patience.of(Effort::Plain));
         let others = [
             self.newcomers.next_wake(),
+            self.wishes.next_wake(),
             self.jobs.next_wake(),
             self.survey.next_wake(),
             self.unsigned.next_wake(),

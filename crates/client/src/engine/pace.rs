@@ -1,8 +1,7 @@
 //! When an answer is overdue, and how many second copies may be sent.
 
-use super::follow_ups::FollowUps;
 use harbourline_types::Micros;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 pub const MS: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
@@ -95,8 +94,11 @@ const MOST_CREDIT: Micros = 32 * COPY;
 /// any later if the group has been silent since for the second length.
 const OVERTAKEN: Micros = 3 * SECOND;
 const SILENCE: Micros = SECOND;
-/// Copies of lost jobs that may be under way to one group.
-const RESCUES: usize = 2048;
+/// Copies of lost or refused jobs may be under way to a group for as many as it has answered in
+/// this long, within these bounds. So a backlog goes as fast as the group takes it, and no faster.
+const RESCUES_SPAN: Micros = 750 * MS;
+const FEWEST_RESCUES: usize = 128;
+const MOST_RESCUES: usize = 2048;
 
 /// The second copies that may be sent toward one group: ten a second, and one for every ten
 /// prompt answers. So slowness that all brokers share soon draws only the ten a second.
@@ -108,12 +110,15 @@ pub struct Budget {
     /// When the last answer came, and the last one that ended a silence.
     heard_at: Micros,
     back_at: Micros,
-    rescuing: BTreeSet<u64>,
+    /// When the latest answers came.
+    answers: VecDeque<Micros>,
+    /// The jobs whose copies are under way, and since when; and when those were last looked over.
+    rescuing: BTreeMap<u64, Micros>,
+    swept_at: Micros,
     /// When two brokers last said that the group is overloaded.
     pub overloaded_at: Option<Micros>,
-    /// Overdue jobs that wait for credit, oldest first.
+    /// Overdue jobs that wait for credit: refused cancels, and then the oldest.
     pub queue: VecDeque<u64>,
-    pub follow_ups: FollowUps,
 }
 
 impl Default for Budget {
@@ -129,7 +134,8 @@ impl Default for Budget {
             rescuing,
             overloaded_at,
             queue,
-            follow_ups: FollowUps::default(),
+            answers: VecDeque::new(),
+            swept_at: 0,
         }
     }
 }
@@ -144,24 +150,39 @@ impl Budget {
         let is_back = now >= std::mem::replace(&mut self.heard_at, now) + SILENCE;
         if is_back {
             self.back_at = now;
+            self.rescuing.clear();
         }
         self.heard_since = self.heard_since.max(asked);
+        if self.answers.len() == MOST_RESCUES {
+            self.answers.pop_front();
+        }
+        self.answers.push_back(now);
         is_back
     }
 
-    /// Whether job `number`, last sent at `sent`, may go again for free because it is lost. Each answer
-    /// makes room for another, so the backlog of an outage drains as fast as the group can take it.
-    pub fn rescue(&mut self, number: u64, sent: Micros) -> bool {
+    /// Whether a copy that was `sent` then is lost, and not slow.
+    pub fn has_lost(&self, sent: Micros) -> bool {
         let lead = if sent < self.back_at { 1 } else { OVERTAKEN };
-        let is_free = sent + lead <= self.heard_since && self.rescuing.len() < RESCUES;
-        self.rescuing.extend(is_free.then_some(number));
+        sent + lead <= self.heard_since
+    }
+
+    /// Whether job `number`, which has no copy left, may go again now. One that `protects` has room
+    /// that no other can fill.
+    pub fn rescue(&mut self, now: Micros, number: u64, protects: bool) -> bool {
+        while self.answers.pop_front_if(|at| *at + RESCUES_SPAN < now).is_some() {}
+        if now >= self.swept_at + COPY {
+            self.swept_at = now;
+            self.rescuing.retain(|_, since| now < *since + OVERTAKEN);
+        }
+        let room = self.answers.len().max(FEWEST_RESCUES) + usize::from(protects) * MOST_RESCUES;
+        let is_free = self.rescuing.len() < room;
+        self.rescuing.extend(is_free.then_some((number, now)));
         is_free
     }
 
-    /// Job `number` has ended, or is overdue again.
+    /// Job `number` has ended, or its copy was refused.
     pub fn release(&mut self, number: u64) {
         self.rescuing.remove(&number);
-        self.follow_ups.release(number);
     }
 
     pub fn spend(&mut self, now: Micros) -> bool {

@@ -69,6 +69,13 @@ impl Core {
                     self.welcomed(peer, ready);
                 }
                 BrokerMessage::Goodbye(_) => return self.pool.hang_up(peer, now.monotonic),
+                BrokerMessage::Crowded(mut groups) => {
+                    groups.truncate(self.clocks.len());
+                    groups.retain(|group| self.genesis.asset(*group).is_some());
+                    if let Some(broker) = self.pool.get_mut(peer) {
+                        broker.crowded = groups;
+                    }
+                }
                 message => self.inbox.push((peer, message)),
             }
         }
@@ -106,6 +113,7 @@ impl Core {
                 BrokerMessage::Rejected { ids, reason } => rejections.push((peer, ids, reason)),
                 BrokerMessage::Opened { name, request } => self.seal_opened(name, &request),
                 BrokerMessage::Locks(all) => self.offer_locks(all),
+                BrokerMessage::Room { token, refusal } => self.room_answered(peer, token, refusal),
                 BrokerMessage::Busy { token } => {
                     unserved.push((peer, token, Excuse::Rejected(Reason::Overloaded)))
                 }
@@ -121,6 +129,7 @@ impl Core {
                 BrokerMessage::Welcome { .. }
                 | BrokerMessage::Goodbye(_)
                 | BrokerMessage::Newcomer(_)
+                | BrokerMessage::Crowded(_)
                 | BrokerMessage::Status(_) => {}
             }
         }

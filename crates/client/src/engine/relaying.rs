@@ -30,7 +30,10 @@ impl Core {
             return Err(SubmitError::StaleLocks);
         }
         let (body, claimed, refusable) = (Body::Sealed(signed, options.tag), false, false);
-        Ok(self.jobs.add(group, Work::Request { body, open, claimed, refusable }, options.broker))
+        let ticket =
+            self.jobs.add(group, Work::Request { body, open, claimed, refusable }, options.broker);
+        self.jobs.table.entry(ticket.0).and_modify(|job| job.only_cancels = options.only_cancels);
+        Ok(ticket)
     }
 
     /// Takes a broker's word that the seal called `name` held `signed`.

@@ -42,13 +42,15 @@ enum Stage {
 
 /// An action that awaits its outcome.
 pub struct Pending {
-    tag: u64,
+    pub tag: u64,
     /// Its id was drawn here, so nobody has sent it before.
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
+    /// The token under which it waits for room, or once did.
+    pub wish: Option<u64>,
     stage: Stage,
     /// Fills of the order that came before its answer.
     pub early_fills: Vec<(RecordRef, Arc<Proven>)>,
@@ -62,6 +64,7 @@ impl Pending {
             is_in_doubt: false,
             request: None,
             reader: None,
+            wish: None,
             stage: Stage::Unsigned,
             early_fills: Vec::new(),
         }
@@ -97,6 +100,7 @@ impl Core {
         let is_unsigned =
             self.actions.get(&id).is_some_and(|it| matches!(it.stage, Stage::Unsigned));
         self.sign(if is_unsigned { Micros::MAX } else { self.now.monotonic });
+        self.withdraw(id);
         let Some(pending) = self.actions.remove(&id) else { return };
         match pending.stage {
             Stage::Asking(number) if self.close_in_job(number, id, false) => {

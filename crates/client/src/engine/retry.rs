@@ -8,7 +8,7 @@ use super::broker::Broker;
 use super::jobs::{Attempt, Body, Excuse, Job, Purpose, Wait, Work};
 use super::pace::{Effort, MS, SECOND};
 use crate::{Event, Ticket, Unserved};
-use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason, Seat};
+use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason, Seat, SignedSeal};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -24,6 +24,16 @@ const AGREE_ON_REJECTION: usize = 2;
 /// For this long after they have agreed that a group is overloaded, one is believed.
 const OVERLOAD_LASTS: Micros = SECOND;
 const AGREE_ON_NO_HISTORY: usize = 3;
+
+/// A `seal` in the given `form`, after word that it holds `only_cancels`, if it does.
+fn called(
+    only_cancels: bool,
+    seal: Arc<SignedSeal>,
+    form: fn(Arc<SignedSeal>) -> ClientMessage,
+) -> SmallVec<[ClientMessage; 1]> {
+    let word = seal.seal.ids.first().filter(|_| only_cancels).copied().map(ClientMessage::Cancels);
+    word.into_iter().chain([form(seal)]).collect()
+}
 
 impl Core {
     pub(super) fn retry(&mut self) {
@@ -41,7 +51,6 @@ impl Core {
             }
         }
         self.spend_budgets();
-        self.send_follow_ups();
         while let Some(&number) = self.jobs.unplaced.front() {
             if self.jobs.is_waiting(number, Wait::Broker) && !self.send(number) {
                 break;
@@ -135,7 +144,7 @@ impl Core {
             return false;
         };
         let due = self.now.monotonic.saturating_add(left.saturating_add(1).saturating_mul(MS));
-        self.follow_ups(job.group).release(number);
+        self.jobs.budgets.entry(job.group).or_default().release(number);
         self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Until(due));
         self.jobs.timers.push(Reverse((due, number)));
         true
@@ -149,7 +158,9 @@ impl Core {
         let (group, time) = (job.group, self.group_time(self.now, job.group));
         let message = match &job.work {
             // Only the seal itself can bring its request, and its group opens it at any time.
-            Work::Request { body: Body::Sealed(seal, _), .. } => ClientMessage::Relay(seal.clone()),
+            Work::Request { body: Body::Sealed(seal, _), .. } => {
+                return called(job.only_cancels, seal.clone(), ClientMessage::Relay);
+            }
             Work::Request { open, .. }
                 if job.sends > 0 && open.iter().all(|id| time > id.admit_by) =>
             {
@@ -163,9 +174,10 @@ impl Core {
             Work::Request { body: Body::Plain(signed), .. } => {
                 ClientMessage::Submit(signed.clone())
             }
-            // Under load a seal is refused like an order, since nobody can see what it holds.
+            // Members cannot see what a seal holds, so a full disk refuses it like an order.
             Work::Request { body: Body::ToSeal(signed), .. }
-                if signed.request.is_protective() && job.has_met_load() =>
+                if signed.request.is_protective()
+                    && job.overloads() >= AGREE_ON_REJECTION.min(self.pool.most_brokers()) =>
             {
                 ClientMessage::Submit(signed.clone())
             }
@@ -174,7 +186,8 @@ impl Core {
                     let made = first_seal.filter(|it| sealer.has_made(&it.seal));
                     made.or_else(|| sealer.seal(signed).map(Arc::new))
                 });
-                return seal.into_iter().map(ClientMessage::Sealed).collect();
+                let send = |it| called(signed.request.is_protective(), it, ClientMessage::Sealed);
+                return seal.map(send).unwrap_or_default();
             }
             Work::Read(read, _) => ClientMessage::Read(read.clone()),
             Work::Match(hint, _) => ClientMessage::Match(hint.clone()),
@@ -270,7 +283,6 @@ impl Core {
         if self.is_stranded(&self.jobs.table[&number]) {
             return self.resend(number);
         }
-        let errand = self.errand(&self.jobs.table[&number]);
         let Some(job) = self.jobs.table.get_mut(&number) else { return };
         if let Some(last) = job.attempts.last().filter(|_| job.turned_away.is_none())
             && let Some(broker) = self.pool.get_mut(last.peer)
@@ -279,16 +291,18 @@ impl Core {
             self.pool.begin_timing(self.now.monotonic);
         }
         let budget = self.jobs.budgets.entry(job.group).or_default();
-        if let Some(errand) = errand {
-            job.wait = Wait::Window;
-            return budget.follow_ups.push(number, errand);
-        }
         job.wait = Wait::Credit;
-        budget.release(number);
+        if job.attempts.last().is_some_and(|last| last.excuse.is_some()) {
+            budget.release(number);
+        }
         if budget.queue.is_empty() {
             budget.settle();
         }
-        budget.queue.push_back(number);
+        if job.is_refused_cancel() {
+            budget.queue.push_front(number);
+        } else {
+            budget.queue.push_back(number);
+        }
     }
 
     /// Whether brokers have agreed, `within` that time, that the job's group is overloaded.
@@ -305,7 +319,11 @@ impl Core {
                     jobs.table.get_mut(&number).filter(|job| job.wait == Wait::Credit)
                 {
                     let sent = job.attempts.last().map_or(0, |last| last.at);
-                    if !budget.rescue(number, sent) && !budget.spend(self.now.monotonic) {
+                    let is_refused = job.turned_away.is_some()
+                        && job.attempts.last().is_some_and(|last| last.excuse.is_some());
+                    let is_free = (is_refused || budget.has_lost(sent))
+                        && budget.rescue(self.now.monotonic, number, job.is_refused_cancel());
+                    if !is_free && !budget.spend(self.now.monotonic) {
                         break;
                     }
                     job.wait = Wait::Broker;

@@ -3,11 +3,11 @@
 use super::tries::Tries;
 use super::{Error, LateFill, Sent};
 use crate::{Access, Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
-use harbourline_types::{ActionId, PublicKey, Reason, SignedRequest, Topic};
+use harbourline_types::{ActionId, GroupId, PublicKey, Reason, SignedRequest, Topic};
 use hashbrown::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 /// How often calls that have timed out are cleared away.
@@ -54,17 +54,19 @@ struct Subscriber {
 pub struct Hub {
     pub driver: Driver,
     pub tries: Tries,
+    pub crowded: watch::Sender<Vec<GroupId>>,
     actions: HashMap<ActionId, Awaited>,
     seals: HashMap<Ticket, Unopened>,
     replies: HashMap<Ticket, oneshot::Sender<ReplyResult>>,
+    pub wishes: HashMap<Ticket, oneshot::Sender<Option<Reason>>>,
     feeds: HashMap<Topic, Vec<Subscriber>>,
     late_fills: broadcast::Sender<LateFill>,
 }
 
 impl Hub {
     pub fn new(driver: Driver, late_fills: broadcast::Sender<LateFill>) -> Hub {
-        let (tries, actions, seals, replies, feeds) = Default::default();
-        Hub { driver, tries, actions, seals, replies, feeds, late_fills }
+        let (tries, crowded, actions, seals, replies, wishes, feeds) = Default::default();
+        Hub { driver, tries, crowded, actions, seals, replies, wishes, feeds, late_fills }
     }
 
     pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Command>) {
@@ -72,6 +74,7 @@ impl Hub {
         let mut sweep_at = Instant::now();
         loop {
             self.driver.step(&mut events);
+            self.crowded.send_replace(self.driver.core().crowded());
             events.drain(..).for_each(|event| self.route(event));
             let is_busy =
                 self.actions.len() + self.seals.len() + self.replies.len() + self.feeds.len() > 0;
@@ -199,6 +202,11 @@ impl Hub {
                 if waiters.is_empty() {
                     self.actions.remove(&id);
                     self.driver.core().abandon(id);
+                }
+            }
+            Event::Room { ticket, refusal } => {
+                if let Some(waiter) = self.wishes.remove(&ticket) {
+                    _ = waiter.send(refusal);
                 }
             }
             Event::Opened { ticket, request } => self.opened(ticket, &request),

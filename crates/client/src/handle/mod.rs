@@ -31,7 +31,7 @@ pub use watch::*;
 
 use crate::chain::ChainError;
 use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
-use harbourline_types::{ActionId, FillId, Genesis, PeerId, Reason, SignedConsent, Topic};
+use harbourline_types::{ActionId, FillId, Genesis, GroupId, PeerId, Reason, SignedConsent, Topic};
 use hub::{Command, Hub};
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,6 +61,10 @@ pub enum Error {
     /// The certified refusal of a claim whose offers are gone. No balance changed.
     #[error("refused: {}", Reason::OfferGone)]
     OfferGone { id: ActionId, proof: GoneProof },
+    /// Brokers had no room for it, so nothing was signed. That shows nothing of a try that another
+    /// program has made under the same client id.
+    #[error("brokers say that {0}; this was not sent, so it can be tried again")]
+    NotSent(Reason),
     /// It did not run.
     #[error("a different action, {first}, has this client id")]
     ClientIdUsed { first: ActionId, answer: Box<Answer> },
@@ -170,6 +174,7 @@ pub struct Client {
     genesis: Arc<Genesis>,
     commands: mpsc::UnboundedSender<Command>,
     late_fills: broadcast::Sender<LateFill>,
+    crowded: tokio::sync::watch::Receiver<Vec<GroupId>>,
     valid_for: Duration,
     read_timeout: Duration,
     action_timeout: Duration,
@@ -191,12 +196,14 @@ impl Client {
         let (commands, receiver) = mpsc::unbounded_channel();
         let late_fills = broadcast::Sender::new(4096);
         let hub = Hub::new(Driver::new(genesis.clone(), config)?, late_fills.clone());
+        let crowded = hub.crowded.subscribe();
         tokio::spawn(hub.run(receiver));
         let read_timeout = Duration::from_secs(10);
         Ok(Client {
             genesis,
             commands,
             late_fills,
+            crowded,
             valid_for,
             read_timeout,
             action_timeout,
@@ -263,6 +270,25 @@ impl Client {
     /// The brokers that are connected, have caught up and answer pings.
     pub async fn answering_brokers(&self) -> Vec<PeerId> {
         self.call(|hub| hub.driver.core().answering_brokers().collect()).await.unwrap_or_default()
+    }
+
+    /// Waits, for 2 s at most, until brokers have room for so many `actions`. Call it before signing
+    /// elsewhere. It returns at once unless the group is crowded.
+    pub async fn room(&self, group: GroupId, actions: usize) -> Result<(), Error> {
+        let (sender, answer) = oneshot::channel();
+        let asked = self.call(move |hub| {
+            let now = hub.driver.now();
+            let ticket = hub.driver.core().seek_room(now, (group, actions), Default::default())?;
+            hub.wishes.extend(ticket.map(|ticket| (ticket, sender)));
+            Ok::<_, SubmitError>(ticket)
+        });
+        let Some(_) = asked.await?? else { return Ok(()) };
+        answer.await.map_err(|_| Error::Closed)?.map_or(Ok(()), |why| Err(Error::NotSent(why)))
+    }
+
+    /// The groups for which a broker says that orders wait for room.
+    pub fn crowded(&self) -> Vec<GroupId> {
+        self.crowded.borrow().clone()
     }
 
     /// Passes on a member's consent to a replacement. The group's epoch shows the result.

@@ -50,8 +50,10 @@ impl Sent {
         match (self.own_answer().await, earlier) {
             (
                 Err(
-                    failure
-                    @ (Error::Refused { .. } | Error::NeverRan { .. } | Error::Forgotten(_)),
+                    failure @ (Error::Refused { .. }
+                    | Error::NeverRan { .. }
+                    | Error::Forgotten(_)
+                    | Error::NotSent(_)),
                 ),
                 Some(earlier),
             ) => client.in_view_of(*earlier, failure).await,
@@ -67,6 +69,7 @@ impl Sent {
             Outcome::NeverRan { proof, hint } => Err(Error::NeverRan { id, proof, hint }),
             Outcome::Forgotten => Err(Error::Forgotten(id)),
             Outcome::OfferGone(proof) => Err(Error::OfferGone { id, proof }),
+            Outcome::NotSent(reason) => Err(Error::NotSent(reason)),
             Outcome::Conflict => Err(Error::Conflict(id)),
         }
     }

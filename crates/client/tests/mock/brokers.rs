@@ -39,6 +39,8 @@ pub enum Manner {
     Rewind,
     /// Serves history as to a stranger, with no receipts.
     Anonymous,
+    /// Says that every group is crowded, and answers each wish for room with this refusal, if any.
+    Crowded(Option<Reason>),
 }
 
 pub struct Brokers {
@@ -98,6 +100,13 @@ impl Brokers {
             peer,
             BrokerMessage::Welcome { network, peer, time: u64::MAX / 2, ready: true },
         ));
+        self.tell_crowding(peer);
+    }
+
+    pub fn tell_crowding(&mut self, peer: PeerId) {
+        if let Manner::Crowded(_) = self.manner(peer) {
+            self.out.push((peer, BrokerMessage::Crowded(self.ledger.genesis.groups().collect())));
+        }
     }
 
     pub fn hear(&mut self, peer: PeerId, frame: &[u8]) {
@@ -120,6 +129,11 @@ impl Brokers {
                 (Manner::Reject(reason), ClientMessage::Submit(signed)) => {
                     let ids = signed.request.identified().map(|(id, _)| id).collect();
                     self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
+                }
+                (manner, ClientMessage::WantRoom { token, .. }) => {
+                    let refusal =
+                        if let Manner::Crowded(refusal) = manner { refusal } else { None };
+                    self.out.push((peer, BrokerMessage::Room { token, refusal }));
                 }
                 (Manner::Deny, ClientMessage::Read(Read { id, .. })) => {
                     let (ids, reason) = (vec![id], Reason::GroupUnreachable);

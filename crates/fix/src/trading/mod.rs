@@ -211,12 +211,14 @@ impl Trading {
 
     /// Asks for a stamp from each group whose turn it is. The steps are signed when that comes.
     pub fn advance(&mut self, state: &State) -> Result<()> {
-        for group in self.ready(state).into_keys() {
+        for (group, steps) in self.ready(state) {
             if self.preparing.insert(group) {
+                let places = |step| matches!(state.steps[step].task, Task::Place { .. });
+                let orders = if steps.iter().all(places) { steps.len() } else { 0 };
                 let (line, is_new) = (self.line()?, !self.fresh.contains(&group));
-                tokio::spawn(
-                    async move { line.tell(line.clone().prepare(group, is_new).await).await },
-                );
+                tokio::spawn(async move {
+                    line.tell(line.clone().prepare(group, is_new, orders).await).await
+                });
             }
         }
         for group in self.questions.start_reads() {

@@ -1,6 +1,5 @@
 //! What is let in: rates, signatures and floods.
 
-pub mod backpressure;
 pub mod intake;
 pub mod passes;
 mod peer_score;
@@ -11,7 +10,7 @@ pub mod words;
 
 use crate::context::Context;
 use crate::outbox::Asker;
-use backpressure::Backpressure;
+use harbourline_types::io::SessionId;
 use harbourline_types::{ActionId, Digest, Input, PublicKey};
 use peer_score::PeerScore;
 use quota::{Rates, Usage};
@@ -24,8 +23,9 @@ pub struct Admission {
     unchecked: Vec<(Asker, Input)>,
     /// The first actions of those whose senders will take an early refusal.
     pub refusable: BTreeSet<ActionId>,
+    /// The same for the seals that their senders call cancels.
+    pub called_cancels: BTreeSet<(SessionId, ActionId)>,
     pub spot_checks: SpotChecks,
-    pub backpressure: Backpressure,
     pub repeats: Repeats,
     pub words: words::WordCredit,
     /// By sender too, since anyone can send a trader's requests again.
@@ -47,8 +47,8 @@ impl Admission {
         Admission {
             unchecked: Vec::new(),
             refusable: BTreeSet::new(),
+            called_cancels: BTreeSet::new(),
             spot_checks: SpotChecks::new(secret),
-            backpressure: Backpressure::new(cx.tuning.limits.peer_rate),
             repeats: Repeats::default(),
             words: Default::default(),
             trader_use: Usage::default(),

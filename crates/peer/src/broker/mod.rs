@@ -1,16 +1,17 @@
 //! The broker's role: it takes clients' inputs to the groups that must order them, and tries
 //! another route when one fails. It has no part in any order, and needs no ledger.
 
-mod copies;
 pub mod fetches;
 mod held;
 
 pub mod private;
 mod refusals;
 mod requests;
+pub mod room;
 mod sealing;
+mod way;
+mod window;
 
-use crate::admission::backpressure::Backpressure;
 use crate::admission::intake::{destination, ids};
 use crate::context::Context;
 use crate::outbox::Asker;
@@ -35,6 +36,7 @@ pub struct Stages {
 
 pub struct Broker {
     requests: Requests,
+    pub room: room::Room,
     pub fetches: Fetches,
     pub seals: sealing::Seals,
     pub stages: Stages,
@@ -87,27 +89,28 @@ impl Broker {
         Broker {
             requests,
             seals: sealing::Seals::new(cx.genesis.group_span(), seed),
+            room: Default::default(),
             fetches: Fetches::default(),
             stages: Stages::default(),
         }
     }
 
-    /// Takes on a client's input for `group`. A claim that `is_stale` has nothing to hide. It goes
-    /// plain, since a member must hurry whatever it cannot read.
-    pub fn take(
+    /// Sends on a client's input that has room.
+    fn forward(
         &mut self,
         cx: &mut Context,
         shared: &mut Shared,
         (client, group): (SessionId, GroupId),
-        (input, urgent): Outgoing,
-        is_stale: bool,
+        arrival: room::Arrival,
     ) {
+        let room::Arrival { outgoing: (input, urgent), is_stale, is_refusable, .. } = arrival;
         let now = cx.now.monotonic;
         let ids = shared.watch(now, Asker::Client(client), &input);
         cx.counters.brokered += ids.len() as u64;
         for id in ids.iter().filter(|_| urgent) {
             cx.sampler.brokered(now, id, Point::Received);
         }
+        shared.admission.refusable.extend(ids.first().filter(|_| is_refusable));
         let to = (group, ids.first());
         if is_stale {
             self.send_as(cx, shared, to, (input.clone(), urgent), input);
@@ -167,9 +170,11 @@ impl Broker {
         }
     }
 
+    /// Sends again what is overdue, and for the first time what has waited for room.
     pub fn resend_overdue(&mut self, cx: &mut Context, shared: &mut Shared) {
         let overdue = self.requests.overdue(cx.now.monotonic, &mut shared.routing);
         self.send_again(cx, shared, overdue);
+        self.run_lines(cx, shared);
     }
 
     /// Sends again what was lost on routes through a member of `changed`.
@@ -185,7 +190,7 @@ impl Broker {
     pub fn saw(
         &mut self,
         cx: &mut Context,
-        (table, backpressure): (&mut RouteTable, &mut Backpressure),
+        table: &mut RouteTable,
         (group, record): (GroupId, &Record),
         from: PeerId,
     ) {
@@ -204,7 +209,7 @@ impl Broker {
         else {
             return;
         };
-        backpressure.answered(group, &input);
+        self.room.answered(cx, group, (&input, sent), answer);
         timer.record(sent, now);
         if answer == Answer::Fill {
             cx.sampler.brokered(now, &id, Point::Answered);
@@ -217,6 +222,7 @@ impl Broker {
             .into_iter()
             .chain(self.fetches.next_wake())
             .chain(self.seals.next_wake())
+            .chain(self.room.next_wake())
             .min()
     }
 }

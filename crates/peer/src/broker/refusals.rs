@@ -3,7 +3,6 @@
 use super::private::{REFUSALS, is_private};
 use super::requests::Outgoing;
 use super::{Broker, send_by};
-use crate::admission::backpressure::Lane;
 use crate::admission::quota::is_protective;
 use crate::context::Context;
 use crate::feeds::tombstones::Tombstones;
@@ -30,17 +29,10 @@ impl Broker {
     ) {
         let (now, Some(first)) = (cx.now.monotonic, ids.first()) else { return };
         let (group, clients) = (first.group, clients_of(shared, first));
-        let is_full = matches!(reason, Reason::Overloaded | Reason::RateLimited)
-            && !clients.is_empty()
-            && shared.routing.table.says_full(now, group, by.seat());
-        if is_full {
-            let lane = self.requests.awaited(first).map_or(Lane::Orders, Lane::of);
-            shared.admission.backpressure.refused(now, group, lane);
-        }
         // One route's word is not enough, however often it is said, since it may be behind or lying.
         match self.requests.route(first) {
             Some(seat) if seat != by.seat() => return,
-            None if reason == Reason::Overloaded && !is_full => return,
+            None if reason == Reason::Overloaded => return,
             _ => {}
         }
         let awaited = self.requests.awaited(first);
@@ -48,7 +40,7 @@ impl Broker {
             && awaited.is_some_and(|input| is_private(cx, input));
         let is_load = reason == Reason::Overloaded;
         let tries = match is_load && !awaited.is_some_and(is_protective) {
-            true => 2 - u8::from(is_full),
+            true => 2,
             false if is_denial => REFUSALS,
             false => ROUTES as u8,
         };

@@ -1,8 +1,6 @@
 //! Clients' inputs that have had no answer, kept to be sent again by another route (G4).
 
-use super::copies::Copies;
 use crate::Map;
-use crate::admission::quota::is_protective;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
@@ -14,6 +12,8 @@ use std::collections::VecDeque;
 
 /// Requests of one group that are kept for sending again. Older ones are left to their clients.
 const MAX_OUTSTANDING: usize = 50_000;
+/// An older request is not sent again. Its client has seen to that, if it still waits.
+const RESENT_WITHIN: Micros = 8_000_000;
 
 /// An input, and whether a fill may be waiting on it.
 pub type Outgoing = (Input, bool);
@@ -46,8 +46,6 @@ pub struct Requests {
     takers_served: Vec<[Micros; SEATS]>,
     /// For each group, the route that last passed on the answer to a seal that it may have dropped.
     late: Vec<Option<Seat>>,
-    /// By group.
-    copies: Vec<Copies>,
     due: Due,
 }
 
@@ -66,7 +64,6 @@ impl Requests {
         self.queues.resize_with(groups, Default::default);
         self.takers_served.resize_with(groups, Default::default);
         self.late.resize_with(groups, Default::default);
-        self.copies.resize_with(groups, Default::default);
     }
 
     pub fn new(groups: usize) -> Requests {
@@ -77,7 +74,6 @@ impl Requests {
             queues,
             takers_served,
             late: vec![None; groups],
-            copies: vec![Copies::default(); groups],
             due: Due::default(),
         }
     }
@@ -144,7 +140,6 @@ impl Requests {
         let is_timed = !may_have_dropped
             || self.late[id.group.index()].replace(by).is_some_and(|last| last != by);
         table.answered(now, (id.group, by), sent, is_timed.then_some(as_a_fill));
-        self.copies[id.group.index()].earn(now);
         Some((entry.first_sent, entry.outgoing.0))
     }
 
@@ -241,8 +236,7 @@ impl Requests {
         self.take_off(now, group, |seat| closed[seat.index()])
     }
 
-    /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back. Those
-    /// that are too many are left to their clients, cancels last.
+    /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back.
     fn take_off(
         &mut self,
         now: Micros,
@@ -255,13 +249,12 @@ impl Requests {
             lost.extend(failed(entry.route).then_some(*id));
             !failed(entry.route)
         });
-        let paid = self.copies[group.index()].spend(now, lost.len());
-        let mut ranked = lost.clone();
-        ranked.sort_by_cached_key(|id| !is_protective(&outstanding[id].outgoing.0));
-        ranked[paid..].iter().for_each(|id| self.withdraw(id));
         let mut again = Vec::new();
         for id in lost {
-            if let Some(outgoing) = self.turned_away(now, &id, ROUTES as u8) {
+            let is_wanted =
+                self.outstanding.get(&id).is_some_and(|it| now < it.first_sent + RESENT_WITHIN);
+            let tries = if is_wanted { ROUTES as u8 } else { 0 };
+            if let Some(outgoing) = self.turned_away(now, &id, tries) {
                 again.push(outgoing);
                 self.queues[group.index()].push_back(id);
             }
@@ -273,7 +266,6 @@ impl Requests {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::broker::copies::FREE;
     use crate::routing::table::SHUN_FOR;
     use harbourline_types::{Action, Digest, PeerId, Query, Read, Request, Tag, fixture};
 
@@ -331,24 +323,6 @@ mod tests {
         assert_eq!(bench.resent(100_000 + LEAST), 2);
         assert_eq!(bench.routing.seat(200_000, FAR), Seat(2));
         assert_eq!(bench.routing.seat(200_000 + SHUN_FOR, FAR), Seat(1));
-    }
-
-    #[test]
-    fn a_surge_that_slows_a_group_gets_only_a_few_copies_and_its_cancels_come_first() {
-        let mut bench = Bench::warm();
-        (1..5_000).for_each(|number| _ = bench.send(100_000, number));
-        let key = fixture::trader_key(0);
-        let request =
-            Request::new(key.public(), FAR, 1, vec![(1, Action::CancelAll { market: None })]);
-        let (id, request) = (request.id_at(0), request.sign(&Digest::ZERO, &key).into());
-        let cancel = (Input::Request { request, broker: PeerId(0) }, false);
-        bench.requests.sent(100_000, &bench.routing.table, id, cancel.clone(), Seat(1));
-        let mut copies = bench.requests.overdue(100_000 + LEAST, &mut bench.routing);
-        assert_eq!(copies.last(), Some(&cancel));
-        while let Some(due) = bench.requests.next_wake() {
-            copies.extend(bench.requests.overdue(due, &mut bench.routing));
-        }
-        assert!((FREE..FREE + 20).contains(&copies.len()), "{}", copies.len());
     }
 
     #[test]

@@ -1,13 +1,10 @@
 //! The member's role: it orders its group's inputs, runs the ledger, and serves what is certified.
 
-mod carried;
 pub mod clock;
 mod disk_health;
 mod overload;
 mod problems;
-mod throttle;
 
-use crate::admission::quota::weight;
 use crate::context::Context;
 use crate::history::record_cache::RecordCache;
 use crate::history::repair::{Checked, Repair, Shelf};
@@ -20,19 +17,17 @@ use crate::routing::pairing::ROUTES;
 use crate::shared::Shared;
 use crate::wire::DiskReport;
 use crate::wire::PeerMessage;
-use carried::Carried;
 use disk_health::{DiskHealth, starts_business};
 use harbourline_market::Exchange;
 use harbourline_replica::{Phase, Replica, Urgency};
 use harbourline_types::io::{DiskOp, DiskReply, JobResult};
 use harbourline_types::{Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
 use overload::Overload;
-use throttle::Throttle;
 
 /// A queue shorter than this is no overload, however old: the group is waiting out a fault.
 const SHORT_QUEUE: usize = 256;
 /// The pressure from which cancels pass the orders that wait.
-const CANCELS_FIRST: u64 = 60;
+const CANCELS_FIRST: u64 = 20;
 /// A member whose inputs have waited this long, and that has not heard from two others in that
 /// time, is cut off from its group.
 const CUT_OFF_AFTER: Micros = 1_000_000;
@@ -47,8 +42,6 @@ pub struct Member {
     pub disk: DiskHealth,
     me: Seat,
     overload: Overload,
-    throttle: Throttle,
-    carried: Carried,
     /// When a turn last ended with this member caught up.
     caught_up_at: Option<Micros>,
     /// When it last turned an input away with its queue at the limit.
@@ -59,7 +52,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(me: Seat, replica: Replica<Exchange>) -> Member {
-        let (cache, searches, disk, overload, throttle) = Default::default();
+        let (cache, searches, disk, overload) = Default::default();
         Member {
             replica,
             cache,
@@ -68,8 +61,6 @@ impl Member {
             disk,
             me,
             overload,
-            throttle,
-            carried: Carried::default(),
             caught_up_at: None,
             overloaded_at: None,
             alone_at: None,
@@ -102,6 +93,11 @@ impl Member {
     fn probe_at(&self, now: Micros) -> Option<Micros> {
         let owed = self.disk.owes_a_probe().then_some(now);
         owed.or(self.disk.probe_at().filter(|_| self.stands_aside(now)))
+    }
+
+    /// Notes that this peer, as a broker, refuses orders for its own group.
+    pub fn note_overload(&mut self, now: Micros) {
+        self.overloaded_at = Some(now);
     }
 
     pub fn is_overloaded(&self, now: Micros) -> bool {
@@ -187,12 +183,6 @@ impl Member {
     /// Streams finish work that is already under way, so load never turns them away.
     pub fn room_for(&mut self, cx: &Context, from: Asker, input: &Input) -> Result<(), Reason> {
         let pressure = self.pressure(cx);
-        let is_old = self.replica.backlog().age_micros > cx.tuning.limits.overload_after_ms * 1000;
-        self.carried.note(
-            cx.now.monotonic,
-            self.replica.inputs_ordered(),
-            is_old || pressure >= 100,
-        );
         // The ledger is not waited for: while it is at work, everyone has the benefit of the doubt.
         let has_funds = |owner: &_| {
             let balance = || self.replica.machine().balance(owner);
@@ -203,12 +193,12 @@ impl Member {
         }
         if !self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds) {
             let reason = self.reason_for_queue(cx);
+
             if reason == Reason::Overloaded && pressure >= 100 {
                 self.overloaded_at = Some(cx.now.monotonic);
             }
             return Err(reason);
         }
-        self.throttle.admit(cx.now.monotonic, weight(input));
         Ok(())
     }
 
@@ -225,13 +215,9 @@ impl Member {
 
     fn pressure(&mut self, cx: &Context) -> u64 {
         let (now, limit_ms) = (cx.now.monotonic, cx.tuning.limits.overload_after_ms);
-        let backlog = Some(self.replica.backlog()).filter(|it| !self.carried.excuses(now, it));
-        let backlog = backlog.unwrap_or_default();
+        let backlog = self.replica.backlog();
         let wait = if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros };
-        let beyond_distance = backlog.age_micros.saturating_sub(self.replica.round_trip());
-        let over_rate =
-            self.throttle.pressure(now, self.replica.height(), beyond_distance, limit_ms * 1000);
-        self.overload.pressure(now, wait, limit_ms).max(over_rate)
+        self.overload.pressure(now, wait.saturating_sub(self.replica.round_trip()), limit_ms)
     }
 
     /// A member that is only behind, or cut off, still queues stream extracts. Their sender hears

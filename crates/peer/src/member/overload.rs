@@ -1,16 +1,17 @@
-//! Who gives way when a member has more input than it can order.
+//! Who gives way when a member has more input than it can order. Honest brokers keep to their windows,
+//! so this is for a peer that does not.
 
 use crate::admission::quota::{Usage, is_protective, weight};
 use crate::outbox::Asker;
 use harbourline_types::{Account, Input, Micros, Millis};
 
 /// The least pressure, in percent, at which anything is turned away.
-const FIRST_TO_GIVE_WAY: u64 = 40;
-/// A queue stands once the pressure has not been under [`CALM`] for this long. Its wait then counts
-/// several times over.
-const STANDING: Micros = 1_500_000;
-const CALM: u64 = 10;
-const STANDING_FACTOR: u64 = 3;
+const FIRST_TO_GIVE_WAY: u64 = 25;
+/// Windows aim at one `overload_after_ms`, so a wait of this many is a pressure of 100%.
+const FULL_AT: u64 = 2;
+/// A queue stands once the pressure has not been under [`CALM`] for this many, which outlasts a failover.
+const STANDS_AFTER: u64 = 8;
+const CALM: u64 = 20;
 
 /// A member's admission control.
 #[derive(Default)]
@@ -21,14 +22,15 @@ pub struct Overload {
 }
 
 impl Overload {
-    /// The `wait` for a block, as a percentage of the most that it should be. A burst drains by
-    /// itself, so it may queue. A queue that stands gains nothing by being long.
+    /// The `wait` for a block, as a percentage of the most that it should be. What a burst or a
+    /// failover leaves drains by itself, so only a queue that stands can reach 100.
     pub fn pressure(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> u64 {
-        let percent = wait / 10 / limit_ms.max(1);
+        let percent = wait / 10 / FULL_AT / limit_ms.max(1);
         if percent < CALM {
             self.calm_at = now;
         }
-        if now > self.calm_at + STANDING { percent * STANDING_FACTOR } else { percent }
+        let stands = (now - self.calm_at) / 1000 / STANDS_AFTER >= limit_ms;
+        if stands { percent } else { percent.min(99) }
     }
 
     /// Whether to order `input` when inputs wait for `percent` of the time that they should at
@@ -76,11 +78,11 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_may_queue_for_longer_than_lasting_overload() {
+    fn a_failovers_queue_refuses_no_order_and_leaves_no_limit_behind() {
         let mut overload = Overload::default();
-        let waits = [(10, 0), (11, 150), (12, 150), (13, 20), (14, 150)];
+        let waits = [(10, 0), (11, 900), (12, 1_800), (13, 900), (14, 60), (15, 900)];
         let pressures = waits.map(|(at, wait)| overload.pressure(at * 1_000_000, wait * 1000, 300));
-        assert_eq!(pressures, [0, 50, 150, 6, 50]);
+        assert_eq!(pressures, [0, 99, 99, 150, 10, 99]);
     }
 
     #[test]

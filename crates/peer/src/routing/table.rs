@@ -10,8 +10,6 @@ pub const SHUN_FOR: Micros = 60_000_000;
 /// The wait before any answer has been timed. It covers a fill over long links, since a peer that
 /// has stopped is found sooner by a ping.
 const FIRST_WAIT: Micros = 1_200_000;
-/// For how long a route's word that it has had too much counts.
-const FULL_FOR: Micros = 1_000_000;
 /// Inputs a second that may go by two detours at once.
 const HEDGE_RATE: u64 = 50;
 
@@ -34,8 +32,6 @@ struct Route {
     /// sent.
     heard: [Micros; SEATS],
     proven: [Micros; SEATS],
-    /// For each seat, until when its word counts that it has had too much.
-    full_until: [Micros; SEATS],
     estimator: TimeoutEstimator,
 }
 
@@ -65,7 +61,6 @@ impl RouteTable {
             failures: 0,
             heard: [0; SEATS],
             proven: [0; SEATS],
-            full_until: [0; SEATS],
             estimator: TimeoutEstimator::default(),
         };
         self.routes.extend((self.routes.len() as u16..groups as u16).map(GroupId).map(route));
@@ -157,13 +152,6 @@ impl RouteTable {
         let route = &self.routes[group.index()];
         let heard = route.heard[by.index()];
         heard > 0 && now < heard + self.wait(route)
-    }
-
-    /// Notes that the route `by` says it has had too much, and gives whether another says so too.
-    pub fn says_full(&mut self, now: Micros, group: GroupId, by: Seat) -> bool {
-        let full_until = &mut self.routes[group.index()].full_until;
-        full_until[by.index()] = now + FULL_FOR;
-        full_until.iter().filter(|until| now < **until).count() >= 2
     }
 
     /// Moves the route for `group` to the seat after `failed`.

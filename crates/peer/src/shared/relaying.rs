@@ -1,33 +1,28 @@
 //! Passes inputs on towards the group that must order them, as brokers and gateways both do.
 
 use super::Shared;
-use crate::admission::backpressure::Lane;
 use crate::admission::intake::ids;
 use crate::admission::quota::weight;
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
-use harbourline_types::{ActionId, GroupId, Input, PeerId, Reason};
+use harbourline_types::{ActionId, Input, PeerId, Reason};
 
 /// The orders of a trader that sends more than this in a second are taken for quotes, unless they
 /// can only take.
 const QUOTER_RATE: u64 = 20;
 
 impl Shared {
-    /// Holds `input` to its sender's share of the way to `group`. If it may go on, gives whether it
+    /// Holds `input` to its trader's rate. If it may go on, gives whether it
     /// keeps any urgency that it has.
     pub fn let_through(
         &mut self,
         cx: &Context,
         from: Asker,
-        group: GroupId,
         input: &Input,
     ) -> Result<bool, Reason> {
         let (now, admission) = (cx.now.monotonic, &mut self.admission);
-        if !admission.backpressure.allow(now, group, from, input) {
-            return Err(Reason::Overloaded);
-        }
         let Input::Request { request, .. } = input else { return Ok(true) };
         let used =
             admission.trader_use.add(now, (from, request.request.signing_key()), weight(input));
@@ -69,10 +64,6 @@ impl Shared {
         let now = cx.now.monotonic;
         if !cx.exists(first.group) || ![first.group, cx.group()].contains(&by.group()) {
             return false;
-        }
-        let is_relayed = self.routing.watches.of_any(first).any(|it| matches!(it, Asker::Peer(_)));
-        if is_relayed && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
-            self.admission.backpressure.refused(now, first.group, Lane::Relayed);
         }
         if reason == Reason::CatchingUp && by.group() == first.group && self.routing.depends_on(by)
         {

@@ -65,11 +65,6 @@ impl<M: Machine> Replica<M> {
         self.order.backlog(&self.cx)
     }
 
-    /// All members' inputs that this one has seen ordered since it started.
-    pub fn inputs_ordered(&self) -> u64 {
-        self.cx.counters.inputs_ordered
-    }
-
     pub fn phase(&self) -> Phase {
         match self.order.phase(&self.cx) {
             Phase::Replaying => Phase::Replaying,

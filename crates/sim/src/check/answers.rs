@@ -58,7 +58,7 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
         let (id, recorded) = (sent.id, answers.get(&sent.id));
         let is_true = match sent.ended.as_ref().map(|(_, outcome)| outcome) {
             Some(Outcome::Answered(answer)) => recorded == Some(&(answer.at, &answer.record)),
-            Some(Outcome::NeverRan { .. }) => recorded.is_none(),
+            Some(Outcome::NeverRan { .. } | Outcome::NotSent(_)) => recorded.is_none(),
             Some(Outcome::OfferGone(_)) => {
                 recorded.is_none_or(|(_, record)| matches!(record, Record::Refused { .. }))
             }

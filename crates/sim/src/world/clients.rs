@@ -106,7 +106,10 @@ impl World<'_> {
                 Some((_, Outcome::Answered(answer))) if answer.refusal().is_none() => {
                     last = last.max(Some((answer.at, is_grant)));
                 }
-                Some((_, Outcome::Answered(_) | Outcome::NeverRan { .. })) => {}
+                Some((
+                    _,
+                    Outcome::Answered(_) | Outcome::NeverRan { .. } | Outcome::NotSent(_),
+                )) => {}
                 _ if is_grant => {}
                 _ => return false,
             }
@@ -225,7 +228,9 @@ impl World<'_> {
                 {
                     self.follow_up(client, answer);
                 }
-                self.sent[tag as usize - self.forgotten].ended = Some((self.now, outcome));
+                let sent = &mut self.sent[tag as usize - self.forgotten];
+                sent.met_overload |= matches!(outcome, Outcome::NotSent(_));
+                sent.ended = Some((self.now, outcome));
             }
             Event::Overloaded { tag, .. } => {
                 self.sent[tag as usize - self.forgotten].met_overload = true;

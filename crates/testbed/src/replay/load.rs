@@ -9,7 +9,7 @@ use harbourline_audit::Witness;
 use harbourline_client::{self as client, Driver, Event, Evidence, Fill, SubmitError};
 use harbourline_peer::sampling::sample_key;
 use harbourline_trace::Timed;
-use harbourline_types::{ActionId, Genesis, Micros, PeerId, Reason};
+use harbourline_types::{Action, ActionId, Genesis, Micros, PeerId, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
@@ -108,6 +108,7 @@ impl Load<'_> {
             outcomes: Vec::with_capacity(share.actions.len()),
             actions: share.actions,
             overloaded_us: Default::default(),
+            unsent: Default::default(),
             next_send_us: 0,
             last_event_us: 0,
             mean_wait_us: 0,
@@ -126,6 +127,8 @@ struct Sender<'a> {
     outcomes: Vec<Outcome>,
     /// When brokers turned away the actions whose outcomes have yet to come, by tag.
     overloaded_us: std::collections::HashMap<u64, Micros>,
+    /// The orders that were refused before they were signed.
+    unsent: HashSet<ActionId>,
     next_send_us: Micros,
     last_event_us: Micros,
     mean_wait_us: Micros,
@@ -189,28 +192,44 @@ impl Sender<'_> {
         }
         let latest = &mut self.results.effort.latest_send_us;
         *latest = (now_us - self.actions[first].at_us).max(*latest);
-        let now = self.driver.now();
-        for line in self.actions[first..]
-            .iter()
-            .take_while(|line| line.at_us <= now_us)
-            .take(ACTIONS_PER_TURN)
-        {
-            let tag = self.outcomes.len() as u64;
-            let submitted =
-                self.load.translator.translate(line).map(|(trader, action, options)| {
-                    let options = client::Options { tag, ..options };
-                    self.driver.core().submit(now, self.keys.of(trader), action, options)
-                });
-            let refusal = submitted.and_then(Result::err).map(|error| match error {
-                SubmitError::TooManyPending => Reason::Overloaded,
-                _ => Reason::Malformed,
-            });
-            self.outcomes.push(Outcome { answered_us: refusal.map(|_| now_us), fills: 0, refusal });
+        let due = self.actions[first..].iter().take_while(|line| line.at_us <= now_us);
+        for tag in first..first + due.take(ACTIONS_PER_TURN).count() {
+            let outcome = self.submit(tag, now_us);
+            self.outcomes.push(outcome);
         }
         if self.outcomes.len() - first < ACTIONS_PER_TURN {
             self.next_send_us = now_us + self.batch_us();
         }
         true
+    }
+
+    /// Gives what is known at once. A trader who is told that an order was not sent does not cancel it.
+    fn submit(&mut self, tag: usize, now_us: Micros) -> Outcome {
+        let Some((trader, action, options)) = self.load.translator.translate(self.actions[tag])
+        else {
+            return Outcome::default();
+        };
+        if let Action::Cancel { order } = action {
+            if let Some(tag) = self.driver.core().withdraw(order) {
+                self.not_sent(order, tag, Reason::Overloaded, now_us);
+            }
+            if self.unsent.remove(&order) {
+                return Outcome { is_needless: true, ..Outcome::default() };
+            }
+        }
+        let (now, options) = (self.driver.now(), client::Options { tag: tag as u64, ..options });
+        let submitted = self.driver.core().submit(now, self.keys.of(trader), action, options);
+        let refusal = submitted.err().map(|error| match error {
+            SubmitError::TooManyPending => Reason::Overloaded,
+            _ => Reason::Malformed,
+        });
+        Outcome { answered_us: refusal.map(|_| now_us), refusal, ..Outcome::default() }
+    }
+
+    fn not_sent(&mut self, id: ActionId, tag: u64, reason: Reason, now_us: Micros) {
+        let outcome = &mut self.outcomes[tag as usize];
+        (outcome.answered_us, outcome.refusal) = (Some(now_us), Some(reason));
+        self.unsent.insert(id);
     }
 
     /// Each send wakes brokers, so the slower the network is, the less often it is sent to.
@@ -248,6 +267,9 @@ impl Sender<'_> {
                         Some(Reason::OfferGone)
                     }
                     client::Outcome::NeverRan { hint, .. } => Some(hint.unwrap_or(Reason::TooLate)),
+                    client::Outcome::NotSent(reason) => {
+                        return self.not_sent(id, tag, reason, now_us);
+                    }
                     // The client has no certified answer, so the action stays unanswered.
                     client::Outcome::Forgotten | client::Outcome::Conflict => return,
                 };

@@ -17,6 +17,8 @@ pub struct Outcome {
     /// The fills in which it was the taker.
     pub fills: u32,
     pub refusal: Option<Reason>,
+    /// It cancels an order that was never sent, so it was left out, and counts nowhere.
+    pub is_needless: bool,
 }
 
 /// How often each wait occurred. Waits are rounded up, by less than 0.2%.
@@ -142,7 +144,7 @@ impl Tally {
         let mut total = Counts::default();
         let [mut ops, mut tags] = <[BTreeMap<&str, Counts>; 2]>::default();
         let mut seconds = BTreeMap::new();
-        for (line, outcome) in actions.iter().zip(outcomes) {
+        for (line, outcome) in actions.iter().zip(outcomes).filter(|(_, it)| !it.is_needless) {
             let tag = line.tag.as_deref();
             let headline = tag.is_none_or(|tag| tag.starts_with(HEADLINE));
             let rows = [

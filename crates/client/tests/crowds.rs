@@ -1,0 +1,98 @@
+//! Orders that wait unsigned for room. All times here are on a made-up clock.
+
+mod mock;
+
+use harbourline_client::{Options, Outcome};
+use harbourline_types::{Action, ActionId, Reason, TimeInForce::*};
+use mock::*;
+
+const FULL: Manner = Manner::Crowded(Some(Reason::Overloaded));
+
+/// A client of `brokers`, which has heard from those that `crowd` has changed.
+fn world(brokers: &[u16], crowd: impl Fn(&mut World)) -> World {
+    let mut world = World::new(brokers, 10 * MS);
+    world.place(Ioc);
+    world.run(200);
+    crowd(&mut world);
+    world.connected.clone().into_iter().for_each(|peer| world.brokers.tell_crowding(peer));
+    world.run(50);
+    world.brokers.submitted.clear();
+    world
+}
+
+fn copies(world: &World) -> usize {
+    world.brokers.submitted.values().sum()
+}
+
+fn has_run(world: &World, id: ActionId) -> bool {
+    matches!(world.outcomes.get(&id), Some(Outcome::Answered(_)))
+}
+
+#[test]
+fn an_order_that_finds_no_room_is_never_sent_and_is_told_the_cause() {
+    for reason in [Reason::Overloaded, Reason::GroupUnreachable] {
+        let mut world = world(&[0, 4], |it| it.set_all(Manner::Crowded(Some(reason))));
+        let id = world.place(Ioc);
+        world.run(200);
+        assert!(matches!(world.outcomes[&id], Outcome::NotSent(told) if told == reason));
+        world.set_all(Manner::Honest);
+        world.run(20_000);
+        assert_eq!((copies(&world), world.core.pending()), (0, 0));
+    }
+}
+
+#[test]
+fn an_order_that_is_given_room_goes_once_to_the_broker_that_gave_it() {
+    let mut world = world(&[0, 1], |it| {
+        it.set_all(FULL);
+        it.set(1, Manner::Crowded(None));
+    });
+    let id = world.place(Ioc);
+    world.run(200);
+    assert!(has_run(&world, id));
+    assert_eq!((copies(&world), world.brokers.submitted[&harbourline_types::PeerId(1)]), (1, 1));
+}
+
+#[test]
+fn one_liar_in_each_group_cannot_have_an_order_refused() {
+    for liars in [&[0][..], &[0, 4]] {
+        let mut world = world(&[0, 4], |it| liars.iter().for_each(|liar| it.set(*liar, FULL)));
+        for _ in 0..5 {
+            let id = world.place(Ioc);
+            world.run(1_500);
+            assert!(has_run(&world, id), "{liars:?}: {:?}", world.outcomes.get(&id));
+        }
+    }
+}
+
+#[test]
+fn a_cancel_waits_for_no_room_and_ends_its_unsigned_order() {
+    let mut world = world(&[0, 1], |it| it.set_all(FULL));
+    world.set_all(Manner::Censor);
+    let [kept, order] = [(); 2].map(|()| world.place(Gtc));
+    world.run(5);
+    world.set_all(FULL);
+    let cancel = world.send(&world.trader.clone(), Action::Cancel { order }, Options::default());
+    world.run(50);
+    assert!(has_run(&world, cancel) && matches!(world.outcomes[&order], Outcome::NotSent(_)));
+    assert!(!world.outcomes.contains_key(&kept));
+    world.run(1_940);
+    assert!(matches!(world.outcomes[&kept], Outcome::NotSent(_)));
+    assert_eq!(copies(&world), 1);
+}
+
+#[test]
+fn the_rest_of_a_batch_keep_their_ids_when_one_is_withdrawn() {
+    let mut world = world(&[0, 1], |it| it.set_all(Manner::Crowded(None)));
+    let trader = world.trader.clone();
+    let [first, second, third] = [1, 2, 3].map(|name: u64| {
+        let options = Options { client_id: Some(name.into()), ..Options::default() };
+        world.send(&trader, order(Gtc), options)
+    });
+    world.run(1);
+    assert!(world.core.withdraw(second).is_some());
+    world.run(200);
+    assert!(has_run(&world, first) && has_run(&world, third));
+    assert!(!world.outcomes.contains_key(&second));
+    assert!(!world.brokers.ledger.answers.contains_key(&second));
+}
