@@ -24,7 +24,7 @@ const COMMITS_IN_A_FILL: u64 = 3;
 /// The mean wait is of about this long a time, or this many answers if that is more.
 const MEAN_OVER: (Micros, f64) = (200_000, 16.0);
 /// No answer counts for longer than this, since it may have waited for a group that was cut off.
-const LONGEST_COUNTED: Micros = 2_000_000;
+const LONGEST_COUNTED: Micros = 3_000_000;
 
 /// Each kind of input has its own room, so none can shut another out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,7 +154,8 @@ impl<T> Way<T> {
         let least = self.lanes[Lane::Orders as usize].0.least_wait(allowed);
         let commits = if answer == Answer::Fill { COMMITS_IN_A_FILL } else { 1 };
         let own = took.saturating_sub((commits - 1) * least).max(took / commits);
-        self.mean.with(now, own).max(took / commits)
+        // In a busy market any action may wait a commit for another, with no overload.
+        self.mean.with(now, own).saturating_sub(least).max(took / commits)
     }
 
     /// The next that waits and has room, which it takes.
