@@ -1,6 +1,7 @@
-"""Orders that wait unsigned for room, and cancels that do not."""
+"""Orders that wait unsent for room, and cancels that do not."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import pytest
@@ -30,13 +31,13 @@ def crowd(liar: Liar) -> list[web.Request]:
     return posted
 
 
-async def test_an_order_with_no_room_is_never_signed_and_a_cancel_needs_none(
+async def test_an_order_with_no_room_is_never_sent_and_a_cancel_needs_none(
     trader: NewTrader, liar: Liar
 ) -> None:
     client, posted = await trader([liar.url]), crowd(liar)
     bid = partial(client.create_order, MARKET, "limit", "buy", "0.001", 10)
     resting = await bid()
-    with pytest.raises(hl.Unavailable, match="is overloaded; nothing was signed"):
+    with pytest.raises(hl.Unavailable, match="is overloaded; nothing was sent"):
         await bid()
     assert len(posted) == 1
     await client.cancel_order(resting.id)
@@ -51,26 +52,52 @@ async def test_one_brokers_refusal_only_moves_the_client_to_another(
     assert len(posted) == 1
 
 
-async def test_a_stop_ends_an_order_that_still_waits_for_room(
-    trader: NewTrader, liar: Liar
-) -> None:
-    client, asked, stopped = await trader([liar.url]), asyncio.Event(), asyncio.Event()
+async def held_order(client: hl.Client, liar: Liar) -> Callable[[], Awaitable[hl.Order]]:
+    """Has the order "held" wait for room. Gives what lets it go on, and waits for its end."""
+    asked, released = asyncio.Event(), asyncio.Event()
     bid = partial(client.create_order, MARKET, "limit", "buy", "0.001", 10)
 
     async def late(request: web.Request) -> web.Response:
         asked.set()
-        await stopped.wait()
+        await released.wait()
         return await liar.relay(request)
 
+    async def release() -> hl.Order:
+        released.set()
+        return await waiting
+
     crowd(liar)
-    liar.instead["/v1/room"] = late
     await bid()
-    waiting = asyncio.ensure_future(bid())
+    refuse, liar.instead["/v1/room"] = liar.instead["/v1/room"], late
+    waiting = asyncio.ensure_future(bid(client_id="held"))
     await asked.wait()
+    liar.instead["/v1/room"] = refuse
+    return release
+
+
+async def test_a_stop_ends_an_order_that_waits_for_room(trader: NewTrader, liar: Liar) -> None:
+    release = await held_order(client := await trader([liar.url]), liar)
     await client.cancel_all_orders()
-    stopped.set()
     with pytest.raises(hl.Refused, match="stopped"):
-        await waiting
+        await release()
+
+
+async def test_one_that_is_called_not_found_never_runs(trader: NewTrader, liar: Liar) -> None:
+    release = await held_order(client := await trader([liar.url]), liar)
+    del liar.instead["/v1/room"]
+    with pytest.raises(hl.OrderNotFound):
+        await client.fetch_order_by_client_id("held", MARKET)
+    with pytest.raises(hl.Refused):
+        await release()
+
+
+async def test_its_refused_retry_is_not_called_safe_to_sign_anew(
+    trader: NewTrader, liar: Liar
+) -> None:
+    release = await held_order(client := await trader([liar.url]), liar)
+    with pytest.raises(hl.OutcomeUnknown):
+        await client.create_order(MARKET, "limit", "buy", "0.001", 10, client_id="held")
+    assert (await release()).status == "open"
 
 
 async def test_one_brokers_word_does_not_make_a_sealed_cancel_go_plain(

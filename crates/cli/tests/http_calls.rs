@@ -102,6 +102,7 @@ fn every_described_call_tells_the_story_of_a_trade() {
     let bid = api.act(1, order("buy", "1", "50000", none()));
     let hint = json!({ "market": "BTC/EUR", "buy": bid["id"], "sell": third });
     assert_eq!(api.call(3, &format!("/v1/matches?{NONCE}"), Some(&hint))["opened"], false);
+    assert_eq!(api.get("/v1/room?asset=EUR&actions=3")["actions"], 3);
     let groups = api.get(&format!("/v1/groups?{NONCE}"))["groups"].take();
     assert_eq!(column(&groups, "resting_offers"), json!([2, 1, 0]));
     let commits = api.get("/v1/commits?asset=BTC&limit=1000")["commits"].take();

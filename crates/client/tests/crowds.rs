@@ -3,7 +3,7 @@
 mod mock;
 
 use harbourline_client::{Options, Outcome};
-use harbourline_types::{Action, ActionId, Reason, TimeInForce::*};
+use harbourline_types::{Action, ActionId, Order, PeerId, Reason, Record, TimeInForce::*};
 use mock::*;
 
 const FULL: Manner = Manner::Crowded(Some(Reason::Overloaded));
@@ -50,7 +50,7 @@ fn an_order_that_is_given_room_goes_once_to_the_broker_that_gave_it() {
     let id = world.place(Ioc);
     world.run(200);
     assert!(has_run(&world, id));
-    assert_eq!((copies(&world), world.brokers.submitted[&harbourline_types::PeerId(1)]), (1, 1));
+    assert_eq!((copies(&world), world.brokers.submitted[&PeerId(1)]), (1, 1));
 }
 
 #[test]
@@ -95,4 +95,36 @@ fn the_rest_of_a_batch_keep_their_ids_when_one_is_withdrawn() {
     assert!(has_run(&world, first) && has_run(&world, third));
     assert!(!world.outcomes.contains_key(&second));
     assert!(!world.brokers.ledger.answers.contains_key(&second));
+}
+
+#[test]
+fn a_replacement_does_not_pass_the_order_that_it_replaces() {
+    let mut world = world(&[0, 1], |it| it.set_all(FULL));
+    let old = world.place(Gtc);
+    world.run(1);
+    let new = Order { replaces: Some(old), ..Order::new(LIMIT, Gtc) };
+    let new = world.send(&world.trader.clone(), Action::Place(new), Options::default());
+    world.run(200);
+    assert!(has_run(&world, old) && matches!(world.outcomes[&new], Outcome::NotSent(_)));
+}
+
+#[test]
+fn an_order_that_waits_for_room_cites_nothing_that_it_hears_meanwhile() {
+    let mut world = world(&[0, 1], |it| it.set_all(Manner::Crowded(None)));
+    world.set_all(Manner::Delay(100 * MS));
+    world.set(1, Manner::Honest);
+    let id = world.place(Gtc);
+    world.run(15);
+    let options = Options { broker: Some(PeerId(1)), ..Options::in_group(id.group) };
+    let stop = world.send(&world.trader.clone(), Action::CancelAll { market: None }, options);
+    world.run(1_000);
+    let [ran, stopped] = [id, stop].map(|id| world.brokers.ledger.answers[&id]);
+    let ledger = &world.brokers.ledger;
+    let found = ledger.select((ran.group, ran.height), |it| matches!(it, Record::Admitted(_)));
+    let Record::Admitted(signed) = ledger.record(found[0]) else { panic!("it was not admitted") };
+    assert!(stopped.height < ran.height);
+    assert!(
+        (0..stopped.height)
+            .any(|height| signed.request.seen == [(id.group, height)].into_iter().collect())
+    );
 }

@@ -1,6 +1,6 @@
-"""Keeps orders unsigned while their group is crowded, until a broker has room for them.
+"""Keeps orders here while their group is crowded, until a broker has room for them.
 
-A signed order that is turned away may still run. One that was never signed is refused for certain.
+An order that a broker turns away may still run. One that was never sent is refused for certain.
 """
 
 import asyncio
@@ -11,7 +11,7 @@ from .errors import Unavailable
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
 
-# Seconds before the next broker is asked too, and before the order is signed all the same.
+# Seconds before the next broker is asked too, and before the order is sent all the same.
 _NEXT_AFTER, _WITHIN = 0.25, 2.3
 _MOST_ASKED = 4
 _CAUSES = {"overloaded": "is overloaded", "group_unreachable": "is out of reach"}
@@ -46,5 +46,5 @@ async def wait_for_room(brokers: Brokers, group: int, actions: int) -> None:
                     brokers.prefer(giver)
                     return
     if len(refusals) >= min(2, len(urls)):
-        why = f"brokers say that the {query['asset']} group {refusals[-1]}; nothing was signed"
+        why = f"brokers say that the {query['asset']} group {refusals[-1]}; nothing was sent"
         raise Unavailable(why)

@@ -173,15 +173,16 @@ class Sender:
 
     async def _run(self, items: Sequence[Item], sequence: int, tries: int = 1) -> list[Outcome]:
         try:
+            signed, signed_at = await self._sign(items, sequence), Instant.now()
             if not any(_is_cancel(item[1]) for item in items):
-                await wait_for_room(self._brokers, items[0][0], len(items))
-            signed = await self._sign(items, sequence)
+                # It is as if on its way, so a stop or a refusal that comes meanwhile bars it (O8).
+                with self._tries.holding(signed):
+                    await wait_for_room(self._brokers, signed.request.group, len(items))
             # From here on, no error may say that nothing was sent.
             self._brokers.transport.check_home()
             self._brokers.transport.check_open()
         except HarbourlineError as unsent:
             return [unsent] * len(items)
-        signed_at = Instant.now()
         outcomes = await self.submit(signed, signed_at)
         reasons = {it.reason for it in outcomes if isinstance(it, Refused)}
         if reasons & {wire.Reason.STOPPED, wire.Reason.STALE_CITATION}:

@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -48,6 +49,7 @@ class _Try:
     position: int
     sent: float = field(default_factory=time.monotonic)
     outcome: Outcome | None = None
+    is_given_out: bool = False
 
     @property
     def id(self) -> wire.Id:
@@ -75,9 +77,28 @@ class Tries:
 
     def __init__(self, send: Callable[[SignedRequest], Awaitable[list[Outcome]]]) -> None:
         self._send, self._unknown = send, OrderedDict[Name, list[_Try]]()
+        self._held: dict[Name, list[_Try]] = {}
 
     def __contains__(self, name: Name) -> bool:
-        return name in self._unknown
+        return name in self._unknown or name in self._held
+
+    @contextmanager
+    def holding(self, signed: SignedRequest) -> Iterator[None]:
+        """Meanwhile `signed` has not been sent, but may yet be."""
+        tries = [_Try(name, signed, position) for position, name in _names(signed.request)]
+        for it in tries:
+            self._held.setdefault(it.name, []).append(it)
+        try:
+            yield
+        except Unavailable:
+            # Whoever has been given its bytes may send them, so it must be followed to its end.
+            if not any(it.is_given_out for it in tries):
+                raise
+        finally:
+            for it in tries:
+                self._held[it.name].remove(it)
+                if not self._held[it.name]:
+                    del self._held[it.name]
 
     def name_of_order(self, id: wire.Id) -> Name | None:
         tries = (it for line in self._unknown.values() for it in line)
@@ -104,7 +125,8 @@ class Tries:
 
     def unsent(self, name: Name, error: Unavailable) -> Unavailable | CutOff:
         """What it means that a try under `name` could not be signed."""
-        for first in self._unknown.get(name, ()):
+        for first in (*self._unknown.get(name, ()), *self._held.get(name, ())):
+            first.is_given_out = True
             return CutOff(str(first.id), first.signed, f"its retry was not sent: {error}")
         return error
 

@@ -286,12 +286,12 @@ impl Core {
         }
     }
 
-    /// Signs all of `owner`'s that waits for room, since a stop or a setting is about to follow it.
-    pub(super) fn sign_wishes_of(&mut self, owner: &Account) {
-        let is_own = |wish: &Wish| wish.batch.as_ref().is_some_and(|it| it.request.owner == *owner);
-        let own = self.wishes.table.iter().filter(|(_, wish)| is_own(wish));
-        for token in Vec::from_iter(own.map(|(token, _)| *token)) {
-            self.wishes.take(token).into_iter().for_each(|wish| self.end_wish(token, wish, None));
+    /// Signs `order` if it waits for room, so that its replacement does not pass it.
+    pub(super) fn sign_at_once(&mut self, order: ActionId) {
+        if let Some(token) = self.actions.get(&order).and_then(|pending| pending.wish)
+            && let Some(wish) = self.wishes.take(token)
+        {
+            self.end_wish(token, wish, None);
         }
     }
 }
