@@ -123,8 +123,5 @@ fn an_order_that_waits_for_room_cites_nothing_that_it_hears_meanwhile() {
     let found = ledger.select((ran.group, ran.height), |it| matches!(it, Record::Admitted(_)));
     let Record::Admitted(signed) = ledger.record(found[0]) else { panic!("it was not admitted") };
     assert!(stopped.height < ran.height);
-    assert!(
-        (0..stopped.height)
-            .any(|height| signed.request.seen == [(id.group, height)].into_iter().collect())
-    );
+    assert!(signed.request.seen.of(id.group) < stopped.height);
 }

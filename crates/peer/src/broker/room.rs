@@ -81,8 +81,7 @@ impl Room {
         // A cancel's or a replacement's answer may be held back by its market's rule.
         let held = cx.genesis.longest_cancel_delay(group);
         let slack = cx.tuning.limits.overload_after_ms.saturating_add(held).saturating_mul(1000);
-        let allowed =
-            Allowance { slack, distance: self.distance, is_crowded: false, is_refusing: false };
+        let allowed = Allowance { slack, distance: self.distance, ..Allowance::default() };
         way.answered(now, (Lane::of(input), sent, answer), allowed);
         if way.waiting() > 0 {
             self.due.by(now);

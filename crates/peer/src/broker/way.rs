@@ -13,6 +13,9 @@ const LONGEST_WAIT: Micros = 1_800_000;
 const STANDING_WAIT: Micros = 200_000;
 /// Refusals with no longer gap than this are of one overload.
 const OVERLOAD_LASTS: Micros = 2_000_000;
+/// A group is pressed once every answer has been far too late for this long, and the last no less
+/// than the first. After a failover the waits fall.
+const PRESSED_AFTER: Micros = 250_000;
 /// It is crowded from when an order has waited the first of these, until none waits for the second.
 const CROWDED_AFTER: Micros = 60_000;
 const CROWDED_FOR: Micros = 500_000;
@@ -82,6 +85,9 @@ pub struct Way<T> {
     /// When the group last answered, or was first asked after answering all.
     heard_at: Micros,
     probed_at: Micros,
+    /// When a run of answers that are far too late began, and the wait then.
+    late_since: Option<(Micros, Micros)>,
+    pressed_until: Option<Micros>,
     /// The first and the last refusal of an order in the present overload.
     refusing: Option<(Micros, Micros)>,
     crowded_until: Option<Micros>,
@@ -95,6 +101,8 @@ impl<T> Default for Way<T> {
             lanes,
             heard_at: 0,
             probed_at: 0,
+            late_since: None,
+            pressed_until: None,
             refusing: None,
             crowded_until: None,
         }
@@ -103,7 +111,7 @@ impl<T> Default for Way<T> {
 
 impl<T> Way<T> {
     fn has_room(&self, lane: Lane) -> bool {
-        self.lanes[lane as usize].0.has_room()
+        self.lanes[lane as usize].0.has_room(self.pressed_until.is_some())
     }
 
     /// Whether one more input may go at once.
@@ -136,12 +144,28 @@ impl<T> Way<T> {
     ) {
         self.heard_at = now;
         let wait = self.wait_for_a_commit(now, (now - sent, answer), allowed);
+        let allowed = Allowance { is_pressed: self.judge_pressure(now, wait, allowed), ..allowed };
         let (is_crowded, is_refusing) = (self.is_crowded(), self.is_refusing());
         let passed = if lane == Lane::Cancels { 1 } else { self.lanes.len() };
         for (window, line) in &mut self.lanes[..passed] {
             let is_crowded = is_crowded || !line.is_empty();
             window.answered((sent, now), wait, Allowance { is_crowded, is_refusing, ..allowed });
         }
+    }
+
+    /// Whether the group has too much, now that a commit takes `wait`.
+    fn judge_pressure(&mut self, now: Micros, wait: Micros, allowed: Allowance) -> bool {
+        let least = self.lanes[Lane::Orders as usize].0.least_wait(allowed);
+        let is_late = wait.saturating_sub(least * 3 / 2) / 2 > allowed.slack;
+        let (since, before) = self.late_since.unwrap_or((now, wait));
+        let has_lasted = now >= since + PRESSED_AFTER;
+        self.late_since = is_late.then_some(if has_lasted { (now, wait) } else { (since, before) });
+        let goes_on = self.is_refusing() || self.is_crowded() && self.pressed_until.is_some();
+        self.pressed_until = match goes_on || is_late && has_lasted && wait >= before {
+            true => Some(now + OVERLOAD_LASTS),
+            false => self.pressed_until.filter(|until| now < *until),
+        };
+        self.pressed_until.is_some()
     }
 
     /// What one commit and its queues now take, given that one `answer` `took` that long.
@@ -235,12 +259,17 @@ mod tests {
     use super::*;
 
     const MS: Micros = 1_000;
-    const ALLOWED: Allowance =
-        Allowance { slack: 300 * MS, distance: 0, is_crowded: false, is_refusing: false };
+    const ALLOWED: Allowance = Allowance {
+        slack: 300 * MS,
+        distance: 0,
+        is_pressed: false,
+        is_crowded: false,
+        is_refusing: false,
+    };
 
     fn full() -> Way<Micros> {
         let mut way = Way::default();
-        way.occupy(0, Lane::Orders, 256);
+        way.occupy(0, Lane::Orders, 1024);
         way
     }
 
@@ -254,6 +283,16 @@ mod tests {
         assert!(!way.takes_probe(269 * MS) && way.takes_probe(270 * MS));
         way.answered(290 * MS, (Lane::Questions, 270 * MS, Answer::Reading), ALLOWED);
         assert_eq!(way.admit_next(290 * MS), Some((1, 7)));
+    }
+
+    #[test]
+    fn waits_that_rise_are_pressure_and_those_of_a_failover_are_not() {
+        let is_pressed_by = |wait: fn(Micros) -> Micros| {
+            let mut way = Way::<()>::default();
+            (0..1_000).any(|ms| way.judge_pressure(ms * MS, wait(ms) * MS, ALLOWED))
+        };
+        assert!(is_pressed_by(|ms| 500 + ms / 3));
+        assert!(!is_pressed_by(|ms| 1_500 - ms / 10) && !is_pressed_by(|ms| ms / 2));
     }
 
     /// How long the order that is refused last has waited, after 6 s with no room, and the cause.

@@ -11,6 +11,8 @@ const FIRST: u64 = 128;
 /// When answers turn late, a window keeps this much and a quarter beyond what is under way.
 const SPARE: u64 = 16;
 const WIDEST: u64 = 32_768;
+/// Until its group is found to be pressed, this many windows may be under way.
+const AT_EASE: u64 = 8;
 /// One answer calls for no more than this many times what was under way, or this part of the width.
 const STEP: u64 = 4;
 /// While orders are refused it goes only this part of the way, since each burst sets the ledger back.
@@ -34,6 +36,8 @@ pub struct Allowance {
     pub slack: Micros,
     /// The round trip within the broker's own group, without its queueing.
     pub distance: Micros,
+    /// Whether the group has been found to have too much. Until then no window narrows.
+    pub is_pressed: bool,
     /// Whether inputs have lately had to wait for room.
     pub is_crowded: bool,
     /// Whether some have been refused.
@@ -74,8 +78,8 @@ impl Window {
         self.parts / PARTS
     }
 
-    pub fn has_room(&self) -> bool {
-        self.under_way < self.width()
+    pub fn has_room(&self, is_pressed: bool) -> bool {
+        self.under_way < self.width() * if is_pressed { 1 } else { AT_EASE }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -104,7 +108,8 @@ impl Window {
         if freed == 0 {
             return;
         }
-        if wait > self.aim(allowed) && !allowed.is_refusing {
+        let is_late = wait > self.aim(allowed);
+        if is_late && allowed.is_pressed && !allowed.is_refusing {
             // Room that is not in use would let a surge in for seconds more.
             self.parts = self
                 .parts
@@ -113,6 +118,9 @@ impl Window {
         }
         self.under_way -= freed;
         self.learn_calm_wait(wait, (freed, among), allowed);
+        if is_late && !allowed.is_pressed {
+            return;
+        }
         let fitting = self.fitting(among, wait.max(1), allowed);
         let step = toward(self.parts, fitting, (freed, among));
         self.parts = toward(self.parts, step, (wait.min(now - sent) + 1, wait + 1))
@@ -162,8 +170,13 @@ mod tests {
     use super::*;
 
     const MS: Micros = 1_000;
-    const ALLOWED: Allowance =
-        Allowance { slack: 300 * MS, distance: 0, is_crowded: false, is_refusing: false };
+    const ALLOWED: Allowance = Allowance {
+        slack: 300 * MS,
+        distance: 0,
+        is_pressed: true,
+        is_crowded: false,
+        is_refusing: false,
+    };
 
     /// Brokers before a group that serves in order, and whose answers then take `trip`.
     struct Model {
