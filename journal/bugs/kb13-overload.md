@@ -1,5 +1,7 @@
 # An overload held locks past 10 s, and outlasted its cause
 
+**The fix below has since been replaced by [a window before signing](../310-a-window-before-signing.md).**
+
 ## Found
 
 Known as KB13, from [entry 215](../215-one-overload-rule.md). An independent test of load showed it on real peers (`stress-kb13-surge`).

@@ -1,6 +1,6 @@
 # A failover between sites still failed takers now and then (KB14)
 
-**The aborted fills are fixed. Refusals as `overloaded` are open.**
+**The aborted fills are fixed. The limits that refused takers have since been [deleted](../310-a-window-before-signing.md), with their expected failure.**
 
 **Found by** running `stress-kb14-pause-refuses` again, and its drill with other seeds.
 

@@ -1,7 +1,5 @@
 # Python's `CutOff` comes late if its group ran for a moment
 
-**It is open, and no fix was tried.** It was found too late to test one.
-
 **Found by** an independent check of clients' records (`python-cutoff-comes-late`).
 
 **How it shows.** An order's group is paused for 18 s, but for 0.3 s in the middle. A client with two brokers hears nothing until the group is back. With one unbroken pause, `CutOff` comes after 8 s.
@@ -9,4 +7,6 @@ With 16 brokers and two groups that flapped, it took up to 12.5 s. No answer is 
 
 **Cause.** A broker that has lately heard the group ends its wait with `timeout`. `Causes.until_cut_off` waits for as long as that is any broker's last word, and that broker is then only asked for the fate, so its word is not renewed.
 
-**Test.** Python's `test_one_brokers_old_timeout_does_not_hold_back_the_cause`, which is expected to fail.
+**Fix.** A `timeout` counts for 2 s, unless that broker then brings the fate and so shows that it reaches the group. If the group stops again just after that, the cause still takes up to 7 s more.
+
+**Test.** Python's `test_one_brokers_old_timeout_does_not_hold_back_the_cause`.
