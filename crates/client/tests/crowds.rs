@@ -119,9 +119,6 @@ fn an_order_that_waits_for_room_cites_nothing_that_it_hears_meanwhile() {
     let stop = world.send(&world.trader.clone(), Action::CancelAll { market: None }, options);
     world.run(1_000);
     let [ran, stopped] = [id, stop].map(|id| world.brokers.ledger.answers[&id]);
-    let ledger = &world.brokers.ledger;
-    let found = ledger.select((ran.group, ran.height), |it| matches!(it, Record::Admitted(_)));
-    let Record::Admitted(signed) = ledger.record(found[0]) else { panic!("it was not admitted") };
     assert!(stopped.height < ran.height);
-    assert!(signed.request.seen.of(id.group) < stopped.height);
+    assert!(world.brokers.cited.of(id.group) < stopped.height);
 }

@@ -63,6 +63,8 @@ pub struct Brokers {
     fetches: usize,
     /// Every copy of a request that each broker was sent.
     pub submitted: BTreeMap<PeerId, usize>,
+    /// What the last of them cited.
+    pub cited: Seen,
     queue: VecDeque<(PeerId, ClientMessage)>,
     topics: BTreeSet<(PeerId, Topic)>,
     out: Vec<(PeerId, BrokerMessage)>,
@@ -82,6 +84,7 @@ impl Brokers {
             capacity: usize::MAX,
             fetch_room: usize::MAX,
             fetches: 0,
+            cited: Seen::default(),
             submitted,
             queue,
             topics,
@@ -123,6 +126,9 @@ impl Brokers {
             };
             *self.submitted.entry(peer).or_default() +=
                 usize::from(matches!(message, ClientMessage::Submit(_)));
+            if let ClientMessage::Submit(signed) = &message {
+                self.cited.clone_from(&signed.request.seen);
+            }
             match (self.manner(peer), message) {
                 (_, ClientMessage::Ping) => self.welcome(peer),
                 (Manner::Paused | Manner::Censor | Manner::Dead, _) => {}
