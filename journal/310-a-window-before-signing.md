@@ -41,7 +41,7 @@ Three sites 80 ms apart, with one member paused for 6 s, showed the price of cou
 
 A quiet machine then timed the first of those rows against no window, three times each. At 40,000 actions a second on three cores, takers' p99 fell from 19 to 35 s to 3.4 to 5.4, and cancels' to 2.1 to 4.0.
 But below capacity one hub run of three had a p99 of 344 ms against about 200, and between sites with paused members it was 1.1 to 1.3 times as long.
-So a window now holds nothing back until its group is pressed. That lets more of a surge's first second in. None of the figures above has that last change.
+So a window now holds nothing back until its group is pressed. That lets more of a surge's first second in. Allowing eight windows until then failed the simulator's surge, so it allows what was carried in the last 2 s. None of the figures above has that last change.
 
 ## What is left
 

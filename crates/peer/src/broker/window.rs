@@ -11,8 +11,8 @@ const FIRST: u64 = 128;
 /// When answers turn late, a window keeps this much and a quarter beyond what is under way.
 const SPARE: u64 = 16;
 const WIDEST: u64 = 32_768;
-/// Until its group is found to be pressed, this many windows may be under way.
-const AT_EASE: u64 = 8;
+/// Until its group is found to be pressed, a window is wider by what it carried in about this long.
+const AT_EASE: Micros = 2_000_000;
 /// One answer calls for no more than this many times what was under way, or this part of the width.
 const STEP: u64 = 4;
 /// While orders are refused it goes only this part of the way, since each burst sets the ledger back.
@@ -60,6 +60,8 @@ pub struct Window {
     /// more room: it waits for a fill, or was junk, which gets no answer.
     sent: VecDeque<Sent>,
     under_way: u64,
+    /// The parts that it has lately carried, and as of when.
+    carried: (u64, Micros),
 }
 
 /// Moves `from` toward `to` by a `share` of the way.
@@ -71,7 +73,14 @@ fn toward(from: u64, to: u64, share: (u64, u64)) -> u64 {
 impl Window {
     pub fn new(narrowest: u64) -> Window {
         let (calm_wait, sent, under_way) = Default::default();
-        Window { parts: FIRST.max(narrowest) * PARTS, narrowest, calm_wait, sent, under_way }
+        Window {
+            parts: FIRST.max(narrowest) * PARTS,
+            narrowest,
+            calm_wait,
+            sent,
+            under_way,
+            carried: (0, 0),
+        }
     }
 
     fn width(&self) -> u64 {
@@ -79,7 +88,7 @@ impl Window {
     }
 
     pub fn has_room(&self, is_pressed: bool) -> bool {
-        self.under_way < self.width() * if is_pressed { 1 } else { AT_EASE }
+        self.under_way < self.width() + if is_pressed { 0 } else { self.carried.0 / PARTS }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -117,6 +126,9 @@ impl Window {
                 .max(self.narrowest * PARTS);
         }
         self.under_way -= freed;
+        let (carried, then) = self.carried;
+        self.carried =
+            (carried.saturating_mul(AT_EASE) / (AT_EASE + now - then) + freed * PARTS, now);
         self.learn_calm_wait(wait, (freed, among), allowed);
         if is_late && !allowed.is_pressed {
             return;
