@@ -46,6 +46,7 @@ So a window now holds nothing back until its group is pressed. That lets more of
 ## What is left
 
 - Cancels take seconds in an overload, since they wait for claims in the ledger.
-- A surge's first seconds do little work. At five times its best, the simulator's short surge never gets past them, and its test is still expected to fail.
+- A surge's first seconds do little work. The simulator, with all the changes, fills 483 takers at 600 actions a second, 552 at 900 and 515 at 3,000. Refusals' p99 is 1.9 and 2.1 s.
+  But 2 s after those surges the longest waits are 0.8 and 1.3 s. At 900 that was 0.2 s before the last change. Two tests are expected to fail for this.
 - Brokers still resend on a timer and hedge, and the four ways of finding a fault are as they were.
 - Nothing here ran with 240 brokers, but for the model in `window.rs`.

@@ -3,7 +3,7 @@
 mod mock;
 
 use harbourline_client::{Options, Outcome};
-use harbourline_types::{Action, ActionId, Order, PeerId, Reason, Record, TimeInForce::*};
+use harbourline_types::{Action, ActionId, Order, PeerId, Reason, TimeInForce::*};
 use mock::*;
 
 const FULL: Manner = Manner::Crowded(Some(Reason::Overloaded));

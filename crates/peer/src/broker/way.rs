@@ -160,8 +160,8 @@ impl<T> Way<T> {
         let (since, before) = self.late_since.unwrap_or((now, wait));
         let has_lasted = now >= since + PRESSED_AFTER;
         self.late_since = is_late.then_some(if has_lasted { (now, wait) } else { (since, before) });
-        let goes_on = self.is_refusing() || self.is_crowded() && self.pressed_until.is_some();
-        self.pressed_until = match goes_on || is_late && has_lasted && wait >= before {
+        let has_line = self.is_refusing() || self.is_crowded();
+        self.pressed_until = match has_line || is_late && has_lasted && wait >= before {
             true => Some(now + OVERLOAD_LASTS),
             false => self.pressed_until.filter(|until| now < *until),
         };

@@ -11,7 +11,7 @@ const FIRST: u64 = 128;
 /// When answers turn late, a window keeps this much and a quarter beyond what is under way.
 const SPARE: u64 = 16;
 const WIDEST: u64 = 32_768;
-/// Until its group is found to be pressed, a window is wider by what it carried in about this long.
+/// Until its group is found to be pressed, a window is no narrower than what it carried in about this long.
 const AT_EASE: Micros = 2_000_000;
 /// One answer calls for no more than this many times what was under way, or this part of the width.
 const STEP: u64 = 4;
@@ -88,7 +88,7 @@ impl Window {
     }
 
     pub fn has_room(&self, is_pressed: bool) -> bool {
-        self.under_way < self.width() + if is_pressed { 0 } else { self.carried.0 / PARTS }
+        self.under_way < self.width().max(if is_pressed { 0 } else { self.carried.0 / PARTS })
     }
 
     pub fn is_idle(&self) -> bool {
