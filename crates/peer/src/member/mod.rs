@@ -95,7 +95,7 @@ impl Member {
         owed.or(self.disk.probe_at().filter(|_| self.stands_aside(now)))
     }
 
-    /// Notes that this peer, as a broker, refuses orders for its own group.
+    /// Notes, for the status, that the group has more than it can do.
     pub fn note_overload(&mut self, now: Micros) {
         self.overloaded_at = Some(now);
     }
@@ -183,6 +183,11 @@ impl Member {
     /// Streams finish work that is already under way, so load never turns them away.
     pub fn room_for(&mut self, cx: &Context, from: Asker, input: &Input) -> Result<(), Reason> {
         let pressure = self.pressure(cx);
+        let (now, limit_ms) = (cx.now.monotonic, cx.tuning.limits.overload_after_ms);
+        let wait = self.replica.backlog().age_micros.saturating_sub(self.replica.round_trip());
+        if self.overload.is_saturated(now, wait, limit_ms) && self.is_working(now) {
+            self.note_overload(now);
+        }
         // The ledger is not waited for: while it is at work, everyone has the benefit of the doubt.
         let has_funds = |owner: &_| {
             let balance = || self.replica.machine().balance(owner);

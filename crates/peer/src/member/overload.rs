@@ -19,6 +19,8 @@ pub struct Overload {
     usage: Usage<Asker>,
     /// When inputs last waited for next to nothing.
     calm_at: Micros,
+    /// Since when each input has found a queue.
+    queued_since: Option<Micros>,
 }
 
 impl Overload {
@@ -31,6 +33,13 @@ impl Overload {
         }
         let stands = (now - self.calm_at) / 1000 / STANDS_AFTER >= limit_ms;
         if stands { percent } else { percent.min(99) }
+    }
+
+    /// Whether inputs have long had to `wait`. Windows keep that short, so this is all that shows of
+    /// the load that brokers shed.
+    pub fn is_saturated(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> bool {
+        self.queued_since = (wait / 250 > limit_ms).then(|| self.queued_since.unwrap_or(now));
+        self.queued_since.is_some_and(|since| (now - since) / 1000 / STANDS_AFTER >= limit_ms)
     }
 
     /// Whether to order `input` when inputs wait for `percent` of the time that they should at
