@@ -50,3 +50,14 @@ So a window now holds nothing back until its group is pressed. That lets more of
   But 2 s after those surges the longest waits are 0.8 and 1.3 s. At 900 that was 0.2 s before the last change. Two tests are expected to fail for this.
 - Brokers still resend on a timer and hedge, and the four ways of finding a fault are as they were.
 - Nothing here ran with 240 brokers, but for the model in `window.rs`.
+
+## As landed
+
+At `a5e8bd6`, with 12 peers on 2 cores, a development build and one run each. Both audits passed, and every action was answered.
+
+| Actions a second | Fills a second | Cancel's p99 |
+|---|---|---|
+| 8,000 | 1,791 | 0.43 s |
+| 20,000 | 1,555 | 3.9 s |
+
+The replayer now leaves out the cancel of an order that was never sent, which flatters a comparison with older builds in an overload.

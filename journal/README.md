@@ -233,10 +233,14 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 280 [No waits on a fill's path](280-no-waits-on-a-fills-path.md)
 - 281 [Words: the receiving group gathers the certificate](281-words.md)
 - 282 [A fence in place of the delay for cancels](282-fences.md)
+- 283 [Inputs in every round of a spread group](283-inputs-in-every-round.md)
+- 284 [One rule for a stream's backup senders](284-one-backup-rule.md)
 - 290 [Who may go before a claim that waits](290-who-may-go-before-a-claim-that-waits.md)
+- 291 [Claims that need not wait: two designs, neither kept](291-setting-aside.md)
 - 300 [Appeals by marks](300-appeals-by-marks.md)
 - 301 [An order that meets its owner's offer takes three commits](301-own-offers-in-the-mark.md)
 - 302 [A group is back in reach at its first answer](302-back-in-reach.md)
+- 310 [A window before signing](310-a-window-before-signing.md)
 - 320 [A market's id is its terms](320-a-markets-id-is-its-terms.md)
 - 321 [Groups join by the founders' streams](321-groups-join-by-streams.md)
 - 325 [A broker with no seat](325-a-broker-with-no-seat.md)
