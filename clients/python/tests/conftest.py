@@ -18,7 +18,11 @@ from aiohttp.test_utils import TestServer as Server
 from liar import Liar
 
 import harbourline.ccxt.pro
-from harbourline import Client, Key, Network
+from harbourline import Client, Key, Network, wire
+from harbourline._native import merkle_root
+from harbourline.network import Domain
+from harbourline.postcard import encode
+from harbourline.records import Record
 
 BINARY = os.environ.get("HARBOURLINE", str(Path(__file__).parents[3] / "target/debug/harbourline"))
 NewTrader = Callable[..., Awaitable[Client]]
@@ -40,6 +44,14 @@ class Dev:
 
     def key(self, name: str) -> Path:
         return self.folder / "setup" / f"{name}.key"
+
+    def certify(self, group: int, height: int, record: Record) -> wire.Extract:
+        """A commit of one record, as three of the group's members could sign it."""
+        leaves = ((0, encode(record, Record)),)
+        header = wire.Header(group, 0, height, 1, 1, merkle_root(1, leaves, ()), bytes(32))
+        keys = (Key.load(self.key(str(4 * group + seat))) for seat in range(3))
+        votes = (key.sign(self.network.message(Domain.HEADER, header)) for key in keys)
+        return wire.Extract(header, tuple(enumerate(votes)), (), leaves, ())
 
     def inject(self, peer: int, fault: dict[str, Any]) -> None:
         """Gives one of this network's peers a fault, in place of its last of that kind."""

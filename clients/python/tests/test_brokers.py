@@ -1,28 +1,24 @@
 """No broker that is silent, slow or odd decides a call, or spoils the next."""
 
 import asyncio
-import base64
 import time
 from contextlib import suppress
-from dataclasses import replace
 from typing import Any
 
 import pytest
 from aiohttp import web
 from conftest import Dev, NewTrader
-from liar import Liar, extracts
+from liar import Liar, holding
 
 import harbourline as hl
 from harbourline import records as r
 from harbourline import sending, survey, wire
 from harbourline.brokers import Brokers
 from harbourline.clock import Instant
-from harbourline.evidence import merkle_root
-from harbourline.network import Domain
 from harbourline.passes import Pass, Passes
-from harbourline.postcard import decode, encode
+from harbourline.postcard import decode
 from harbourline.questions import OfCommit, OfRead
-from harbourline.steps import Decided, Fill, FillId
+from harbourline.steps import Decided, Fill, FillId, Party, Stage, Terms, Trade
 from harbourline.transport import BrokerError, Transport
 
 MARKET = "BTC/EUR"
@@ -215,23 +211,17 @@ async def test_the_rest_of_a_batch_ends_once_its_group_is_out_of_reach(
 async def test_a_huge_record_does_not_hold_up_other_tasks(
     dev: Dev, trader: NewTrader, liar: Liar, is_enclosed: bool
 ) -> None:
-    def signed(record: r.Record) -> wire.Extract:
-        leaves = ((0, encode(record, r.Record)),)
-        header = replace(real.header, records=1, root=merkle_root(1, leaves, ()))
-        message = dev.network.message(Domain.HEADER, header)
-        votes = tuple((seat, hl.Key.load(dev.key(str(seat))).sign(message)) for seat in range(3))
-        return wire.Extract(header, votes, (), leaves, ())
-
     client = await trader([liar.url])
     await client.fetch_balance(["BTC"])
-    (real,) = extracts(liar.seen[-1])
-    huge = signed(r.Depth(0, 1, None, (r.Level(1, 1),) * 200_000, ()))
-    decided = Fill(FillId(0, 1), Decided(None, (), (huge,)))
-    text = base64.b64encode(encode(signed(r.Sent(1, 1, 0, decided)) if is_enclosed else huge))
-
+    huge = dev.certify(0, 1, r.Depth(0, 1, None, (r.Level(1, 1),) * 200_000, ()))
+    fill, party = FillId(0, 1), Party(wire.Id(0, 0, bytes(16)), bytes(32))
+    terms = Terms(fill, (Trade(0, 0, wire.Side.BUY, 1, 1, party, party, False),))
+    decided = dev.certify(0, 2, r.Sent(1, 1, 0, Fill(fill, Decided(None, (), (huge,)))))
+    filled = dev.certify(0, 3, r.Filled(terms, (wire.Ref(0, 2, 0),), Stage.SETTLED, 0))
+    answer = holding([huge, decided, filled] if is_enclosed else [huge])
     on_the_loop, in_all = time.thread_time(), time.process_time()
-    evidence = await client._brokers.verify({"evidence": [text]})
-    for _, message in evidence.said():
-        evidence.enclosed_in(message)
-    assert (len(evidence.records), len(evidence.said())) == (1, is_enclosed)
+    evidence = await client._brokers.verify(answer)
+    with pytest.raises(hl.Forged):
+        evidence.proofs.certify(wire.Ref(0, 3, 0))
+    assert len(evidence.records) == len(answer["evidence"])
     assert time.thread_time() - on_the_loop < (time.process_time() - in_all) / 2

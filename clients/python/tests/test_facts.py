@@ -15,7 +15,7 @@ from harbourline import records as r
 from harbourline import wire
 from harbourline.answers import Answer, Outcome, actions_by_id, outcomes
 from harbourline.evidence import Verifier
-from harbourline.facts import Misfit, legs_of, misfits
+from harbourline.facts import legs_of
 from harbourline.postcard import decode
 from harbourline.steps import Party
 from harbourline.submitting import Submission
@@ -100,11 +100,11 @@ async def test_genuine_records_give_the_same_facts_or_none(
 
 async def test_only_its_own_group_answers_an_action(dev: Dev, cases: list[Case]) -> None:
     for case in cases:
-        evidence, (id,) = Verifier(dev.network).verify([]), actions_by_id(case.signed.request)
-        at = wire.Ref((id.group + 1) % 3, 1, 0)
-        evidence.records[at] = r.Refused(id, case.signed.request.owner, wire.Reason.OFFER_GONE)
-        evidence.extracts[at] = case.extracts[0]
-        assert outcomes(case.signed, evidence) == {}
+        (id,) = actions_by_id(case.signed.request)
+        refusal = r.Refused(id, case.signed.request.owner, wire.Reason.OFFER_GONE)
+        for group in range(3):
+            evidence = Verifier(dev.network).verify([dev.certify(group, 1, refusal)])
+            assert bool(outcomes(case.signed, evidence)) == (group == id.group)
 
 
 def other_limits(action: Any) -> Iterator[Action]:
@@ -159,17 +159,16 @@ def false_pairs(action: Action, answer: Answer, others: list[Action]) -> Iterato
             yield action, replace(answer, fills={}, effects=summed)
 
 
-async def test_each_check_alone_stops_some_false_answer(dev: Dev, cases: list[Case]) -> None:
-    """So leaving out any one of the checks fails this test."""
-    alone, actions = set[Misfit](), [case.action for case in cases]
-    for case in cases:
+async def test_no_false_answer_fits(dev: Dev, cases: list[Case]) -> None:
+    actions, causes = [case.action for case in cases], set[str]()
+    for case in (case for case in cases if isinstance(case.outcome, Answer)):
         owner = case.signed.request.owner
-        if isinstance(case.outcome, Answer):
-            for action, answer in false_pairs(case.action, case.outcome, actions):
-                found = misfits(dev.network, owner, action, answer)
-                assert found, (action, answer)
-                alone |= found if len(found) == 1 else set()
-    assert alone == set(Misfit)
+        assert not case.outcome.misfit(dev.network, owner, case.action, False)
+        for action, answer in false_pairs(case.action, case.outcome, actions):
+            cause = answer.misfit(dev.network, owner, action, False)
+            assert cause, (action, answer)
+            causes.add(cause)
+    assert len(causes) == 6
 
 
 async def test_another_action_under_a_used_number_is_not_given_its_answer(

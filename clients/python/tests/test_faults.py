@@ -182,7 +182,8 @@ async def test_a_broker_cannot_read_a_sealed_order(trader: NewTrader, liar: Liar
     assert [trade.amount for trade in order.trades] == [D("0.1")]
     seals = [base64.b64decode(body["seal"]) for body in posted]
     assert not any(bytes.fromhex(taker.account) in seal for seal in seals)
-    assert len({decode(wire.Seal, seal).sealer for seal in seals}) == 2
+    sealers_key = slice(8, 40)  # After the mark, the form, the group, the epoch and its length.
+    assert len({seal[sealers_key] for seal in seals if seal[7] == 32}) == 2
 
 
 async def test_a_sealed_cancel_that_meets_load_goes_plain(trader: NewTrader, liar: Liar) -> None:

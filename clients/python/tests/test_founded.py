@@ -26,10 +26,8 @@ import harbourline.ccxt.pro
 from harbourline import streams, survey, wire
 from harbourline.ccxt.named_edits import NamedEdits
 from harbourline.clock import Instant
-from harbourline.lives import PublicLife
 from harbourline.postcard import encode
 from harbourline.records import Claimed, Record, Tape
-from harbourline.steps import SharedTerms
 
 MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
 SPEC = 'name = "founded"\n' + "".join(
@@ -331,10 +329,9 @@ async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader
         assert len(await anyone.fetch_claims(offer.id)) == 1
         evidence = await anyone._brokers.verify({"evidence": json.loads(proof.file)["records"]})
     for at in [at for at, record in evidence.records.items() if isinstance(record, Tape | Claimed)]:
-        record = evidence.records.pop(at)
+        rest = evidence.verifier.verify(evidence.proofs.cut(evidence.records.keys() - {at}))
         with pytest.raises(hl.Forged):
-            PublicLife(evidence, wire.Id.parse(offer.id)).check_grants()
-        evidence.records[at] = record
+            rest.proofs.examine("claims", (wire.Id.parse(offer.id), None), True)
     settings = {"options": {"genesis": dev.genesis, "brokers": dev.urls, "account": owner.account}}
     async with harbourline.ccxt.pro.harbourline(settings) as keyless:
         with pytest.raises(ccxt.PermissionDenied):
@@ -376,8 +373,8 @@ async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
             hl.verify_certificate(
                 dev.network, replace(certificate, evidence=certificate.evidence[:1])
             )
-        moved = SharedTerms(certificate.terms.fill, certificate.terms.trades, (0,))
-        with pytest.raises(hl.Forged, match="positions"):
+        moved = replace(certificate.terms, positions=(0,))
+        with pytest.raises(hl.Forged, match="agreed to these terms"):
             hl.verify_certificate(dev.network, replace(certificate, terms=moved))
     (tmp_path / "fill.json").write_text(hl.certificate_file(dev.network, certificates[:1]))
     assert own.id in run("verify", "--json", "--genesis", dev.genesis, tmp_path / "fill.json")

@@ -2,7 +2,6 @@
 
 import asyncio
 import importlib.util
-import json
 from argparse import Namespace
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
@@ -16,8 +15,8 @@ from unittest.mock import AsyncMock, Mock
 import ccxt
 import pytest
 from aiohttp import web
-from conftest import NewTrader, until
-from liar import Liar
+from conftest import Dev, NewTrader, until
+from liar import Json, Liar, extracts, holding
 
 import harbourline as hl
 from harbourline import chains, order_history, reading
@@ -25,7 +24,6 @@ from harbourline import records as r
 from harbourline.ccxt.feeds import Feed
 from harbourline.chains import Link, Position
 from harbourline.clock import Instant
-from harbourline.proofs import examine
 from harbourline.steps import FillId
 
 MARKET = "BTC/EUR"
@@ -242,14 +240,22 @@ async def test_the_example_maker_does_not_quote_once_its_switch_may_have_fired(
     assert await client.fetch_open_orders() == []
 
 
-async def test_a_proof_about_an_open_order_names_the_fills_in_doubt(trader: NewTrader) -> None:
-    maker, fill = await trader(), FillId(1, 2)
+async def test_a_proof_about_an_open_order_names_the_fills_in_doubt(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    def with_doubt(answer: Json) -> Json:
+        *earlier, last = sorted(
+            extracts({"evidence": answer["records"]}), key=lambda it: it.header.height
+        )
+        ((at, read),) = maker._brokers.verifier.verify([last]).records.items()
+        doubtful = r.Provisional(read.id, read.query, read.reading, (fill,))
+        changed = holding([*earlier, dev.certify(0, at.height, doubtful)])
+        return answer | {"records": changed["evidence"]}
+
+    maker, fill = await trader([liar.url]), FillId(1, 2)
     (offer,) = await maker.create_orders([ask(1000)])
-    saved = json.loads((await maker.prove("limit", offer.id)).file)
-    evidence = await maker._brokers.verify({"evidence": saved["records"]})
-    for at, read in [*evidence.of(0, r.Reading)]:
-        evidence.records[at] = r.Provisional(read.id, read.query, read.reading, (fill,))
-    assert examine(evidence, "limit", hl.wire.Id.parse(offer.id), None, "").in_doubt == (str(fill),)
+    liar.lie = lambda answer: with_doubt(answer) if "proof" in answer else answer
+    assert (await maker.prove("limit", offer.id)).in_doubt == (str(fill),)
 
 
 async def test_a_watch_tells_once_of_a_leg_that_settles_before_the_others(

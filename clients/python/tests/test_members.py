@@ -19,7 +19,7 @@ from liar import Json, Liar, extracts, holding
 import harbourline as hl
 from harbourline import records as r
 from harbourline import wire
-from harbourline.evidence import merkle_root
+from harbourline._native import merkle_root
 from harbourline.network import Domain
 from harbourline.postcard import decode_as, encode
 from harbourline.steps import FillCertificate

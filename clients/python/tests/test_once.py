@@ -270,8 +270,8 @@ async def test_a_transfer_from_before_an_upgrade_is_paid_once(
     to, now = payee._owner.hex(), time.time_ns() // 1_000_000
     # As format 2 left it: numbered by its client id, which the ledger does not hold.
     first = await payer.transfer("EUR", 5, to)
-    tags = {77: wire.Id.parse(first).tag}
-    monkeypatch.setattr("harbourline.old_transfers.numbered_tag", lambda _, n: tags.get(n))
+    tags = {"77": wire.Id.parse(first).tag}
+    monkeypatch.setattr("harbourline.old_transfers.old_transfer_tag", lambda _, n: tags.get(n))
     run = Submission.run
 
     async def upgraded(submission: Submission) -> list[Outcome]:

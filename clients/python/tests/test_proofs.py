@@ -12,7 +12,6 @@ from liar import Liar, extracts
 
 import harbourline as hl
 from harbourline.evidence import Verifier
-from harbourline.proofs import examine
 from harbourline.wire import Id
 
 MARKET = "BTC/EUR"
@@ -43,11 +42,16 @@ async def test_each_proof_holds_and_needs_its_records(
         await asyncio.to_thread(subprocess.run, command, check=True)
 
         parts = extracts({"evidence": liar.seen[-1]["records"]})
-        for at in list(Verifier(dev.network).verify(parts).records):
-            evidence = Verifier(dev.network).verify(parts)
-            del evidence.records[at]
+        verifier, orders = (
+            Verifier(dev.network),
+            (Id.parse(offer.id), claimant and Id.parse(claimant)),
+        )
+        whole = verifier.verify(parts)
+        for at in whole.records:
+            rest = verifier.verify(whole.proofs.cut(whole.records.keys() - {at}))
+            assert len(rest.records) == len(whole.records) - 1
             with pytest.raises(hl.Forged):
-                examine(evidence, kind, Id.parse(offer.id), claimant and Id.parse(claimant), "")
+                rest.proofs.examine(kind, orders, False)
     assert await judge.fetch_claims(offer.id) == list(proof.claims)
     assert [claim.place for claim in proof.claims] == [1, 2]
     assert len(set(proof.claimants_fills) - {claim.fill for claim in proof.claims}) == 1

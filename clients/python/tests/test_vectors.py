@@ -3,6 +3,7 @@
 import dataclasses
 import hashlib
 import json
+import pickle
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
 from decimal import Decimal
@@ -23,15 +24,14 @@ from harbourline import (
     verify_certificate,
     wire,
 )
+from harbourline._native import Sealer, checksummed, digest, is_signed, merkle_root
 from harbourline.answers import actions_by_id
-from harbourline.evidence import Verifier, merkle_root
-from harbourline.fills import certify, panel
+from harbourline.evidence import Verifier
 from harbourline.network import Domain, Scale
-from harbourline.postcard import Decoder, decode, decode_as, encode
+from harbourline.postcard import decode, decode_as, encode
 from harbourline.records import Record
-from harbourline.sealing import Sealer
 from harbourline.steps import Decided, Fill, FillCertificate, Stage
-from harbourline.wire import Extract, Request, SignedRequest
+from harbourline.wire import Extract, SignedRequest
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/protocol/vectors.json").read_text())
 BY_THE_PANEL = next(
@@ -71,11 +71,8 @@ def assert_same(decoded: object, expected: object) -> None:
     assert named <= set(leaves(decoded))
 
 
-def test_network_id_and_panel(network: Network) -> None:
+def test_network_id(network: Network) -> None:
     assert network.id == VECTORS["network"]
-    expected = VECTORS["panel"]
-    drawn = panel(network, expected["parties"], full=False)
-    assert drawn == (expected["groups"], expected["quorum"])
 
 
 @pytest.mark.parametrize("vector", VECTORS["requests"])
@@ -91,8 +88,10 @@ def test_requests(network: Network, vector: dict[str, Any]) -> None:
 @pytest.mark.parametrize("vector", VECTORS["records"])
 def test_records(vector: dict[str, Any]) -> None:
     record = decode_as(Record, unhex(vector["encoded"]))
-    assert [type(record).__name__] == list(vector["value"])
-    assert_same(record, vector["value"])
+    (kind,) = vector["value"]
+    assert type(record) is getattr(records, kind, wire.Opaque)
+    if not isinstance(record, wire.Opaque | records.Sent):
+        assert_same(record, vector["value"])
     assert encode(record, Record).hex() == vector["encoded"]
 
 
@@ -106,13 +105,11 @@ def test_merkle_proofs(vector: dict[str, Any]) -> None:
 @pytest.mark.parametrize("vector", VECTORS["extracts"], ids=lambda vector: vector["about"])
 def test_extracts(network: Network, vector: dict[str, Any]) -> None:
     encoded, verifier = unhex(vector["encoded"]), Verifier(network)
-    assert (
-        network.digest(Domain.HEADER, Decoder(encoded).take(wire.Header)).hex() == vector["digest"]
-    )
     with verdict(vector):
-        verifier.verify([verifier.decode(encoded)])
+        verifier.verify(verifier.signatures.decode([encoded]))
     with verdict(vector):
-        verifier.verify([decode(Extract, encoded)])
+        verifier.verify([extract := decode(Extract, encoded)])
+        assert network.digest(Domain.HEADER, extract.header).hex() == vector["digest"]
 
 
 @pytest.mark.parametrize("vector", VECTORS["certificates"], ids=lambda vector: vector["about"])
@@ -129,35 +126,52 @@ def test_a_panel_certificate_needs_its_pledges_and_decision(network: Network) ->
             verify_certificate(network, FillCertificate(whole.terms, rest))
 
 
+def certified(network: Network, at: wire.Ref, record: Record) -> Extract:
+    """By the keys that a test network's members have."""
+    leaves = ((0, encode(record, Record)),)
+    header = wire.Header(at.group, 0, at.height, 1, 1, merkle_root(1, leaves, ()), bytes(32))
+    seeds = (digest(b"harbourline test peer %d" % (4 * at.group + seat)) for seat in range(3))
+    votes = (Key(seed).sign(network.message(Domain.HEADER, header)) for seed in seeds)
+    return Extract(header, tuple(enumerate(votes)), (), leaves, ())
+
+
 def test_a_decision_brings_the_votes_that_it_encloses(network: Network) -> None:
-    whole = decode(FillCertificate, unhex(BY_THE_PANEL["encoded"]))
-    evidence, filled_at = Verifier(network).verify(whole.evidence[:3]), wire.Ref(1, 9, 0)
-    evidence.records[filled_at] = records.Filled(
-        whole.terms, tuple(evidence.messages), Stage.SETTLED, 0
+    whole, verifier = decode(FillCertificate, unhex(BY_THE_PANEL["encoded"])), Verifier(network)
+    opened, granted, _, own_vote, *votes = (
+        certified(
+            network, wire.Ref(it.header.group, height, 0), decode_as(Record, it.records[0][1])
+        )
+        for height, it in enumerate(whole.evidence, 1)
     )
-    with pytest.raises(Forged):
-        certify(evidence, filled_at)
-    decided = Decided(network.digest(Domain.TERMS, whole.terms), (), whole.evidence[3:])
-    evidence.messages[wire.Ref(1, 1, 0)].append(
-        (whole.evidence[2], Fill(whole.terms.fill, decided))
-    )
-    verify_certificate(network, certify(evidence, filled_at))
+    kept, decided_at, filled_at = [opened, granted, own_vote], wire.Ref(1, 8, 0), wire.Ref(1, 9, 0)
+    proof = (*verifier.verify(kept + votes).records, decided_at)
+    filled = certified(network, filled_at, records.Filled(whole.terms, proof, Stage.SETTLED, 0))
+
+    def certify(enclosed: list[Extract]) -> FillCertificate:
+        decision = Decided(network.digest(Domain.TERMS, whole.terms), (), tuple(enclosed))
+        sent = records.Sent(0, 1, 0, Fill(whole.terms.fill, decision))
+        evidence = verifier.verify([*kept, certified(network, decided_at, sent), filled])
+        return evidence.proofs.certify(filled_at)
+
+    with pytest.raises(Forged, match="does not prove"):
+        certify([])
+    verify_certificate(network, certify(votes))
 
 
 @pytest.mark.parametrize(
-    ("kind", "encoded"),
-    [(bool, "8100"), (bool, "02"), (int | None, "810005"), (int, "8000"), (wire.Side, "8100")],
+    "encoded", ["058100", "0502", "05810005", "05018000", "850000", "00008100010100000000"]
 )
-def test_a_value_has_one_encoding(kind: Any, encoded: str) -> None:
+def test_a_value_has_one_encoding(encoded: str) -> None:
+    assert decode_as(wire.Action, unhex("050100")) == wire.CancelAll(0)
     with pytest.raises(Forged):
-        decode_as(kind, unhex(encoded))
+        decode_as(wire.Action, unhex(encoded))
 
 
 def test_a_header_bounds_what_is_decoded_after_it(network: Network) -> None:
     good = decode(Extract, unhex(VECTORS["extracts"][0]["encoded"]))
     swollen = dataclasses.replace(good, records=((0, b""),) * (good.header.records + 1))
     with pytest.raises(Forged, match="longer than it can be"):
-        Verifier(network).decode(encode(swollen))
+        Verifier(network).signatures.decode([encode(swollen)])
 
 
 def test_every_damaged_or_cut_extract_is_refused(network: Network) -> None:
@@ -175,9 +189,9 @@ def test_a_signature_that_only_zip_215_accepts() -> None:
     digest = hashlib.sha512(order_four + public + b"header").digest()
     challenge = bindings.crypto_core_ed25519_scalar_reduce(digest)
     signature = order_four + bindings.crypto_core_ed25519_scalar_mul(challenge, secret)
-    assert keys.is_signed(public, b"header", signature)
-    assert not keys.is_signed(public, b"another", signature)
-    assert not keys.is_signed(order_four, b"header", order_four + bytes(32))
+    assert is_signed(public, b"header", signature)
+    assert not is_signed(public, b"another", signature)
+    assert not is_signed(order_four, b"header", order_four + bytes(32))
 
 
 @pytest.mark.parametrize(
@@ -198,20 +212,11 @@ def test_amounts_come_back_exactly(step: Fraction) -> None:
 def test_a_seal(network: Network) -> None:
     vector = VECTORS["seal"]
     locks = records.Locks(**vector["locks"] | {"keys": tuple(map(unhex, vector["locks"]["keys"]))})
-    signed = decode(SignedRequest, unhex(vector["signed_request"]))
-    seal, signature = Sealer(network, locks, unhex(vector["sealer_seed"])).seal(
-        signed, unhex(vector["nonce"])
-    )
-    assert (encode(seal).hex(), signature.hex()) == (vector["encoded"], vector["signature"])
-    covered = vector["covered"]
-    seal, stored = Sealer(network, locks, unhex(vector["sealer_seed"])).cover(
-        decode(Request, unhex(covered["request"])),
-        Key(unhex(covered["trader_seed"])),
-        unhex(covered["salt"]),
-        unhex(covered["nonce"]),
-    )
-    assert (encode(seal).hex(), encode(stored).hex()) == (covered["encoded"], covered["stored"])
-    assert decode(SignedRequest, unhex(covered["stored"])) == stored
+    sealer = Sealer(network.genesis, locks, unhex(vector["sealer_seed"]))
+    seal, signature = sealer.seal(decode(SignedRequest, unhex(vector["signed_request"])))
+    assert (seal.hex(), signature.hex()) == (vector["encoded"], vector["signature"])
+    stored = decode(SignedRequest, unhex(vector["covered"]["stored"]))
+    assert sealer.seal(stored) == (unhex(vector["covered"]["encoded"]), stored.signature)
 
 
 def test_the_id_of_a_network_that_delays_cancels(tmp_path: Path) -> None:
@@ -222,7 +227,7 @@ def test_the_id_of_a_network_that_delays_cancels(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("address", VECTORS["accounts"])
 def test_checksums(address: str) -> None:
-    assert keys.checksummed(keys.parse_key(address)) == address
+    assert checksummed(keys.parse_key(address)) == address
 
 
 def test_a_key_file_must_be_private(tmp_path: Path) -> None:
@@ -233,3 +238,17 @@ def test_a_key_file_must_be_private(tmp_path: Path) -> None:
         Key.load(path)
     path.chmod(0o600)
     assert "abab" not in repr(Key.load(path))
+
+
+def test_every_reason_has_its_word() -> None:
+    def refusal(reason: wire.Reason) -> records.Refused:
+        return records.Refused(wire.Id(0, 0, bytes(16)), bytes(32), reason)
+
+    *_, last = (encode(refusal(reason), Record) for reason in wire.Reason)
+    with pytest.raises(Forged):
+        decode_as(Record, last[:-1] + bytes([last[-1] + 1]))
+
+
+def test_a_key_can_go_to_another_process() -> None:
+    key = Key.generate()
+    assert pickle.loads(pickle.dumps(key)).sign(b"") == key.sign(b"")

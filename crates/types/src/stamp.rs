@@ -37,6 +37,10 @@ impl Seen {
         self.0.len()
     }
 
+    pub fn heights(&self) -> &[(GroupId, Height)] {
+        &self.0
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

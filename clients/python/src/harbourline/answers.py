@@ -3,45 +3,18 @@
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 
-from blake3 import blake3
-
 from . import errors, wire
 from . import records as r
+from ._native import action_ids as action_ids
 from .evidence import Evidence
 from .facts import Answer as Answer
-from .facts import Verdict, legs_of, misfits
-from .fills import certify
-from .postcard import encode
+from .facts import Verdict, legs_of
 from .steps import Stage
-from .wire import COUNTERSIGNED, Action, Id, Ref, Request, SignedRequest
+from .wire import Action, Id, Ref, Request, SignedRequest
 
-_ID_KEY = b"harbourline/5 action id........."
-_OLDER_ID_KEY = b"harbourline/1 action id........."
 _MOST_FILLS_CARRIED = 8
 
 Outcome = Answer | errors.HarbourlineError
-
-
-def numbered_tag(name: bytes, number: int) -> bytes:
-    """The tag of an action's id in a request of an older form."""
-    return blake3(name + number.to_bytes(8, "little"), key=_OLDER_ID_KEY).digest(16)
-
-
-def action_ids(request: Request) -> list[Id]:
-    """An id covers its action, and is known before its request is sent (O1)."""
-    name = blake3(request.owner + request.signer).digest() if request.signer else request.owner
-    if request.older or request.stamp is None:
-        tags = [numbered_tag(name, number) for number, _ in request.actions]
-    else:
-        said = {
-            position: name[:16] + number.to_bytes(8, "little") + encode(action, Action)
-            for position, (number, action) in enumerate(request.actions)
-        }
-        for position, extra in request.extras:
-            if position in said:
-                said[position] += encode(extra, wire.Extra)
-        tags = [blake3(each, key=_ID_KEY).digest(16) for each in said.values()]
-    return [Id(request.admit_by, request.group, tag) for tag in tags]
 
 
 def actions_by_id(request: Request) -> dict[Id, Action]:
@@ -59,14 +32,15 @@ def admitted_actions(admitted: r.PartlyAdmitted) -> Iterator[tuple[Id, tuple[Act
 
 def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
     """The outcome of each action that `evidence` settles. No result comes from elsewhere."""
-    request, actions = signed.request, actions_by_id(signed.request)
-    gone, found = _gone_offers(evidence, request.admit_by), dict[Id, Outcome]()
-    said = _said(evidence)
-    for id, action in actions.items():
-        if id in said:
+    request, found = signed.request, dict[Id, Outcome]()
+    gone = _gone_offers(evidence, request.admit_by) if may_end_early(request) else set()
+    full_size = {at for at, extra in request.extras if isinstance(extra, wire.FullSize)}
+    for at, id in enumerate(action_ids(request)):
+        action = request.actions[at][1]
+        if id in evidence.said:
             with suppress(errors.Forged):
-                found[id] = _outcome(signed, action, id, evidence, said)
-        elif may_end_early(request) and _names_only(action, gone):
+                found[id] = _outcome(signed, action, at in full_size, id, evidence)
+        elif _names_only(action, gone):
             found[id] = errors.Refused(str(id), wire.Reason.OFFER_GONE)
     return found
 
@@ -96,26 +70,25 @@ def _names_only(action: Action, gone: set[Id]) -> bool:
     return any(leg.offers and gone.issuperset(leg.offers) for leg in legs_of(action))
 
 
+def _duplicates(evidence: Evidence, ids: Collection[Id]) -> Iterator[r.Duplicate]:
+    records = (evidence.records[at] for id in ids for at in evidence.said.get(id, ()))
+    return (record for record in records if isinstance(record, r.Duplicate))
+
+
 def first_uses(evidence: Evidence, ids: Collection[Id]) -> dict[Id, Id]:
     """For each retry among `ids`, the action that ran under its client id (O9)."""
-    records = (record for at, record in evidence.records.items() if at.group == _group(record))
-    return {d.id: d.first for d in records if isinstance(d, r.Duplicate) and d.id in ids}
+    return {retry.id: retry.first for retry in _duplicates(evidence, ids)}
 
 
 def unanswered_retries(evidence: Evidence, ids: Collection[Id]) -> dict[Id, r.Duplicate]:
     """Of `ids`, which `evidence` does not settle, the retries whose first try has an answer."""
-    records = (record for at, record in evidence.records.items() if at.group == _group(record))
-    return {
-        retry.id: retry
-        for retry in records
-        if isinstance(retry, r.Duplicate) and retry.id in ids and retry.same
-        if isinstance(retry.fate, r.Answered)
-    }
+    retries = _duplicates(evidence, ids)
+    return {it.id: it for it in retries if it.same and isinstance(it.fate, r.Answered)}
 
 
 def missing_records(evidence: Evidence, ids: Collection[Id]) -> list[Ref]:
     """What the answers to `ids` point to, and `evidence` does not prove."""
-    said, missing = _said(evidence), []
+    said, missing = evidence.said, []
     for id in {*ids, *first_uses(evidence, ids).values()} & said.keys():
         match evidence.records[said[id][0]]:
             case r.Duplicate(fate=r.Answered(at)) if at not in evidence.records:
@@ -137,30 +110,15 @@ def _needed(evidence: Evidence, listed: tuple[Ref, ...]) -> tuple[Ref, ...]:
 
 def _is_proved(evidence: Evidence, at: Ref) -> bool:
     with suppress(errors.Forged):
-        return isinstance(evidence.records.get(at), r.Effects) or bool(certify(evidence, at))
+        return isinstance(evidence.records.get(at), r.Effects) or bool(evidence.proofs.certify(at))
     return False
 
 
-def _group(record: r.Record) -> int | None:
-    """The only group that may give this outcome."""
-    about = subject(record)
-    return about.group if about else None
-
-
-def _said(evidence: Evidence) -> dict[Id, list[Ref]]:
-    """Where each action's own group gives its outcome."""
-    places: dict[Id, list[Ref]] = {}
-    for at, record in evidence.records.items():
-        # A broker may have kept a countersigned answer, which has no place in history.
-        if (id := subject(record)) and at.group == id.group and at.height < COUNTERSIGNED:
-            places.setdefault(id, []).append(at)
-    return places
-
-
 def _outcome(
-    signed: SignedRequest, action: Action, id: Id, evidence: Evidence, said: dict[Id, list[Ref]]
+    signed: SignedRequest, action: Action, full_size: bool, id: Id, evidence: Evidence
 ) -> Outcome:
     """Raises `Forged` if the evidence lacks a part of it."""
+    said = evidence.said
     at, records = said[id][0], [evidence.records[at] for at in said[id]]
     if all(isinstance(record, r.Skipped | r.Reading | r.Provisional) for record in records):
         return errors.NeverRan(f"{id} was not admitted in time, and never will be")
@@ -174,8 +132,8 @@ def _outcome(
         case [_, _, *_]:
             return errors.Conflict(str(id), signed, "its group gave two answers")
     answer = _assemble(evidence, id, at)
-    if wrong := misfits(evidence.verifier.network, signed.request.owner, action, answer):
-        return errors.Conflict(str(id), signed, f"the answer {at} does not fit: {min(wrong)}")
+    if wrong := answer.misfit(evidence.verifier.network, signed.request.owner, action, full_size):
+        return errors.Conflict(str(id), signed, f"the answer {at} does not fit: {wrong}")
     return _failure(answer) or answer
 
 
@@ -188,7 +146,7 @@ def _assemble(evidence: Evidence, id: Id, at: Ref) -> Answer:
         raise errors.Forged("an answer lists another group's record")
     if listed and isinstance(evidence.records.get(listed[-1]), r.Effects):
         effects = evidence.get(listed.pop(), r.Effects)
-    fills = {place: certify(evidence, place) for place in listed}
+    fills = {place: evidence.proofs.certify(place) for place in listed}
     settled = {
         p: evidence.time(p) for p in listed if evidence.get(p, r.Filled).stage is Stage.SETTLED
     }
@@ -206,26 +164,6 @@ def _gone_offers(evidence: Evidence, admit_by: int) -> set[Id]:
         for gone in record.offers
         if gone.offer.group == at.group and admit_by > gone.named_until
     }
-
-
-def subject(record: r.Record) -> Id | None:
-    """The action whose outcome this record is. A record that only points to one is none."""
-    match record:
-        case (
-            r.Escrowed(id=id, claiming=False)
-            | r.Completed(id=id)
-            | r.Refused(id=id)
-            | r.Closed(cause=r.ByCancel(id))
-            | r.NothingToCancel(id=id)
-            | r.Transferred(id=id)
-            | r.Acknowledged(id=id)
-            | r.Duplicate(id=id)
-            | r.Skipped(id=id, fate=r.Never())
-            | r.Reading(query=r.FateQuery(id), reading=r.FateReading(r.Never()))
-            | r.Provisional(query=r.FateQuery(id), reading=r.FateReading(r.Never()))
-        ):
-            return id
-    return None
 
 
 def _failure(answer: Answer) -> errors.HarbourlineError | None:

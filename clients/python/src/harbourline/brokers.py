@@ -15,8 +15,8 @@ from urllib.parse import urlsplit
 from . import records as r
 from .clock import GroupClocks, Instant
 from .decoding import Decoding
-from .errors import BadRequest, Forged, HistoryAway, NotKept, Private, Unavailable
-from .evidence import Evidence, UnknownGroup, Verifier
+from .errors import BadRequest, Forged, HistoryAway, NotKept, Private, Unavailable, UnknownGroup
+from .evidence import Evidence, Verifier
 from .faults import Faults
 from .follow_ups import FollowUps
 from .keys import Key
@@ -70,8 +70,7 @@ class Brokers:
 
     def read_as(self, key: Key, account: bytes | None) -> None:
         """Has `key` sign a pass for each call about an account. Most test networks need none."""
-        genesis = self.network.genesis
-        if not genesis.test_network or genesis.name.endswith("-as-founded"):
+        if self.network.genesis.guards_accounts:
             self._passes = Passes(self.network, self.transport, (key, account), self._hear_groups)
             self.transport.passes = self._passes
 
@@ -165,7 +164,7 @@ class Brokers:
             query = {"known": ",".join(map(str, known))}
             read = await self._ask_about_members(url + "/v1/newcomers", query)
             await self._survey.catch_up(read.evidence.extracts.values())
-            for group in (founders := range(len(self.network.genesis.assets))):
+            for group in (founders := range(self.network.genesis.founders)):
                 with suppress(Forged):
                     joined = read.reading(group, r.NewcomerQuery(known), r.NextNewcomer).joined
                     if not self._roster.retired([read.extracts[group]]):

@@ -7,8 +7,8 @@ from . import records as r
 from .brokers import Brokers
 from .chains import AccountChain
 from .errors import BadRequest, Forged, Unavailable
-from .fills import certify, check_certificate, lacks_proof
-from .proofs import fetch_life
+from .fills import lacks_proof
+from .proofs import fetch_fills
 from .reading import Read
 from .results import Order, Trade
 from .steps import FillCertificate, Stage
@@ -39,15 +39,14 @@ async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) ->
 
 async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) -> None:
     """Raises unless the present members stand behind it (T4)."""
-    check_certificate(brokers.verifier, certificate)
+    brokers.verifier.signatures.check_certificate(certificate)
     terms, evidence = certificate.terms, certificate.evidence
     committed = [extract for extract in evidence if not extract.header.is_countersigned]
     await brokers.race(lambda _: brokers.confirm(committed))
-    if len(committed) < len(evidence):
-        # Countersigned records are in no history, but the fill that they tell of must be.
-        life = await fetch_life(brokers, terms.trades[0].claimant.order)
-        if all(real != terms for _, real, _ in life.trades.values()):
-            raise Forged("the countersigned fill is not in the group's history")
+    # Countersigned records are in no history, but the fill that they tell of must be.
+    order = terms.trades[0].claimant.order
+    if len(committed) < len(evidence) and terms not in await fetch_fills(brokers, order):
+        raise Forged("the countersigned fill is not in the group's history")
 
 
 async def _record_or_share(
@@ -81,7 +80,7 @@ def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Fille
         return None
     if record is not None and record.stage is Stage.PAIR_SETTLED:
         return record, read.evidence.time(at)
-    return None if lacks_proof(read.evidence, at) else certify(read.evidence, at)
+    return None if lacks_proof(read.evidence, at) else read.evidence.proofs.certify(at)
 
 
 def _certificate_of_share(at: Ref, account: bytes | None, read: Read) -> FillCertificate:
@@ -89,8 +88,8 @@ def _certificate_of_share(at: Ref, account: bytes | None, read: Read) -> FillCer
     for place, filled in read.evidence.of(at.group, r.Filled):
         share = filled.share if place.height == at.height else None
         if share and (place == at or (share.whole, share.owner) == (at.index, account)):
-            return certify(read.evidence, place)
-    return certify(read.evidence, at)
+            return read.evidence.proofs.certify(place)
+    return read.evidence.proofs.certify(at)
 
 
 async def _find_whole(
@@ -127,7 +126,7 @@ async def paged_trades(brokers: Brokers, owner: bytes, order: Order) -> AsyncGen
         read = await brokers.ask(f"{url}/v1/records/{at}", {})
         if lacks_proof(read.evidence, at):
             read = await brokers.ask(f"{url}/v1/fills/{at}", {})
-        fill, time = certify(read.evidence, at), read.evidence.time(at)
+        fill, time = read.evidence.proofs.certify(at), read.evidence.time(at)
         return list(own_trades(network, owner, fill.terms, at, time, fill, rates))
 
     for at in map(Ref.parse, order.totals.places if order.totals else ()):

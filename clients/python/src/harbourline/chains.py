@@ -11,7 +11,6 @@ from .brokers import Brokers
 from .clock import Instant
 from .errors import Forged, HistoryEnds
 from .evidence import Evidence
-from .fills import certify
 from .network import Asset, Market
 from .reading import Read
 from .results import Change
@@ -224,14 +223,9 @@ class AccountChain(Chain[Commit]):
     def links(self, evidence: Evidence) -> dict[int, Link[Commit]]:
         by_height: dict[int, list[Ref]] = {}
         admitted: dict[int, list[r.PartlyAdmitted]] = {}
-        shared = {
-            Ref(at.group, at.height, filled.share.whole)
-            for at, filled in evidence.of(self._asset.group, r.Filled)
-            if filled.share and filled.share.owner == self._account
-        }
+        for at in evidence.proofs.concerning(self._asset.group, self._account):
+            by_height.setdefault(at.height, []).append(at)
         for at, record in evidence.of(self._asset.group, object):
-            if r.concerns(record, self._account) and at not in shared:
-                by_height.setdefault(at.height, []).append(at)
             if (whole := r.admission(record)) and whole.request.request.owner == self._account:
                 admitted.setdefault(at.height, []).append(whole)
         return {
@@ -248,13 +242,12 @@ class AccountChain(Chain[Commit]):
         account, timestamp = evidence.get(at, r.Account), evidence.time(at)
         if len(places) != account.records:
             raise Forged(f"records of the change {at} are left out")
-        places.sort(key=lambda place: place.index)
         records, proofs = {place: evidence.records[place] for place in places}, {}
         for place, record in records.items() if self._certificates else ():
             if isinstance(record, r.Filled) and record.stage is Stage.SETTLED:
                 # The other group may be out of reach, and ours has signed for the settlement.
                 with suppress(Forged):
-                    proofs[place] = certify(evidence, place)
+                    proofs[place] = evidence.proofs.certify(place)
         trades = settled_trades(self.brokers.network, account, timestamp, records, proofs)
         change = Change(balance(self._asset, account, timestamp), trades, (*records.values(),))
         before = Position(account.sequence - 1, str(account.previous))

@@ -8,14 +8,14 @@ from functools import partial
 from typing import Any, TypeVar
 
 from .errors import Forged
-from .evidence import Evidence, Verifier, signed_record
-from .records import Record, Sent
+from .evidence import Evidence, Verifier
 from .tasks import in_turns
 from .wire import Extract
 
 T = TypeVar("T")
 # The densest bytes of this length take some tens of milliseconds.
 _MOST_BYTES_ON_THE_LOOP = 64 << 10
+_CHECKED_TOGETHER = 32
 
 
 class Decoding:
@@ -31,24 +31,20 @@ class Decoding:
             self._thread = None
 
     async def extracts(self, answer: Mapping[str, Any]) -> list[Extract]:
-        texts = answer.get("evidence")
+        texts, decode = answer.get("evidence"), self._verifier.signatures.decode
         if not isinstance(texts, list):
             raise Forged("the answer has no evidence")
-        return [
-            await self._run(len(data), partial(self._verifier.decode, data))
-            async for data in in_turns(map(_from_base64, texts))
-        ]
+        extracts = list[Extract]()
+        async for start in in_turns(range(0, len(texts), _CHECKED_TOGETHER)):
+            encoded = [*map(_from_base64, texts[start : start + _CHECKED_TOGETHER])]
+            extracts += await self._run(sum(map(len, encoded)), partial(decode, encoded))
+        return extracts
 
     async def evidence(self, extracts: Sequence[Extract], into: Evidence | None = None) -> Evidence:
         evidence = into or Evidence(self._verifier)
         async for extract in in_turns(extracts):
-            hashed = 32 * (len(extract.records) + len(extract.proof))
-            await self._run(hashed, partial(self._verifier.check, extract))
-            records = [
-                await self._run(len(data), partial(_record, evidence, data))
-                async for _, data in in_turns(extract.records)
-            ]
-            evidence.add_checked(extract, records)
+            size = sum(32 + len(data) for _, data in extract.records) + 32 * len(extract.proof)
+            evidence.note(extract, await self._run(size, partial(evidence.proofs.add, extract)))
         return evidence
 
     async def _run(self, size: int, work: Callable[[], T]) -> T:
@@ -56,14 +52,6 @@ class Decoding:
             return work()
         self._thread = self._thread or ThreadPoolExecutor(1, "harbourline-decoding")
         return await asyncio.wrap_future(self._thread.submit(work))
-
-
-def _record(evidence: Evidence, data: bytes) -> Record | None:
-    """What it encloses is decoded with it, since a certificate's check gives way to no task."""
-    record = signed_record(data)
-    if isinstance(record, Sent):
-        evidence.enclosed_in(record.message)
-    return record
 
 
 def _from_base64(text: Any) -> bytes:

@@ -25,6 +25,10 @@ class RetiredSigners(Forged):
     """The signatures are valid, but their keys have been retired and could have signed since."""
 
 
+class UnknownGroup(Forged):
+    """Unless that group proves to have joined (L7)."""
+
+
 class Unavailable(HarbourlineError):
     """No broker gave a verified answer to a read in time. If an action needed it, none was sent."""
 

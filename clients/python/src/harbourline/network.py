@@ -1,18 +1,15 @@
 """A genesis file: its id, its assets and markets, and exact conversion of their amounts."""
 
-import json
 import os
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import replace
 from decimal import Context, Decimal, InvalidOperation
-from enum import IntEnum
+from enum import StrEnum, auto
 from fractions import Fraction
 from pathlib import Path
-from typing import Any, Generic, Self, TypeVar
-
-from blake3 import blake3
+from typing import Generic, Self, TypeVar
 
 from . import wire
+from ._native import Genesis, digest
 from .clock import Instant
 from .errors import BadRequest
 from .postcard import encode
@@ -22,10 +19,7 @@ Amount = Decimal | Fraction | int | str
 _DIGITS = 100
 _WIDE = Context(prec=_DIGITS)
 
-_USUAL_HANDOVER_GAP_MS = 15 * 60_000
 MOST_NEWCOMERS = 256
-# The widths of a listed market's number, lowest first: lot, tick, delay, base and quote (L1).
-_FIELD_BITS = (13, 13, 10, 12, 12)
 
 
 class UnknownName(BadRequest):
@@ -65,14 +59,12 @@ class Numbered(Generic[T]):
         return len(self.by_name)
 
 
-class Domain(IntEnum):
-    REQUEST = 1
-    HEADER = 2
-    REPLACEMENT = 5
-    TERMS = 6
-    OPEN = 8
-    SEAL = 16
-    PASS = 18
+class Domain(StrEnum):
+    REQUEST = auto()
+    HEADER = auto()
+    REPLACEMENT = auto()
+    TERMS = auto()
+    PASS = auto()
 
 
 class Scale:
@@ -148,24 +140,12 @@ class Market:
 class Network:
     """The one thing that a client trusts. Compare `id` with the hash that the founders gave."""
 
-    def __init__(
-        self,
-        genesis: wire.Genesis,
-        roster_file: Path | None = None,
-        cancel_delays: Mapping[str, int] | None = None,
-        handover_gap_ms: int | None = None,
-    ) -> None:
-        # In milliseconds, by market (J7). A network with none has the id that it had without them.
-        self.genesis, self.cancel_delays = genesis, dict(sorted((cancel_delays or {}).items()))
-        delays = (
-            encode(self.cancel_delays.items(), tuple[tuple[str, int], ...])
-            if cancel_delays
-            else b""
-        )
-        gap = b"" if handover_gap_ms is None else b"\0" + encode(handover_gap_ms, int)
-        self.id = blake3(encode(genesis) + delays + gap).hexdigest()
+    def __init__(self, genesis: Genesis, roster_file: Path | None = None) -> None:
+        self.genesis, self.id = genesis, genesis.id.hex()
+        # In milliseconds, by market (J7).
+        self.cancel_delays = genesis.cancel_delays
         # For how long over half of the groups' word on the members counts (T3).
-        self.roster_lease_ms = (usual := handover_gap_ms or _USUAL_HANDOVER_GAP_MS) - usual // 8
+        self.roster_lease_ms = genesis.roster_lease_ms
         # Where the handovers that have been seen are kept.
         self.roster_file = roster_file or (None if genesis.test_network else _users_roster(self.id))
         self.assets, self.markets = Numbered[Asset](), Numbered(self._stated_market)
@@ -181,17 +161,13 @@ class Network:
             self.markets.by_name[market.symbol.upper()] = market
 
     def _stated_market(self, number: int) -> Market | None:
-        starts = (sum(_FIELD_BITS[:n]) for n in range(len(_FIELD_BITS)))
-        fields = [(number >> at) % 2**bits for at, bits in zip(starts, _FIELD_BITS, strict=True)]
-        (lot, tick), (base, quote) = (it // 20 * 10 ** (it % 20) for it in fields[:2]), fields[3:]
-        if not (lot and tick and base != quote and base in self.assets and quote in self.assets):
-            return None
-        name = f"{self.assets[base].symbol}/{self.assets[quote].symbol}"
-        return Market(number, wire.Market(name, base, quote, lot, tick), self.assets)
+        terms = self.genesis.market(number)
+        return Market(number, terms, self.assets) if terms else None
 
     def learn_asset(self, group: int, founded: wire.Asset) -> bool:
         """Returns false if it clashes with one that is known."""
-        if group not in self.assets and founded.symbol.upper() not in self.assets.by_name:
+        is_founder, newcomer = group < self.genesis.founders, wire.Newcomer(group, founded)
+        if group not in self.assets and (is_founder or self.genesis.learn_newcomer(newcomer)):
             asset = self.assets.by_number[group] = Asset(group, founded)
             self.assets.by_name[asset.symbol.upper()] = asset
             self.revision += 1
@@ -228,15 +204,10 @@ class Network:
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a genesis.json."""
         try:
-            fields = json.loads(Path(path).read_bytes())
-            delays, roster = (
-                fields.pop("cancel_delays", None),
-                Path(path).absolute().with_suffix(".roster.json"),
-            )
-            gap = fields["timings"].pop("handover_gap_ms", None)
-            return cls(_genesis(fields), roster, delays, gap)
-        except (ValueError, LookupError, TypeError, AttributeError, ArithmeticError) as error:
-            raise BadRequest(f"{path} is not a genesis file: {error!r}") from error
+            genesis = Genesis(Path(path).read_text("utf-8"))
+        except ValueError as error:
+            raise BadRequest(f"{path} is not a genesis file: {error}") from error
+        return cls(genesis, Path(path).absolute().with_suffix(".roster.json"))
 
     def asset(self, symbol: str) -> Asset:
         return _find("asset", symbol, self.assets.by_name)
@@ -246,10 +217,10 @@ class Network:
 
     def message(self, domain: Domain, value: object) -> bytes:
         """What is signed or hashed for `value`."""
-        return b"\x0dharbourline/1" + bytes([domain]) + bytes.fromhex(self.id) + encode(value)
+        return self.genesis.prefix(domain) + encode(value)
 
     def digest(self, domain: Domain, value: object) -> bytes:
-        return blake3(self.message(domain, value)).digest()
+        return digest(self.message(domain, value))
 
 
 def _users_roster(network: str) -> Path:
@@ -264,35 +235,3 @@ def _find(what: str, name: str, known: Mapping[str, T]) -> T:
         why = f"there is no {what} {name!r:.40}; try {', '.join(list(known)[:12])}"
         raise UnknownName(why).about(name)
     return found
-
-
-def _genesis(fields: dict[str, Any]) -> wire.Genesis:
-    def asset(row: dict[str, Any]) -> wire.Asset:
-        members = [wire.Member(**m | {"key": bytes.fromhex(m["key"])}) for m in row["members"]]
-        reserve = row.get("reserve") and bytes.fromhex(row["reserve"])
-        parsed: dict[str, Any] = {"members": tuple(members), "reserve": reserve}
-        return wire.Asset(**row | parsed)
-
-    if fields["version"] != 1:
-        raise ValueError("this client reads only version 1")
-    parsed: dict[str, Any] = {
-        "assets": tuple(map(asset, fields["assets"])),
-        "markets": tuple(wire.Market(**market) for market in fields["markets"]),
-        "timings": wire.Timings(**fields["timings"]),
-        "opening": bytes.fromhex(fields["opening"]),
-    }
-    return wire.Genesis(**fields | parsed)
-
-
-def request_message(network: Network, request: wire.Request) -> bytes:
-    """What the signature of a recorded request is for."""
-    if (cover := request.cover) is None:
-        return network.message(Domain.REQUEST, request)
-    plain = encode(cover.salt, wire.Tag) + encode(replace(request, cover=None))
-    return network.message(Domain.SEAL, _Covering(cover.envelope, blake3(plain).digest()))
-
-
-@wire.struct
-class _Covering:
-    envelope: wire.Tag
-    content: wire.Digest

@@ -201,7 +201,7 @@ class OrderHistory:
         return await self._states(id) if life.receipt or not self._is_pruned else None
 
     def _earliest(self, id: Id) -> int:
-        return id.admit_by - self._brokers.network.genesis.timings.admit_window_ms
+        return id.admit_by - self._brokers.network.genesis.admit_window_ms
 
     async def _placed(self, start: Position | None, earliest: int) -> AsyncGenerator[Id, None]:
         """The orders, newest first, each once its whole life up to `start` is known."""

@@ -4,15 +4,14 @@ import os
 import statistics
 from collections.abc import Awaitable, Callable, Sequence
 
-from blake3 import blake3
-
+from ._native import pass_lock
 from .clock import GroupClocks, Instant
 from .keys import Key
 from .network import Domain, Network
 from .postcard import encode
 from .questions import Question, groups_of, question_in
 from .transport import BrokerError, Query, Transport
-from .wire import U16, Digest, PublicKey, Signature, Tag, struct
+from .wire import Digest, Opaque, PublicKey, Signature, Tag, struct
 
 # A repeated question gets the same pass for a while, whose signature peers check only once.
 _LASTS_MS, _REUSED_FOR_MS = 120_000, 30_000
@@ -20,12 +19,6 @@ _LASTS_MS, _REUSED_FOR_MS = 120_000, 30_000
 _MOST_AHEAD_MS = 1_200_000
 _CLOCKS_GOOD_FOR_MS = 3_600_000
 _MOST_KEPT = 1024
-_SEATLESS = 2**16 - 1
-
-
-@struct
-class OneMessage:
-    digest: Digest
 
 
 @struct
@@ -45,9 +38,9 @@ class OneQuestion:
 class Leave:
     key: PublicKey
     account: PublicKey | None
-    broker: U16
+    broker: int
     until: int
-    scope: OneMessage | AnyQuestion | OneQuestion
+    scope: AnyQuestion | OneQuestion | Opaque
 
 
 @struct
@@ -55,13 +48,6 @@ class Pass:
     leave: Leave
     signature: Signature
     secret: Tag | None
-
-
-def _lock(broker: int, secret: bytes) -> bytes:
-    """A broker with no seat signs with a key that the secret gives, for each peer that it asks."""
-    if broker != _SEATLESS:
-        return blake3(secret).digest()
-    return bytes.fromhex(Key(blake3(b"relay" + secret).digest()).public)
 
 
 class Passes:
@@ -128,7 +114,7 @@ class Passes:
 
     def _sign(self, broker: int, question: Question, refused: Instant | None = None) -> str:
         key, secret = bytes.fromhex(self._key.public), os.urandom(16)
-        account, scope = self._account, OneQuestion(_lock(broker, secret), question)
+        account, scope = self._account, OneQuestion(pass_lock(broker, secret), question)
         until = self._now(groups_of(question), refused) + _LASTS_MS
         leave = Leave(key, None if account == key else account, broker, until, scope)
         signature = self._key.sign(self._network.message(Domain.PASS, leave))

@@ -2,40 +2,39 @@
 
 from collections.abc import Mapping
 
-from blake3 import blake3
-
 from . import records as r
+from ._native import digest
 from .network import Network
 from .postcard import encode
-from .wire import U16, U32, Digest, Id, PublicKey, Ref, struct
+from .wire import Digest, Id, PublicKey, Ref, struct
 
 
 @struct
 class OfRead:
     """The query with this hash, in each of these groups."""
 
-    groups: tuple[U16, ...]
+    groups: tuple[int, ...]
     query: Digest
 
 
 @struct
 class OfPage:
-    group: U16
+    group: int
     account: PublicKey
     height: int
-    commits: U32
+    commits: int
 
 
 @struct
 class OfStream:
-    group: U16
+    group: int
     account: PublicKey
     after: int
 
 
 @struct
 class OfCommit:
-    group: U16
+    group: int
     height: int
 
 
@@ -105,4 +104,4 @@ def _id(text: str | None) -> Id | None:
 
 
 def _read(groups: tuple[int, ...], query: r.Query) -> OfRead:
-    return OfRead(groups, blake3(encode(query, r.Query)).digest())
+    return OfRead(groups, digest(encode(query, r.Query)))

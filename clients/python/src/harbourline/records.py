@@ -1,18 +1,8 @@
-"""What groups certify. Order is part of the format."""
+"""What groups certify. crates/python has the same fields, in the same order."""
 
-from collections.abc import Callable
-from typing import Annotated
-
-from .filled import Filled as Filled
-from .filled import Share as Share
-from .postcard import TIMES_ONCE, After, TimedFlag
-from .steps import Fill, FillId, Message, Step
+from .steps import Fill, FillId, Stage, Terms
 from .wire import (
-    U8,
-    U16,
-    U32,
     Action,
-    Asset,
     Digest,
     Fee,
     Handover,
@@ -21,13 +11,13 @@ from .wire import (
     Listing,
     Name,
     Newcomer,
+    Opaque,
     PublicKey,
     Reason,
     Ref,
     Rights,
     Side,
     SignedRequest,
-    Tag,
     struct,
 )
 
@@ -81,6 +71,7 @@ Cause = (
     | BySelfTrade
     | ByPostOnly
     | ByDelisting
+    | Opaque
 )
 
 
@@ -88,9 +79,6 @@ Cause = (
 class Level:
     price: int
     lots: int
-
-
-_Print = tuple[FillId, Ref, TimedFlag, int, int]
 
 
 @struct
@@ -101,17 +89,6 @@ class Print:
     price: int
     lots: int
     time: int | None = None
-
-    @staticmethod
-    def encoded_as() -> tuple[object, Callable[[_Print], "Print"], Callable[["Print"], _Print]]:
-        def read(encoded: _Print) -> Print:
-            fill, record, (is_sale, time), price, lots = encoded
-            return Print(fill, record, Side.SELL if is_sale else Side.BUY, price, lots, time)
-
-        def write(it: Print) -> _Print:
-            return it.fill, it.record, (it.taker_side is Side.SELL, it.time), it.price, it.lots
-
-        return _Print, read, write
 
 
 @struct
@@ -173,14 +150,14 @@ class FateQuery:
 class OpenOrdersQuery:
     owner: PublicKey
     after: Id | None
-    limit: U32
+    limit: int
 
 
 @struct
 class BookQuery:
     market: int
     after: int | None
-    levels: U32
+    levels: int
 
 
 @struct
@@ -191,7 +168,7 @@ class HoldingsQuery:
 @struct
 class Page:
     after: Id | None
-    limit: U32
+    limit: int
 
 
 @struct
@@ -248,7 +225,7 @@ class ListingsQuery:
 
 @struct
 class NewcomerQuery:
-    known: tuple[U16, ...]
+    known: tuple[int, ...]
 
 
 Query = (
@@ -268,6 +245,7 @@ Query = (
     | GrantsQuery
     | ListingsQuery
     | NewcomerQuery
+    | Opaque
 )
 
 
@@ -360,8 +338,8 @@ class Keys:
 class Locks:
     """The four keys to which a group's requests are sealed in one epoch."""
 
-    group: U16
-    epoch: U32
+    group: int
+    epoch: int
     keys: tuple[PublicKey, PublicKey, PublicKey, PublicKey]
 
 
@@ -431,6 +409,7 @@ Result = (
     | Grants
     | Listings
     | NextNewcomer
+    | Opaque
 )
 
 
@@ -451,7 +430,7 @@ class Completed:
     fills: tuple[Ref, ...]
     filled: int
     resting: int
-    reason: Annotated[Reason | None, After(b"\x01\x01")] = None
+    reason: Reason | None = None
 
 
 @struct
@@ -468,7 +447,7 @@ class Closed:
     cause: Cause
     filled: int
     released: int
-    claims: Annotated[U32 | None, After(b"\x01\x01")] = None
+    claims: int | None = None
 
 
 @struct
@@ -491,7 +470,7 @@ class Transferred:
 class Acknowledged:
     id: Id
     owner: PublicKey
-    closed: U32
+    closed: int
 
 
 @struct
@@ -518,7 +497,7 @@ class ClaimRefused:
 @struct
 class Claimed:
     offer: Id
-    place: U32
+    place: int
     previous: Ref | None
     fill: FillId
     result: Queued | Reserved | ClaimRefused
@@ -526,19 +505,29 @@ class Claimed:
 
 @struct
 class Sent:
-    to: U16
+    to: int
     sequence: int
     ack: int
-    message: Message
+    message: Fill | Opaque
 
 
 @struct
-class SharedStep:
-    """One claimant's legs of a match's `Open`, or its trades of a match's `Granted`."""
+class Share:
+    """Whose share a record is, and the index of the whole in the same commit (A8)."""
 
-    share: Share
-    fill: FillId
-    step: Step
+    whole: int
+    owner: PublicKey
+
+
+@struct
+class Filled:
+    """With a `share` it repeats one account's trades of the record that it follows."""
+
+    terms: Terms
+    proof: tuple[Ref, ...]
+    stage: Stage
+    held_ms: int
+    share: Share | None = None
 
 
 @struct
@@ -552,10 +541,10 @@ class Account:
     account: PublicKey
     sequence: int
     previous: int
-    records: U32
+    records: int
     free: int
     escrowed: int
-    requests: Annotated[tuple[U32, ...], After(b"\x01", ())] = ()
+    requests: tuple[int, ...] = ()
 
 
 @struct
@@ -564,7 +553,7 @@ class Depth:
     sequence: int
     previous: Ref | None
     levels: tuple[Level, ...]
-    trades: Annotated[tuple[Print, ...], TIMES_ONCE]
+    trades: tuple[Print, ...]
 
 
 @struct
@@ -601,7 +590,7 @@ class FeePaid:
 @struct
 class PairAborted:
     fill: FillId
-    with_: U16
+    with_: int
 
 
 @struct
@@ -613,13 +602,6 @@ class GoneOffer:
 @struct
 class Gone:
     offers: tuple[GoneOffer, ...]
-
-
-@struct
-class Rules:
-    """The group follows this version of the ledger's rules from here on."""
-
-    version: U8
 
 
 @struct
@@ -635,7 +617,7 @@ class Provisional:
 @struct
 class PartlyAdmitted:
     request: SignedRequest
-    skipped: tuple[U8, ...]
+    skipped: tuple[int, ...]
 
 
 @struct
@@ -684,22 +666,7 @@ class Stopped:
     owner: PublicKey
     market: int | None
     by: Id | None
-    under_way: Annotated[tuple[FillId, ...], After(b"\x01", ())] = ()
-
-
-@struct
-class Salt:
-    """Keeps the hash of the record after it from confirming a guess. Only whole commits have it."""
-
-    secret: Tag
-    index: U32
-
-
-@struct
-class Round:
-    """Names the blocks that the commit ordered."""
-
-    digest: Digest
+    under_way: tuple[FillId, ...] = ()
 
 
 @struct
@@ -743,7 +710,7 @@ class SwitchDone:
 
     owner: PublicKey
     stopped: Ref
-    closed: U32
+    closed: int
     finished: tuple[Finished, ...]
 
 
@@ -752,19 +719,6 @@ class Restated:
     """A request of an earlier commit, in which its owner had no account that could name it."""
 
     request: SignedRequest
-
-
-# The first index of some records, and their number.
-Span = tuple[U32, U32]
-
-
-@struct
-class Passing:
-    """The records of this commit that history need not keep."""
-
-    reads: tuple[Span, ...]
-    requests: tuple[Span, ...]
-    until: int
 
 
 @struct
@@ -788,20 +742,6 @@ class TapeTrade:
 
 
 @struct
-class _End:
-    pass
-
-
-@struct
-class _Last:
-    trade: TapeTrade | None
-    claims: U32
-
-
-_Entry = tuple[Id, Limit, TimedFlag, int, _End | TapeTrade | _Last]
-
-
-@struct
 class TapeEntry:
     """An offer's last entry says how many `claims` it has had."""
 
@@ -813,31 +753,10 @@ class TapeEntry:
     time: int | None = None
     claims: int | None = None
 
-    @staticmethod
-    def encoded_as() -> tuple[object, Callable[[_Entry], object], Callable[["TapeEntry"], _Entry]]:
-        def read(encoded: _Entry) -> TapeEntry:
-            order, limit, (rests, time), filled, tail = encoded
-            if isinstance(tail, _Last):
-                return TapeEntry(order, limit, rests, filled, tail.trade, time, tail.claims)
-            trade = tail if isinstance(tail, TapeTrade) else None
-            return TapeEntry(order, limit, rests, filled, trade, time)
-
-        def write(it: TapeEntry) -> _Entry:
-            tail = (it.trade or _End()) if it.claims is None else _Last(it.trade, it.claims)
-            return it.order, it.limit, (it.rests, it.time), it.filled, tail
-
-        return _Entry, read, write
-
 
 @struct
 class Tape:
-    entries: Annotated[tuple[TapeEntry, ...], TIMES_ONCE]
-
-
-@struct
-class Joined:
-    group: U16
-    asset: Asset
+    entries: tuple[TapeEntry, ...]
 
 
 Record = (
@@ -863,26 +782,21 @@ Record = (
     | FeePaid
     | PairAborted
     | Gone
-    | Rules
     | Provisional
     | PartlyAdmitted
     | Duplicate
     | Effects
     | Stopped
-    | Round
     | Bonded
     | Noted
     | StopDone
-    | Passing
     | Trickled
     | Pooled
     | Tape
-    | SharedStep
-    | Salt
     | SwitchDone
     | Restated
     | Listing
-    | Joined
+    | Opaque
 )
 
 
@@ -893,29 +807,3 @@ def admission(record: object) -> PartlyAdmitted | None:
     if isinstance(record, SignedRequest):
         return PartlyAdmitted(record, ())
     return record if isinstance(record, PartlyAdmitted) else None
-
-
-def step_in(record: object) -> tuple[FillId, Step] | None:
-    """The step that its group took in a fill's first run, or a share of that."""
-    match record:
-        case Sent(message=Fill(fill, step)) | SharedStep(fill=fill, step=step):
-            return fill, step
-    return None
-
-
-def concerns(record: object, account: bytes) -> bool:
-    """Whether the account's `Account` record counts this one, unless it has a share of it."""
-    match record:
-        case Escrowed() | Completed() | Closed() | Closing() | Released() | Bonded() | Noted():
-            return record.owner == account
-        case Stopped():
-            return record.owner == account and bool(record.under_way)
-        case Pooled(owner=owner) | Trickled(from_=owner) | SwitchDone(owner=owner):
-            return owner == account
-        case Transferred() | FeePaid():
-            return account in (record.from_, record.to)
-        case Filled(share=Share(owner=owner)):
-            return owner == account
-        case Filled():
-            return any(account in (t.claimant.owner, t.offer.owner) for t in record.terms.trades)
-    return False

@@ -12,8 +12,6 @@ from enum import Enum, auto
 from pathlib import Path
 from typing import Any
 
-from blake3 import blake3
-
 from . import records as r
 from .clock import Instant
 from .errors import BadRequest, Forged
@@ -34,11 +32,6 @@ class Warrant(Enum):
     RETIRED = auto()
     # Its signers were never the group's members.
     RIVAL = auto()
-
-
-def lineage_digest(lineage: Lineage) -> bytes:
-    """Names a lineage, whichever three members approved each step."""
-    return blake3(encode([step.replacement for step in lineage], tuple[Replacement, ...])).digest()
 
 
 class Roster:
@@ -78,7 +71,7 @@ class Roster:
             self.lineages[group] = lineage
 
     def _joined_in(self, reading: Extract) -> Iterator[r.Admission]:
-        if reading.header.group < len(self._network.genesis.assets):
+        if reading.header.group < self._network.genesis.founders:
             for record in self._verifier.verify([reading]).records.values():
                 match record:
                     case r.Reading(reading=r.NextNewcomer(r.Admission() as joined)):
@@ -89,7 +82,7 @@ class Roster:
         network, group = self._network, newcomer.group
         told = [(it, j) for it in readings for j in self._joined_in(it) if j.newcomer == newcomer]
         by_group = {reading.header.group: reading for reading, _ in told}
-        needed = _shared_by_two_quorums(len(network.genesis.assets))
+        needed = network.genesis.readings_in_a_charter
         if len(by_group) < needed or not network.learn_asset(group, newcomer.asset):
             return False
         network.charters.setdefault(group, [*by_group.values()][:needed])
@@ -144,7 +137,7 @@ class Roster:
             contents = json.loads(path.read_bytes())
             if contents["network"] == self._network.id:
                 texts = map(base64.b64decode, contents.get("charters", ()))
-                readings = [*map(self._verifier.decode, texts)]
+                readings = self._verifier.signatures.decode([*texts])
                 for newcomer in {it.newcomer for each in readings for it in self._joined_in(each)}:
                     self._charters_read += self.learn_charter(newcomer, readings)
                 for lineage in contents["lineages"]:
@@ -152,13 +145,6 @@ class Roster:
                 self.confirmed_at = int(contents.get("confirmed_at") or 0) or None
         except (ValueError, LookupError, TypeError, Forged) as error:
             raise BadRequest(f"{path} is not a roster that verifies: {error!r}") from error
-
-
-def _shared_by_two_quorums(founders: int) -> int:
-    quorum = founders // 2 + 1 if founders < 4 else (founders + 1) // 2 + 1
-    if founders > 8:
-        quorum = max(founders // 2 + 2, -(-11 * founders // 20))
-    return 2 * quorum - founders
 
 
 def _are_rivals(one: Lineage, other: Lineage) -> bool:

@@ -11,6 +11,7 @@ from functools import cached_property, lru_cache
 
 from . import records as r
 from . import wire
+from ._native import is_usable
 from .answers import Outcome
 from .balances import read_balances
 from .brokers import Brokers
@@ -25,7 +26,7 @@ from .errors import (
     Refused,
     Unavailable,
 )
-from .keys import Key, is_usable
+from .keys import Key
 from .network import Asset, Domain
 from .postcard import encode
 from .room import wait_for_room
@@ -248,7 +249,7 @@ class Sender:
             self._owner,
             self.signer,
             group,
-            now + min(_ADMIT_WITHIN_MS, network.genesis.timings.admit_window_ms // 2),
+            now + min(_ADMIT_WITHIN_MS, network.genesis.admit_window_ms // 2),
             tuple(zip(numbers, actions, strict=True)),
             wire.Stamp(now, self._session, sequence),
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),

@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import Any
 
 from . import records as r
+from ._native import subject
 from .answers import (
     Outcome,
     actions_by_id,
@@ -16,7 +17,6 @@ from .answers import (
     may_end_early,
     missing_records,
     outcomes,
-    subject,
     unanswered_retries,
 )
 from .brokers import Brokers
@@ -131,9 +131,11 @@ class Submission:
             if self._causes.is_turned_away():
                 self._sealers = None
         name, sealers = "seal" if self._sealers else "request", self._sealers
-        plain = self._signed.request, self._signed.signature
-        value, signature = await sealers.seal(self._signed) if sealers else plain
-        body = {name: base64.b64encode(encode(value)).decode(), "signature": signature.hex()}
+        if sealers:
+            encoded, signature = await sealers.seal(self._signed)
+        else:
+            encoded, signature = encode(self._signed.request), self._signed.signature
+        body = {name: base64.b64encode(encoded).decode(), "signature": signature.hex()}
         try:
             return await self._brokers.transport.call(url, query, body)
         except BrokerError as error:
@@ -177,16 +179,14 @@ class Submission:
 
     def _learn_time(self, evidence: Evidence) -> None:
         """A record about a request that was signed just now is as fresh as a read."""
-        for at, record in evidence.records.items():
-            if self._signed_at and subject(record) == self._ids[0] and at.group == self._group:
-                self._brokers.clocks.answered(at.group, evidence.time(at), self._signed_at)
-                return
+        if self._signed_at and (said := evidence.said.get(self._ids[0])):
+            self._brokers.clocks.answered(self._group, evidence.time(said[0]), self._signed_at)
 
     async def _search_history(self, sought: Collection[Id]) -> None:
         """Whatever placed, filled or moved something has its answer in the owner's history."""
         network, request = self._brokers.network, self._signed.request
         chain = AccountChain(self._brokers, network.assets[request.group], request.owner)
-        earliest, places = request.admit_by - network.genesis.timings.admit_window_ms, {}
+        earliest, places = request.admit_by - network.genesis.admit_window_ms, {}
         try:
             async for link in back_to(chain, earliest):
                 if link.timestamp < earliest:

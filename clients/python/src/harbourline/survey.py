@@ -13,11 +13,12 @@ from contextlib import AsyncExitStack, suppress
 from typing import NamedTuple
 
 from . import records as r
+from ._native import lineage_digest
 from .clock import Instant
 from .errors import Forged
 from .network import MOST_NEWCOMERS, Network
 from .reading import Read
-from .roster import Lineage, Roster, Warrant, lineage_digest
+from .roster import Lineage, Roster, Warrant
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
 from .wire import Extract
@@ -105,7 +106,7 @@ class Survey:
         return self._round
 
     async def _run(self) -> None:
-        began, groups = Instant.now(), len(self._network.genesis.assets)
+        began, groups = Instant.now(), self._network.genesis.founders
         majority, is_young = groups // 2 + 1, self._roster.is_confirmed_within(self._renewal)
         heard = {} if is_young else self._present(self._heard)
         needed = min(_FEW, majority) if is_young else majority
@@ -162,7 +163,7 @@ class Survey:
     async def _question(self, group: int) -> list[Extract]:
         """The group's last answer, if any. One with news may be cut short, so it is asked again."""
         shown: set[bytes] = set()
-        while len(shown) <= len(self._network.genesis.assets) + MOST_NEWCOMERS:
+        while len(shown) <= self._network.genesis.founders + MOST_NEWCOMERS:
             known = shown.union(map(lineage_digest, self._roster.lineages.values()))
             testimony = await self._from_any_broker(group, tuple(known))
             if testimony is None:

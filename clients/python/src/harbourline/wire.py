@@ -1,25 +1,19 @@
-"""Genesis files, requests and extracts, as docs/protocol/formats.md gives them.
-
-The order of fields, of a union's members and of an enum's members is part of the format.
-"""
+"""Requests and extracts. crates/python has the same fields and words, in the same order."""
 
 import re
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
-from typing import Annotated, Self, TypeVar, dataclass_transform
+from typing import Self, TypeVar, dataclass_transform
 
 from .errors import BadRequest
 
 T = TypeVar("T")
 COUNTERSIGNED = 2**52
-U8 = Annotated[int, 8]
-U16 = Annotated[int, 16]
-U32 = Annotated[int, 32]
-PublicKey = Annotated[bytes, 32]
-Digest = Annotated[bytes, 32]
-Signature = Annotated[bytes, 64]
-Tag = Annotated[bytes, 16]
-Name = Annotated[str, range(1, 65)]
+PublicKey = bytes
+Digest = bytes
+Signature = bytes
+Tag = bytes
+Name = str
 
 
 @dataclass_transform(frozen_default=True, field_specifiers=(field,))
@@ -95,6 +89,13 @@ class Reason(StrEnum):
 
 
 @struct
+class Opaque:
+    """A record or a message that has nothing for a trader, as its bytes."""
+
+    encoded: bytes
+
+
+@struct
 class Member:
     firm: str
     key: PublicKey
@@ -104,7 +105,7 @@ class Member:
 @struct
 class Asset:
     symbol: str
-    decimals: U8
+    decimals: int
     supply: int
     reserve: PublicKey | None
     members: tuple[Member, Member, Member, Member]
@@ -112,7 +113,7 @@ class Asset:
 
 @struct
 class Newcomer:
-    group: U16
+    group: int
     asset: Asset
 
 
@@ -140,32 +141,10 @@ class Listing:
 @struct
 class Market:
     name: str
-    base: U16
-    quote: U16
+    base: int
+    quote: int
     lot: int
     tick: int
-
-
-@struct
-class Timings:
-    admit_window_ms: int
-    fate_retention_ms: int
-    fill_deadline_ms: int
-    appeal_after_ms: int
-    claim_wait_ms: int
-    retry_for_ms: int
-    depth_interval_ms: int
-
-
-@struct
-class Genesis:
-    version: U16
-    name: str
-    test_network: bool
-    assets: tuple[Asset, ...]
-    markets: tuple[Market, ...]
-    timings: Timings
-    opening: Digest
 
 
 @struct
@@ -173,7 +152,7 @@ class Id:
     """An action's id. An order keeps it for life."""
 
     admit_by: int
-    group: U16
+    group: int
     tag: Tag
 
     def __str__(self) -> str:
@@ -191,9 +170,9 @@ class Id:
 class Ref:
     """A record's place."""
 
-    group: U16
+    group: int
     height: int
-    index: U32
+    index: int
 
     def __str__(self) -> str:
         return f"{self.group}-{self.height}-{self.index}"
@@ -219,7 +198,7 @@ class Limit:
 @struct
 class Fee:
     to: PublicKey
-    ppm: U32
+    ppm: int
 
 
 @struct
@@ -338,7 +317,7 @@ class FirstTried:
 
 
 Extra = ClientId | FullSize | FirstTried
-Extras = tuple[tuple[U8, Extra], ...]
+Extras = tuple[tuple[int, Extra], ...]
 
 
 @struct
@@ -346,7 +325,7 @@ class Stamp:
     """When a request was signed (O8). `time` is the group's."""
 
     time: int
-    session: U32
+    session: int
     sequence: int
 
 
@@ -367,14 +346,14 @@ class Request:
 
     owner: PublicKey
     signer: PublicKey | None
-    group: U16
+    group: int
     admit_by: int
     actions: tuple[tuple[int, Action], ...]
-    stamp: Stamp | None = field(default=None, metadata={"form": 2, "type": Stamp})
-    extras: Extras = field(default=(), metadata={"form": 2})
-    seen: tuple[tuple[U16, int], ...] = field(default=(), metadata={"form": 3})
-    cover: Cover | None = field(default=None, metadata={"form": 4, "type": Cover})
-    older: bool = field(default=False, metadata={"form": None})
+    stamp: Stamp | None = None
+    extras: Extras = ()
+    seen: tuple[tuple[int, int], ...] = ()
+    cover: Cover | None = None
+    older: bool = False
 
 
 @struct
@@ -383,51 +362,18 @@ class SignedRequest:
     signature: Signature
 
 
-@struct
-class Wrapped:
-    """The sealer signs, and the request inside has a signature of its own."""
-
-    slots: U8
-
-
-@struct
-class Covered:
-    """The trader's one signature is for the seal and for the request with the digest `content`."""
-
-    slots: U8
-    signer: PublicKey
-    content: Digest
-
-
-SEAL_MARK = 0xFFFF
-
-
-@struct
-class Seal:
-    """A request that no one member of its group can read."""
-
-    mark: U16
-    form: Wrapped | Covered
-    group: U16
-    epoch: U32
-    sealer: PublicKey
-    nonce: Tag
-    ids: tuple[Id, ...]
-    body: bytes
-
-
-Leaf = tuple[U32, bytes]
-Vote = tuple[U8, Signature]
+Leaf = tuple[int, bytes]
+Vote = tuple[int, Signature]
 Quorum = tuple[Vote, Vote, Vote]
 
 
 @struct
 class Header:
-    group: U16
-    epoch: U32
+    group: int
+    epoch: int
     height: int
     time: int
-    records: U32
+    records: int
     root: Digest
     previous: Digest
 
@@ -439,9 +385,9 @@ class Header:
 
 @struct
 class Replacement:
-    group: U16
-    epoch: U32
-    seat: U8
+    group: int
+    epoch: int
+    seat: int
     member: Member
 
 
