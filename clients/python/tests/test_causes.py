@@ -1,6 +1,7 @@
 """When brokers' word is enough to tell a trader that it is cut off."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 
@@ -14,10 +15,14 @@ def test_one_brokers_old_timeout_does_not_hold_back_the_cause() -> None:
     asyncio.run(asyncio.wait_for(causes.until_cut_off(), 10))
 
 
-def test_a_broker_that_still_reaches_the_group_outweighs_one_that_says_it_cannot() -> None:
+@pytest.mark.parametrize("reached_for", [7, 11])
+async def test_a_broker_outweighs_one_that_cannot_reach_the_group_for_as_long_as_it_can(
+    reached_for: int,
+) -> None:
     causes = Causes(2)
     for url, code in [("first", "timeout"), ("second", "group_unreachable")]:
         causes.answered(url, {"answers": [{"error": {"code": code}}]})
-    causes.reached("first")
-    with pytest.raises(TimeoutError):
-        asyncio.run(asyncio.wait_for(causes.until_cut_off(), 10))
+    for second in range(reached_for + 1):
+        asyncio.get_running_loop().call_later(second, causes.reached, "first")
+    with pytest.raises(TimeoutError) if reached_for > 10 else nullcontext():
+        await asyncio.wait_for(causes.until_cut_off(), 10)

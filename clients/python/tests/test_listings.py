@@ -1,5 +1,6 @@
 """Clients that are already running learn of new assets and markets."""
 
+import asyncio
 import json
 import socket
 import subprocess
@@ -10,7 +11,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from aiohttp import web
 from conftest import BINARY, Dev, NewTrader, run
+from liar import Liar
 
 import harbourline as hl
 
@@ -40,7 +43,7 @@ def add_tin(dev: Dev, folder: Path, reserve: str, stack: ExitStack) -> list[Path
         run("member", "new", member, "--firm", member.name, "--asset", "TIN", "--address", address)
     terms = f"TIN --decimals 2 --supply 100 --reserve {reserve} --genesis {dev.genesis}".split()
     run("asset", "propose", *terms, "--out", file, *(it / "member.json" for it in members))
-    decide(f"asset approve {file}", configs(dev, *range(len(dev.network.genesis.assets))))
+    decide(f"asset approve {file}", configs(dev, *range(dev.network.genesis.founders)))
     for member in members:
         run("member", "config", member, "--genesis", dev.genesis, "--asset", file)
         peer = subprocess.Popen([BINARY, "node", "--config", member / "node.toml"])
@@ -52,9 +55,48 @@ def add_tin(dev: Dev, folder: Path, reserve: str, stack: ExitStack) -> list[Path
     return [member / "node.toml" for member in members[:3]]
 
 
+def restarted(dev: Dev, client: hl.Client, urls: list[str] | None = None) -> hl.Client:
+    """It knows only the genesis file."""
+    network = hl.Network.load(dev.genesis)
+    network.roster_file = None
+    return hl.Client(network, urls or dev.urls, client._sender._key)
+
+
+async def check_that_no_call_over_all_assets_skips_tin(
+    dev: Dev, issuer: hl.Client, liar: Liar
+) -> None:
+    async def call(name: str, *arguments: object, urls: list[str] | None = None) -> Any:
+        async with restarted(dev, issuer, urls) as client:
+            return await getattr(client, name)(*arguments)
+
+    async def silence(_: web.Request) -> web.Response:
+        return web.Response()
+
+    key, ioc = hl.Key.generate().public, {"time_in_force": "IOC", "client_id": "over"}
+    over = await issuer.create_order("TIN/EUR", "limit", "sell", 1, 90, **ioc)
+    resting = await issuer.create_order("TIN/EUR", "limit", "sell", 1, 90, client_id="open")
+    for order in (over, resting):
+        assert (await call("fetch_order_by_client_id", order.client_id)).id == order.id
+    assert await call("fetch_orders", "GOLD/EUR") == []
+    await call("grant_key", key)
+    assert (await call("fetch_trading_keys"))["TIN"] == [key]
+    liar.instead["/newcomers"] = silence
+    with pytest.raises(hl.Unavailable, match="may have joined"):
+        await call("revoke_key", key, urls=[liar.url])
+    await call("revoke_key", key, ["BTC", "EUR", "GOLD"])
+    assert (await call("fetch_trading_keys"))["TIN"] == [key]
+    await call("cancel_all_orders_after", 1)
+    async with asyncio.timeout(60):
+        while await issuer.fetch_open_orders("TIN/EUR"):
+            pass
+
+
 async def test_a_name_passes_to_its_successor(dev: Dev, trader: NewTrader) -> None:
     seller = await trader()
     decide("market open BTC/EUR --size-step 0.5 --price-step 100", configs(dev, BTC, EUR))
+    async with restarted(dev, seller) as batching:
+        (placed,) = await batching.create_orders([hl.OrderRequest("BTC/EUR", "sell", 1, 60_000)])
+        await batching.cancel_order(placed.id)
     await seller.create_order("BTC/EUR", "limit", "sell", 1, 60_000)
     assert seller.markets["BTC/EUR"].size.step == Decimal("0.5")
     async with hl.Reader(hl.Network.load(dev.genesis), dev.urls) as reader:
@@ -69,7 +111,12 @@ async def test_a_name_passes_to_its_successor(dev: Dev, trader: NewTrader) -> No
 
 
 async def test_a_new_assets_market_is_traded_halted_and_delisted(
-    stack: ExitStack, dev: Dev, trader: NewTrader, exchange: Callable[..., Any], tmp_path: Path
+    stack: ExitStack,
+    dev: Dev,
+    trader: NewTrader,
+    exchange: Callable[..., Any],
+    tmp_path: Path,
+    liar: Liar,
 ) -> None:
     issuer, buyer = await trader(), await exchange()
     await buyer.load_markets()
@@ -85,6 +132,8 @@ async def test_a_new_assets_market_is_traded_halted_and_delisted(
     assert (await buyer.create_order("TIN/EUR", "limit", "buy", 3, 20))["filled"] == 3
     async with hl.Reader(unaware, dev.urls, account=issuer.account) as reader:
         assert (await reader.fetch_balance())["TIN"].total == 97
+
+    await check_that_no_call_over_all_assets_skips_tin(dev, issuer, liar)
 
     decide("market halt TIN/EUR", tin)
     with pytest.raises(hl.Refused, match="market_halted"):

@@ -1,11 +1,11 @@
-//! The Rust column of docs/calls.md. It takes one call a line from `clients/python/bench/calls.py`,
-//! and prints the milliseconds that each took.
+//! The Rust column of docs/calls.md. It takes one call a line from the programs in
+//! `clients/python/bench`, and prints the milliseconds that each took.
 
 use harbourline_client::{Client, Config, Options, Trader};
-use harbourline_types::{Genesis, GroupId, MarketId, codec};
+use harbourline_types::{Action, Genesis, GroupId, MarketId, Order, TimeInForce, codec};
 use std::{error::Error, time::Instant};
 
-type Outcome = Result<(), Box<dyn Error>>;
+type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 
 async fn call(client: &Client, trader: &Trader, groups: &[GroupId], line: &str) -> Outcome {
     let (account, base) = (trader.account(), groups[0]);
@@ -33,6 +33,39 @@ async fn call(client: &Client, trader: &Trader, groups: &[GroupId], line: &str) 
     Ok(())
 }
 
+/// Places `order` again and again for `ms`, and gives each wait. A post-only one replaces the last.
+async fn repeat(client: Client, trader: Trader, mut order: Order, ms: u128) -> Vec<f64> {
+    let (began, mut waits) = (Instant::now(), Vec::new());
+    while began.elapsed().as_millis() < ms {
+        let asked = Instant::now();
+        let answer = client.place(&trader, order.clone()).await.expect("the order is placed");
+        waits.push(asked.elapsed().as_secs_f64() * 1e3);
+        match order.tif {
+            TimeInForce::PostOnly => order.replaces = Some(answer.id),
+            _ => assert!(!answer.fills.is_empty(), "the order fills"),
+        }
+    }
+    waits
+}
+
+async fn waits(
+    client: &Client,
+    trader: &Trader,
+    groups: &[GroupId],
+    line: &str,
+) -> Outcome<Vec<f64>> {
+    let started = Instant::now();
+    if let ["repeat", at_once, ms, action] = line.split(' ').collect::<Vec<_>>()[..]
+        && let Action::Place(order) = codec::decode(&hex::decode(action)?)?
+    {
+        let (at_once, ms): (u32, _) = (at_once.parse()?, ms.parse()?);
+        let lanes = (0..at_once).map(|_| repeat(client.clone(), trader.clone(), order.clone(), ms));
+        return Ok(tokio::task::JoinSet::from_iter(lanes).join_all().await.concat());
+    }
+    call(client, trader, groups, line).await?;
+    Ok(vec![started.elapsed().as_secs_f64() * 1e3])
+}
+
 fn main() -> Outcome {
     let [_, genesis, key] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("usage: calls GENESIS KEY".into());
@@ -46,9 +79,7 @@ fn main() -> Outcome {
         // Input is read on another thread, so that the client keeps its sessions alive meanwhile.
         let read = || std::io::stdin().lines().next();
         while let Some(line) = tokio::task::spawn_blocking(read).await? {
-            let started = Instant::now();
-            call(&client, &trader, &groups, &line?).await?;
-            println!("{}", started.elapsed().as_secs_f64() * 1e3);
+            println!("{:?}", waits(&client, &trader, &groups, &line?).await?);
         }
         Ok(())
     })

@@ -4,7 +4,7 @@ use crate::mirror::{Class, Mirror, Mirrored, Object, class, make};
 use crate::{codec::exactly, forged, genesis::Genesis, requests::ended_by};
 use harbourline_types::{
     self as types, Account, ActionId, Extract, FillCertificate, FillId, GroupId, Handover,
-    PublicKey, Record, RecordRef, merkle::PartialTree,
+    MarketId, PublicKey, Record, RecordRef, merkle::PartialTree,
 };
 use harbourline_verify::proof::{Detail, End, Finding, Kind, Question};
 use harbourline_verify::{self as verify, Fill, Proven, request_in};
@@ -83,6 +83,7 @@ struct Held {
     by_place: HashMap<RecordRef, Arc<Proven>>,
     /// The extracts with a `Filled` record of each fill.
     by_fill: HashMap<FillId, verify::Evidence>,
+    markets: HashSet<MarketId>,
     /// The trees of the extracts that have been cut, by address. One answer has many fills.
     trees: HashMap<usize, (Arc<Proven>, Option<PartialTree>)>,
 }
@@ -134,7 +135,10 @@ impl Evidence {
         let mut held = lock(&self.held);
         for (at, record) in proven.records() {
             held.by_place.insert(*at, proven.clone());
+            let actions = request_in(record).into_iter().flat_map(|it| &it.request.actions);
+            held.markets.extend(actions.flat_map(|(_, it)| it.limits()).map(|it| it.market));
             if let Record::Filled(filled) = record {
+                held.markets.extend(filled.terms.trades.iter().map(|trade| trade.market));
                 held.by_fill.entry(filled.terms.fill).or_default().add(proven.clone());
             }
         }
@@ -146,6 +150,12 @@ impl Evidence {
             Ok((at.to_py(py)?, record.to_py(py)?, ended_by(record).filter(counts).to_py(py)?))
         };
         proven.records().iter().map(mirror).collect()
+    }
+
+    /// Whether a request or a trade is in a market of an asset that may have joined (L7).
+    fn names_unknown_market(&self) -> bool {
+        let verifier = lock(&self.verifier);
+        lock(&self.held).markets.iter().any(|market| verifier.genesis().market(*market).is_none())
     }
 
     fn certify(&self, at: Mirrored<RecordRef>) -> PyResult<Mirrored<FillCertificate>> {

@@ -7,14 +7,24 @@ import math
 import os
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Hashable,
+    Mapping,
+    Sequence,
+)
 from contextlib import asynccontextmanager, suppress
+from functools import lru_cache
 from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import urlsplit
 
 from . import records as r
 from .clock import GroupClocks, Instant
 from .decoding import Decoding
+from .early_copies import EarlyCopies
 from .errors import BadRequest, Forged, HistoryAway, NotKept, Private, Unavailable, UnknownGroup
 from .evidence import Evidence, Verifier
 from .faults import Faults
@@ -25,7 +35,7 @@ from .passes import Passes
 from .reading import Read
 from .roster import Roster
 from .survey import Survey
-from .transport import BROKER_FAULTS, Query, Transport
+from .transport import BROKER_FAULTS, BrokerError, Query, Transport
 from .vouching import Vouching
 from .wire import Extract, Header
 
@@ -62,6 +72,7 @@ class Brokers:
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
         # By group, and by whether they are for cancels and their like, which wait for no order.
         self.follow_ups = defaultdict[tuple[int, bool], FollowUps](FollowUps)
+        self._early = EarlyCopies()
         self._decoding = Decoding(self.verifier)
         self._passes: Passes | None = None
         self._roster = Roster(self.verifier)
@@ -120,7 +131,10 @@ class Brokers:
 
     def demote(self, url: str, why: object) -> str:
         """Makes `url` the last choice, and returns a description of its fault."""
-        self.urls.sort(key=lambda other: other == url)
+        if isinstance(why, Forged | BrokerError):
+            self.urls.sort(key=lambda other: other == url)
+        else:
+            _shun_host(self.urls, url)
         self._last_fault = fault = f"{url}: {type(why).__name__}: {why}"
         log.log(logging.WARNING if isinstance(why, Forged) else logging.INFO, "%s", fault)
         return fault
@@ -154,7 +168,11 @@ class Brokers:
             self.clocks.reached(header.group, header.time)
             if not header.is_countersigned:
                 heights[header.group] = max(heights[header.group], header.height)
-        return await self._decoding.evidence(extracts, into)
+        evidence = await self._decoding.evidence(extracts, into)
+        if evidence.proofs.names_unknown_market():
+            with suppress(Unavailable):
+                await self.apart(self.patience).learn_assets()
+        return evidence
 
     async def learn_assets(self) -> None:
         """Learns each newcomer that over half of the founding groups certify now (L7)."""
@@ -174,7 +192,7 @@ class Brokers:
                     return newcomer is not None and self._roster.learn_charter(newcomer, readings)
             raise Forged("too few groups say which assets have joined")
 
-        while await self.race(learn_next):
+        while await self.race(learn_next, kind="newcomers"):
             with suppress(OSError):
                 self._roster.save()
 
@@ -197,7 +215,8 @@ class Brokers:
         async def attempt(url: str) -> T:
             return use(await self.ask(url + path, query, body, group=group))
 
-        return await self.race(attempt)
+        kind = tuple(part for part in path.split("/") if part.isalpha())
+        return await self.race(attempt, kind=kind)
 
     async def ask(
         self,
@@ -237,10 +256,12 @@ class Brokers:
         self,
         attempt: Callable[[str], Awaitable[T]],
         line: Callable[[], FollowUps | None] = lambda: None,
+        kind: Hashable = None,
     ) -> T:
         """Runs `attempt` at the best broker, and at the next whenever one fails or is slow.
 
-        Each waits for its turn in the `line`, once there is one.
+        Each waits for its turn in the `line`, once there is one. Calls of one `kind` take about as
+        long as each other, which shows early when one is slow.
         """
         running: dict[asyncio.Future[T], _Try] = {}
         fault, faults, is_served = "none answered", Faults(self.urls), False
@@ -257,13 +278,12 @@ class Brokers:
                     left = max(0, deadline - time.monotonic())
                 if left and not any(task.done() for task in running):
                     self._start_next(attempt, running)
-                done = await _first(running, min(left, self.patience))
+                done = await self._until_next(running, None if follow_ups else kind, left)
                 for task in done:
-                    url, error = running.pop(task).url, task.exception()
+                    (url, began), error = running.pop(task), task.exception()
                     if not isinstance(error, BROKER_FAULTS):
                         result, slow_after, is_served = task.result(), self.patience, True
-                        self.urls.sort(key=lambda other: other != url)
-                        self._waited_out.pop(url, None)
+                        self._note_winner(_Try(url, began), kind, running.values())
                         return result
                     fault = self.demote(url, error)
                     faults.note(url, error)
@@ -292,7 +312,31 @@ class Brokers:
                 if not task.cancel():
                     _ = task.cancelled() or task.exception()
                 elif time.monotonic() - began >= slow_after:
-                    self._pass_over(url)
+                    self.pass_over(url)
+
+    async def _until_next(
+        self, running: Collection[asyncio.Future[T]], kind: Hashable, left: float
+    ) -> set[asyncio.Future[T]]:
+        """Waits until a try has ended, or it is time for the next."""
+        early = self._early.due_after(kind, len(running), self.patience)
+        done, latest = await _first(running, min(left, early)), min(left, self.patience)
+        if done or early >= latest or (len(running) < len(self.urls) and self._early.spend()):
+            return done
+        return await _first(running, latest - early)
+
+    def _note_winner(self, won: _Try, kind: Hashable, others: Collection[_Try]) -> None:
+        """A copy that took nearly as long as an earlier one shows only that the call was slow."""
+        now = time.monotonic()
+        self._early.answered(kind, took := now - won.began)
+        self._waited_out.pop(won.url, None)
+        earlier = [it for it in others if it.began < won.began]
+        overtaken = [it for it in earlier if now - it.began > min(2 * took, self.patience)]
+        for silent in overtaken:
+            self.pass_over(silent.url)
+        if overtaken or not earlier:
+            self.prefer(won.url)
+        if overtaken:
+            self._shared_urls.sort(key=lambda other: other != won.url)
 
     def _may_end_history(self, faults: Faults) -> bool:
         """Whether those yet to deny it need less than `timeout`, which a slow honest one gets."""
@@ -311,20 +355,31 @@ class Brokers:
         self, attempt: Callable[[str], Awaitable[T]], running: dict[asyncio.Future[T], _Try]
     ) -> None:
         busy = {each.url for each in running.values()}
-        url = next((url for url in self.urls if url not in busy), None)
+        hosts, free = set(map(_host, busy)), [url for url in self.urls if url not in busy]
+        url = next((url for url in free if _host(url) not in hosts), free[0] if free else None)
         if url is None:
             return
         if len(running) >= _MOST_AT_ONCE:
             oldest = next(iter(running))
             oldest.cancel()
-            self._pass_over(running.pop(oldest).url)
+            self.pass_over(running.pop(oldest).url)
         running[asyncio.ensure_future(attempt(url))] = _Try(url, time.monotonic())
 
-    def _pass_over(self, url: str) -> None:
-        """Makes a silent broker the last choice of every later call, also of those set `apart`."""
+    def pass_over(self, url: str) -> None:
+        """Makes a silent broker and its host the last choice of later calls, `apart` or not."""
         for urls in (self.urls, self._shared_urls):
-            urls.sort(key=lambda other: other == url)
+            _shun_host(urls, url)
         log.info("%s: it has not answered", url)
+
+
+@lru_cache(1024)
+def _host(url: str) -> str | None:
+    return urlsplit(url).hostname
+
+
+def _shun_host(urls: list[str], failed: str) -> None:
+    """Brokers on one machine fail together."""
+    urls.sort(key=lambda url: (_host(url) == _host(failed), url == failed))
 
 
 async def _await_turn(

@@ -1,7 +1,6 @@
 """Brokers' word on why a request has no outcome yet. It is only ever a reason for "unknown"."""
 
 import asyncio
-import math
 import time
 from contextlib import suppress
 from typing import Any
@@ -26,7 +25,7 @@ _REFUSALS = {
     "rate_limited": "brokers say that this program sends too much",
 }
 _ANSWERED, _SLOW = "answered", "timeout"
-# Seconds in which a broker that calls a request slow must show that it still reaches the group.
+# Seconds in which a broker that calls a request slow must show anew that it reaches the group.
 _SHOWN_WITHIN = 2.0
 
 
@@ -49,7 +48,10 @@ class Causes:
 
     def reached(self, url: str) -> None:
         """That broker has brought a fresh answer from the group."""
-        self._slow_since.pop(url, None)
+        self._slow_since[url] = time.monotonic()
+
+    def calling_it_slow(self) -> list[str]:
+        return [url for url, code in self._last.items() if code == _SLOW]
 
     def _note(self, url: str, code: str) -> None:
         self._last[url] = code
@@ -74,13 +76,13 @@ class Causes:
 
     async def until_cut_off(self) -> None:
         """Returns once the trader is owed the cause, unless the request is only slow or refused."""
-        await asyncio.sleep(EXPLAIN_AFTER)
+        await asyncio.sleep(self._began + EXPLAIN_AFTER - time.monotonic())
         while any(map(self._is_in_touch, self._last)):  # noqa: ASYNC110
             await asyncio.sleep(FIRST_PAUSE)
 
     def _is_in_touch(self, url: str) -> bool:
         if self._last[url] == _SLOW:
-            return time.monotonic() < self._slow_since.get(url, math.inf) + _SHOWN_WITHIN
+            return time.monotonic() < self._slow_since[url] + _SHOWN_WITHIN
         return self._last[url] in (_ANSWERED, *_REFUSALS)
 
     def partition(self) -> str:

@@ -1,11 +1,12 @@
 """Signs actions on this machine, and runs each at most once."""
 
 import asyncio
-from collections.abc import Awaitable, Iterator, Mapping, Sequence
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from decimal import Decimal
-from typing import Literal, TypeVar, Unpack
+from typing import Literal, TypeGuard, TypeVar, Unpack
 
 from . import records as r
 from . import views, wire
@@ -29,7 +30,7 @@ from .errors import (
 )
 from .grants import granting
 from .keys import Key, parse_key
-from .listings import learning, with_newcomers
+from .listings import every_asset, in_assets, learn_markets, learning, look_up
 from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
 from .orders import read_orders
@@ -51,12 +52,13 @@ from .results import (
 from .sending import Item, Sender
 from .stops import Stop
 from .tasks import running
-from .times import placed_at
+from .times import Receipts
 from .trades import MOST_FEE_PPM
 from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
 _MOST_LEGS = 64
+_MOST_RESTING = 50_000
 # Seconds for which other groups may show an order of the same name, once one has been found.
 # An order that expired then cannot run, and does not use up its client id.
 _LONG_AGO = 1
@@ -93,7 +95,9 @@ class Client(Reader):
             self._owner.hex(),
             Sender(self._brokers, key, self._owner, seal),
         )
-        self.quotes = quotes
+        self.quotes, self._receipts = quotes, Receipts(self._brokers)
+        # The orders that were last left resting. An edit needs their terms, which never change.
+        self._resting: OrderedDict[str, Order] = OrderedDict()
 
     @property
     def seal(self) -> bool:
@@ -129,9 +133,18 @@ class Client(Reader):
         """Places an order, and returns once it has taken all that it will on arrival."""
         _check_type(type)
         order = OrderRequest(
-            symbol, side, amount, price, time_in_force, expires_at, replaces, fee, client_id
+            symbol,
+            side,
+            amount,
+            price,
+            time_in_force,
+            expires_at,
+            replaces,
+            fee,
+            client_id,
+            first_tried=first_tried,
         )
-        return _raising((await self.create_orders([replace(order, first_tried=first_tried)]))[0])
+        return _raising((await self._create([order]))[0])
 
     async def edit_order(
         self,
@@ -150,16 +163,21 @@ class Client(Reader):
         """
         _check_type(type)
         order, market = self._action_id(id), self.network.market(symbol)
-        with self._preparing(order.group, changes.get("client_id")):
-            old = await self._to_edit(order, changes.get("client_id"), market.symbol)
+        # Another program may have reduced its amount, so that is read unless it is given.
+        if (old := self._resting.pop(id, None)) is None or amount is None:
+            with self._preparing(order.group, changes.get("client_id")):
+                old = await self._to_edit(order, changes.get("client_id"), market.symbol)
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
         size = old.amount if amount is None else amount
-        tif = old.time_in_force or "GTC"
-        same = OrderRequest(symbol, side, size, old.price, tif, old.expires_at, id, old.fee)
-        new = replace(same, price=old.price if price is None else price, **changes)
-        (result,) = await self.create_orders([new])
-        if old.status != "open" and isinstance(result, Refused):
+        limit, tif = old.price if price is None else price, old.time_in_force or "GTC"
+        options = OrderChanges(time_in_force=tif, expires_at=old.expires_at, fee=old.fee) | changes
+        (result,) = await self._create(
+            [OrderRequest(symbol, side, size, limit, replaces=id, **options)]
+        )
+        if isinstance(result, Refused) and (
+            old.status != "open" or result.reason is wire.Reason.NOTHING_TO_REPLACE
+        ):
             raise OrderNotFound(f"{id} is not an open order of this account")
         # Without the old order's request, a repeat may sign other terms than its first try did.
         is_guess = old.status != "open" and old.time_in_force is None
@@ -196,6 +214,17 @@ class Client(Reader):
 
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         """Places a batch. Each order has its own result, so errors are returned, not raised."""
+        results = await self._create(orders)
+        late = [n for n, it in enumerate(results) if _is_delisted(it)]
+        if late and await look_up(self._brokers, None):
+            # The others have run, so a price that does not fit the successor must not be raised.
+            with suppress(BadRequest):
+                again = await self._create([orders[n] for n in late])
+                for n, result in zip(late, again, strict=True):
+                    results[n] = result
+        return results
+
+    async def _create(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         places = [self._place(order) for order in orders]
         results = await self.batch(
             [
@@ -203,13 +232,16 @@ class Client(Reader):
                 for order, place in zip(orders, places, strict=True)
             ]
         )
-        times = iter(await placed_at(self._brokers, [a for a in results if isinstance(a, Answer)]))
+        times = iter(await self._receipts.times([a for a in results if isinstance(a, Answer)]))
         placed = [
             views.placed(self.network, result, place, order.client_id, next(times))
             if isinstance(result, Answer)
             else await self._if_still_open(result)
             for order, place, result in zip(orders, places, results, strict=True)
         ]
+        self._resting.update((it.id, it) for it in placed if _only_rests(it))
+        while len(self._resting) > _MOST_RESTING:
+            self._resting.popitem(last=False)
         own = await own_offers(
             self, [id for it in placed if isinstance(it, Order) for id in it.ending_own]
         )
@@ -238,7 +270,11 @@ class Client(Reader):
             return [order for order in held if not market or order.symbol == market.symbol]
 
         async with self._brokers.before_signing("the groups that may hold the order"):
-            found = await _any_found([named_in(asset) for asset in self._assets_of(symbol)])
+            known = self._assets_of(symbol) or list(self.network.assets)
+            found = await _any_found([*map(named_in, known)])
+            if not (found or market):
+                every = await every_asset(self._brokers)
+                found = await _any_found([named_in(it) for it in every if it not in known])
         if len(found) > 1:
             raise BadRequest(f"{len(found)} open orders have the client id {client_id!r}")
         if not found:
@@ -252,11 +288,7 @@ class Client(Reader):
         """
         with suppress(OrderNotFound):
             return await self.fetch_open_order(client_id, symbol)
-        wanted, markets = (
-            None if symbol is None else self.network.market(symbol),
-            self.network.markets,
-        )
-        halves = {it.payer(side): (it, side) for it in markets for side in wire.Side}
+        wanted, halves = None if symbol is None else self.network.market(symbol), self._halves()
         near = {wanted.payer(side) for side in wire.Side} if wanted else set(halves)
 
         async def held_in(market: Market, side: wire.Side) -> list[Order]:
@@ -271,20 +303,26 @@ class Client(Reader):
 
         found = await _any_found([held_in(*halves[group]) for group in near])
         # A sweep's client id is held by its home, which need be no part of the market.
-        if not found and (far := halves.keys() - near):
-            found = await _any_found([held_in(*halves[group]) for group in far])
+        if not found:
+            strange = [it for it in await every_asset(self._brokers) if it.group not in halves]
+            await asyncio.gather(*(learn_markets(self._brokers, [asset]) for asset in strange))
+            far = (half for group, half in self._halves().items() if group not in near)
+            found = await _any_found([held_in(*half) for half in far])
         if len(found) > 1:
             raise BadRequest(f"{len(found)} orders have the client id {client_id!r}")
         if not found:
             raise OrderNotFound(f"no order of the last day has the client id {client_id!r}")
         return found[0]
 
+    def _halves(self) -> dict[int, tuple[Market, wire.Side]]:
+        """For each group that is known to have one, some half of a book that it holds."""
+        return {it.payer(side): (it, side) for it in self.network.markets for side in wire.Side}
+
     async def _first_try(self, id: wire.Id, fate: r.Fate) -> str | None:
         """If the group cannot say, a try with no outcome is looked for by its client id."""
         if isinstance(fate, r.Answered) or not (name := self._sender.client_id_of(id)):
             return await super()._first_try(id, fate)
-        market = next(it for it in self.network.markets if id.group in map(it.payer, wire.Side))
-        side = next(it for it in wire.Side if market.payer(it) == id.group)
+        market, side = self._halves()[id.group]
         holder = await self._holder(name, market, side)
         holder = holder or await self._holder(name, market, side, bars=True)
         return None if holder == str(id) else holder
@@ -320,6 +358,8 @@ class Client(Reader):
     ) -> list[Cancellation | HarbourlineError]:
         """Cancels a batch. If any fails it raises `CancelFailed`, unless `return_errors`."""
         orders = [self._action_id(id) for id in ids]
+        for id in ids:
+            self._resting.pop(id, None)
         outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
         results = [_cancellation(each) if isinstance(each, Answer) else each for each in outcomes]
         if not return_errors and any(isinstance(each, HarbourlineError) for each in results):
@@ -357,11 +397,11 @@ class Client(Reader):
         """
         key, held = self._trading_key(public), self._assets(assets)
         limits = {self.network.asset(symbol): most for symbol, most in (daily_limits or {}).items()}
-        if not limits.keys() <= set(held):
+        if held and not limits.keys() <= set(held):
             raise BadRequest("an asset with a daily limit must be one of assets")
         rights = wire.Rights(trade, name_offers, _fee(fee), withdraw, 0, expires_at)
         each = {it: replace(rights, daily_limit=it.amount.count(limits[it])) for it in limits}
-        await self._set_each([(it.group, granting(key, each.get(it, rights))) for it in held])
+        await self._set_each(held, lambda asset: granting(key, each.get(asset, rights)))
 
     async def grant_viewing_key(self, public: str, assets: Sequence[str] | None = None) -> None:
         """Lets another key read this account, and do nothing else."""
@@ -397,7 +437,7 @@ class Client(Reader):
         limit = self._limit(Leg(symbol, side, amount, price))
         take = wire.Take(limit, self._action_id(offer), _fee(fee))
         answer = await self._one(self._payer(limit), take, client_id)
-        (time,) = await placed_at(self._brokers, [answer])
+        (time,) = await self._receipts.times([answer])
         own = await own_offers(self, answer.ending_own)
         return own.of(views.placed(self.network, answer, take, client_id, time))
 
@@ -485,21 +525,21 @@ class Client(Reader):
     async def _one(self, group: int, action: Action, client_id: str | None) -> Answer:
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])
 
-    async def _set(self, assets: Sequence[Asset], action: Action) -> list[r.Acknowledged]:
-        """What protects an account in every asset also runs in any that proves to have joined."""
-        setting = self._set_each([(asset.group, action) for asset in assets])
-        protects = action == wire.CancelAll(None) or isinstance(action, wire.RevokeKey)
-        if not protects or len(assets) < len(self.network.assets):
-            return await setting
-        done, newcomers = await with_newcomers(self._brokers, setting)
-        return done + (await self._set(newcomers, action) if newcomers else [])
+    async def _set(self, assets: list[Asset] | None, action: Action) -> list[r.Acknowledged]:
+        return await self._set_each(assets, lambda _: action)
 
-    async def _set_each(self, actions: Sequence[tuple[int, Action]]) -> list[r.Acknowledged]:
+    async def _set_each(
+        self, assets: list[Asset] | None, action_in: Callable[[Asset], Action]
+    ) -> list[r.Acknowledged]:
         """Runs each group's action, and then raises the least certain error, if any."""
-        results = await self.batch(actions)
-        results.sort(key=lambda result: not isinstance(result, OutcomeUnknown))
-        records = [_raising(result).record for result in results]
-        return [record for record in records if isinstance(record, r.Acknowledged)]
+
+        async def run(held: list[Asset]) -> list[r.Acknowledged]:
+            results = await self.batch([(asset.group, action_in(asset)) for asset in held])
+            results.sort(key=lambda result: not isinstance(result, OutcomeUnknown))
+            records = [_raising(result).record for result in results]
+            return [record for record in records if isinstance(record, r.Acknowledged)]
+
+        return await in_assets(self._brokers, assets, run)
 
     def _payer(self, limit: wire.Limit) -> int:
         return self.network.markets[limit.market].payer(limit.side)
@@ -549,6 +589,14 @@ def _raising(result: T | HarbourlineError) -> T:
     if isinstance(result, HarbourlineError):
         raise result
     return result
+
+
+def _is_delisted(result: object) -> bool:
+    return isinstance(result, Refused) and result.reason is wire.Reason.MARKET_DELISTED
+
+
+def _only_rests(result: object) -> TypeGuard[Order]:
+    return isinstance(result, Order) and result.status == "open" and not result.trades
 
 
 def _check_type(type: str) -> None:

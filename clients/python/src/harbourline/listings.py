@@ -8,11 +8,12 @@ from functools import wraps
 from typing import Any, TypeVar
 
 from . import records as r
-from .brokers import Brokers
+from .brokers import EXPLAIN_AFTER, Brokers
 from .clock import Instant
-from .errors import Forged, HarbourlineError, Refused, Unavailable
+from .errors import Forged, HarbourlineError, OutcomeUnknown, Refused, Unavailable
 from .network import Asset, UnknownName, UnknownNumber
 from .reading import Read
+from .tasks import running
 from .wire import Reason
 
 T = TypeVar("T")
@@ -64,16 +65,35 @@ async def look_up(brokers: Brokers, symbol: str | None) -> bool:
     return network.revision != before
 
 
-async def with_newcomers(brokers: Brokers, work: Awaitable[T]) -> tuple[T, list[Asset]]:
-    """The result of `work` in every known asset, and the assets that prove to have joined."""
-    known = set(brokers.network.assets)
-    looking = asyncio.create_task(look_up(brokers, ""))
+async def every_asset(brokers: Brokers) -> list[Asset]:
+    """All that have joined by now. It raises `Unavailable` if that cannot be learnt."""
     try:
-        result = await work
-        await looking
-    finally:
-        looking.cancel()
-    return result, [asset for asset in brokers.network.assets if asset not in known]
+        await brokers.apart(EXPLAIN_AFTER).learn_assets()
+    except Unavailable as error:
+        raise Unavailable(f"an asset may have joined that this call leaves out: {error}") from None
+    return list(brokers.network.assets)
+
+
+async def in_assets(
+    brokers: Brokers, assets: list[Asset] | None, work: Callable[[list[Asset]], Awaitable[list[T]]]
+) -> list[T]:
+    """What `work` gives for `assets`, or else for every asset. Those that are known do not wait."""
+    if assets is not None:
+        return await work(assets)
+    known = list(brokers.network.assets)
+
+    async def in_newcomers() -> list[T]:
+        newcomers = [asset for asset in await every_asset(brokers) if asset not in known]
+        return await work(newcomers) if newcomers else []
+
+    async with running([in_newcomers()]) as (rest,):
+        try:
+            results = await work(known)
+        except HarbourlineError as error:
+            await asyncio.wait([rest])
+            later = rest.exception()
+            raise later if isinstance(later, OutcomeUnknown) else error from None
+        return results + await rest
 
 
 async def _was_out_of_date(brokers: Brokers, error: HarbourlineError, only_reads: bool) -> bool:

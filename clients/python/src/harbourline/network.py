@@ -73,6 +73,7 @@ class Scale:
     def __init__(self, name: str, step: Fraction, market: str = "") -> None:
         self._name, self._step, self._market = name, step, market
         self.step = _WIDE.divide(step.numerator, step.denominator)
+        self._ratio = step.as_integer_ratio()
         self._is_finite = self.step == step
 
     def show(self, steps: int) -> Decimal:
@@ -81,12 +82,18 @@ class Scale:
             return _WIDE.multiply(self.step, steps)
         return _WIDE.divide(steps * self._step.numerator, self._step.denominator)
 
+    def steps_in(self, value: Decimal | Fraction) -> tuple[int, int]:
+        """As a numerator and a denominator."""
+        above, below = value.as_integer_ratio()
+        return above * self._ratio[1], below * self._ratio[0]
+
     def count(self, amount: Amount) -> int:
         if isinstance(amount, bool) or not isinstance(amount, Amount):
             raise BadRequest(f"{self._name} must be a Decimal, str or int, not {amount!r}")
         value = amount if isinstance(amount, Fraction) else self._decimal(amount)
-        steps = round(Fraction(value) / self._step)
-        if value != self.show(steps) and value != steps * self._step:
+        above, below = self.steps_in(value)
+        steps = (2 * above + below) // (2 * below)
+        if steps * below != above and value != self.show(steps):
             why = f"{self._name} must be a multiple of {self.step:f}, not {amount}"
             raise UnknownName(why).about(self._market) if self._market else BadRequest(why)
         if not 0 < steps < 2**64:

@@ -2,11 +2,11 @@
 
 import asyncio
 import re
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing
 from dataclasses import replace
 from functools import partial
-from typing import Self, get_args
+from typing import Self, TypeVar, get_args
 
 from . import records as r
 from . import views
@@ -29,7 +29,7 @@ from .grants import Grant, grant_view
 from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
-from .listings import learn_markets, learning, look_up, with_newcomers
+from .listings import every_asset, in_assets, learn_markets, learning, look_up
 from .my_trades import MyTrades
 from .network import Asset, Market, Network, UnknownName
 from .order_history import OrderHistory
@@ -55,6 +55,8 @@ from .times import Tape, with_trade_times
 from .transport import Query, Route
 from .watermarks import read_watermark, settled_from
 from .wire import Id, Ref
+
+T = TypeVar("T")
 
 _CLAIMS_PAGE = 100
 _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
@@ -111,17 +113,20 @@ class Reader:
             raise BadRequest("this call needs a Reader that was given an account or a key")
         return self._account
 
-    def _assets(self, symbols: Sequence[str] | None) -> list[Asset]:
-        if symbols is None:
-            return list(self.network.assets)
-        if isinstance(symbols, str) or not symbols:
+    def _assets(self, symbols: Sequence[str] | None) -> list[Asset] | None:
+        """`None` stands for all, which only the network can list."""
+        if symbols is not None and (isinstance(symbols, str) or not symbols):
             raise BadRequest("assets must be a list of one or more symbols")
-        return list(dict.fromkeys(map(self.network.asset, symbols)))
+        return list(dict.fromkeys(map(self.network.asset, symbols))) if symbols else None
 
-    def _assets_of(self, symbol: str | None) -> list[Asset]:
-        """A market's two assets, or else all."""
+    def _assets_of(self, symbol: str | None) -> list[Asset] | None:
         market = None if symbol is None else self.network.market(symbol)
-        return [market.base, market.quote] if market else list(self.network.assets)
+        return [market.base, market.quote] if market else None
+
+    async def _in_each(
+        self, assets: list[Asset] | None, read: Callable[[Asset], Awaitable[T]]
+    ) -> list[T]:
+        return await in_assets(self._brokers, assets, lambda all: asyncio.gather(*map(read, all)))
 
     def _action_id(self, text: str) -> Id:
         id = Id.parse(text)
@@ -137,11 +142,12 @@ class Reader:
 
     async def fetch_balance(self, assets: Sequence[str] | None = None) -> dict[str, Balance]:
         """Balances by symbol, in `assets` or in all, as they all stood at one moment."""
-        reading = read_balances(self._brokers, self._owner, self._assets(assets))
-        if assets is not None:
-            return await reading
-        balances, newcomers = await with_newcomers(self._brokers, reading)
-        return await self.fetch_balance() if newcomers else balances
+
+        async def read(held: list[Asset]) -> list[dict[str, Balance]]:
+            return [await read_balances(self._brokers, self._owner, held)]
+
+        balances, *of_newcomers = await in_assets(self._brokers, self._assets(assets), read)
+        return await self.fetch_balance() if of_newcomers else balances
 
     async def fetch_order_book(self, symbol: str, limit: int = 100) -> OrderBook:
         """The best `limit` levels of each half, up to 1,000."""
@@ -155,11 +161,9 @@ class Reader:
     ) -> list[Order]:
         """Every open order, the last `limit`, or the first from `since`, oldest first."""
         market = None if symbol is None else self.network.market(symbol)
-        reads = (read_open_orders(self._brokers, self._owner, a) for a in self._assets_of(symbol))
-        held = asyncio.gather(*reads)
-        if not market and (await with_newcomers(self._brokers, held))[1]:
-            return await self.fetch_open_orders(None, since, limit)
-        orders = (order for orders in await held for order in orders)
+        read = partial(read_open_orders, self._brokers, self._owner)
+        held = await self._in_each(self._assets_of(symbol), read)
+        orders = (order for orders in held for order in orders)
         return page((o for o in orders if not market or o.symbol == market.symbol), since, limit)
 
     async def fetch_open_orders_by_id(self, ids: Sequence[str]) -> list[Order]:
@@ -254,7 +258,7 @@ class Reader:
             )
             return asset.symbol, [grant_view(asset, grant) for grant in found.grants]
 
-        return dict(await asyncio.gather(*map(granted, self._assets(assets))))
+        return dict(await self._in_each(self._assets(assets), granted))
 
     async def _keys(
         self, query: r.Query, kind: Query, assets: Sequence[str] | None
@@ -269,7 +273,7 @@ class Reader:
             )
             return asset.symbol, [key.hex() for key in found.keys]
 
-        return dict(await asyncio.gather(*map(granted, self._assets(assets))))
+        return dict(await self._in_each(self._assets(assets), granted))
 
     async def fetch_fate(self, id: str) -> r.Fate:
         """What has become of an action. The ledger forgets one 20 s after it is over."""
@@ -490,8 +494,8 @@ class Reader:
     ) -> AsyncGenerator[Order | BareOrder, None]:
         """Each of the account's orders whenever it is placed, trades or ends, from now."""
         market = None if symbol is None else self.network.market(symbol)
-        histories = (OrderHistory(self._brokers, a, self._owner) for a in self._assets_of(symbol))
-        began = Instant.now()
+        began, assets = Instant.now(), self._assets_of(symbol) or await every_asset(self._brokers)
+        histories = (OrderHistory(self._brokers, asset, self._owner) for asset in assets)
         async with aclosing(merged([each.watch(market, began) for each in histories])) as orders:
             async for order in orders:
                 yield order

@@ -41,6 +41,9 @@ class Sealers:
         is_quote = self.quotes and action.tif == wire.TimeInForce.GTC
         return not (is_quote or action.tif == wire.TimeInForce.POST_ONLY)
 
+    def lack(self, group: int) -> bool:
+        return group not in self._sealers
+
     async def of(self, group: int) -> Sealer:
         network = self._brokers.network
 

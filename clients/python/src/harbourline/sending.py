@@ -4,15 +4,15 @@ import asyncio
 import itertools
 import secrets
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 
+from . import _native, wire
 from . import records as r
-from . import wire
 from ._native import is_usable
-from .answers import Outcome
+from .answers import Answer, Outcome
 from .balances import read_balances
 from .brokers import Brokers
 from .clock import Instant
@@ -27,11 +27,13 @@ from .errors import (
     Unavailable,
 )
 from .keys import Key
+from .merging import MOST_MERGED, Call, Merged, Merger, lane_of
+from .merging import Item as Item
 from .network import Asset, Domain
 from .postcard import encode
 from .room import wait_for_room
 from .sealing import Sealers
-from .submitting import Submission
+from .submitting import Progress, Submission
 from .tasks import running
 from .tries import Name, Tries
 from .wire import Action, Extra, SignedRequest
@@ -45,8 +47,6 @@ _JITTER_MS = 250
 # Half of the time for which a group remembers a stop (O8).
 _REMEMBERED_MS = 120_000
 _REQUESTS_AT_ONCE = 4
-# A group, an action for it, and that action's options.
-Item = tuple[int, Action, *tuple[Extra, ...]]
 
 
 @dataclass
@@ -74,6 +74,7 @@ class Sender:
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._sequences = itertools.count(1)
+        self._merger = Merger(self._sequences, self._run_merged)
         self._tries = Tries(lambda signed: Submission(brokers, signed, self.sealers).run())
 
     @cached_property
@@ -82,9 +83,39 @@ class Sender:
         return secrets.randbits(32)
 
     async def batch(self, items: Sequence[Item]) -> list[Outcome]:
+        for item in items:
+            _check(item)  # A bad action is found before any is sent.
+        lanes = {lane_of(item, self.sealers.may_take(item[1])) for item in items}
+        if None in lanes:
+            self._merger.divide()
+        elif len(lanes) == 1 and len(items) <= MOST_MERGED and self._brokers.transport.is_home():
+            outcomes = await self._merger.run(lanes.pop(), items)
+            return list(map(self._if_retried, items, outcomes))
+        return await self._run_in_parts(items)
+
+    async def _run_merged(self, merged: Merged) -> None:
+        """A call that is given up before it is signed is never signed."""
+        for tries in range(1, _MOST_TRIES + 1):
+            try:
+                await self._prepare(merged.calls[0].items)
+            except HarbourlineError as unsent:
+                for call in merged.close():
+                    call.outcomes.set_result([unsent] * len(call.items))
+            if not (calls := merged.close()):
+                return
+            items, progress = [item for call in calls for item in call.items], partial(_tell, calls)
+            outcomes, again = await self._try(
+                items, merged.sequence, tries, progress if calls[1:] else None
+            )
+            for call, span in _spans(calls):
+                if not (call.outcomes.done() or all(again[span])):
+                    call.outcomes.set_result(outcomes[span])
+            if not any(again):
+                return
+
+    async def _run_in_parts(self, items: Sequence[Item]) -> list[Outcome]:
         by_group: dict[int, list[int]] = {}
         for position, item in enumerate(items):
-            _check(item)  # A bad action is found before any is sent.
             by_group.setdefault(item[0], []).append(position)
         results: dict[int, Outcome] = {}
         # Requests with cancels have turns of their own.
@@ -153,9 +184,11 @@ class Sender:
         """It is not safe to sign anew while an earlier try under `client_id` may have run."""
         return self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)
 
-    async def submit(self, signed: SignedRequest, at: Instant | None = None) -> list[Outcome]:
+    async def submit(
+        self, signed: SignedRequest, at: Instant | None = None, progress: Progress | None = None
+    ) -> list[Outcome]:
         """`at` is when it was signed, if that was just now."""
-        sending = Submission(self._brokers, signed, self.sealers, at)
+        sending = Submission(self._brokers, signed, self.sealers, at, progress)
         return await self._tries.run(signed, sending.run())
 
     def _parts(self, items: Sequence[Item], positions: list[int]) -> list[_Part]:
@@ -170,9 +203,24 @@ class Sender:
     async def sign(self, items: Sequence[Item]) -> SignedRequest:
         for item in items:
             _check(item)
+        self._merger.divide()
         return await self._sign(items, next(self._sequences))
 
     async def _run(self, items: Sequence[Item], sequence: int, tries: int = 1) -> list[Outcome]:
+        outcomes, again = await self._try(items, sequence, tries)
+        if all(again):
+            return await self._run(items, sequence, tries + 1)
+        # A request's actions keep their order, so no part of one is signed again but its last
+        # setting of the switch, on which the others do not depend.
+        settings = [n for n, item in enumerate(items) if isinstance(item[1], wire.CancelAllAfter)]
+        for last in (n for n in settings[-1:] if again[n] and _protects(items[n][1])):
+            (outcomes[last],) = await self._run([items[last]], sequence, tries + 1)
+        return outcomes
+
+    async def _try(
+        self, items: Sequence[Item], sequence: int, tries: int, progress: Progress | None = None
+    ) -> tuple[list[Outcome], list[bool]]:
+        """Each action's outcome, and whether it may be signed again."""
         try:
             signed, signed_at = await self._sign(items, sequence), Instant.now()
             if not any(_is_cancel(item[1]) for item in items):
@@ -183,8 +231,8 @@ class Sender:
             self._brokers.transport.check_home()
             self._brokers.transport.check_open()
         except HarbourlineError as unsent:
-            return [unsent] * len(items)
-        outcomes = await self.submit(signed, signed_at)
+            return [unsent] * len(items), [False] * len(items)
+        outcomes = await self.submit(signed, signed_at, progress)
         reasons = {it.reason for it in outcomes if isinstance(it, Refused)}
         if reasons & {wire.Reason.STOPPED, wire.Reason.STALE_CITATION}:
             # The refusal shows the home's height, but what it missed may be in another payer.
@@ -200,9 +248,11 @@ class Sender:
         # So soon, this can only mean that our idea of the group's time was out of date.
         never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
         if tries == 1 and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
-            return await self._run(items, sequence, tries + 1)
-        if tries == _MOST_TRIES:
-            return outcomes
+            return outcomes, [True] * len(items)
+        lacked = (
+            self._lacked_only_a_citation(signed, *it, signed_at) for it in enumerate(outcomes)
+        )
+        return outcomes, [tries < _MOST_TRIES and it for it in lacked]
         lacked = [
             self._lacked_only_a_citation(signed, *it, signed_at) for it in enumerate(outcomes)
         ]
@@ -231,19 +281,29 @@ class Sender:
         then = self._brokers.clocks.time_at(request.group, signed_at)
         return bool(request.stamp and then is not None and request.stamp.time <= then + _JITTER_MS)
 
+    async def _prepare(self, items: Sequence[Item]) -> None:
+        """Reads the times and locks that signing needs. With all at hand, no other task runs."""
+        group, actions = items[0][0], [item[1] for item in items]
+        reads: list[Awaitable[object]] = [
+            *map(self._hear_from, self._other_payers(group, actions[0]))
+        ]
+        if self._brokers.clocks.time(group) is None:
+            reads.append(self._time_for(group, actions))
+        if self.sealers.lack(group) and self.sealers.want(actions):
+            reads.append(self._learn_locks(group))
+        if reads:
+            await asyncio.gather(*reads)
+
     async def _sign(self, items: Sequence[Item], sequence: int) -> SignedRequest:
         actions, network = [item[1] for item in items], self._brokers.network
         is_alone = len(actions) == 1 or not any(isinstance(a, wire.Sweep) for a in actions)
         if not (1 <= len(actions) <= _MOST_ACTIONS and is_alone):
             raise BadRequest(f"a request has 1 to {_MOST_ACTIONS} actions, or one sweep")
-        group, numbers = items[0][0], [secrets.randbits(64) for _ in items]
+        group, numbers = items[0][0], memoryview(secrets.token_bytes(8 * len(items))).cast("Q")
         clocks, others = self._brokers.clocks, self._other_payers(group, actions[0])
         if any(map(_reverses, actions)):
             clocks.forget(group)
-        reads = [self._time_for(group, actions), *map(self._hear_from, others)]
-        if self.sealers.want(actions):
-            reads.append(self._learn_locks(group))
-        await asyncio.gather(*reads)
+        await self._prepare(items)
         now = await self._time_for(group, actions)
         request = wire.Request(
             self._owner,
@@ -309,6 +369,21 @@ class Sender:
         )
 
 
+def _spans(calls: Sequence[Call]) -> Iterator[tuple[Call, slice]]:
+    """Each call, and where its actions are in their shared request."""
+    start = 0
+    for call in calls:
+        yield call, slice(start, start := start + len(call.items))
+
+
+def _tell(calls: Sequence[Call], so_far: Sequence[Outcome | None]) -> None:
+    """Ends the calls that have succeeded. A failure is judged when their request has ended."""
+    for call, span in _spans(calls):
+        answers: list[Outcome] = [it for it in so_far[span] if isinstance(it, Answer)]
+        if len(answers) == len(call.items) and not call.outcomes.done():
+            call.outcomes.set_result(answers)
+
+
 def _is_cancel(action: Action) -> bool:
     return isinstance(action, wire.Cancel | wire.CancelAll | wire.CancelAllAfter | wire.RevokeKey)
 
@@ -329,8 +404,8 @@ def _sorted_extras(item: Item) -> list[Extra]:
 
 def _check(item: Item) -> None:
     action = item[1]
-    encode(action, Action)
-    if len({type(extra) for extra in _sorted_extras(item)}) < len(item[2:]):
+    _native.encode("Action", action)
+    if item[2:] and len({type(extra) for extra in _sorted_extras(item)}) < len(item[2:]):
         raise BadRequest("an action has the same option twice")
     if isinstance(action, wire.Transfer):
         _check_payee(action.to)

@@ -10,11 +10,13 @@ from .chains import Chain, Link, Position
 from .clock import Instant
 from .errors import BadRequest
 from .tasks import running
-from .transport import BROKER_FAULTS, BrokerError
+from .transport import BROKER_FAULTS, BrokerError, Subscription
 
 T = TypeVar("T")
 # So a broker is left once it is 2.5 s behind.
 _BETWEEN_READS, _TO_CATCH_UP = 1.5, 1.0
+# The share of `patience` after which a quiet broker is pinged, and in which it must answer that.
+_PINGED_AFTER = 0.125
 _MOST_UNREAD = 256
 # Seconds after which an account's stream is subscribed to again, before its pass has ended.
 _RENEWED_AFTER = 60.0
@@ -51,7 +53,8 @@ async def listen(
 ) -> AsyncGenerator[Link[T], None]:
     """The links that the best broker sends, until it fails or falls behind the heads we read."""
     url, listener = chain.brokers.urls[0], _Listener(chain, after)
-    async with running([listener.receive(url), listener.keep_up(url, on_head)]) as tasks:
+    jobs = listener.receive(url), listener.keep_up(url, on_head), listener.leave_if_frozen(url)
+    async with running(jobs) as tasks:
         for task in tasks:
             task.add_done_callback(lambda _: listener.news.set())
         while not (ended := [task for task in tasks if task.done()]):
@@ -72,6 +75,7 @@ class _Listener(Generic[T]):
     def __init__(self, chain: Chain[T], after: int) -> None:
         self.unread, self.news = asyncio.Queue[Link[T]](_MOST_UNREAD), asyncio.Event()
         self._chain, self._received, self._reader_was_slow = chain, after, False
+        self._is_listening, self._is_silent = False, asyncio.Event()
 
     async def receive(self, url: str) -> NoReturn:
         while True:
@@ -87,14 +91,35 @@ class _Listener(Generic[T]):
     async def _subscribe(self, url: str) -> NoReturn:
         chain, brokers = self._chain, self._chain.brokers
         topic = {**chain.topic, "after": self._received}
-        async with brokers.transport.subscribe(url, topic) as subscription:
+        async with (
+            brokers.transport.subscribe(url, topic) as subscription,
+            running([self._mind_silence(subscription)]),
+        ):
             while True:
-                evidence = await brokers.verify(await subscription.next_update(), group=chain.group)
+                self._is_listening = True
+                update, self._is_listening = await subscription.next_update(), False
+                evidence = await brokers.verify(update, group=chain.group)
                 link = chain.run(evidence, self._received + 1)[0]
                 self._reader_was_slow |= self.unread.full()
                 await self.unread.put(link)
                 self._received = link.sequence
                 self.news.set()
+
+    async def _mind_silence(self, subscription: Subscription) -> NoReturn:
+        while True:
+            await subscription.until_silent(_PINGED_AFTER * self._chain.brokers.patience)
+            if self._is_listening:
+                self._is_silent.set()
+
+    async def leave_if_frozen(self, url: str) -> NoReturn:
+        """Silence may be this program's own, so a read must show that another broker is quicker."""
+        while True:
+            await self._is_silent.wait()
+            if url == self._chain.brokers.urls[0]:
+                await self._chain.head()
+            if url != self._chain.brokers.urls[0]:
+                raise TimeoutError("it answers no ping")
+            self._is_silent.clear()
 
     async def keep_up(self, url: str, on_head: Callable[[Position], None]) -> NoReturn:
         """A heartbeat could be old, so only a read with our nonce shows what the broker owes."""

@@ -2,12 +2,12 @@
 
 import asyncio
 import base64
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Any, NoReturn
 
 from . import records as r
-from ._native import subject
+from ._native import action_ids, subject
 from .answers import (
     Outcome,
     actions_by_id,
@@ -33,13 +33,20 @@ from .reading import Read
 from .sealing import Sealers
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
-from .wire import Id, Ref, SignedRequest
+from .wire import Id, Place, Ref, SignedRequest
 
 _FETCHES_AT_ONCE = 4
 # From a retry to its first answer, to the last record that that lists, and to the others.
 _REFERENCE_DEPTH = 3
 # With the second broker's later start, its word comes within 10 s.
 _LONGEST_WAIT_MS = 7_000
+# The second copy of a request that several calls share fetches the answers so far.
+_WAIT_FOR_SOME_MS = 500
+# Seconds between the reads by which a broker shows that it reaches a slow request's group.
+_BETWEEN_PROOFS = 0.5
+
+# Is told each action's outcome so far.
+Progress = Callable[[Sequence[Outcome | None]], None]
 
 
 class Submission:
@@ -49,13 +56,15 @@ class Submission:
         signed: SignedRequest,
         sealers: Sealers,
         signed_at: Instant | None = None,
+        progress: Progress | None = None,
     ) -> None:
+        self._progress, self._copies = progress, 0
         self._brokers, self._signed, self._signed_at = brokers, signed, signed_at
         is_sealed = sealers.want(action for _, action in signed.request.actions)
         self._group, self._sealers = signed.request.group, sealers if is_sealed else None
         # A gtc order that is not sealed here is a quote.
         self._marks = {"quote": "true"} if sealers.quotes else {}
-        self._ids = list(actions_by_id(signed.request))
+        self._ids = action_ids(signed.request)
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()
         self._unanswered: dict[Id, tuple[r.Duplicate, Evidence]] = {}
@@ -64,8 +73,8 @@ class Submission:
     async def run(self) -> list[Outcome]:
         why, unknown = "", OutcomeUnknown
         try:
-            racing = self._brokers.race(self._attempt, self._line)
-            async with running([racing, self._causes.until_cut_off()]) as either:
+            racing = self._brokers.race(self._attempt, self._line, self._kind())
+            async with running([racing, self._until_cut_off()]) as either:
                 for task in (await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED))[0]:
                     task.result()
             if self._open():
@@ -81,6 +90,29 @@ class Submission:
             why = "; ".join(filter(None, (self._causes.refusal(), str(error))))
         found = (self._found.get(id) or unknown(str(id), self._signed, why) for id in self._ids)
         return list(map(self._explained, found))
+
+    def _kind(self) -> tuple[object, ...]:
+        _, action = self._signed.request.actions[0]
+        manner = (action.tif, action.replaces is None) if isinstance(action, Place) else None
+        return self._group, type(action), manner
+
+    async def _until_cut_off(self) -> None:
+        async def show(url: str) -> None:
+            query = {"asset": self._brokers.network.assets[self._group].symbol}
+            read = await self._brokers.ask(url + "/v1/locks", query)
+            read.reading(self._group, r.LocksQuery(), r.LocksReading)
+            self._causes.reached(url)
+
+        async def keep_asking() -> NoReturn:
+            while True:
+                async with running(map(show, self._causes.calling_it_slow()[:2])) as asked:
+                    await asyncio.sleep(_BETWEEN_PROOFS)
+                    if asked:
+                        await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+
+        await asyncio.sleep(_BETWEEN_PROOFS)
+        async with running([keep_asking()]):
+            await self._causes.until_cut_off()
 
     def _line(self) -> FollowUps | None:
         lane = self._group, is_protective(self._signed.request)
@@ -99,8 +131,10 @@ class Submission:
         brokers, signed = self._brokers, self._signed
         # A broker that is out of time still returns the answers that it has.
         wait_ms = max(1, min(_LONGEST_WAIT_MS, int(brokers.timeout * 400)))
+        self._copies += 1
+        is_for_some = self._progress and self._copies == 2
         query: Query = {
-            "wait_ms": wait_ms,
+            "wait_ms": min(wait_ms, _WAIT_FOR_SOME_MS) if is_for_some else wait_ms,
             "records": "false",
             "early": str(may_end_early(signed.request)).lower(),
             **self._marks,
@@ -114,6 +148,8 @@ class Submission:
         evidence = await brokers.verify(answer, group=self._group)
         self._learn_time(evidence)
         await self._take(url, evidence)
+        if self._progress and len(self._found) < len(self._ids):
+            self._progress([self._found.get(id) for id in self._ids])
         for id, retry in unanswered_retries(evidence, self._open()).items():
             self._unanswered[id] = retry, evidence
         if self._open() and (cause := self._causes.partition_at(url)):

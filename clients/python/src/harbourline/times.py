@@ -117,27 +117,35 @@ class Tape:
         return {}
 
 
-async def placed_at(brokers: Brokers, answers: Sequence[Answer]) -> list[int]:
-    """The time of each order's receipt, or of its answer if no broker serves that at once."""
-    brokers = brokers.apart(within=_SECONDS)
+class Receipts:
+    """Finds the times of orders' receipts. The calls that wait for one commit's share a read."""
 
-    async def fetch(at: Ref) -> int | None:
+    def __init__(self, brokers: Brokers) -> None:
+        self._brokers, self._reads = brokers, dict[tuple[int, int], asyncio.Task[int | None]]()
+
+    async def times(self, answers: Sequence[Answer]) -> list[int]:
+        """Each one's, or that of its answer if no broker serves the receipt at once."""
+        reads = [self._read(it.earlier_receipt) if it.earlier_receipt else None for it in answers]
+        return [
+            (read and await asyncio.shield(read)) or answer.timestamp
+            for answer, read in zip(answers, reads, strict=True)
+        ]
+
+    def _read(self, at: Ref) -> asyncio.Task[int | None]:
+        if (commit := (at.group, at.height)) not in self._reads:
+            self._reads[commit] = asyncio.create_task(self._fetch(at))
+            self._reads[commit].add_done_callback(lambda _: self._reads.pop(commit))
+        return self._reads[commit]
+
+    async def _fetch(self, at: Ref) -> int | None:
         def use(read: Read) -> int:
             read.evidence.get(at, r.Escrowed)
             return read.evidence.time(at)
 
         # The order has run, so no error may take the place of its answer.
         with suppress(Exception):
-            return await brokers.read(f"/v1/records/{at}", {}, use)
+            return await self._brokers.apart(_SECONDS).read(f"/v1/records/{at}", {}, use)
         return None
-
-    receipts = [answer.earlier_receipt for answer in answers]
-    wanted = {(at.group, at.height): at for at in receipts if at}
-    times = dict(zip(wanted, await asyncio.gather(*map(fetch, wanted.values())), strict=True))
-    return [
-        (at and times[at.group, at.height]) or answer.timestamp
-        for answer, at in zip(answers, receipts, strict=True)
-    ]
 
 
 async def with_trade_times(brokers: Brokers, owner: bytes, orders: Iterable[Order]) -> list[Order]:

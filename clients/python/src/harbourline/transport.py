@@ -4,6 +4,8 @@ import asyncio
 import json
 import os
 import ssl
+import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field
@@ -82,6 +84,14 @@ class PassMaker(Protocol):
     def forget(self, url: str) -> None: ...
 
 
+@dataclass
+class _Pulse:
+    """One broker's streams share this, since each ping counts against the address's rate."""
+
+    frames: int = 0
+    pinged_at_frame: int | None = None
+
+
 class Transport:
     """The connections. Nothing that comes from here is verified yet."""
 
@@ -90,14 +100,18 @@ class Transport:
         self.route = Route()
         # The assets for which each broker last said that orders wait for room.
         self.crowded: dict[str, list[str]] = {}
+        self._pulses = defaultdict[str, _Pulse](_Pulse)
         self.passes: PassMaker | None = None
         self._home: tuple[int, asyncio.AbstractEventLoop] | None = None
 
-    def check_home(self) -> None:
-        """Another loop would wait for ever on our tasks, and a fork would share its stamps."""
+    def is_home(self) -> bool:
         here = os.getpid(), asyncio.get_running_loop()
         self._home = self._home or here
-        if self._home != here:
+        return self._home == here
+
+    def check_home(self) -> None:
+        """Another loop would wait for ever on our tasks, and a fork would share its stamps."""
+        if not self.is_home():
             raise BadRequest("a client serves one process and one event loop, so make another")
 
     def check_open(self) -> None:
@@ -163,14 +177,16 @@ class Transport:
         if self.passes and (shown := await self.passes.for_call(url, "stream", topic)):
             topic = {**topic, "pass": shown}
         way = self._way("GET", stream := url + "/v1/stream", self.route.socket_proxy)
-        session = self.session
+        session, began = self.session, time.monotonic()
         with _as_its_fault():
-            socket = await session.ws_connect(stream, max_msg_size=MOST_BYTES, **way)
+            socket = await session.ws_connect(
+                stream, max_msg_size=MOST_BYTES, autoping=False, **way
+            )
         try:
             with _as_its_fault():
                 await socket.send_json({"op": "subscribe", "id": "0", "records": False, **topic})
             with self._minding_pass(url):
-                yield Subscription(socket)
+                yield Subscription(socket, self._pulses[url], time.monotonic() - began)
         finally:
             # aiohttp starts its own timeout afresh with each message that comes instead.
             with suppress(TimeoutError):
@@ -179,13 +195,36 @@ class Transport:
 
 
 class Subscription:
-    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        self._socket = socket
+    def __init__(
+        self, socket: aiohttp.ClientWebSocketResponse, pulse: _Pulse, opened_in: float
+    ) -> None:
+        self._socket, self._opened_in, self._pulse = socket, opened_in, pulse
+
+    async def until_silent(self, seconds: float) -> None:
+        """Returns once the broker has sent nothing for so long, and then lets a ping wait too."""
+        pulse = self._pulse
+        while True:
+            heard = pulse.frames
+            await asyncio.sleep(seconds)
+            if pulse.frames != heard:
+                continue
+            if pulse.pinged_at_frame != heard:
+                pulse.pinged_at_frame = heard
+                await self._socket.ping()
+            await asyncio.sleep(max(seconds, self._opened_in))
+            if pulse.frames == heard:
+                return
 
     async def next_update(self) -> dict[str, Any]:
         while True:
             with _as_its_fault():
                 message = await self._socket.receive()
+                if message.type is aiohttp.WSMsgType.PING:
+                    await self._socket.pong(message.data)
+            self._pulse.frames += 1
+            if message.type in (aiohttp.WSMsgType.PING, aiohttp.WSMsgType.PONG):
+                await asyncio.sleep(0)
+                continue
             if message.type is not aiohttp.WSMsgType.TEXT:
                 raise BrokerError("the stream ended")
             answer = parse_answer(message.data.encode())

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 from decimal import MAX_PREC, Decimal, localcontext
-from typing import Literal
+from typing import Any, Literal
 
 from . import records as r
 from . import wire
@@ -37,7 +37,8 @@ def answered_trades(network: Network, answer: Answer, fee: wire.Fee | None) -> l
     if not isinstance(answer.record, r.Completed):
         return []
     owner = answer.record.owner
-    rates = {(answer.id, asset.group): fee.ppm if fee else 0 for asset in network.assets}
+    payers = (network.markets[it.market].payer(it.side) for it in answer.trades())
+    rates = {(answer.id, payer): fee.ppm if fee else 0 for payer in payers}
     return [
         trade
         for at, fill in answer.fills.items()
@@ -46,7 +47,14 @@ def answered_trades(network: Network, answer: Answer, fee: wire.Fee | None) -> l
 
 
 def order(
-    network: Network, id: Id, limit: Limit, lots: tuple[int, int], is_open: bool, time: int
+    network: Network,
+    id: Id,
+    limit: Limit,
+    lots: tuple[int, int],
+    is_open: bool,
+    time: int,
+    as_of: int | None = None,
+    **rest: Any,
 ) -> Order:
     """`limit` is as it was signed. `lots` are what earlier orders count for, and its own fills."""
     market, filled = network.markets[limit.market], sum(lots)
@@ -57,18 +65,31 @@ def order(
     price, counted = market.price.show(limit.price), market.size.show(lots[0])
     sizes = amount, done, left
     return Order(
-        str(id), market.symbol, limit.side, price, *sizes, status, time, time, counted=counted
+        str(id),
+        market.symbol,
+        limit.side,
+        price,
+        *sizes,
+        status,
+        time,
+        as_of or time,
+        counted=counted,
+        **rest,
     )
+
+
+def _options(action: wire.Place | wire.Take | wire.Sweep, client_id: str | None) -> dict[str, Any]:
+    options: dict[str, Any] = {"client_id": client_id, "fee": _broker_fee(action.fee)}
+    if not isinstance(action, wire.Place):
+        return options | {"time_in_force": "IOC" if isinstance(action, wire.Take) else "FOK"}
+    name = TIME_IN_FORCE_NAMES[action.tif]
+    return options | {"time_in_force": name, "expires_at": action.expires_at}
 
 
 def with_options(
     order: Order, action: wire.Place | wire.Take | wire.Sweep, client_id: str | None
 ) -> Order:
-    order = replace(order, client_id=client_id, fee=_broker_fee(action.fee))
-    if not isinstance(action, wire.Place):
-        return replace(order, time_in_force="IOC" if isinstance(action, wire.Take) else "FOK")
-    name = TIME_IN_FORCE_NAMES[action.tif]
-    return replace(order, time_in_force=name, expires_at=action.expires_at)
+    return replace(order, **_options(action, client_id))
 
 
 def placed(
@@ -82,10 +103,15 @@ def placed(
     done, effects, size = answer.record, answer.effects, network.markets[action.limit.market].size
     filled, resting = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, 1)
     old, lots = effects.replaced if effects else None, (answer.counted, filled)
-    plain = order(network, answer.id, action.limit, lots, resting > 0, answer.timestamp)
-    return replace(
-        with_options(plain, action, client_id),
-        timestamp=placed_at,
+    return order(
+        network,
+        answer.id,
+        action.limit,
+        lots,
+        resting > 0,
+        placed_at,
+        answer.timestamp,
+        **_options(action, client_id),
         trades=tuple(answered_trades(network, answer, action.fee)),
         replaced=Replaced(str(old.order), size.show(old.filled), size.show(old.reserved))
         if old
@@ -108,11 +134,16 @@ def _totals(network: Network, answer: Answer, limit: Limit) -> Totals | None:
 def open_order(
     network: Network, detail: r.OrderDetail, time: int, in_doubt: tuple[str, ...]
 ) -> Order:
-    held = detail.open
-    signed = replace(held.limit, lots=held.limit.lots + detail.counted)
-    return replace(
-        order(network, held.id, signed, (detail.counted, held.filled), True, time),
-        timestamp=detail.placed_at,
+    held, limit = detail.open, detail.open.limit
+    signed = Limit(limit.market, limit.side, limit.price, limit.lots + detail.counted)
+    return order(
+        network,
+        held.id,
+        signed,
+        (detail.counted, held.filled),
+        True,
+        detail.placed_at,
+        time,
         client_id=detail.client_id,
         time_in_force="PO" if detail.post_only else "GTC",
         expires_at=held.expires_at,

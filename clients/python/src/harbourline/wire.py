@@ -1,25 +1,18 @@
 """Requests and extracts. crates/python has the same fields and words, in the same order."""
 
 import re
-from dataclasses import dataclass, field
 from enum import StrEnum, auto
-from typing import Self, TypeVar, dataclass_transform
+from typing import Self
 
 from .errors import BadRequest
+from .structs import struct as struct
 
-T = TypeVar("T")
 COUNTERSIGNED = 2**52
 PublicKey = bytes
 Digest = bytes
 Signature = bytes
 Tag = bytes
 Name = str
-
-
-@dataclass_transform(frozen_default=True, field_specifiers=(field,))
-def struct(cls: type[T]) -> type[T]:
-    """Makes an immutable dataclass."""
-    return dataclass(frozen=True, slots=True)(cls)
 
 
 class Side(StrEnum):

@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from contextlib import suppress
 from decimal import Decimal
 from fractions import Fraction
-from math import ceil, floor
 from typing import Any
 
 import ccxt
@@ -15,7 +14,7 @@ from ..results import OrderChanges
 Params = Mapping[str, Any] | None
 ORDER_PARAMS = ("timeInForce", "postOnly", "clientOrderId", "expiresAt", "firstTried")
 # Past its 15th digit a float that was worked out is noise.
-_FLOAT_NOISE = Fraction(5, 10**15)
+_NOISE_IS_ONE_IN = 2 * 10**14
 
 
 def accept(params: Params, *known: str) -> dict[str, Any]:
@@ -34,17 +33,25 @@ def decimal(value: Any) -> Decimal:
     raise ccxt.BadRequest(f"harbourline needs a number, not {value!r:.80}")
 
 
+def _steps_meant(scale: Scale, value: Any) -> tuple[int, int]:
+    above, below = scale.steps_in(value if isinstance(value, Fraction) else decimal(value))
+    nearest = (2 * above + below) // (2 * below)
+    is_near = abs(above - nearest * below) * _NOISE_IS_ONE_IN <= abs(above)
+    is_shown = (
+        isinstance(value, Decimal | str) and is_near and scale.show(nearest) == decimal(value)
+    )
+    return (nearest, 1) if is_shown or (is_near and isinstance(value, float)) else (above, below)
+
+
 def meant(scale: Scale, value: Any) -> Fraction:
     """`value`, or the nearest step if only the noise of a float's arithmetic parts them."""
-    number = value if isinstance(value, Fraction) else Fraction(decimal(value))
-    nearest = round(number / Fraction(scale.step)) * Fraction(scale.step)
-    is_noise = isinstance(value, float) and abs(number - nearest) <= abs(number) * _FLOAT_NOISE
-    return nearest if is_noise else number
+    return Fraction(*_steps_meant(scale, value)) / Fraction(*scale.steps_in(Fraction(1)))
 
 
 def rounded(scale: Scale, value: Any, up: bool = False) -> Decimal:
     """`value` in whole steps. The caller rounds to the trader's safe side."""
-    steps = (ceil if up else floor)(meant(scale, value) / Fraction(scale.step))
+    above, below = _steps_meant(scale, value)
+    steps = -(-above // below) if up else above // below
     if steps < 1:
         raise ccxt.InvalidOrder(f"harbourline needs at least {scale.step:f}, not {value}")
     return scale.show(steps)

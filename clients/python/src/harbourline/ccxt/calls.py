@@ -68,7 +68,7 @@ class Calls(Connection):
                 shown.append(self._show.bare_order(order))
                 continue
             if order.status == "open":
-                self._known[order.id] = replace(order, trades=())
+                self._known[order.id] = replace(order, trades=()) if order.trades else order
             if len(self._known) > _MOST_KNOWN:
                 del self._known[next(iter(self._known))]
             shown.append(self._show.order(order, type))
@@ -97,7 +97,9 @@ class Calls(Connection):
         self, symbols: Sequence[str] | None = None, params: Params = None
     ) -> Any:
         accept(params)
-        names = [self._market(symbol).symbol for symbol in symbols or self._client.markets]
+        names = [
+            self._market(symbol).symbol for symbol in symbols or await self._client.load_markets()
+        ]
         return dict(zip(names, await asyncio.gather(*map(self._ticker, names)), strict=True))
 
     async def _ticker(self, symbol: str) -> Any:
@@ -286,8 +288,8 @@ class Calls(Connection):
         elif "slippage" in given:
             raise ccxt.NotSupported("harbourline takes slippage only for a market order")
         size, limit = rounded(market.size, amount), rounded(market.price, price, up=side == "sell")
-        request = kind(market.symbol, side, size, limit, fee=self.settings.fee)
-        return replace(request, **options)
+        options["fee"] = self.settings.fee
+        return kind(market.symbol, side, size, limit, **options)
 
     async def _bound(self, market: Market, side: Any, price: Any, slippage: Any) -> Fraction | None:
         """A market order's limit: `price` or the best on offer, if any, plus the slippage."""

@@ -72,14 +72,14 @@ class Connection:
         return {asset.symbol: self._show.currency(asset) for asset in self._network.assets}
 
     @asynccontextmanager
-    async def turn(self, is_paced: bool) -> AsyncIterator[None]:
-        """Keeps calls `rateLimit` apart and in order, and the client open until they have ended."""
+    async def turn(self, cost: float) -> AsyncIterator[None]:
+        """Keeps the next call `cost` times `rateLimit` away, and the client open meanwhile."""
         self._under_way += 1
         self._idle.clear()
         try:
-            if is_paced and self.settings.gap:
+            if cost and self.settings.gap:
                 start = max(now := time.monotonic(), self._next_turn)
-                self._next_turn = start + self.settings.gap
+                self._next_turn = start + cost * self.settings.gap
                 await asyncio.sleep(start - now)
             yield
         finally:

@@ -18,6 +18,9 @@ _ALSO_HAS = (
     *("spot", "publicAPI", "privateAPI", "createLimitOrder", "createMarketOrder"),
     *("createPostOnlyOrder", "fetchL2OrderBook"),
 )
+# These share requests when there are many, so each uses little of a broker's rate.
+_COSTS = dict.fromkeys(("create_order", "edit_order", "cancel_order"), 0.025)
+
 # What a forked process has of its parent's connections. Closing them would disturb the parent.
 INHERITED: list[object] = []
 
@@ -97,11 +100,13 @@ class Base:
 
 
 def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, Any]]:
+    cost = 0 if name.startswith("watch") else _COSTS.get(name, 1)
+
     @wraps(getattr(kind, name))
     async def call(self: Base, *arguments: Any, **keywords: Any) -> Any:
         with translating():
             calls = self._current()
-            async with calls.turn(is_paced=not name.startswith("watch")):
+            async with calls.turn(cost):
                 try:
                     return await getattr(calls, name)(*arguments, **keywords)
                 except ccxt.BadSymbol:

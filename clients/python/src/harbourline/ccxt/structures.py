@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import fields, is_dataclass, replace
 from decimal import Decimal
+from functools import cache
 from typing import Any, Literal
 
 from ..network import Asset, Market
@@ -12,15 +13,26 @@ from .named_edits import chosen_id
 Json = dict[str, Any]
 
 
+_PLAIN = {type(None), bool, int, str}
+
+
+@cache
+def _shown_fields(kind: Any) -> list[str]:
+    names = [it.name for it in fields(kind)] if is_dataclass(kind) else []
+    return [name for name in names if name not in ("trades", "certificate")]
+
+
 def exact(value: Any) -> Any:
     """A result in JSON's types. Trades and certificates are left out of what holds them."""
-    if is_dataclass(value):
-        names = (f.name for f in fields(value) if f.name not in ("trades", "certificate"))
-        return {name: exact(getattr(value, name)) for name in names}
-    if isinstance(value, tuple | list):
-        return [exact(each) for each in value]
+    if type(value) in _PLAIN:
+        return value
     if isinstance(value, Decimal):
         return f"{value:f}"
+    if names := _shown_fields(value.__class__):
+        parts = ((name, getattr(value, name)) for name in names)
+        return {name: it if type(it) in _PLAIN else exact(it) for name, it in parts}
+    if isinstance(value, tuple | list):
+        return [exact(each) for each in value]
     return str(value) if isinstance(value, str) else value
 
 

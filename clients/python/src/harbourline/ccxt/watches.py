@@ -131,13 +131,13 @@ class Watches(Calls):
         return _from(since, self._orders(orders))
 
     async def watch_balance(self, params: Params = None) -> Any:
-        assets = self._assets(params) or [asset.symbol for asset in self._network.assets]
-        key = ("balance", *assets)
+        assets = self._assets(params) or None
+        key = ("balance", *(assets or ()))
         (balances,) = await self._next(key, lambda _: self._balances(assets), is_state=True)
         self._exchange.balance = self._show.balances(balances)
         return self._exchange.balance
 
-    async def _balances(self, assets: list[str]) -> AsyncGenerator[dict[str, Balance], None]:
+    async def _balances(self, assets: list[str] | None) -> AsyncGenerator[dict[str, Balance], None]:
         """Each asset has its own stream, so a change prompts a read that shows all legs of it."""
         yield (shown := await self._reader.fetch_balance(assets))
         streams = [self._reader.watch_account(code, held.sequence) for code, held in shown.items()]
