@@ -3,7 +3,7 @@
 use crate::Micros;
 
 /// Two collections. An entry goes in the newer, and lasts between one and two generations.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Generations<T> {
     pub newer: T,
     pub older: T,

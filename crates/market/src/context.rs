@@ -18,6 +18,7 @@ use std::sync::Arc;
 /// The work of a request apart from its actions, or of a hint.
 const INPUT_WORK: usize = 2;
 
+#[derive(Clone)]
 pub struct Context {
     pub genesis: Arc<Genesis>,
     pub group: GroupId,

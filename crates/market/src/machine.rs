@@ -11,14 +11,18 @@ use crate::waits::Timer;
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{
-    Bytes, Input, Machine, Membership, Millis, Output, Reason, Record, Rules, Seat,
+    Bytes, Input, Machine, Membership, Millis, Output, Reason, Record, Rules, Seat, Unsealing,
+    Verifier,
 };
 use std::borrow::Cow;
+use std::sync::Arc;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
 /// message of another group leads to; and an action's answer.
 const RECORDS_PER_INPUT: usize = 4;
 const RECORDS_PER_ACTION: usize = 1;
+
+type Inputs<'a> = [(Seat, &'a Input)];
 
 impl Exchange {
     /// When any work is next due, but for the renewal of the lease, which never ends (T8).
@@ -36,6 +40,29 @@ impl Exchange {
             self.offers.next_expiry().map(|(time, _)| time),
         ];
         due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
+    }
+
+    /// Phase 3. A round begins with its streams, so requests that are carried come before it (R5).
+    fn take_in_order(
+        &mut self,
+        ordered: &Inputs,
+        (streams, requests): (&Inputs, &Inputs),
+        ahead: &mut Ahead,
+        out: &mut Output,
+    ) {
+        let (carried, own, has_round) = match ordered.first() {
+            Some((_, Input::Unsealing(Unsealing::Carried { is_alone }))) => {
+                (requests, &[][..], !is_alone)
+            }
+            _ => (&[][..], requests, true),
+        };
+        self.take_inputs(carried, ahead, out);
+        if has_round {
+            self.endings.begin_commit(ordered, self.cx.now);
+        }
+        self.take_inputs(streams, ahead, out);
+        self.run_ends(out);
+        self.take_inputs(own, ahead, out);
     }
 
     fn take_inputs(&mut self, inputs: &[(Seat, &Input)], ahead: &mut Ahead, out: &mut Output) {
@@ -80,9 +107,9 @@ impl Exchange {
     }
 
     /// The inputs that run in this commit, in their order (J4).
-    fn sequence<'a>(&mut self, inputs: Vec<(Seat, &'a Input)>) -> Vec<(Seat, Cow<'a, Input>)> {
+    fn sequence<'a>(&mut self, inputs: &[(Seat, &'a Input)]) -> Vec<(Seat, Cow<'a, Input>)> {
         let committee = self.members.succession.committee(&self.cx.genesis, self.cx.group);
-        self.sealing.sequence(self.cx.engine.verifier(), committee, &inputs)
+        self.sealing.sequence(self.cx.engine.verifier(), committee, inputs)
     }
 
     /// Marks in the history where this program's rules start (V1).
@@ -140,7 +167,6 @@ impl Exchange {
         self.cx.engine.give_notice(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
-        self.endings.begin_commit(inputs, self.cx.now);
         self.claims.begin_commit();
         self.purges.closes_left = CLOSES_PER_COMMIT;
     }
@@ -207,10 +233,10 @@ impl Machine for Exchange {
         if self.upgrade.has_ended() {
             return;
         }
-        let inputs: Vec<_> = inputs.collect();
-        self.begin(&inputs, out);
-        self.begin_upgrade(&inputs);
-        let sequenced = self.sequence(inputs);
+        let ordered: Vec<_> = inputs.collect();
+        self.begin(&ordered, out);
+        self.begin_upgrade(&ordered);
+        let sequenced = self.sequence(&ordered);
         let mut fresh: Vec<_> = sequenced.iter().map(|(seat, input)| (*seat, &**input)).collect();
         fresh.retain(|(_, input)| self.upgrade.admits(input));
         let due = self.take_turns(&mut fresh);
@@ -226,9 +252,7 @@ impl Machine for Exchange {
         out.reserve(RECORDS_PER_INPUT * events + RECORDS_PER_ACTION * ahead.actions());
         self.clear_overdue(out);
         let (streams, requests) = inputs.split_at(streams);
-        self.take_inputs(streams, &mut ahead, out);
-        self.run_ends(out);
-        self.take_inputs(requests, &mut ahead, out);
+        self.take_in_order(&ordered, (streams, requests), &mut ahead, out);
         self.pass_deadlines(out);
         self.advance_upgrade(out);
         self.serve_waiters(out);
@@ -256,6 +280,17 @@ impl Machine for Exchange {
 
     fn awaits_commit(&self) -> bool {
         self.endings.awaits_commit(self.cx.now)
+    }
+
+    fn may_guess(&self) -> bool {
+        !self.members.is_electing() && !self.upgrade.has_ended()
+    }
+
+    fn fork(&self) -> Exchange {
+        let (mut copy, genesis) = (self.clone(), Arc::new(self.cx.genesis.as_ref().clone()));
+        *copy.cx.engine.verifier() = Verifier::new(genesis.clone());
+        (copy.offers.genesis, copy.cx.genesis) = (genesis.clone(), genesis);
+        copy
     }
 
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

@@ -115,7 +115,7 @@ causes! {
 /// A waiter's place in its line. Only the order of two places has a meaning.
 pub type Ticket = u64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Waits {
     /// No line is empty.
     list: BTreeMap<AnyCause, BTreeMap<Ticket, AnyWaiter>>,

@@ -1,5 +1,6 @@
 //! Gathers signatures on executed commits' headers (R1).
 
+mod early;
 mod history;
 mod words;
 
@@ -15,7 +16,7 @@ use crate::context::Context;
 use crate::execute::Applied;
 use crate::message::{Endorsement, MAX_ENTRIES};
 use crate::order::{Commit, Order, Seats};
-use crate::{Certified, Disagreement, Event};
+use crate::{Certified, Disagreement};
 
 /// Executed commits that may lack a certificate. At this bound the member stops ordering.
 const MAX_OPEN: usize = 1024;
@@ -61,11 +62,13 @@ pub struct Certifier {
     /// The commits after `certified`.
     open: VecDeque<Open>,
     /// Each member's signatures that are not yet checked, mostly because they came before the commit.
-    unchecked: [BTreeMap<Height, Signature>; SEATS],
+    /// With each, whether its round was decided when it was made.
+    unchecked: [BTreeMap<Height, (Signature, bool)>; SEATS],
     /// The certificates from each member, to be tried once the blocks that came with them are executed.
     offered: [BTreeMap<Height, Signatures>; SEATS],
     /// This member's signatures that have yet to be sent.
     unsent: Vec<Endorsement>,
+    early: Option<early::Early>,
     recent: VecDeque<(Height, Signatures)>,
     /// Their records and inputs, and the bound on those.
     open_items: usize,
@@ -148,7 +151,8 @@ impl Certifier {
         let message = header.message(&cx.network);
         let digest = Digest::of(&message);
         let commit = Executed { header, message, committee, applied, at: cx.now.monotonic };
-        let open = Open { commit, signatures: [None; SEATS], dissent: Seats::NONE };
+        let mut open = Open { commit, signatures: [None; SEATS], dissent: Seats::NONE };
+        open.signatures[cx.me.index()] = self.early.take().and_then(|it| it.sent_for(&header));
         self.open_items += open.items();
         self.open.push_back(open);
         digest
@@ -168,16 +172,14 @@ impl Certifier {
             let signature = *open.signatures[me.index()].insert(cx.key.sign(&commit.message));
             self.unsent.push((commit.header.height, signature));
             if self.gives_words {
-                for (to, mut word) in commit.words((me, signature)) {
-                    cx.liar.iter().for_each(|liar| liar.falsify(&mut word));
-                    cx.events.push_back(Event::Word(to, word.into()));
-                }
+                words::give(cx, (commit.header, signature), &commit.committee, &commit.applied);
             }
         }
     }
 
-    pub fn take_unsent(&mut self) -> Vec<Endorsement> {
-        std::mem::take(&mut self.unsent)
+    /// Those on decided headers, and any other.
+    pub fn take_unsent(&mut self) -> (Vec<Endorsement>, Option<Endorsement>) {
+        (std::mem::take(&mut self.unsent), self.early.as_mut().and_then(early::Early::send))
     }
 
     /// Keeps a certificate that `from` has sent. The highest gives way, since it waits for all the others.
@@ -228,7 +230,8 @@ impl Certifier {
 
     pub fn receive(&mut self, from: usize, endorsements: Vec<Endorsement>) {
         let unchecked = &mut self.unchecked[from];
-        unchecked.extend(endorsements.into_iter().take(MAX_ENTRIES));
+        unchecked
+            .extend(endorsements.into_iter().take(MAX_ENTRIES).map(|(at, it)| (at, (it, true))));
         while unchecked.len() > MAX_OPEN {
             unchecked.pop_last();
         }
@@ -283,8 +286,9 @@ impl Certifier {
         let height = open.commit.header.height;
         for (seat, unchecked) in self.unchecked.iter_mut().enumerate() {
             while let Some(first) = unchecked.first_entry().filter(|first| *first.key() <= height) {
-                let (signed, signature) = first.remove_entry();
-                self.endorsed[seat] = self.endorsed[seat].max(signed);
+                let (signed, (signature, was_decided)) = first.remove_entry();
+                let before = self.endorsed[seat];
+                self.endorsed[seat] = before.max(signed);
                 if signed < height || open.signatures[seat].is_some() || open.quorum().is_some() {
                     continue;
                 }
@@ -293,9 +297,11 @@ impl Certifier {
                     .verify(&open.commit.message, &signature)
                 {
                     open.signatures[seat] = Some(signature);
-                } else {
+                } else if was_decided {
                     open.dissent = open.dissent.with(seat);
                     self.endorsed[seat] = 0;
+                } else {
+                    self.endorsed[seat] = before;
                 }
             }
         }

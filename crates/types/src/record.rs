@@ -125,7 +125,8 @@ pub enum Record {
         #[serde(with = "crate::later::trailing")]
         under_way: Vec<FillId>,
     },
-    /// The last record of each commit of formats 2 to 4. It names the blocks that were ordered.
+    /// Names the blocks that were ordered. It ends a commit that members may sign with their votes (R5),
+    /// and each commit of formats 2 to 4.
     Round(crate::Digest),
     /// An action has taken lasting room in a group that has no more for free. A [`Record::Released`]
     /// gives the bond back soon after `until` (O13).

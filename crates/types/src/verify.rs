@@ -40,6 +40,7 @@ pub trait Verifiable {
 
 /// Checks signatures in batches, and each signed header only once. Its caches never change a
 /// verdict, so a ledger may use it and stay deterministic.
+#[derive(Clone)]
 pub struct Verifier {
     genesis: Arc<Genesis>,
     latest: HashMap<GroupId, Arc<Committee>, RandomState>,
@@ -228,7 +229,11 @@ impl Verifiable for Input {
                         || checks.verifier.committee(group, lineage).is_some()
                 })
             }
-            Input::Unsealing(crate::Unsealing::NextRound | crate::Unsealing::Keys(_)) => false,
+            Input::Unsealing(
+                crate::Unsealing::NextRound
+                | crate::Unsealing::Keys(_)
+                | crate::Unsealing::Carried { .. },
+            ) => false,
             // Reads and matches are unsigned. Who may approve or consent depends on the epoch, so
             // the ledger checks that, a few times at most.
             Input::Read(_)

@@ -6,7 +6,7 @@ use harbourline_types::{Atoms, Balance};
 use std::collections::BTreeMap;
 
 /// The accounts whose amounts this commit has moved, each with what it had before.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Changed {
     before: Vec<(AccountNo, Atoms, Atoms)>,
     /// A bit for each account.

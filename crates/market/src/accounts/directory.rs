@@ -76,6 +76,7 @@ impl Entry {
     }
 }
 
+#[derive(Clone)]
 pub struct Directory {
     names: Names,
     funding: Funding,

@@ -48,7 +48,7 @@ impl Keyed for Pool {
 }
 
 /// Each entry is filed by its `day`. Few accounts have a pool, so that table is quick to ask.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Dust {
     pub listed: Expiring<Listed, DAY_MS>,
     pub pools: Expiring<Pool, DAY_MS>,

@@ -55,6 +55,7 @@ pub struct Saved {
     tally: u64,
 }
 
+#[derive(Clone)]
 pub struct Accounts {
     table: Paged<Holder>,
     /// By account, for the few that have any.

@@ -4,6 +4,7 @@ use harbourline_types::{Atoms, GroupId, Opening};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+#[derive(Clone)]
 pub struct Funding {
     /// From each position on, the amount that an account opens with.
     steps: Vec<(usize, Atoms)>,

@@ -109,7 +109,7 @@ impl Keyed for Stopped {
 }
 
 /// Filed by the group's uptime at the account's latest stop. An order's lookup tries each of the few buckets.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Stops(pub Expiring<Stopped, 65_536>);
 
 impl Stops {

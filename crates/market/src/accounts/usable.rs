@@ -5,6 +5,7 @@ use harbourline_types::Account;
 
 const KEPT: usize = 1024;
 
+#[derive(Clone)]
 pub struct UsableKeys(Vec<Option<Account>>);
 
 impl Default for UsableKeys {

@@ -39,7 +39,7 @@ pub enum Stage {
     Stopping,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Actions {
     /// One, or two while an older action of the same owner goes first.
     running: Vec<Key>,

@@ -104,7 +104,7 @@ impl Keyed for Lapsing {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Names {
     /// No cell is empty. The last fills the place of one that ends.
     open: Paged<Named>,

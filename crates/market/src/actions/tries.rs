@@ -24,7 +24,7 @@ impl Keyed for Refusal {
 }
 
 /// Filed by the group's uptime. A lookup tries each of the few buckets.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Tries(pub Expiring<Refusal, 65_536>);
 
 impl Tries {

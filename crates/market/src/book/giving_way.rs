@@ -8,7 +8,7 @@ use crate::tables::Mark;
 use std::collections::BTreeSet;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct GivingWay {
     by_owner: BTreeSet<(AccountNo, Placed)>,
     /// Each owner's best.

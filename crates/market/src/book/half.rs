@@ -18,7 +18,7 @@ fn placed(offers: &BTreeMap<Priority, Slot>) -> impl Iterator<Item = Placed> + C
     offers.iter().map(|(priority, slot)| (*priority, *slot))
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Level {
     lots: Lots,
     /// Those that a new claim could take.
@@ -29,7 +29,7 @@ struct Level {
 
 /// The offers of one market. An offer that is partly reserved is both free and held. Keeping the
 /// two apart spares a claim from walking past all that earlier claims have reserved.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Book {
     /// By rank, the offers that have been free since they came, oldest first. That is nearly all.
     queues: BTreeMap<u64, List>,

@@ -73,8 +73,9 @@ impl Stored {
     }
 }
 
+#[derive(Clone)]
 pub struct Offers {
-    genesis: Arc<Genesis>,
+    pub(crate) genesis: Arc<Genesis>,
     group: GroupId,
     stored: Stored,
     /// Split by admit-by time, so that new orders and quick cancels meet in a few small tables.

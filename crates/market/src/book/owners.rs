@@ -39,7 +39,7 @@ impl Pick {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Owners {
     /// By account.
     lists: Vec<List>,

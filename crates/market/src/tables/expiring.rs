@@ -12,7 +12,7 @@ pub trait Keyed: Clone {
     fn key(&self) -> &Self::Key;
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Bucket<T> {
     entries: Paged<T>,
     index: Index<4>,
@@ -30,7 +30,7 @@ impl<T: Keyed> Bucket<T> {
 
 /// Entries filed by a time, in buckets of `SPAN` milliseconds. Forgetting drops a whole bucket
 /// without visiting its entries, and the bucket being filled is small enough to stay in cache.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Expiring<T, const SPAN: Millis> {
     /// By the start of their span.
     buckets: BTreeMap<Millis, Box<Bucket<T>>>,

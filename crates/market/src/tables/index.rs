@@ -9,14 +9,14 @@ use std::hint::black_box;
 ///
 /// Each shard grows and shrinks by itself, so one step rehashes only that fraction of the entries.
 /// A shard is probed in a line, so a lookup reads one cache line, and [`Index::warm`] knows which.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Index<const SHARDS: usize> {
     shards: [Shard; SHARDS],
     hasher: TableSeed,
 }
 
 /// Its length is zero or a power of two, and at least a quarter of its cells are empty.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Shard {
     cells: Vec<Cell>,
     full: usize,

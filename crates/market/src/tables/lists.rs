@@ -33,7 +33,7 @@ struct Link {
 }
 
 /// Each position's neighbours. A position is in one list at most.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Links(Vec<Link>);
 
 impl Links {

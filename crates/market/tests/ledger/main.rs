@@ -5,6 +5,7 @@ mod admission;
 mod allowance;
 mod answers;
 mod audited;
+mod carried;
 mod claims;
 mod client_ids;
 mod clocks;

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use harbourline_types::{GroupId, Message, Record, Seat, Signature, Step, Word, WordBody};
+use harbourline_types::{Committee, Header, Message, Record, Signature, Step, Word, WordBody};
 
-use super::Executed;
+use crate::Event;
+use crate::context::Context;
+use crate::execute::Applied;
 
 /// A commit's records for one group.
 #[derive(Default)]
@@ -14,33 +16,34 @@ struct Sent {
     claim: u64,
 }
 
-impl Executed {
-    /// A word for each group whose stream this commit adds to. A claim waits for every earlier
-    /// message, so only bare acknowledgements go without.
-    pub(super) fn words(
-        &self,
-        (by, signature): (Seat, Signature),
-    ) -> impl Iterator<Item = (GroupId, Word)> {
-        let (header, applied, mut all) = (self.header, &self.applied, BTreeMap::<_, Sent>::new());
-        for (index, record) in (0..).zip(&applied.records) {
-            if let Record::Sent(envelope) = record
-                && envelope.to != header.group
-            {
-                let sent = all.entry(envelope.to).or_default();
-                sent.indices.push(index);
-                sent.is_numbered |= envelope.sequence > 0;
-                if matches!(envelope.message, Message::Fill(_, Step::Open(_))) {
-                    sent.claim = sent.claim.max(envelope.sequence);
-                }
+/// Gives a word to each group whose stream a commit adds to. A claim waits for every earlier
+/// message, so only bare acknowledgements go without.
+pub fn give(
+    cx: &mut Context,
+    (header, signature): (Header, Signature),
+    committee: &Committee,
+    applied: &Applied,
+) {
+    let mut all = BTreeMap::<_, Sent>::new();
+    for (index, record) in (0..).zip(&applied.records) {
+        if let Record::Sent(envelope) = record
+            && envelope.to != header.group
+        {
+            let sent = all.entry(envelope.to).or_default();
+            sent.indices.push(index);
+            sent.is_numbered |= envelope.sequence > 0;
+            if matches!(envelope.message, Message::Fill(_, Step::Open(_))) {
+                sent.claim = sent.claim.max(envelope.sequence);
             }
         }
-        let word = move |(to, Sent { indices, claim, .. })| {
-            let record = |&index: &u32| (index, applied.encoded[index as usize].clone());
-            let records = indices.iter().map(record).collect();
-            let body = Some(WordBody { records, proof: applied.tree.prove(&indices) });
-            let lineage = self.committee.lineage().to_vec();
-            (to, Word { header, lineage, by, signature, claim, body })
-        };
-        all.into_iter().filter(|(_, sent)| sent.is_numbered).map(word)
+    }
+    for (to, Sent { indices, claim, .. }) in all.into_iter().filter(|(_, sent)| sent.is_numbered) {
+        let record = |&index: &u32| (index, applied.encoded[index as usize].clone());
+        let records = indices.iter().map(record).collect();
+        let body = Some(WordBody { records, proof: applied.tree.prove(&indices) });
+        let lineage = committee.lineage().to_vec();
+        let mut word = Word { header, lineage, by: cx.me, signature, claim, body };
+        cx.liar.iter().for_each(|liar| liar.falsify(&mut word));
+        cx.events.push_back(Event::Word(to, word.into()));
     }
 }

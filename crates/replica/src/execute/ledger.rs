@@ -14,6 +14,7 @@ use bytes::Bytes;
 use harbourline_types::merkle::Tree;
 use harbourline_types::{GroupId, Header, Height, Machine, Micros, Millis, Output, Record, codec};
 
+use super::undo::{Earlier, Undo};
 use crate::block::EpochRound;
 use crate::order::{Commit, Order};
 
@@ -29,6 +30,16 @@ pub struct Ledger<M> {
     /// Every turn asks these two, and only a commit changes them.
     next_timer: Option<Millis>,
     awaits_commit: bool,
+    undo: Undo<M>,
+}
+
+/// How a commit stands to the state that it is applied to (R5).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    Decided,
+    Guess,
+    /// It is decided, and takes the place of the last commit, which was a wrong guess.
+    Correction,
 }
 
 impl<M> std::ops::Deref for Ledger<M> {
@@ -45,7 +56,7 @@ pub struct Execution<M> {
     /// Each commit's round, and whether it has inputs.
     under_way: VecDeque<(EpochRound, bool)>,
     /// The last of them, which have no inputs and are in no job.
-    held: VecDeque<Commit>,
+    held: VecDeque<(Commit, Step)>,
     /// Set if what follows the last of them depends on its result.
     must_drain: bool,
     last_ended: Micros,
@@ -57,14 +68,10 @@ pub struct Applied {
     pub records: Vec<Record>,
     pub encoded: Vec<Bytes>,
     pub tree: Tree,
+    pub step: Step,
 }
 
 impl Applied {
-    pub fn new(records: Vec<Record>, commit: Commit) -> Applied {
-        let encoded = encode_all(&records);
-        Applied { commit, records, tree: Tree::new(&encoded), encoded }
-    }
-
     /// Its header, if that is the next in `order`.
     pub fn header(&self, order: &Order) -> Header {
         let position = order.position();
@@ -88,9 +95,10 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
     ledger.lock().expect("a panic in the machine stops the peer")
 }
 
-fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, commit: Commit) -> Applied {
-    let records = lock(ledger).apply(&commit);
-    Applied::new(records, commit)
+fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, (commit, step): (Commit, Step)) -> Applied {
+    let records = lock(ledger).take(&commit, step);
+    let encoded = encode_all(&records);
+    Applied { commit, records, tree: Tree::new(&encoded), encoded, step }
 }
 
 impl<M: Machine> Execution<M> {
@@ -121,7 +129,7 @@ impl<M: Machine> Execution<M> {
     }
 
     /// Executes `commit` on this thread, while no other has work.
-    pub fn apply(&self, commit: Commit) -> Applied {
+    pub fn apply(&self, commit: (Commit, Step)) -> Applied {
         apply(&self.ledger, commit)
     }
 
@@ -136,13 +144,13 @@ impl<M: Machine> Execution<M> {
     /// hold, until its result is back.
     pub fn begin(
         &mut self,
-        commit: Commit,
+        (commit, step): (Commit, Step),
         before_checkpoint: bool,
     ) -> Option<impl FnOnce() -> Vec<Applied> + Send + use<M>> {
         self.must_drain = before_checkpoint || commit.may_end_epoch();
-        let has_inputs = has_inputs(&commit);
+        let has_inputs = has_inputs(&commit) || step == Step::Correction;
         self.under_way.push_back((commit.round, has_inputs));
-        self.held.push_back(commit);
+        self.held.push_back((commit, step));
         let (commits, ledger) =
             has_inputs.then(|| (std::mem::take(&mut self.held), self.ledger.clone()))?;
         Some(move || commits.into_iter().map(|commit| apply(&ledger, commit)).collect())
@@ -162,7 +170,7 @@ impl<M: Machine> Ledger<M> {
     /// `machine` is the state at `height`.
     pub fn new(group: GroupId, machine: M, height: Height) -> Self {
         let (next_timer, awaits_commit) = (machine.next_timer(), machine.awaits_commit());
-        Ledger { group, machine, height, next_timer, awaits_commit }
+        Ledger { group, machine, height, next_timer, awaits_commit, undo: Undo::new() }
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
@@ -179,7 +187,17 @@ impl<M: Machine> Ledger<M> {
         has_inputs(commit) || self.next_timer.is_some_and(is_due)
     }
 
-    pub fn apply(&mut self, commit: &Commit) -> Vec<Record> {
+    fn take(&mut self, commit: &Commit, step: Step) -> Vec<Record> {
+        if step == Step::Correction {
+            let Earlier { machine, height, commits } = self.undo.take();
+            *self = Ledger::new(self.group, machine, height);
+            commits.iter().for_each(|commit| drop(self.apply(commit)));
+        }
+        self.undo.note((&self.machine, self.height), commit, step == Step::Guess);
+        self.apply(commit)
+    }
+
+    fn apply(&mut self, commit: &Commit) -> Vec<Record> {
         let mut output = Output::new(self.group, self.height + 1, commit.time);
         if self.needs(commit) {
             self.machine
@@ -189,6 +207,7 @@ impl<M: Machine> Ledger<M> {
         }
         if !output.records().is_empty() {
             self.height += 1;
+            commit.split.into_iter().for_each(|blocks| _ = output.push(Record::Round(blocks)));
         }
         output.into_records()
     }

@@ -84,12 +84,11 @@ impl Fetcher {
 
     /// The group stands still until this member has caught up. Answers that start small and double
     /// would cost it a round trip for each step.
-    pub fn want_urgently(&mut self, seat: usize, now: Micros) {
+    pub fn hurry(&mut self, seat: usize) {
         let source = &mut self.sources[seat];
         if source.took < FIRST_TIMEOUT {
             source.bytes = source.bytes.max(Some(URGENT_BYTES));
         }
-        self.want(seat, now);
     }
 
     /// A request on the old link may have been lost.

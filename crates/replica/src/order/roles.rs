@@ -18,6 +18,11 @@ impl Order {
         are_waves_apart && pacing.wave_rounds == 1 && !self.queue.overflows()
     }
 
+    /// R5: a split saves two of a fill's hops, and needs every round to stand and vote.
+    pub(super) fn wants_split(&self, cx: &Context) -> bool {
+        self.is_spread(cx) && !self.wants_bare_votes(cx) && !self.queue.overflows()
+    }
+
     /// The parents of `block` that stand for a slot.
     fn candidates<'a>(&'a self, block: &'a Vertex) -> impl Iterator<Item = &'a Block> {
         let holders = self.position.holders();

@@ -142,7 +142,7 @@ impl Order {
     }
 
     /// Only the spare passes a call on, so calls end when their cause does.
-    pub(super) fn hear_wake_flag(&mut self, cx: &Context, from: usize, wake_flag: WakeFlag) {
+    pub(super) fn hear_wake_flag(&mut self, cx: &mut Context, from: usize, wake_flag: WakeFlag) {
         let now = cx.now.monotonic;
         if !cx.is_spare() {
             if from == SPARE && wake_flag == WakeFlag::Call {
@@ -156,7 +156,10 @@ impl Order {
         match wake_flag {
             WakeFlag::Nudge => self.rest.poll_at = Some(now),
             WakeFlag::Live => self.rest.called_until = now + LEASE,
-            WakeFlag::Call => self.rest.calling_until = now + LEASE,
+            WakeFlag::Call => {
+                self.rest.calling_until = now + LEASE;
+                cx.fetcher.hurry(from);
+            }
         }
     }
 
@@ -221,7 +224,8 @@ impl Order {
         self.rest.awake_since = Some(now);
         if cx.is_spare() {
             self.rest.drowsy_until = now + self.slot_wait(cx);
-            cx.fetcher.want_urgently(self.rest.polled, now);
+            cx.fetcher.hurry(self.rest.polled);
+            cx.fetcher.want(self.rest.polled, now);
         } else if let Some((block, since)) = self.rest.held.take() {
             let missed = self.few_blocks_since(cx, since).unwrap_or_default();
             let missed: Vec<_> = missed.into_iter().filter(|other| *other != block).collect();

@@ -47,8 +47,10 @@ impl<M: Machine> Replica<M> {
 
     /// Executes the last decided round, unless it still waits for the keys of its seals (J3).
     fn execute(&mut self) -> bool {
-        let Replica { cx, order, executor, .. } = self;
-        let Some(commit) = self.unsealer.pop(cx, order, executor) else { return false };
+        let Replica { cx, order, executor, unsealer, carried, .. } = self;
+        let alone = unsealer.pending().and_then(|next| carried.leave_before(next));
+        let opened = || Some(carried.pass(unsealer.pop(cx, order, executor)?));
+        let Some(commit) = alone.or_else(opened) else { return false };
         match executor.run(cx, commit, self.replay.is_none(), order.position().is_checkpoint_due())
         {
             Outcome::Applied(applied) => self.take_result(applied, None),
@@ -56,6 +58,18 @@ impl<M: Machine> Replica<M> {
             Outcome::Away => {}
         }
         true
+    }
+
+    /// R5: executes the round that this member has voted on, so that its signature goes with its vote.
+    pub(super) fn guess(&mut self) {
+        let is_free = !(self.unsealer.is_waiting() || self.executor.is_busy() || self.must_pause());
+        let Replica { cx, order, executor, carried, .. } = self;
+        if is_free
+            && !executor.is_guessing()
+            && let Some(commit) = order.guess(cx).and_then(|streams| carried.foresee(streams))
+        {
+            executor.guess(cx, commit);
+        }
     }
 
     /// Takes the results of a job from the other thread.
@@ -70,7 +84,10 @@ impl<M: Machine> Replica<M> {
         let Some(took) = self.executor.returned(&self.cx, &applied) else { return };
         let took = Some(took).filter(|_| has_inputs(&applied.commit));
         took.into_iter().for_each(|took| self.cx.stages.execute.record(0, took));
-        self.take_result(applied, took);
+        match self.executor.keep_guess(applied) {
+            Some(decided) => self.take_result(decided, took),
+            None => self.order.executed(0, took),
+        }
     }
 
     fn take_result(&mut self, applied: Applied, took: Option<Micros>) {
@@ -115,6 +132,9 @@ impl<M: Machine> Replica<M> {
         let may_sign = self.order.has_heard_the_group() && self.certifier.history_ahead().is_none();
         if may_sign && !self.order.is_resting(&self.cx) {
             self.certifier.endorse(&mut self.cx);
+            if let Some(guessed) = self.executor.guessed() {
+                self.certifier.endorse_early(&mut self.cx, &self.order, guessed);
+            }
         }
         let was_full = self.certifier.is_full();
         while let Some((certified, executed_at)) = self.certifier.pop() {
@@ -178,6 +198,7 @@ impl<M: Machine> Replica<M> {
             executing: self.executor.oldest(),
             unopened: self.unsealer.waiting(),
             owes_parts: self.unsealer.owes_parts(),
+            carries: self.carried.is_some(),
             uncertified_since: self.certifier.waiting_since(),
             timer: ledger.and_then(|ledger| ledger.next_timer()),
         }

@@ -4,6 +4,7 @@ mod alone;
 mod amnesia;
 mod checker;
 mod disagreement;
+mod guesses;
 mod handovers;
 mod latency;
 mod proposals;

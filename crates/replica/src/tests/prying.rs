@@ -29,6 +29,7 @@ struct Liar {
     read: BTreeMap<u64, u64>,
     /// How often it gives a member a block that no other has.
     twins: f64,
+    is_spread: bool,
 }
 
 impl Liar {
@@ -105,21 +106,25 @@ impl Liar {
             inputs.push(Input::Sealed { seal: seal.into(), broker: PeerId(0) });
         }
         inputs.extend(world.rng.random_bool(0.2).then(|| forgery(world)));
+        if self.is_spread && world.rng.random() {
+            inputs.push(toy::word(world.genesis.id(), round));
+        }
         inputs.shuffle(&mut world.rng);
         let block = block_on(world, &parents, self.seat, &inputs);
         Some(self.blocks.entry(round).or_default().push_mut(block).clone())
     }
 }
 
-/// Gives the number of seals that the liar has read, and of those that never ran.
-fn run(seed: u64) -> (usize, usize) {
+/// Gives the number of seals that the liar has read, of those that never ran, and of wrong guesses.
+fn run(seed: u64, is_spread: bool) -> [usize; 3] {
     let mut conditions = [Conditions::default(), Conditions::all_working()][seed as usize % 2];
     conditions.settings.pacing.wave_gap = seed % 3 * 5 * MS;
+    conditions.delay += if is_spread { 7 * MS } else { 0 };
     let mut world = sealing(seed, conditions);
     let seat = world.rng.random_range(0..SEATS);
     let (secrets, twins) = (keyholder(&world, seat), world.rng.random_range(0.0..0.7));
     let (blocks, served, heard, unread, read) = Default::default();
-    let mut liar = Liar { seat, secrets, blocks, served, heard, unread, read, twins };
+    let mut liar = Liar { seat, secrets, blocks, served, heard, unread, read, twins, is_spread };
     let sound = Vec::from_iter((0..SEATS).filter(|p| *p != seat));
     world.checker.keep_samples = true;
     for _ in 0..2 {
@@ -131,6 +136,7 @@ fn run(seed: u64) -> (usize, usize) {
     let (zeal, handover_at) = (world.rng.random_range(0.1..1.0), world.rng.random_range(0..600));
     for step in 0..200 {
         liar.listen(&mut world);
+        assert!(sound.iter().all(|p| world.replica(*p).disagreement().is_none()));
         let p = *sound.choose(&mut world.rng).unwrap();
         if world.rng.random_bool(zeal) {
             liar.act(&mut world, p);
@@ -140,8 +146,10 @@ fn run(seed: u64) -> (usize, usize) {
         } else if step % 8 == 0 {
             let number = world.submitted.len() as u64;
             liar.unread.extend(world.submit_sealed(p).map(|seal| (number, seal)));
+        } else if step % 8 == 4 && is_spread {
+            world.give(p, toy::word(world.genesis.id(), step), Urgency::Urgent);
         }
-        world.run_for(MS / 4 + world.conditions.jitter / 20);
+        world.run_for(world.conditions.delay / 4 + world.conditions.jitter / 20);
     }
     world.run_for(10 * SECOND);
     liar.listen(&mut world);
@@ -151,18 +159,29 @@ fn run(seed: u64) -> (usize, usize) {
         let is_first = ordered.range(first_after..).all(|(_, (later, _))| later > height);
         assert!(is_first, "an input that was made after a seal was read has not run after it");
     }
-    (liar.read.len(), liar.unread.keys().filter(|seal| !ordered.contains_key(seal)).count())
+    let lost = liar.unread.keys().filter(|seal| !ordered.contains_key(seal)).count();
+    [liar.read.len(), lost, world.checker.check_guesses(world.genesis.id(), seat)]
 }
 
 /// `HARBOURLINE_SEEDS=A..B` runs other seeds.
+fn run_seeds(is_spread: bool) -> [usize; 3] {
+    let mut sums = [0; 3];
+    for seed in super::random::seeds("0..200") {
+        let found = std::panic::catch_unwind(|| run(seed, is_spread));
+        let found = found.unwrap_or_else(|_| panic!("seed {seed}"));
+        sums = [0, 1, 2].map(|at| sums[at] + found[at]);
+    }
+    println!("seals read, seals that never ran, and wrong guesses: {sums:?}");
+    sums
+}
+
 #[test]
 fn j3_a_seal_that_a_liar_can_read_runs_ahead_of_all_that_is_made_later() {
-    let (mut read, mut lost) = (0, 0);
-    for seed in super::random::seeds("0..200") {
-        let found =
-            std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
-        (read, lost) = (read + found.0, lost + found.1);
-    }
-    println!("{read} seals were read, and {lost} never ran");
+    let [read, lost, _] = run_seeds(false);
     assert!(read > 0 && lost > 0);
+}
+
+#[test]
+fn r5_between_sites_a_liar_can_neither_pass_a_seal_nor_certify_a_wrong_guess() {
+    assert!(!run_seeds(true).contains(&0));
 }

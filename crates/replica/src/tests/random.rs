@@ -94,8 +94,18 @@ fn byzantine_fault(world: &mut World, p: usize, old_disk: &mut MemoryDisk) {
     }
 }
 
-fn run(seed: u64, has_seals: bool) -> World {
-    let conditions = conditions(&mut ChaCha8Rng::seed_from_u64(!seed));
+#[derive(Clone, Copy, PartialEq)]
+enum Traffic {
+    Plain,
+    Sealed,
+    /// Seals and words, between sites.
+    Spread,
+}
+
+fn run(seed: u64, traffic: Traffic) -> World {
+    let mut conditions = conditions(&mut ChaCha8Rng::seed_from_u64(!seed));
+    let has_seals = traffic != Traffic::Plain;
+    conditions.delay += if traffic == Traffic::Spread { 15 * MS } else { 0 };
     let mut world = World::new(seed, Conditions { has_seals, ..conditions });
     let (odd, byzantine) = (world.rng.random_range(0..SEATS), world.rng.random_bool(0.7));
     let mut old_disk = MemoryDisk::default();
@@ -108,6 +118,9 @@ fn run(seed: u64, has_seals: bool) -> World {
         let (everyone, duration): (Vec<_>, _) =
             ((0..world.processes.len()).collect(), world.rng.random_range(1..400 * MS));
         world.load(&everyone, 100, duration);
+        if traffic == Traffic::Spread {
+            super::guesses::load(&mut world, &everyone, 2 * duration);
+        }
     }
 
     // The odd member either stays as it is, or never returns, or mends its ways.
@@ -134,6 +147,7 @@ fn run(seed: u64, has_seals: bool) -> World {
     world.start(next);
     world.settle(&[0, 1, 2, 3], true);
 
+    world.checker.check_guesses(world.genesis.id(), if byzantine { odd } else { SEATS });
     let blameless = |seat: Seat| !byzantine || seat.index() != odd;
     assert!(
         !world.checker.equivocators.iter().any(|&seat| blameless(seat)),
@@ -161,12 +175,17 @@ fn run(seed: u64, has_seals: bool) -> World {
 
 #[test]
 fn random_faults_cost_no_input_and_split_no_history() {
-    run_seeds("0..40", false);
+    run_seeds("0..40", Traffic::Plain);
 }
 
 #[test]
 fn random_faults_leave_no_seal_unopened() {
-    run_seeds("0..10", true);
+    run_seeds("0..10", Traffic::Sealed);
+}
+
+#[test]
+fn r5_random_faults_certify_no_wrong_guess_and_lose_nothing_that_is_carried() {
+    run_seeds("0..20", Traffic::Spread);
 }
 
 /// `HARBOURLINE_SEEDS=A..B` runs other seeds.
@@ -176,15 +195,15 @@ pub fn seeds(usual: &str) -> std::ops::Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-fn run_seeds(usual: &str, has_seals: bool) {
+fn run_seeds(usual: &str, traffic: Traffic) {
     let seeds = seeds(usual);
     let failed: Vec<u64> =
-        seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed, has_seals)).is_err()).collect();
+        seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed, traffic)).is_err()).collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");
 }
 
 #[test]
 fn one_seed_gives_one_run() {
-    let (first, second) = (run(1, false), run(1, false));
+    let (first, second) = (run(1, Traffic::Plain), run(1, Traffic::Plain));
     assert_eq!((first.messages, first.checker.headers), (second.messages, second.checker.headers));
 }

@@ -95,9 +95,8 @@ fn a_busy_spread_group_certifies_within_four_delays_and_then_falls_silent() {
     assert!(ALL.iter().all(|&p| world.replica(p).next_wake().is_none()));
 }
 
-/// A liar and a retired key could make a certificate of any other.
 #[test]
-fn r1_a_sound_member_signs_only_decided_headers_whatever_twins_a_liar_sends() {
+fn r1_in_one_room_a_sound_member_signs_only_decided_headers_whatever_twins_a_liar_sends() {
     for seed in 0..20 {
         let mut world = World::running(seed, Conditions::default());
         world.load(&SOUND, 1_000, 100 * MS);

@@ -35,9 +35,24 @@ pub fn input(number: u64) -> Input {
     Input::Read(Read { id: id(number), query: Query::Health })
 }
 
+/// An input that runs in its own round, even if that is split (R5). Nothing answers it.
+pub fn word(network: &NetworkId, number: u64) -> Input {
+    let (group, root, previous) = (GroupId(0), Digest::ZERO, Digest::ZERO);
+    let header =
+        Header { group, epoch: 0, height: number + 1, time: 0, records: 1, root, previous };
+    let signature = fixture::peer_key(PeerId(0)).sign(&header.message(network));
+    let (lineage, by) = (Vec::new(), Seat(0));
+    Input::Word(Word { header, lineage, by, signature, claim: 0, body: None }.into())
+}
+
 /// The number of the input that `record` answers.
 pub fn answered(record: &Record) -> Option<u64> {
     if let Record::Acknowledged { id, closed: 0, .. } = record { Some(id.admit_by) } else { None }
+}
+
+/// The same for a word.
+pub fn heard(record: &Record) -> Option<u64> {
+    if let Record::Acknowledged { id, closed: 2, .. } = record { Some(id.admit_by) } else { None }
 }
 
 impl Toy {
@@ -98,6 +113,7 @@ impl Machine for Toy {
                         self.timers.insert((output.time() + TIMER, read.id.admit_by));
                     }
                 }
+                Input::Word(word) => self.say(word.header.height - 1, 2, output),
                 Input::Approval(approval) => self.approve(approval, output),
                 Input::Request { .. } => panic!("the only requests in these tests are forged"),
                 _ => {}
@@ -112,6 +128,10 @@ impl Machine for Toy {
 
     fn next_timer(&self) -> Option<Millis> {
         self.timers.first().map(|(due, _)| *due)
+    }
+
+    fn fork(&self) -> Toy {
+        self.clone()
     }
 
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

@@ -438,7 +438,14 @@ impl World {
                         (Body::FetchResponse(answer), true) => answer.checkpoint_vote = None,
                         _ => {}
                     }
-                    self.send(p, to, &message)
+                    self.send(p, to, &message);
+                    if matches!(&message.0, Body::Broadcast(it) if it.early.is_some())
+                        && let Process { seat, lie: None, is_on_a_fork: false, .. } =
+                            self.processes[p]
+                    {
+                        let guess = self.replica(p).guessed_header();
+                        self.checker.guessed(self.genesis.id(), seat, guess);
+                    }
                 }
                 Event::Disk(
                     op @ (DiskOp::StageChunk { .. }
@@ -459,6 +466,11 @@ impl World {
                 Event::Certified(_) if self.processes[p].is_on_a_fork => {}
                 Event::Certified(certified) => {
                     self.checker.certified(&mut self.verifier, &certified);
+                    for number in certified.records.iter().filter_map(toy::heard) {
+                        let height = certified.commit.stored.header.header.height;
+                        self.checker.words.entry(number).or_insert(self.now);
+                        self.checker.word_heights.entry(number).or_insert(height);
+                    }
                     let own = |number: &u64| self.submitted[*number as usize].1 == p;
                     for number in certified.records.iter().filter_map(toy::answered).filter(own) {
                         self.checker.answered.entry(number).or_insert(self.now);

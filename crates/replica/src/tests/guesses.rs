@@ -1,0 +1,83 @@
+//! R5: between sites a header's signatures go with the votes, and requests are carried.
+
+use harbourline_types::{Micros, Millis};
+use rand::prelude::*;
+
+use super::scenarios::{ALL, SOUND};
+use super::sealing::sealing;
+use super::world::{Conditions, START, World};
+use super::{MS, SECOND, toy};
+use crate::Urgency;
+
+const HOP: Micros = 40 * MS;
+
+/// Seals and words in every round.
+pub fn load(world: &mut World, to: &[usize], duration: Micros) {
+    let end = world.now + duration;
+    while world.now < end {
+        let p = *to.choose(&mut world.rng).unwrap();
+        world.give(p, toy::word(world.genesis.id(), world.now), Urgency::Urgent);
+        world.load(to, 50, 1);
+    }
+}
+
+fn wall(at: Micros) -> Millis {
+    START + at / MS
+}
+
+fn busy(seed: u64) -> World {
+    let mut world = sealing(seed, Conditions { delay: HOP, ..Conditions::default() });
+    load(&mut world, &SOUND, 2 * SECOND);
+    world
+}
+
+#[test]
+fn r5_a_stream_takes_two_hops_and_a_seal_three_with_one_message_for_each_block() {
+    let mut world = busy(1);
+    let (first, messages, began) = (world.submitted.len(), world.messages, world.now);
+    load(&mut world, &SOUND, 5 * SECOND);
+    assert!(world.messages - messages < 7 * 5 * SECOND / HOP, "{}", world.messages - messages);
+    world.settle(&ALL, false);
+    // Each also waits for up to a round to begin.
+    let words = world.checker.words.range(began..).map(|(given, certified)| certified - given);
+    assert!(words.max().unwrap() < 3 * HOP + 10 * MS);
+    assert!(*world.waits(first).last().unwrap() < 4 * HOP + 10 * MS);
+    for (number, (_, time)) in world.checker.ordered.range(first as u64..) {
+        assert!(*time <= wall(world.submitted[*number as usize].0 + HOP + 10 * MS));
+    }
+    assert!(SOUND.iter().all(|p| world.replica(*p).status().counters.wrong_guesses == 0));
+}
+
+/// A seal that has been read must not lapse, and a stream must not get an old time (G5).
+#[test]
+fn r5_a_stall_gives_neither_a_carried_request_a_new_time_nor_a_stream_an_old_one() {
+    let mut world = busy(2);
+    let round = world.replica(0).status().round;
+    while SOUND.iter().any(|p| world.replica(*p).status().round == round) {
+        world.run_for(MS);
+    }
+    let number = world.submitted.len() as u64;
+    world.submit_sealed(0);
+    world.run_for(3 * HOP / 2);
+    let (stalled, resumed) = (world.now, world.now + 800 * MS);
+    world.processes.iter_mut().for_each(|process| process.paused_until = resumed);
+    world.give(1, toy::word(world.genesis.id(), resumed), Urgency::Urgent);
+    world.settle(&ALL, false);
+    let (height, time) = world.checker.ordered[&number];
+    assert!(time <= wall(stalled));
+    assert!(world.checker.word_heights[&resumed] > height);
+    assert!(world.checker.headers[&world.checker.word_heights[&resumed]].time >= wall(resumed));
+}
+
+#[test]
+fn r5_a_handover_loses_no_carried_request() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, Conditions { delay: HOP, ..Conditions::default() });
+        load(&mut world, &[0, 1], SECOND);
+        let newcomer = world.replace(harbourline_types::Seat(2), 1, 0);
+        world.start(newcomer);
+        load(&mut world, &[0, 1], SECOND);
+        world.settle(&[0, 1, 3, newcomer], false);
+        assert_eq!(world.replica(0).status().epoch, 1);
+    }
+}
