@@ -2,7 +2,7 @@
 
 use crate::book::offer::Slot;
 use crate::tables::{Key, Mark};
-use harbourline_types::{ActionId, FillKind, Leg, Lots, MarketId, Millis, Note, Open};
+use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -39,8 +39,6 @@ pub struct Hold {
     pub awaited: Option<bool>,
     /// For each leg that is an offer's, how far its time is ahead of its receipt (M2).
     pub ahead_ms: Vec<u32>,
-    /// For a market in whose line it has stood, a rank that no older offer of its side betters (M6).
-    pub elders: Vec<(MarketId, u64)>,
 }
 
 /// A moment, by the order of claims, by the time, and by this group's records.
@@ -74,16 +72,6 @@ impl Hold {
     pub fn received_at(&self, position: u16) -> Millis {
         let ahead = self.ahead_ms.get(usize::from(position)).copied().unwrap_or(0);
         self.open.legs[usize::from(position)].escrowed_at.saturating_sub(ahead.into())
-    }
-
-    pub fn elders_in(&self, market: MarketId) -> u64 {
-        self.elders.iter().find(|it| it.0 == market).map_or(0, |it| it.1)
-    }
-
-    pub fn bound_elders(&mut self, market: MarketId, change: impl FnOnce(u64) -> u64) {
-        let rank = change(self.elders_in(market));
-        self.elders.retain(|it| it.0 != market);
-        self.elders.push((market, rank));
     }
 
     pub fn age(&self) -> Age {

@@ -40,20 +40,14 @@ impl Desk<'_> {
         }
     }
 
-    /// Changes what is known of the older orders of the claims in line that came `after` a turn.
-    fn bound_elders(&mut self, market: MarketId, after: u64, change: impl Fn(u64) -> u64) {
-        for fill in self.claims.lines.claims(market) {
-            let hold = self.claims.holds.get_mut(&fill).filter(|it| it.came.number > after);
-            hold.into_iter().for_each(|hold| hold.bound_elders(market, &change));
-        }
-    }
-
     /// Older orders only leave, so a price that gets better is none of theirs.
     pub fn take_top(&mut self, market: MarketId, price: Option<Ticks>) {
         let before = self.tops.their_rank(self.cx, market);
         self.tops.take_top(market, price);
-        if self.tops.their_rank(self.cx, market) < before {
-            self.bound_elders(market, 0, |known| known.max(before));
+        if self.claims.lines.get(market).is_none() {
+            self.tops.cross_mut(market).elders = Default::default();
+        } else if self.tops.their_rank(self.cx, market) < before {
+            self.tops.cross_mut(market).elders.raise(self.claims.lines.last_number(), before);
         }
         self.offers.touch(market);
         self.claims.lines.stir(market);
@@ -77,21 +71,27 @@ impl Desk<'_> {
             (ClaimNews::Ended, hold) => {
                 hold.into_iter().for_each(|hold| hold.is_of_offers = false);
                 for rest in self.tops.unheard(market).take(fill) {
-                    self.bound_elders(market, rest.after, |known| known.min(rest.rank));
+                    self.tops.cross_mut(market).elders.lower(rest.after, rest.rank);
                 }
             }
-            (ClaimNews::Awaited { goes_first }, Some(hold)) => hold.awaited = Some(goes_first),
-            (ClaimNews::Elders(price), Some(hold)) => {
-                hold.bound_elders(market, |known| known.max(price.map_or(u64::MAX, rank)));
+            (ClaimNews::Awaited { goes_first }, Some(hold))
+                if hold.first_leg().limit.market == market =>
+            {
+                hold.awaited = Some(goes_first);
+                self.claims.awaited.insert((market, FillId { home, sequence: fill }));
             }
-            (_, None) => {}
+            (ClaimNews::Elders(price), Some(hold)) => {
+                let elders = &mut self.tops.cross_mut(market).elders;
+                elders.raise(hold.came.number, price.map_or(u64::MAX, rank));
+            }
+            _ => {}
         }
     }
 
     pub fn take_answer(&mut self, market: MarketId, height: Height) {
         self.tops.question(market).answered = height;
         if self.tops.unheard(market).doomed_at.take_if(|at| *at <= height).is_some() {
-            self.bound_elders(market, 0, |_| ANY_PRICE);
+            self.tops.cross_mut(market).elders.lower(0, ANY_PRICE);
         }
     }
 

@@ -56,6 +56,10 @@ pub struct Turn {
     pub since: Millis,
     /// When a claim is refused, or a place is given up.
     pub until: Millis,
+    /// The worst rank of prices that it accepts, if it is a claim of one leg.
+    pub accepts: Option<u64>,
+    /// Whether its fill has been given more time (C10).
+    pub has_stood: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +68,7 @@ pub struct Line {
     pub wait: Wait,
     /// When it needs a commit, if no input brings one.
     pub wake_at: Millis,
+    has_had_places: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -77,6 +82,10 @@ pub struct Lines {
 }
 
 impl Turn {
+    pub fn new(holder: Holder, number: u64, (since, until): (Millis, Millis)) -> Turn {
+        Turn { holder, number, since, until, accepts: None, has_stood: false }
+    }
+
     pub fn claim(&self) -> Option<FillId> {
         if let Holder::Claim(fill) = self.holder { Some(fill) } else { None }
     }
@@ -99,6 +108,18 @@ impl Lines {
     pub fn next_number(&mut self) -> u64 {
         self.numbers += 1;
         self.numbers
+    }
+
+    pub fn last_number(&self) -> u64 {
+        self.numbers
+    }
+
+    /// Whether a claim whose turn has this `number` stands in a market's line.
+    pub fn has(&self, market: MarketId, fill: FillId, number: u64) -> bool {
+        let at = |line: &Line| {
+            line.turns.get(line.turns.partition_point(|it| it.number < number))?.claim()
+        };
+        self.get(market).and_then(at) == Some(fill)
     }
 
     pub fn get(&self, market: MarketId) -> Option<&Line> {
@@ -130,7 +151,12 @@ impl Lines {
     }
 
     fn enter(&mut self, market: MarketId, wait: Wait) -> &mut Line {
-        self.each.entry(market).or_insert(Line { turns: VecDeque::new(), wait, wake_at: 0 })
+        self.each.entry(market).or_insert(Line {
+            turns: VecDeque::new(),
+            wait,
+            wake_at: 0,
+            has_had_places: false,
+        })
     }
 
     /// Puts `turn` behind all that came earlier. If there are none, the line waits for `wait`.
@@ -138,6 +164,7 @@ impl Lines {
         let line = self.enter(market, wait);
         let before = line.turns.iter().rposition(|it| it.number < turn.number || it.is_cut_short());
         line.turns.insert(before.map_or(0, |at| at + 1), turn);
+        line.has_had_places |= turn.claim().is_none();
         if before.is_none() {
             line.wait = wait;
         }
@@ -147,18 +174,14 @@ impl Lines {
     pub fn keep_first(&mut self, market: MarketId, (order, fill): (ActionId, FillId), came: Came) {
         let holder = Holder::Place(order, Some(CutShort::InFill(fill)));
         let line = self.enter(market, Wait::Claim);
-        line.turns.push_front(Turn {
-            holder,
-            number: came.number,
-            since: came.time,
-            until: Millis::MAX,
-        });
-        line.wait = Wait::Claim;
+        line.turns.push_front(Turn::new(holder, came.number, (came.time, Millis::MAX)));
+        (line.wait, line.has_had_places) = (Wait::Claim, true);
     }
 
     /// Takes out the place that was kept for an order, since its claim has come.
     pub fn take_place(&mut self, market: MarketId, order: ActionId) -> Option<Turn> {
-        let place = *self.get(market)?.turns.iter().find(|turn| turn.is_kept_for(order))?;
+        let line = self.get(market).filter(|line| line.has_had_places)?;
+        let place = *line.turns.iter().find(|turn| turn.is_kept_for(order))?;
         self.retain(market, |turn| !turn.is_kept_for(order));
         Some(place)
     }
@@ -221,7 +244,7 @@ impl Claims {
     /// Keeps the last place for an order that has yet to claim.
     pub fn keep_place(&mut self, market: MarketId, kept: Kept, (since, until): (Millis, Millis)) {
         let number = self.lines.next_number();
-        let turn = Turn { holder: Holder::Kept(kept), number, since, until };
+        let turn = Turn::new(Holder::Kept(kept), number, (since, until));
         self.lines.join(market, turn, Wait::Claim);
     }
 

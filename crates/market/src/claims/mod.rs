@@ -44,7 +44,7 @@ use harbourline_types::{
     FillId, Filled, GroupId, Limit, MarketId, Note, Open, Output, Party, limits,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub struct Claims {
     pub lines: Lines,
     /// The claims that this group pays for, by market and in the order in which they were sent.
     own: BTreeMap<(MarketId, FillId), OwnClaim>,
+    /// The other groups' claims for which their homes have said that they wait (M7).
+    awaited: BTreeSet<(MarketId, FillId)>,
     /// The replacements that wait to be placed, by market and the rank of their price.
     coming: BTreeMap<(MarketId, u64, Key), Coming>,
     shelters: BTreeMap<MarketId, Shelter>,
@@ -130,7 +132,10 @@ impl Claims {
     pub fn end(&mut self, fill: FillId) -> Option<Box<Hold>> {
         let hold = self.holds.remove(&fill)?;
         assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
-        hold.open.legs.iter().for_each(|leg| _ = self.own.remove(&(leg.limit.market, fill)));
+        for at in hold.open.legs.iter().map(|leg| (leg.limit.market, fill)) {
+            self.own.remove(&at);
+            self.awaited.remove(&at);
+        }
         Some(hold)
     }
 }

@@ -30,7 +30,6 @@ impl Claims {
                 is_last: false,
                 awaited: None,
                 ahead_ms: Vec::new(),
-                elders: Vec::new(),
             })
         })
     }

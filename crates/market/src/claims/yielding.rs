@@ -129,12 +129,18 @@ impl Desk<'_> {
         wait == Wait::Replacement || wait == Wait::Arrival && self.is_home(market)
     }
 
+    /// The claims in a market's line for which their home waits, each with whether it goes first in a ring.
+    fn awaited_in(&self, market: MarketId) -> impl Iterator<Item = (FillId, bool)> {
+        let all = self.claims.awaited.range((market, FillId::FIRST)..);
+        all.take_while(move |it| it.0 == market).filter_map(move |&(_, fill)| {
+            let hold = &self.claims.holds[&fill];
+            let stands = hold.owes_grant && self.claims.lines.has(market, fill, hold.came.number);
+            Some((fill, hold.awaited.filter(|_| stands)?))
+        })
+    }
+
     fn lets_other_go_first(&self, first: &Hold, market: MarketId, wait: Wait) -> bool {
-        let awaited = || {
-            let holds =
-                self.claims.lines.claims(market).filter_map(|it| self.claims.holds.get(&it));
-            holds.filter_map(|hold| hold.awaited)
-        };
+        let awaited = || self.awaited_in(market).map(|(_, goes_first)| goes_first);
         match wait {
             Wait::Arrival => first.awaited.is_some() || awaited().next().is_some(),
             Wait::Replacement if self.is_home(market) => {
@@ -176,9 +182,7 @@ impl Desk<'_> {
             (Wait::Claim, Holder::Claim(sweep)) => !self.has_just_opened(sweep),
             (_, holder) => matches!(holder, Holder::Kept(_)),
         };
-        let is_awaited =
-            |fill: &FillId| self.claims.holds.get(fill).is_some_and(|it| it.awaited == Some(true));
-        waits_for_other.then(|| self.claims.lines.claims(market).find(is_awaited))?
+        waits_for_other.then(|| self.awaited_in(market).find(|it| it.1))?.map(|(fill, _)| fill)
     }
 
     /// Tells the other group for which of this one's claims the market's line insists on waiting.

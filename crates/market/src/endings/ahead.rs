@@ -42,9 +42,14 @@ impl Exchange {
             waiting.extend(self.cx.waits.waiters(ties).map(|it| (it.fill, None)));
         }
         for market in self.claims.lines.markets() {
+            let mut widest = None;
             for turn in self.claims.lines.get(market).into_iter().flat_map(|line| &line.turns) {
                 match turn.claim() {
-                    Some(fill) => waiting.push((fill, Some(market))),
+                    Some(_) if turn.accepts.is_some() && turn.accepts <= widest => {}
+                    Some(fill) => {
+                        widest = widest.max(self.waits_since(fill).and(turn.accepts));
+                        waiting.push((fill, Some(market)));
+                    }
                     // A place does not say what its order accepts.
                     None => claims.entry(market).or_default()[0].push((u64::MAX, turn.since)),
                 }

@@ -2,6 +2,7 @@
 //! to the other half of each market.
 
 mod depth;
+mod elders;
 mod gone;
 pub mod ladder;
 mod leads;

@@ -4,6 +4,7 @@ use crate::book::offer::rank;
 use crate::bounds::LAZY_TOP_MS;
 use crate::claims::hold::Hold;
 use crate::context::Context;
+use crate::feeds::elders::Elders;
 use crate::feeds::ladder::{self, Rungs};
 use crate::feeds::unheard::{ANY_PRICE, Unheard};
 use crate::waits::Timer;
@@ -33,6 +34,7 @@ pub struct Cross {
     their_top: Option<Ticks>,
     their_ladder: Rungs,
     unheard: Unheard,
+    pub elders: Elders,
     told: Option<Ticks>,
     told_ladder: Rungs,
     /// What the next ladder is to say of this group's claims.
@@ -111,9 +113,8 @@ impl Tops {
 
     /// The same with the rests of its orders that this group has answered, which it has yet to tell.
     pub fn will_cross(&self, limit: &Limit) -> bool {
-        let rests = self.cross(limit.market).map_or(&[][..], |it| it.unheard.rests());
-        self.crosses(limit)
-            || rests.iter().any(|it| it.rank <= rank(limit.side.opposite(), limit.price))
+        let rest = self.cross(limit.market).and_then(|it| it.unheard.best_before(u64::MAX));
+        self.crosses(limit) || rest.is_some_and(|it| it <= rank(limit.side.opposite(), limit.price))
     }
 
     /// The rank of the other half's best price, by its last word.
@@ -124,10 +125,10 @@ impl Tops {
     /// The best price that the other half's offers from before the claim of `hold` can have now.
     pub fn best_before(&self, cx: &Context, market: MarketId, hold: &Hold) -> Option<Ticks> {
         let (cross, theirs) = (self.cross(market)?, cx.half(market).0.opposite());
-        let told = cross.their_rank(theirs).max(hold.elders_in(market));
-        let rests = cross.unheard.rests().iter().filter(|it| it.after < hold.came.number);
+        let told = cross.their_rank(theirs).max(cross.elders.of(hold.came.number));
+        let rest = cross.unheard.best_before(hold.came.number);
         let unknown = cross.unheard.has_any_price().then_some(ANY_PRICE);
-        let best = rests.map(|it| it.rank).chain(unknown).fold(told, u64::min);
+        let best = rest.into_iter().chain(unknown).fold(told, u64::min);
         (best != NONE).then(|| rank(theirs, best))
     }
 

@@ -11,7 +11,7 @@ pub const ANY_PRICE: u64 = 0;
 const MAX_RESTS: usize = 4096;
 
 /// What a claim of the other group's offers leaves of them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rest {
     /// The number of that claim's fill.
     pub fill: u64,
@@ -22,7 +22,8 @@ pub struct Rest {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Unheard {
-    rests: Vec<Rest>,
+    rests: BTreeSet<Rest>,
+    by_rank: BTreeSet<(u64, Rest)>,
     /// This group's claims that it has given up. It cannot know what was granted to them.
     doomed: BTreeSet<FillId>,
     /// The height at which the last of those ended, until the other group has answered a question from then.
@@ -30,19 +31,27 @@ pub struct Unheard {
 }
 
 impl Unheard {
-    pub fn rests(&self) -> &[Rest] {
-        &self.rests
+    /// The best of the rests that may be older than the claim that came at `turn`.
+    pub fn best_before(&self, turn: u64) -> Option<u64> {
+        self.by_rank.iter().find(|(_, rest)| rest.after < turn).map(|(rank, _)| *rank)
     }
 
     pub fn add(&mut self, rest: Rest) {
-        if self.rests.len() >= MAX_RESTS {
-            self.rests.remove(0);
+        if let Some(oldest) = self.rests.first().filter(|_| self.rests.len() >= MAX_RESTS) {
+            self.take(oldest.fill);
         }
-        self.rests.push(rest);
+        self.rests.insert(rest);
+        self.by_rank.insert((rest.rank, rest));
     }
 
     pub fn take(&mut self, fill: u64) -> Vec<Rest> {
-        self.rests.extract_if(.., |rest| rest.fill == fill).collect()
+        let from_first = self.rests.range(Rest { fill, rank: 0, after: 0 }..);
+        let taken: Vec<_> = from_first.take_while(|rest| rest.fill == fill).copied().collect();
+        for rest in &taken {
+            self.rests.remove(rest);
+            self.by_rank.remove(&(rest.rank, *rest));
+        }
+        taken
     }
 
     pub fn has_any_price(&self) -> bool {

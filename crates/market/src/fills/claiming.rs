@@ -1,6 +1,6 @@
 //! Leads each claim to its answer in certified order, and closes the offers that must give way (C1, O6).
 
-use crate::book::offer::Slot;
+use crate::book::offer::{Slot, rank};
 use crate::claims::hold::Hold;
 use crate::claims::line::{Holder, Turn, Wait};
 use crate::claims::serving::Judged;
@@ -55,10 +55,12 @@ impl Exchange {
     }
 
     fn turn_of(&self, fill: FillId) -> Turn {
-        let Hold { came, goes_on, .. } = *self.claims.holds()[&fill];
+        let Hold { came, goes_on, ref open, .. } = *self.claims.holds()[&fill];
         let until = came.time.saturating_add(self.cx.genesis.timings.longest_in_line_ms());
         let number = if goes_on { 0 } else { came.number };
-        Turn { holder: Holder::Claim(fill), number, since: came.time, until }
+        let limit = open.legs[0].limit;
+        let accepts = (open.legs.len() == 1).then(|| rank(limit.side.opposite(), limit.price));
+        Turn { accepts, ..Turn::new(Holder::Claim(fill), number, (came.time, until)) }
     }
 
     /// A match goes before the claims that must still wait, but gets nothing between two fills of one order.

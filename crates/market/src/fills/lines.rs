@@ -114,20 +114,22 @@ impl Exchange {
     /// Gives more time to the claims that have stood long in a line (C10), and says when it next
     /// needs a commit.
     fn allow_for_line(&mut self, market: MarketId, out: &mut Output) -> Millis {
-        let Some(line) = self.claims.lines.get(market) else { return Millis::MAX };
+        let Some(line) = self.claims.lines.get_mut(market) else { return Millis::MAX };
         let (now, long) = (self.cx.now, self.cx.genesis.timings.claim_wait_ms / 4);
         let mut wake_at = if line.wait == Wait::Room { now } else { Millis::MAX };
         let mut stood = Vec::new();
-        for turn in &line.turns {
+        for turn in &mut line.turns {
             wake_at = wake_at.min(turn.until);
-            let owes = |fill: &_| self.claims.holds().get(fill).is_some_and(|it| it.owes_grant);
-            let fill = turn.claim().filter(owes);
-            match fill.and_then(|fill| Some((fill, self.cx.engine.undecided_since(fill)? + long))) {
-                Some((fill, due)) if due <= now => stood.push(fill),
-                Some((_, due)) => wake_at = wake_at.min(due),
-                None => {}
+            let Some(fill) = turn.claim().filter(|_| !turn.has_stood) else { continue };
+            match self.cx.engine.undecided_since(fill).map(|since| since + long) {
+                Some(due) if now < due => wake_at = wake_at.min(due),
+                _ => {
+                    turn.has_stood = true;
+                    stood.push(fill);
+                }
             }
         }
+        stood.retain(|fill| self.claims.holds().get(fill).is_some_and(|it| it.owes_grant));
         stood.into_iter().for_each(|fill| self.desk().allow_for_wait(fill, out));
         wake_at
     }
