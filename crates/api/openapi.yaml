@@ -987,7 +987,7 @@ components:
                 properties: {offers: {type: array, items: {$ref: "#/components/schemas/ActionId"}}}
         - title: transfer
           required: [to, amount]
-          properties: {type: {const: transfer}, to: {$ref: "#/components/schemas/Account"}, amount: {$ref: "#/components/schemas/Decimal"}}
+          properties: {type: {const: transfer}, to: {$ref: "#/components/schemas/Account"}, amount: {$ref: "#/components/schemas/Decimal"}, memo: {type: string, minLength: 1, maxLength: 64, description: "Text for the payee's history, of up to 64 bytes, with no semicolon or control character."}}
         - title: cancel_all
           properties: {type: {const: cancel_all}, market: {type: string}}
         - title: cancel_all_after
@@ -1258,7 +1258,7 @@ components:
         | closed | order, owner, cause, cancel (id or null), filled_lots, released_lots, claims (how many it had; null before format 5) | The order left the book; nothing fills after this. It answers a cancel. |
         | closing | order, owner, cause, cancel, released_lots | It left the book, but fills hold some of its size. |
         | nothing_to_cancel | id, owner, order, fate | The cancel found nothing open. |
-        | transferred | id, from, to, amount | Past 256 tiny ones in a day, the payee's history has it only in a `pooled`. |
+        | transferred | id, from, to, amount, memo | Past 256 tiny ones in a day, the payee's history has it only in a `pooled`. |
         | pooled | owner, transfers, amount | The sum of tiny transfers to the owner since its last change. |
         | passing | reads, requests (each a list of first index and count) | Records of this commit that history need not keep. |
         | acknowledged | id, owner, closed, finished | Cancel-all, the switch or a key took effect. `finished` is there if a cancel-all waited for fills that then settled: each has fill, order and lots. |

@@ -6,8 +6,8 @@ use crate::render::text;
 use base64::prelude::*;
 use harbourline_client::{Options, admitting_group};
 use harbourline_types::{
-    Account, Action, ActionId, Asset, ClientId, Fee, Genesis, GroupId, Millis, Order, PublicKey,
-    Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
+    Account, Action, ActionId, Asset, ClientId, Fee, Genesis, GroupId, Memo, Millis, Order,
+    PublicKey, Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -77,6 +77,7 @@ enum DraftAction {
     Transfer {
         to: Account,
         amount: String,
+        memo: Option<String>,
     },
     CancelAll {
         market: Option<String>,
@@ -179,6 +180,11 @@ impl DraftAction {
         }
     }
 
+    fn memo(&self) -> Result<Option<Memo>> {
+        let Self::Transfer { memo: Some(memo), .. } = self else { return Ok(None) };
+        parse("memo", memo).map(Some)
+    }
+
     /// `group` is the request's, if it is known yet.
     fn build(&self, genesis: &Genesis, group: Option<GroupId>) -> Result<Action> {
         Ok(match self {
@@ -200,7 +206,7 @@ impl DraftAction {
                 let legs = legs.iter().map(|leg| leg.build(genesis)).collect::<Result<_>>()?;
                 Action::Sweep { legs, fee: fee.map(DraftFee::build) }
             }
-            Self::Transfer { to, amount } => {
+            Self::Transfer { to, amount, .. } => {
                 let asset = group.and_then(|group| genesis.asset(group)).ok_or_else(needs_asset)?;
                 Action::Transfer { to: *to, amount: asset.scale().parse(amount)? }
             }
@@ -290,6 +296,7 @@ impl Draft {
                 client_id: *client_id,
                 first_tried: *first_tried,
                 full_size: draft.is_full_size()?,
+                memo: draft.memo()?,
                 ..Options::default()
             };
             request.push(rand::random(), action, options.extras());
@@ -351,6 +358,16 @@ mod tests {
         assert_eq!((request.group, request.admit_by), (GroupId(1), 31_000));
         assert_eq!(request.actions[0].1, Action::Place(order));
         assert_eq!(request.extras, [(0, Extra::ClientId(7.into())), (0, Extra::FirstTried(5))]);
+    }
+
+    #[test]
+    fn only_a_transfer_takes_a_memo() {
+        let to = fixture::trader_key(1).public();
+        let pay = |memo| json!([{ "type": "transfer", "to": to, "amount": "1", "memo": memo }]);
+        let extras = build(Some("A0"), pay("007")).unwrap().extras;
+        assert_eq!(extras, [(0, Extra::Memo("007".parse().unwrap()))]);
+        assert_eq!(build(Some("A0"), pay("a\nb")), Err(Code::Malformed));
+        assert_eq!(build(None, json!([place(json!({ "memo": "007" }))])), Err(Code::Malformed));
     }
 
     #[test]

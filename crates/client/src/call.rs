@@ -88,6 +88,8 @@ pub struct Options {
     pub first_tried: Option<Millis>,
     /// Gives a replacement all of its size, whatever the old order has filled.
     pub full_size: bool,
+    /// For a transfer alone. It is in the payer's history and the payee's.
+    pub memo: Option<harbourline_types::Memo>,
     /// With `admit_by`, gives the same action the same id each time. Random if unset. Seals and the
     /// tape show ids, so a number that can be guessed lets anyone confirm a guess at the action.
     pub number: Option<u64>,
@@ -120,6 +122,7 @@ impl Options {
             .into_iter()
             .chain(self.full_size.then_some(Extra::FullSize))
             .chain(self.first_tried.map(Extra::FirstTried))
+            .chain(self.memo.map(Extra::Memo))
     }
 
     /// The default choices for an action on one asset.

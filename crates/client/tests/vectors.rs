@@ -278,7 +278,14 @@ fn records() -> Vec<Record> {
             claims: None,
         }),
         Record::NothingToCancel { id, owner, order: id, fate: Fate::Pending { in_doubt: true } },
-        Record::Transferred { id, from: owner, to: party(1, 0).owner, amount: 128 },
+        Record::Transferred { id, from: owner, to: party(1, 0).owner, amount: 128, memo: None },
+        Record::Transferred {
+            id,
+            from: owner,
+            to: owner,
+            amount: 1,
+            memo: "RF18".parse().ok().map(Box::new),
+        },
         Record::Acknowledged { id, owner, closed: 2 },
         Record::Skipped { id, fate: fate.clone() },
         Record::Claimed(Claimed {
@@ -339,6 +346,7 @@ fn records() -> Vec<Record> {
         Record::PairAborted { fill, with: GroupId(0) },
         Record::Gone(vec![GoneOffer { offer: id, named_until: TIME }]),
         Record::Duplicate(Box::new(Duplicate {
+            first_action: None,
             id,
             owner,
             first: id,

@@ -16,6 +16,7 @@ through! {
     PeerId as u16: |it| it.0, |it| Some(PeerId(it));
     MarketId as u64: |it| it.0, |it| Some(MarketId(it));
     ClientId as String: ClientId::to_string, |it| it.parse().ok();
+    Memo as String: Memo::to_string, |it| it.parse().ok();
     Seen as Vec<(GroupId, Height)>: |it| it.heights().to_vec(), |it| Some(Seen::from_iter(it));
     Bench as bool: |it| *it == Bench::Full, |it| Some(if it { Bench::Full } else { Bench::Drawn });
     Bearer as Option<Tag>:
@@ -70,6 +71,7 @@ union! { wire: Extra {
     ClientId(text) => ClientId,
     FullSize => FullSize,
     FirstTried(time) => FirstTried,
+    Memo(text) => Memo,
 }}
 
 structs! { steps:
@@ -104,7 +106,7 @@ structs! { records:
     AccountChange { account, sequence, previous, records, free, escrowed, requests } => Account,
     Depth { market, sequence, previous, levels, trades } => Depth,
     GoneOffer { offer, named_until } => GoneOffer,
-    Duplicate { id, owner, first, same, fate } => Duplicate,
+    Duplicate { id, owner, first, same, fate, first_action } => Duplicate,
     Replaced { order, filled, reserved, counted } => Replaced,
     Totals { trades, cost, fee } => Totals,
     Effects { id, owner, replaced, own_offers, totals } => Effects,
@@ -205,7 +207,7 @@ union! { records: Reading or Opaque {
 union! { records: Record or Opaque {
     Refused { id, owner, reason } => Refused,
     NothingToCancel { id, owner, order, fate } => NothingToCancel,
-    Transferred { id, from, to, amount } => Transferred,
+    Transferred { id, from, to, amount, memo } => Transferred,
     Acknowledged { id, owner, closed } => Acknowledged,
     Skipped { id, fate } => Skipped,
     Aborted { fill, held_ms } => Aborted,

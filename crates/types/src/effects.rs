@@ -62,4 +62,7 @@ pub struct Duplicate {
     pub same: bool,
     /// What has become of the first.
     pub fate: Fate,
+    /// The first one's action, if it is the same order in another market of that name (L2).
+    #[serde(with = "crate::later::trailing")]
+    pub first_action: Option<crate::Action>,
 }

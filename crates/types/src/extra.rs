@@ -1,6 +1,6 @@
 //! What a request may say of an action besides its own fields.
 
-use crate::{Digest, Millis, limits::MAX_CLIENT_ID};
+use crate::{Digest, Memo, Millis, limits::MAX_CLIENT_ID};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ pub enum Extra {
     /// The group time at which the action was first tried under its client id. If the ledger may
     /// have forgotten such a try, it refuses this one (O9).
     FirstTried(Millis),
+    /// Only a transfer may have one (O16).
+    Memo(Memo),
 }
 
 impl Extra {
@@ -24,6 +26,7 @@ impl Extra {
             Extra::ClientId(_) => 0,
             Extra::FullSize => 1,
             Extra::FirstTried(_) => 2,
+            Extra::Memo(_) => 3,
         }
     }
 }
@@ -47,6 +50,13 @@ impl<'a> Extras<'a> {
     pub fn first_tried(self) -> Option<Millis> {
         self.0.iter().find_map(|(_, extra)| match extra {
             Extra::FirstTried(time) => Some(*time),
+            _ => None,
+        })
+    }
+
+    pub fn memo(self) -> Option<&'a Memo> {
+        self.0.iter().find_map(|(_, extra)| match extra {
+            Extra::Memo(memo) => Some(memo),
             _ => None,
         })
     }

@@ -12,6 +12,8 @@ pub const MAX_FRAME_FIELDS: usize = 2 << 20;
 pub const MAX_ACTIONS: usize = 256;
 /// Bytes in a client id.
 pub const MAX_CLIENT_ID: usize = 64;
+/// Bytes in a transfer's memo.
+pub const MAX_MEMO: usize = 64;
 /// Legs in a sweep.
 pub const MAX_LEGS: usize = 64;
 /// Prices in a [`crate::Ladder`].
@@ -69,3 +71,5 @@ pub const MAX_FINISHED: usize = 4_096;
 
 /// A citation is recent for at least this long after the commit that follows it (O8).
 pub const CITATION_MS: crate::Millis = 240_000;
+/// Each market of one name numbers its deltas in a span of its own, so a cursor fits no other (L2).
+pub const DELTAS_OF_A_MARKET: u64 = 1 << 40;

@@ -28,6 +28,17 @@ impl Pair {
         }
     }
 
+    /// The same price and size in the steps of `other`, if those can state them.
+    pub fn restated(&self, (price, lots): (Ticks, Lots), other: Pair) -> Option<(Ticks, Lots)> {
+        let product = |a: u64, b: u64| u128::from(a) * u128::from(b);
+        let exactly = |above: u128, below: u128| {
+            u64::try_from(above / below).ok().filter(|_| above.is_multiple_of(below))
+        };
+        let per_lot = product(price, self.tick).checked_mul(other.lot.into())?;
+        exactly(per_lot, product(self.lot, other.tick))
+            .zip(exactly(product(lots, self.lot), other.lot.into()))
+    }
+
     /// The other group, if `group` is one of the two.
     pub fn partner_of(&self, group: GroupId) -> Option<GroupId> {
         (self.base == group).then_some(self.quote).or((self.quote == group).then_some(self.base))

@@ -36,6 +36,8 @@ pub enum Record {
         from: Account,
         to: Account,
         amount: Atoms,
+        #[serde(with = "crate::later::trailing")]
+        memo: Option<Box<crate::Memo>>,
     },
     /// An action with no other result has taken effect. `closed` counts a cancel-all's orders.
     Acknowledged {
@@ -432,6 +434,10 @@ impl Record {
             Record::StopDone { finished, .. } | Record::SwitchDone { finished, .. } => finished,
             _ => &[],
         }
+    }
+
+    pub fn memo(&self) -> Option<&crate::Memo> {
+        if let Record::Transferred { memo, .. } = self { memo.as_deref() } else { None }
     }
 
     /// The signed request that it holds.

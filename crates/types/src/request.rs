@@ -322,9 +322,13 @@ impl Request {
     }
 
     fn extras_fit(&self) -> bool {
-        let has_action = |(at, _): &(u8, Extra)| usize::from(*at) < self.actions.len();
+        let has_action = |(at, extra): &(u8, Extra)| {
+            self.actions.get(usize::from(*at)).is_some_and(|(_, action)| {
+                matches!(action, Action::Transfer { .. }) || !matches!(extra, Extra::Memo(_))
+            })
+        };
         self.extras.is_sorted_by(|a, b| (a.0, a.1.rank()) < (b.0, b.1.rank()))
-            && self.extras.last().is_none_or(|last| self.stamp.is_some() && has_action(last))
+            && self.extras.iter().all(|extra| self.stamp.is_some() && has_action(extra))
     }
 
     pub fn sign(self, network: &NetworkId, key: &SecretKey) -> SignedRequest {

@@ -43,6 +43,7 @@ pub struct Signed {
     pub client_id: Option<ClientId>,
     /// A replacement keeps all of its size, whatever the old order has filled (O3).
     pub is_full_size: bool,
+    pub memo: Option<Box<harbourline_types::Memo>>,
 }
 
 impl Signed {
@@ -56,6 +57,7 @@ impl Signed {
             action: action.clone(),
             client_id: extras.client_id().copied(),
             is_full_size: extras.is_full_size(),
+            memo: extras.memo().copied().map(Box::new),
         }
     }
 

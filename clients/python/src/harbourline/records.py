@@ -464,6 +464,7 @@ class Transferred:
     from_: PublicKey
     to: PublicKey
     amount: int
+    memo: str | None = None
 
 
 @struct
@@ -629,6 +630,7 @@ class Duplicate:
     first: Id
     same: bool
     fate: Fate
+    first_action: Action | None = None
 
 
 @struct

@@ -309,7 +309,14 @@ class FirstTried:
     time: int
 
 
-Extra = ClientId | FullSize | FirstTried
+@struct
+class Memo:
+    """A transfer's text, for the payer's history and the payee's (O16)."""
+
+    text: str
+
+
+Extra = ClientId | FullSize | FirstTried | Memo
 Extras = tuple[tuple[int, Extra], ...]
 
 

@@ -11,8 +11,8 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, GroupId, Millis, PublicKey, Reason,
-    Rights, Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, GroupId, Memo, Millis, PublicKey,
+    Reason, Rights, Rules, SignedRequest, Stamp,
 };
 use std::sync::Arc;
 
@@ -41,6 +41,7 @@ pub(super) struct Signed {
     /// The actions before it in its request, if it is a cancel-all.
     pub earlier: Box<[ActionId]>,
     pub full_size: bool,
+    memo: Option<Box<Memo>>,
     name: Option<Box<Name>>,
     /// For how long after its end it surely keeps that.
     pub term: Option<Millis>,
@@ -252,6 +253,7 @@ impl Replay {
                     seen: request.seen.of(self.group),
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
+                    memo: extras.memo().copied().map(Box::new),
                     term: name.map(|_| client_ids::term(self.rules, action, extras)),
                     name: name.map(|name| Box::new((request.namer(), *name))),
                 };
@@ -296,8 +298,10 @@ impl Replay {
         from: Account,
         to: Account,
         amount: Atoms,
+        shown: Option<Box<Memo>>,
     ) -> Check {
-        let Signed { action, delegate, .. } = self.actions.run(id, &from, self.time)?;
+        let Signed { action, delegate, memo, .. } = self.actions.run(id, &from, self.time)?;
+        require!(shown == memo, Signed, "{id} was signed with another memo");
         require!(action == Action::Transfer { to, amount }, Signed, "{id} is not this transfer");
         self.check_rights(id, (from, delegate), &action)?;
         self.check_payee(id, &to)

@@ -163,12 +163,12 @@ impl Replay {
             Record::NothingToCancel { id, owner, order, fate } => {
                 self.nothing_to_cancel(id, owner, order, &fate)
             }
-            Record::Transferred { id, from, to, amount } => {
-                self.transferred(id, from, to, amount)?;
+            Record::Transferred { id, from, to, amount, memo } => {
+                self.transferred(id, from, to, amount, memo)?;
                 self.accounts.pay(&from, &to, amount)
             }
             Record::Trickled { id, from, to, amount } => {
-                self.transferred(id, from, to, amount)?;
+                self.transferred(id, from, to, amount, None)?;
                 require!(amount < self.largest_bond(), TrueRecords, "{id} is too large to pool");
                 let reserve = self.genesis[self.group].reserve;
                 let is_lost = reserve == Some(to) && self.rules >= keys::SINCE;

@@ -23,7 +23,7 @@ fn a_try_that_does_not_cite_the_refusal_of_another() {
     let [(refused, retry), (id, held)] =
         [1, 2].map(|number| citing(4, number, Action::Transfer { to, amount }, Some(7)));
     let refusal = Record::Refused { id: refused, owner, reason: Reason::InsufficientFunds };
-    let paid = Record::Transferred { id, from: owner, to, amount };
+    let paid = Record::Transferred { id, from: owner, to, amount, memo: None };
     rejects_addition(vec![Record::Rules(Rules::NEWEST), retry, refusal, held, paid], AtMostOnce);
 }
 

@@ -119,7 +119,7 @@ fn an_altered_request() {
 #[test]
 fn a_transfer_to_someone_else() {
     let (id, from, to) = (party(0, 0, 4).order, trader(0), trader(1));
-    rejects_swap(at(0, 4, 3), Record::Transferred { id, from, to, amount: 5 }, Signed);
+    rejects_swap(at(0, 4, 3), Record::Transferred { id, from, to, amount: 5, memo: None }, Signed);
 }
 
 #[test]
@@ -141,8 +141,10 @@ fn a_trading_key_that_is_not_granted_or_that_transfers() {
     assert_eq!(granted.audit(&granted.sign()).verdict(), "ok");
 
     let (id, admitted) = by_key(Action::Transfer { to: trader(9), amount: 5 });
-    records
-        .extend([admitted, Record::Transferred { id, from: trader(0), to: trader(9), amount: 5 }]);
+    records.extend([
+        admitted,
+        Record::Transferred { id, from: trader(0), to: trader(9), amount: 5, memo: None },
+    ]);
     rejects_addition(records, Signed);
 }
 
@@ -172,7 +174,7 @@ fn a_trading_key_that_goes_past_its_rights() {
             let (offer, claiming) = (Some(offered), false);
             let runs = match action {
                 Action::Transfer { to, amount } => {
-                    Record::Transferred { id, from: owner, to, amount }
+                    Record::Transferred { id, from: owner, to, amount, memo: None }
                 }
                 _ => Record::Escrowed(Escrowed { id, owner, amount: 10, offer, claiming }),
             };
@@ -520,7 +522,7 @@ fn a_long_commit_passes_over_the_offer_of_an_account_whose_switch_is_unknown() {
     let pay = |from, to, number| {
         let (id, to, amount) = (party(0, from, number).order, trader(to), 1_000);
         let admitted = story.admitted(0, from, number, Action::Transfer { to, amount });
-        vec![admitted, Record::Transferred { id, from: trader(from), to, amount }]
+        vec![admitted, Record::Transferred { id, from: trader(from), to, amount, memo: None }]
     };
     let switch = vec![
         story.admitted(0, 0, 6, Action::CancelAllAfter { after_ms: Some(60_000) }),

@@ -147,6 +147,7 @@ impl Story {
                     from: owner,
                     to: fee.to,
                     amount: 5,
+                    memo: None,
                 },
                 statement(0, 905, 50),
                 statement(2, 1_005, 0),

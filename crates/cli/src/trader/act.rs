@@ -10,8 +10,8 @@ use clap::{Args, ValueEnum};
 use harbourline_client::{Client, Edit, Effect, Error, Options};
 use harbourline_console::eprintln;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Order, Side, SweepLeg, TimeInForce,
-    limits,
+    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Memo, Order, Side, SweepLeg,
+    TimeInForce, limits,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -450,6 +450,9 @@ pub struct Transfer {
     amount: String,
     /// The receiving account: 64 hex digits. A transfer cannot be undone
     to: Account,
+    /// Text for the payee's history, such as a bank's reference, of up to 64 bytes
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    memo: Option<Memo>,
     #[command(flatten)]
     acting: Acting,
 }
@@ -467,7 +470,9 @@ impl Transfer {
         );
         ensure!(self.to.is_usable(), "nobody can sign for the account {}", self.to);
         let action = Action::Transfer { to: self.to, amount: asset.scale().parse(&self.amount)? };
-        self.acting.act(&client, action, Options::in_group(group)).await
+        self.acting
+            .act(&client, action, Options { memo: self.memo, ..Options::in_group(group) })
+            .await
     }
 }
 
@@ -477,16 +482,19 @@ pub struct Withdraw {
     asset: String,
     /// Such as 1250.50
     amount: String,
+    /// Text for the issuer's history, such as a bank's reference, of up to 64 bytes
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    memo: Option<Memo>,
     #[command(flatten)]
     acting: Acting,
 }
 
 impl Withdraw {
     pub async fn run(self) -> Result<()> {
-        let Withdraw { asset, amount, acting } = self;
+        let Withdraw { asset, amount, memo, acting } = self;
         let (client, genesis) = acting.online.connect().await?;
         let reserve = genesis[client.find_asset(&asset).await?].reserve;
         let to = reserve.with_context(|| format!("{asset} has no reserve account"))?;
-        Transfer { asset, amount, to, acting }.run(false).await
+        Transfer { asset, amount, to, memo, acting }.run(false).await
     }
 }

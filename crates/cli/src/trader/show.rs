@@ -135,13 +135,15 @@ impl<'a> Names<'a> {
             }
             Effect::Transferred { to, amount } => {
                 let (from, (amount, symbol)) = (facts.owner, self.amount(facts.id.group, amount));
+                let memo = facts.signed.as_ref().and_then(|it| it.memo.as_ref());
+                let last = memo.map(|memo| format!("\n  memo {memo}")).unwrap_or_default();
                 (
                     format!(
-                        "{amount} {symbol}\n  from {}\n  to   {}",
+                        "{amount} {symbol}\n  from {}\n  to   {}{last}",
                         from.checksummed(),
                         to.checksummed()
                     ),
-                    json!({ "asset": symbol, "amount": amount, "from": from, "to": to }),
+                    json!({ "asset": symbol, "amount": amount, "from": from, "to": to, "memo": memo }),
                 )
             }
             Effect::Acknowledged { closed } => {

@@ -139,7 +139,12 @@ impl Client {
         duplicate: &Duplicate,
     ) -> Result<Answer, Error> {
         let (id, same) = (duplicate.first, retry.facts.signed.clone().filter(|_| duplicate.same));
-        let first = (id, same.map(|signed| Signed { id, ..signed }));
+        let as_first = |signed: Signed| Signed {
+            id,
+            action: duplicate.first_action.clone().unwrap_or(signed.action),
+            ..signed
+        };
+        let first = (id, same.map(as_first));
         self.holding_duplicate(retry).await_first(first, duplicate.fate.clone()).await
     }
 
@@ -230,8 +235,9 @@ impl Client {
         self.call(move |hub| {
             let now = hub.driver.now();
             let submit = |(action, options): (Action, Options)| {
-                let named =
-                    options.client_id.map(|name| (name, (action.clone(), options.full_size)));
+                let named = options
+                    .client_id
+                    .map(|name| (name, (action.clone(), options.full_size, options.memo)));
                 let id = hub.driver.core().submit(now, &trader, action, options)?;
                 let earlier = named.and_then(|it| hub.tries.enter(&trader, id, it)).map(Box::new);
                 client.observer.iter().for_each(|observe| observe(id));

@@ -17,8 +17,8 @@ const POLL_GAP: Duration = Duration::from_millis(200);
 /// A client id, with what it is unique within.
 type Name = (Account, GroupId, ClientId);
 
-/// An action, and whether it keeps its full size.
-type Asked = (Action, bool);
+/// An action, whether it keeps its full size, and its memo.
+type Asked = (Action, bool, Option<harbourline_types::Memo>);
 
 /// The named actions that this client has signed, and that have no outcome.
 #[derive(Default)]

@@ -201,7 +201,7 @@ impl Ledger {
                     })
                 }
                 &Action::Transfer { to, amount } => {
-                    Record::Transferred { id, from: owner, to, amount }
+                    Record::Transferred { id, from: owner, to, amount, memo: None }
                 }
                 _ => Record::Refused { id, owner, reason: Reason::NotAuthorised },
             };

@@ -51,10 +51,11 @@ impl Name {
 pub struct Fingerprint([u8; 8]);
 
 impl Fingerprint {
-    /// A retry may give another date, but not another way to count its size.
+    /// A retry may give another date, but not another memo or way to count its size.
     pub fn of(action: &Action, extras: Extras) -> Fingerprint {
         let mut bytes = codec::encode(action);
         bytes.extend(replaces(action).then_some(u8::from(extras.is_full_size())));
+        bytes.extend(extras.memo().map_or("", |memo| memo.as_str()).bytes());
         Fingerprint(shortened(&bytes))
     }
 

@@ -26,6 +26,11 @@ pub struct Feed {
 }
 
 impl Feeds {
+    /// A new market's first delta follows the number `sequence`.
+    pub fn start(&mut self, market: MarketId, sequence: u64) {
+        self.markets.insert(market, Feed { sequence, ..Feed::default() });
+    }
+
     /// Notes a settled trade. The market's base group lists it in its next delta.
     pub fn print(
         &mut self,

@@ -3,7 +3,8 @@
 use crate::book::offer::Slot;
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::exchange::Exchange;
-use harbourline_types::MarketState::{Delisted, Unlisted};
+use harbourline_types::MarketState::{Delisted, Halted, Open, Unlisted};
+use harbourline_types::limits::DELTAS_OF_A_MARKET;
 use harbourline_types::{
     CloseCause, GroupId, Listing, MAX_LISTINGS, MarketChange, MarketId, MarketState, Output,
     Reason, Record,
@@ -34,18 +35,54 @@ impl Exchange {
         change.applied_to(self.decision_of(self.cx.group, market)).filter(|_| has_room)
     }
 
-    pub(super) fn change_market(
+    /// What three members decide of a market in use, they decide of its name. So a successor, whenever
+    /// they opened it, ends neither their halt nor their delisting.
+    pub(super) fn carry_change(
         &mut self,
         market: MarketId,
         change: MarketChange,
         out: &mut Output,
     ) {
-        let Some(decision) = self.decision_after(market, change) else { return };
         if change == MarketChange::Open {
-            self.delist_namesakes(market, |it| !it.was_agreed(), out);
+            return self.open_market(market, out);
         }
+        let is_in_use = self.cx.listing(market).is_some_and(|it| it.was_agreed());
+        self.change_market(market, change, out);
+        for other in self.namesakes(market).into_iter().filter(|_| is_in_use) {
+            self.change_market(other, change, out);
+        }
+    }
+
+    fn open_market(&mut self, market: MarketId, out: &mut Output) {
+        let earlier = self.namesakes(market);
+        let is_halted = earlier.iter().any(|it| self.decision_of(self.cx.group, *it) == Halted);
+        self.delist_namesakes(market, |it| !it.was_agreed(), out);
+        self.feeds.start(market, earlier.len() as u64 * DELTAS_OF_A_MARKET);
+        self.decide(market, if is_halted { Halted } else { Open }, out);
+    }
+
+    fn change_market(&mut self, market: MarketId, change: MarketChange, out: &mut Output) {
+        if let Some(decision) = self.decision_after(market, change) {
+            self.decide(market, decision, out);
+        }
+    }
+
+    fn decide(&mut self, market: MarketId, decision: MarketState, out: &mut Output) {
         self.record_decision(self.cx.group, market, decision, out);
         self.tell_decision(market, out);
+    }
+
+    fn delist_namesakes(
+        &mut self,
+        market: MarketId,
+        chosen: impl Fn(&Listing) -> bool,
+        out: &mut Output,
+    ) {
+        for other in self.namesakes(market) {
+            if self.cx.listing(other).is_some_and(|it| chosen(&it)) {
+                self.change_market(other, MarketChange::Delist, out);
+            }
+        }
     }
 
     /// The other group's decision is dropped until this group has opened the market too. So each
@@ -96,36 +133,6 @@ impl Exchange {
         self.cx.keep_listing(listing);
         self.offers.touch(market);
         out.push(Record::Listing(listing));
-    }
-
-    /// The other markets that have the name and the groups of `market`.
-    fn namesakes(&self, market: MarketId) -> Vec<MarketId> {
-        let name = |id| self.cx.genesis.market_name(id).map(|it| it.to_uppercase());
-        let mut others = self.cx.markets_served();
-        others.retain(|id| {
-            *id != market && self.cx.half(*id) == self.cx.half(market) && name(*id) == name(market)
-        });
-        others
-    }
-
-    /// A cancel-all of such a market is refused, since its signer may mean the successor.
-    pub(crate) fn has_successor(&self, market: MarketId) -> bool {
-        let is_live = |id| self.cx.listing(id).is_some_and(|it| it.state() <= MarketState::Halted);
-        self.cx.check_open(market) == Err(Reason::MarketDelisted)
-            && self.namesakes(market).into_iter().any(is_live)
-    }
-
-    fn delist_namesakes(
-        &mut self,
-        market: MarketId,
-        chosen: impl Fn(&Listing) -> bool,
-        out: &mut Output,
-    ) {
-        for other in self.namesakes(market) {
-            if self.cx.listing(other).is_some_and(|it| chosen(&it)) {
-                self.change_market(other, MarketChange::Delist, out);
-            }
-        }
     }
 
     /// Closes the offers of delisted markets. None is added, so one pass through the table finds all.

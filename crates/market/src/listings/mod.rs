@@ -3,6 +3,7 @@
 mod admissions;
 mod changing;
 mod motions;
+mod namesakes;
 
 use crate::actions::Verdict;
 use crate::context::Context;

@@ -56,7 +56,7 @@ impl Exchange {
 
     fn carry(&mut self, measure: &Measure, out: &mut Output) {
         match measure {
-            Measure::Market(market, change) => self.change_market(*market, *change, out),
+            Measure::Market(market, change) => self.carry_change(*market, *change, out),
             Measure::Admit(newcomer) => self.approve_newcomer(newcomer, out),
         }
     }

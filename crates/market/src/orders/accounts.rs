@@ -9,8 +9,8 @@ use crate::actions::Verdict;
 use crate::endings::Guard;
 use crate::exchange::Exchange;
 use harbourline_types::{
-    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights,
-    limits,
+    Account, Action, Atoms, Memo, Millis, Output, Party, PublicKey, Reason, Record, Request,
+    Rights, limits,
 };
 
 impl Exchange {
@@ -131,7 +131,7 @@ impl Exchange {
     pub(super) fn transfer(
         &mut self,
         party: Party,
-        (to, amount): (&Account, Atoms),
+        (to, amount, memo): (&Account, Atoms, Option<&Memo>),
         signer: Option<PublicKey>,
         out: &mut Output,
     ) -> Verdict {
@@ -141,8 +141,8 @@ impl Exchange {
         self.accounts.check_usable(Some(to))?;
         let payer = self.funded(&party.owner, amount)?;
         let is_dust = *to != party.owner && self.accounts.is_dust(&self.cx, to, amount);
-        // A withdrawal that lost its payer could not be paid out.
-        if is_dust && self.cx.reserve() == Some(*to) {
+        // A withdrawal that lost its payer could not be paid out, and a sum has no memo.
+        if is_dust && (memo.is_some() || self.cx.reserve() == Some(*to)) {
             return Err(Reason::TooSmall);
         }
         let bond = self.room_for_payee(&party.owner, to, amount)?;
@@ -159,7 +159,9 @@ impl Exchange {
         }
         let record = match is_dust {
             true => Record::Trickled { id, from, to, amount },
-            false => Record::Transferred { id, from, to, amount },
+            false => {
+                Record::Transferred { id, from, to, amount, memo: memo.copied().map(Box::new) }
+            }
         };
         self.actions.answer(&id, record, 0, out);
         Ok(())

@@ -125,7 +125,8 @@ impl Exchange {
             }
             Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, out),
             Action::Transfer { to, amount } => {
-                self.transfer(party, (to, *amount), request.signer, out)
+                let memo = request.extras_of(position).memo();
+                self.transfer(party, (to, *amount, memo), request.signer, out)
             }
             Action::CancelAll { market } => {
                 self.cancel_all(party, *market, (request, position), out)

@@ -55,13 +55,13 @@ impl Exchange {
         let (asked, extras) = (&request.actions[position].1, request.extras_of(position));
         let (term, names) = (Term::of(asked), &self.actions.names);
         let action = Fingerprint::of(asked, extras);
-        let (first, same, fate) = if let Some(open) = names.open(&name) {
+        let (first, held, fate) = if let Some(open) = names.open(&name) {
             let first = open.key.id(self.cx.group);
-            (first, open.action.fits(asked, action), self.fate(&first))
+            (first, open.action, self.fate(&first))
         } else if let Some(over) = names.lapsing(&name, (asked, action), self.cx.now) {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
-            (key.id(self.cx.group), over.action.fits(asked, action), fate)
+            (key.id(self.cx.group), over.action, fate)
         } else if self.only_asks(asked) {
             let is_unsure = self.may_have_forgotten(term, extras.first_tried());
             self.refuse(party, if is_unsure { Reason::RetryTooOld } else { Reason::Expired }, out);
@@ -87,7 +87,11 @@ impl Exchange {
             }
             return false;
         };
-        let duplicate = Duplicate { id, owner, first, same, fate };
+        let mut same = held.fits(asked, action);
+        let is_first = |it: &Action| held.fits(it, Fingerprint::of(it, extras));
+        let first_action = if same { None } else { self.find_restatement(asked, is_first) };
+        same |= first_action.is_some();
+        let duplicate = Duplicate { id, owner, first, same, fate, first_action };
         self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
         false
     }

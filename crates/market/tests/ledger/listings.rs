@@ -1,5 +1,6 @@
 //! Opening, halting and delisting markets (L).
 
+use crate::client_ids::{duplicate, named};
 use crate::script::*;
 use harbourline_types::MarketChange::{Delist, Halt, Open, Resume};
 use harbourline_types::*;
@@ -200,6 +201,66 @@ fn a_successor_takes_the_name_once_both_groups_have_opened_it() {
     let taker = s.take(1, within(next, buy(100, 1)), offer);
     assert_eq!(s.outcome(taker), Ok(1), "a cancel-all waits for the new market's delay");
     s.finish();
+}
+
+#[test]
+fn a_successor_ends_no_halt_whenever_it_was_opened() {
+    let next = listed(BASE, 1, 100);
+    for steps in [[(next, Open), (FOUNDED, Halt)], [(FOUNDED, Halt), (next, Open)]] {
+        let mut s = Script::new(2, 2);
+        steps.into_iter().for_each(|(market, change)| s.decide(&[BASE], market, change));
+        s.decide(&[QUOTE], next, Open);
+        assert_eq!(s.admits(next), [Err(Reason::MarketHalted); 2]);
+        s.decide(&[BASE], next, Resume);
+        assert_eq!(s.admits(next), [Ok(0); 2]);
+    }
+}
+
+#[test]
+fn a_successor_that_waits_is_resumed_and_delisted_with_its_name() {
+    let next = listed(BASE, 1, 100);
+    for (last, outcome) in [(Resume, Ok(0)), (Delist, Err(Reason::MarketDelisted))] {
+        let mut s = Script::new(2, 2);
+        s.decide(&[BASE], next, Open);
+        [Halt, last].into_iter().for_each(|change| s.decide(&[BASE], FOUNDED, change));
+        s.decide(&[QUOTE], next, Open);
+        assert_eq!(s.admits(next), [outcome; 2]);
+    }
+}
+
+#[test]
+fn the_same_order_in_another_market_of_its_name_is_a_retry() {
+    let mut s = Script::new(2, 2);
+    let next = listed(BASE, 10 * s.genesis.pair(FOUNDED).lot, 0);
+    let place = |market, limit| Action::Place(Order::new(within(market, limit), Gtc));
+    let price = 70 * s.genesis.pair(FOUNDED).tick;
+    let (old, new) = (place(FOUNDED, sell(7, 20)), place(next, sell(price, 2)));
+    named(&mut s, 0, "old", &old);
+    s.decide(&[BASE, QUOTE], next, Open);
+    named(&mut s, 0, "new", &new);
+    for (name, action, first) in [
+        ("old", &new, Some(&old)),
+        ("new", &old, Some(&new)),
+        ("old", &place(next, sell(7, 20)), None),
+        ("new", &place(FOUNDED, sell(7, 21)), None),
+    ] {
+        let again = named(&mut s, 0, name, action);
+        let Duplicate { same, first_action, .. } = duplicate(&mut s, again).unwrap();
+        assert_eq!((same, first_action.as_ref()), (first.is_some(), first));
+    }
+}
+
+#[test]
+fn markets_of_one_name_share_no_number_of_a_delta() {
+    let mut s = Script::new(2, 2);
+    for span in [1, 2] {
+        let market = listed(BASE, span, 0);
+        s.decide(&[BASE, QUOTE], market, Open);
+        s.rest(0, within(market, sell(100, 1)));
+        let read = s.read(BASE, Query::Book { market, after: None, levels: 1 });
+        let first = span * limits::DELTAS_OF_A_MARKET + 1;
+        assert!(matches!(read, Reading::Book { sequence, .. } if sequence == first), "{read:?}");
+    }
 }
 
 #[test]

@@ -24,6 +24,7 @@ mod harness;
 mod listings;
 mod matching;
 mod members;
+mod memos;
 mod newcomers;
 mod odd;
 mod orders;

@@ -256,6 +256,10 @@ fn a_flood_of_dust_does_not_take_the_payer_from_a_small_payment() {
     (0..50).for_each(|_| assert_eq!(run(&mut s, STRANGER, pay(1)), Ok(0)));
     (0..50).for_each(|_| assert_eq!(run(&mut s, 0, pay(BOND / 2)), Ok(0)));
     assert_eq!(named_in_history(&s, 1), [vec![1; 3], vec![BOND / 2; 50]].concat());
+    let mut with_memo = s.request(0, QUOTE, vec![pay(1)]);
+    with_memo.extras.push((0, Extra::Memo("RF18".parse().unwrap())));
+    let id = s.submit(0, &with_memo);
+    assert_eq!(s.outcome(id), Err(Reason::TooSmall));
     s.finish();
 }
 

@@ -364,8 +364,12 @@ impl Sheet<'_> {
                 note: format!("the sum of {transfers} small transfers"),
                 ..blank.clone()
             }],
-            Record::Transferred { id, from, to, amount }
-            | Record::Trickled { id, from, to, amount } => {
+            Record::Transferred { id, from, to, amount, memo } => {
+                // The word before it keeps any memo from being read as a formula, a number or a date.
+                let note = memo.as_ref().map(|memo| format!("memo: {memo}")).unwrap_or_default();
+                payment(about("transfer", id, note), from, to, *amount)
+            }
+            Record::Trickled { id, from, to, amount } => {
                 payment(about("transfer", id, String::new()), from, to, *amount)
             }
             Record::FeePaid { fill, order, from, to, amount } => {
