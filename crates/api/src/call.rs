@@ -101,11 +101,11 @@ impl FromRequestParts<Arc<App>> for Call {
         let call =
             Call { app: app.showing(pass_in(parts)?), nonce: None, evidence: true, parameters };
         let symbols = ["asset", "assets"].iter().filter_map(|name| call.parameters.get(*name));
-        let is_unknown = |symbol| app.genesis.find_asset(symbol).is_err();
-        let means_all = known.0.contains(&"assets") && !call.parameters.contains_key("assets");
-        if (means_all || symbols.flat_map(|list| list.split(',')).any(is_unknown))
-            && let Ok(client) = app.gateway.client().await
-        {
+        for symbol in symbols.flat_map(|list| list.split(',')).collect::<Vec<_>>() {
+            app.look_up_asset(symbol).await?;
+        }
+        let means_all = known.0.contains(&"assets") && call.means_all_assets();
+        if means_all && let Ok(client) = app.gateway.client().await {
             client.catch_up().await;
         }
         let evidence = call.optional("evidence")?.unwrap_or(true);
@@ -143,7 +143,11 @@ impl Call {
         Ok(self.app.genesis.find_asset(&self.required::<String>("asset")?)?.0)
     }
 
-    /// The groups named, each once, or else all.
+    pub fn means_all_assets(&self) -> bool {
+        !self.parameters.contains_key("assets")
+    }
+
+    /// The groups named, each once, or else all that are known.
     pub fn assets(&self) -> Result<Vec<GroupId>> {
         let genesis = &self.app.genesis;
         let Some(list) = self.parameters.get("assets") else {

@@ -50,6 +50,25 @@ impl App {
         })
     }
 
+    pub async fn look_up_asset(&self, symbol: &str) -> Result<()> {
+        if self.genesis.find_asset(symbol).is_err() {
+            self.gateway.client().await?.find_asset(symbol).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once `name` no longer means `market`. All who wait on one name share its look-ups.
+    pub async fn await_successor(self: &Arc<Self>, name: &str, market: MarketId) {
+        while self.genesis.find_market(name).is_ok_and(|it| it.0 == market) {
+            tokio::time::sleep(2 * FRESH_FOR).await;
+            if self.directory.is_due(Some(market))
+                && let Ok(client) = self.gateway.client().await
+            {
+                _ = client.find_market(name).await;
+            }
+        }
+    }
+
     pub fn look_up_all_soon(self: &Arc<Self>) {
         if self.directory.is_due(None) {
             let app = self.clone();

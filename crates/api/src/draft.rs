@@ -21,7 +21,7 @@ const VALID_FOR_MS: Millis = 30_000;
 pub struct Draft {
     owner: Account,
     signer: Option<PublicKey>,
-    asset: Option<String>,
+    pub asset: Option<String>,
     admit_by: Option<Millis>,
     session: Option<Session>,
     actions: Vec<Numbered>,

@@ -145,6 +145,7 @@ impl Desk {
     fn serve(&mut self, request: &Message) {
         self.trading.look_up_symbols(request);
         let wire = &mut self.session.wire;
+        self.trading.widen_mass_cancels(wire);
         let served = check_lengths(request).and_then(|()| match &*request.kind {
             BUSINESS_MESSAGE_REJECT => Ok(()),
             MARKET_DATA_REQUEST => self.subscriptions.request(wire, &mut self.trading, request),

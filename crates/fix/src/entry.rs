@@ -64,7 +64,8 @@ impl Trading {
 
     fn place(&mut self, wire: &mut Wire, name: &str, request: &Message) -> Result<(), Refusal> {
         check_new(&wire.state, name, request)?;
-        let terms = Terms::read(&self.genesis, wire.state.account, request)?;
+        let terms = Terms::read(&self.genesis, wire.state.account, request);
+        let terms = terms.map_err(|refusal| self.unless_unconfirmed(refusal))?;
         let (by, order) = (deadline(&wire.state, request)?, Order::new(wire.state.serial, terms));
         self.begin(wire, name, Task::Place { order: order.number, replaces: false, by }, order);
         Ok(())

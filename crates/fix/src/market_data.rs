@@ -4,7 +4,7 @@ use crate::calls::Line;
 use crate::desk::Event;
 use crate::message::{Flaw, Message};
 use crate::tags::*;
-use crate::terms::allow_only;
+use crate::terms::{Cause, Refusal, allow_only};
 use crate::trading::Trading;
 use crate::wire::Wire;
 use harbourline_client::Book;
@@ -135,8 +135,11 @@ impl Subscriptions {
         require(are_known, Some(Reason::EntryType), "MDEntryType must be 0, 1 or 2")?;
         let find = |symbol| trading.genesis.find_market(symbol).map(|(market, _)| market);
         let markets = request.all(SYMBOL).map(find).collect::<Result<BTreeSet<_>, _>>();
-        let markets =
-            markets.map_err(|error| Rejection(Some(Reason::Symbol), error.to_string()))?;
+        let markets = markets.map_err(|error| {
+            let Refusal { cause, text } =
+                trading.unless_unconfirmed(Cause::UnknownSymbol.because(error));
+            Rejection(matches!(cause, Cause::UnknownSymbol).then_some(Reason::Symbol), text)
+        })?;
         let line = trading.line().map_err(|error| Rejection(None, error.to_string()))?;
         let depth = u32::try_from(depth).ok().filter(|depth| (1..=MOST_LEVELS).contains(depth));
         let depth = depth.unwrap_or(MOST_LEVELS + 1);
@@ -176,7 +179,12 @@ impl Subscriptions {
 impl Feed {
     /// What cannot be shown whole and current ends its request, with a reject.
     async fn run(self, goes_on: bool) {
-        let result = if goes_on { self.follow().await } else { self.read().await };
+        let result = tokio::select! {
+            result = async { if goes_on { self.follow().await } else { self.read().await } } => result,
+            _ = self.line.client.successor(self.market), if goes_on => {
+                Err(Rejection(None, "the symbol has passed to a new market; subscribe again".into()))
+            }
+        };
         if let Err(rejection) = result {
             self.post(rejection.message(&self.request.0)).await;
         }

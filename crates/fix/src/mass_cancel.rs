@@ -25,13 +25,70 @@ pub struct MassCancel {
     pub market: Option<MarketId>,
     /// Orders with a lower number came before it.
     pub number: u64,
+    /// It also counts a [`Widening`].
     pub groups_left: usize,
     pub closed: u64,
     /// The groups that refused it, each with its reason.
     pub failures: Vec<String>,
 }
 
+/// A mass cancel of all markets, until the founding groups have said which assets have joined (L8).
+pub struct Widening {
+    name: String,
+    covered: Vec<GroupId>,
+    has_asked: bool,
+}
+
 impl Trading {
+    /// Gives them steps in the assets that are news. Call it before a later request can add any there.
+    pub fn widen_mass_cancels(&mut self, wire: &mut Wire) {
+        for Widening { name, covered, .. } in &mut self.widenings {
+            let all = Vec::from_iter(self.genesis.groups());
+            for group in all.iter().filter(|it| !covered.contains(it)) {
+                let Some(Named::MassCancel(mut it)) = wire.state.use_of(name).cloned() else {
+                    break;
+                };
+                it.groups_left += 1;
+                wire.change(Change::Name(name.clone(), Named::MassCancel(it), wall_clock()));
+                add_step(wire, *group, Task::CancelAll { name: name.clone(), market: None });
+            }
+            *covered = all;
+        }
+    }
+
+    /// The ClOrdIDs of those for which the founding groups must now be asked.
+    pub fn start_widenings(&mut self) -> Vec<String> {
+        let start = |it: &mut Widening| {
+            (!std::mem::replace(&mut it.has_asked, true)).then(|| it.name.clone())
+        };
+        self.widenings.iter_mut().filter_map(start).collect()
+    }
+
+    pub fn end_widening(&mut self, wire: &mut Wire, name: String) {
+        self.widen_mass_cancels(wire);
+        self.widenings.retain(|it| it.name != name);
+        if let Some(Named::MassCancel(all)) = wire.state.use_of(&name).cloned() {
+            end_part(wire, name, all);
+        }
+    }
+
+    /// One that a restart has cut short had covered every asset that the session has used.
+    pub fn resume_widenings(&mut self, state: &State) {
+        let is_covered = |group: &GroupId| {
+            self.genesis.is_founder(*group)
+                || state.cursors.contains_key(group)
+                || state.steps.values().any(|step| step.group == *group)
+        };
+        for (name, all) in state.mass_cancels().filter(|(_, all)| all.groups_left > 0) {
+            let is_its =
+                |step: &&Step| matches!(&step.task, Task::CancelAll { name: of, .. } if of == name);
+            if state.steps.values().filter(is_its).count() < all.groups_left {
+                let covered = self.genesis.groups().filter(is_covered).collect();
+                self.widenings.push(Widening { name: name.clone(), covered, has_asked: false });
+            }
+        }
+    }
+
     pub fn mass_cancel(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
         let name = request.need(CL_ORD_ID)?;
         if let Some(Named::MassCancel(all)) = wire.state.use_of(name)
@@ -46,9 +103,14 @@ impl Trading {
         }
         let echo = [MASS_CANCEL_REQUEST_TYPE, SYMBOL, SIDE].into_iter();
         let echo = echo.fold(Message::new(""), |echo, tag| echo.with_any(tag, request.get(tag)));
-        match self.scope(&wire.state, name, request) {
+        match self.scope(&wire.state, name, request).map_err(|it| self.unless_unconfirmed(it)) {
             Ok((market, groups)) => {
-                let (number, groups_left) = (wire.state.serial, groups.len());
+                let (number, groups_left) =
+                    (wire.state.serial, groups.len() + usize::from(market.is_none()));
+                if market.is_none() {
+                    let (name, covered) = (name.into(), groups.clone());
+                    self.widenings.push(Widening { name, covered, has_asked: false });
+                }
                 let all =
                     MassCancel { echo, market, number, groups_left, closed: 0, failures: vec![] };
                 wire.change(Change::Name(name.into(), Named::MassCancel(all.into()), wall_clock()));
@@ -165,7 +227,6 @@ impl Trading {
         result: Result<u32, Failure>,
     ) {
         let Some(Named::MassCancel(mut all)) = wire.state.use_of(&name).cloned() else { return };
-        all.groups_left -= 1;
         match result {
             Ok(closed) => all.closed += u64::from(closed),
             Err(Failure { text, .. }) => {
@@ -178,16 +239,20 @@ impl Trading {
                 all.failures.push(text);
             }
         }
-        if all.groups_left == 0 {
-            let mut failures = all.failures.join("; ");
-            failures.truncate(failures.floor_char_boundary(LONGEST_TEXT));
-            let failures = Some(failures).filter(|text| !text.is_empty());
-            let text =
-                failures.map(|text| format!("orders that pay these assets stay open. {text}"));
-            wire.report(all.report(&name).with_any(TEXT, text));
-        }
-        wire.change(Change::Name(name, Named::MassCancel(all), wall_clock()));
+        end_part(wire, name, all);
     }
+}
+
+fn end_part(wire: &mut Wire, name: String, mut all: Box<MassCancel>) {
+    all.groups_left -= 1;
+    if all.groups_left == 0 {
+        let mut failures = all.failures.join("; ");
+        failures.truncate(failures.floor_char_boundary(LONGEST_TEXT));
+        let failures = Some(failures).filter(|text| !text.is_empty());
+        let text = failures.map(|text| format!("orders that pay these assets stay open. {text}"));
+        wire.report(all.report(&name).with_any(TEXT, text));
+    }
+    wire.change(Change::Name(name, Named::MassCancel(all), wall_clock()));
 }
 
 impl MassCancel {

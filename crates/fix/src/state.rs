@@ -196,6 +196,13 @@ impl State {
         self.names.get(name).map(|name| &name.of)
     }
 
+    pub fn mass_cancels(&self) -> impl Iterator<Item = (&String, &crate::mass_cancel::MassCancel)> {
+        self.names.iter().filter_map(|(name, it)| match &it.of {
+            Named::MassCancel(all) => Some((name, &**all)),
+            _ => None,
+        })
+    }
+
     /// The order that has, or has had, this ClOrdID.
     pub fn named(&self, name: &str) -> Option<&Order> {
         let Named::Order(number) = self.use_of(name)? else { return None };

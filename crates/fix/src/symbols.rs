@@ -1,37 +1,53 @@
 //! Learns of the markets that a session names, if they are new or have successors (L5).
 
-use harbourline_client::Client;
-use harbourline_types::{Genesis, MarketId, MarketState};
+use harbourline_client::{Client, Error};
+use harbourline_types::{Genesis, MarketState};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use tokio::{runtime::Handle, task::block_in_place};
 
 /// For how long a symbol is taken to mean what its group last said.
 const FRESH_FOR: Duration = Duration::from_secs(1);
-/// The longest that a look-up holds up the session's later requests.
+/// The longest that look-ups hold up the session's later requests in one `SPAN`.
 const WAIT: Duration = Duration::from_secs(1);
+const SPAN: Duration = Duration::from_secs(2);
 
-/// When each market was last looked up, and under `None` when a symbol was last looked up in vain.
 #[derive(Default)]
-pub struct Symbols(HashMap<Option<MarketId>, Instant>);
+pub struct Symbols {
+    /// When each was last looked up.
+    fresh: HashMap<String, Instant>,
+    /// When the present span began, and how long the session has waited in it.
+    span: Option<(Instant, Duration)>,
+}
 
-fn live(genesis: &Genesis, symbol: &str) -> Option<MarketId> {
-    let market = genesis.find_market(symbol).ok()?.0;
-    (genesis.market_state(market) <= MarketState::Halted).then_some(market)
+fn is_live(genesis: &Genesis, symbol: &str) -> bool {
+    genesis.find_market(symbol).is_ok_and(|it| genesis.market_state(it.0) <= MarketState::Halted)
 }
 
 impl Symbols {
-    pub fn is_due(&self, genesis: &Genesis, symbol: &str) -> bool {
-        self.0.get(&live(genesis, symbol)).is_none_or(|at| at.elapsed() >= FRESH_FOR)
+    pub fn is_due(&self, symbol: &str) -> bool {
+        self.fresh.get(symbol).is_none_or(|at| at.elapsed() >= FRESH_FOR)
     }
 
     /// An order in a known market does not wait, since a ledger refuses it if that has a successor.
-    pub fn look_up(&mut self, client: Client, symbol: &str, must_wait: bool) {
-        let (genesis, owned) = (client.genesis().clone(), symbol.to_owned());
-        let look = tokio::spawn(async move { client.find_market(&owned).await });
-        if must_wait || live(&genesis, symbol).is_none() {
-            _ = block_in_place(|| Handle::current().block_on(tokio::time::timeout(WAIT, look)));
+    /// Returns false if no market has this name as far as is known, and no group has confirmed that.
+    pub fn look_up(&mut self, client: Client, symbol: &str, must_wait: bool) -> bool {
+        let (genesis, owned, began) = (client.genesis().clone(), symbol.to_owned(), Instant::now());
+        let look = async move { client.find_market(&owned).await };
+        self.span.take_if(|(start, _)| start.elapsed() >= SPAN);
+        let (_, waited) = self.span.get_or_insert((began, Duration::ZERO));
+        let (is_live, mut is_answered) = (is_live(&genesis, symbol), false);
+        if (must_wait || !is_live) && *waited < WAIT {
+            let look = tokio::time::timeout(WAIT - *waited, tokio::spawn(look));
+            let answer = block_in_place(|| Handle::current().block_on(look));
+            is_answered = matches!(answer, Ok(Ok(Err(Error::Unknown(_)))));
+            *waited += began.elapsed();
+        } else if is_live {
+            tokio::spawn(look);
         }
-        self.0.insert(live(&genesis, symbol), Instant::now());
+        let is_known = is_answered || genesis.find_market(symbol).is_ok();
+        self.fresh.retain(|_, at| at.elapsed() < FRESH_FOR);
+        self.fresh.extend(is_known.then(|| (symbol.to_owned(), Instant::now())));
+        is_known
     }
 }

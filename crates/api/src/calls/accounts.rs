@@ -29,7 +29,13 @@ pub async fn balances(call: Call) -> Result<Response> {
     let groups = call.assets()?;
     let is_wide = groups.len() * accounts.len() > MOST_ACCOUNTS;
     let _turn = if is_wide { Some(call.app.history_turn(None).await?) } else { None };
-    let (reads, is_whole) = read_together(&call, &groups, &accounts).await?;
+    let read = |groups| read_together(&call, groups, &accounts);
+    let (reads, is_whole) = if call.means_all_assets() {
+        let (reads, whole) = call.app.gateway.client().await?.read_everywhere(read).await;
+        reads.and_then(|reads| Ok(whole.map(|()| reads)?))?
+    } else {
+        read(groups).await?
+    };
     let (render, mut rows, mut bundle) = (&call.app.render, Vec::new(), Bundle::default());
     for read in reads {
         let group = read.at.group;
@@ -47,7 +53,7 @@ pub async fn balances(call: Call) -> Result<Response> {
 /// Reads each group, and again while a fill shows by halves. Says whether none does (S4).
 async fn read_together(
     call: &Call,
-    groups: &[GroupId],
+    groups: Vec<GroupId>,
     accounts: &[Account],
 ) -> Result<(Vec<Read>, bool)> {
     let query = if groups.len() > 1 { Query::Holdings } else { Query::Balances };

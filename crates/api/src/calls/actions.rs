@@ -82,6 +82,9 @@ struct Hint {
 
 pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     let (app, draft) = (&*call.app, json_body::<Draft>(body).await?);
+    if let Some(symbol) = &draft.asset {
+        call.app.look_up_asset(symbol).await?;
+    }
     for name in draft.markets() {
         drop(call.app.look_up(name).await?);
     }

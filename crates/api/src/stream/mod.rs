@@ -161,6 +161,9 @@ impl Session {
         if let Some(name) = &request.market {
             self.app.look_up(name).await?.await;
         }
+        if let Some(symbol) = &request.asset {
+            self.app.look_up_asset(symbol).await?;
+        }
         let wish = request.wish(&self.app.genesis)?;
         let has_room = self.subscriptions.len() < limits::SUBSCRIPTIONS_PER_SOCKET;
         let place = self.app.subscriptions.clone().try_acquire_owned().ok().filter(|_| has_room);

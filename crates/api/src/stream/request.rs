@@ -2,7 +2,7 @@
 
 use crate::call::{malformed, parse};
 use crate::error::Result;
-use harbourline_types::{Account, Feed, Genesis, Pass, Side, Tag, Topic};
+use harbourline_types::{Account, Feed, Genesis, MarketId, Pass, Side, Tag, Topic};
 use serde::Deserialize;
 
 const LONGEST_ID: usize = 64;
@@ -29,7 +29,7 @@ pub struct StreamRequest {
     id: String,
     channel: Option<Channel>,
     account: Option<Account>,
-    asset: Option<String>,
+    pub asset: Option<String>,
     pass: Option<String>,
     pub market: Option<String>,
     side: Option<Side>,
@@ -42,6 +42,8 @@ pub struct StreamRequest {
 /// A subscription's terms.
 pub struct Wish {
     pub topic: Topic,
+    /// The market, unless it was asked for by its id.
+    pub name: Option<String>,
     /// Whether its snapshot lists price levels.
     pub has_levels: bool,
     pub after: Option<u64>,
@@ -105,6 +107,7 @@ impl StreamRequest {
         let has_levels = channel == Channel::Book && self.after.is_none();
         let (evidence, records) = (self.evidence.unwrap_or(true), self.records.unwrap_or(true));
         let form = Form { evidence, records };
-        Ok(Wish { topic, has_levels, after: self.after, nonce: self.nonce, form })
+        let name = self.market.clone().filter(|name| MarketId::named(name).is_none());
+        Ok(Wish { topic, name, has_levels, after: self.after, nonce: self.nonce, form })
     }
 }

@@ -8,7 +8,7 @@ use crate::call::malformed;
 use crate::error::{Code, Result};
 use bytes::Bytes;
 use harbourline_client::chain::{End, Link, weight};
-use harbourline_types::{Level, Ticks};
+use harbourline_types::{Feed, Level, Ticks, limits::DELTAS_OF_A_MARKET};
 use std::{convert::Infallible, sync::Arc};
 use tokio::sync::mpsc;
 
@@ -29,8 +29,19 @@ struct Sent {
 
 impl Subscription {
     pub async fn serve(&self) {
-        let Err(error) = crate::lanes::unless_it_panics(self.follow()).await;
+        let error = tokio::select! {
+            Err(error) = crate::lanes::unless_it_panics(self.follow()) => error,
+            Some(error) = self.succeeded() => error,
+        };
         self.post(Err(error)).await;
+    }
+
+    /// A stream that was asked for by name ends when that passes to another market (L5).
+    async fn succeeded(&self) -> Option<crate::error::Error> {
+        let Feed::Market(market) = self.wish.topic.feed else { return None };
+        self.app.await_successor(self.wish.name.as_ref()?, market).await;
+        let why = format!("the market id:{market} has a successor; subscribe afresh");
+        Some(Code::ResumeTooOld.because(why))
     }
 
     async fn follow(&self) -> Result<Infallible> {
@@ -63,11 +74,16 @@ impl Subscription {
             self.send(&snapshot).await?;
             return Ok(Sent { sequence: head.sequence, horizon });
         };
+        let first = head.sequence - head.sequence % DELTAS_OF_A_MARKET;
+        if (1..first).contains(&after) {
+            let why = "after is of an earlier market of this name; subscribe afresh";
+            return Err(Code::ResumeTooOld.because(why));
+        }
         if after > head.sequence {
             return Err(malformed(format!("after is past the latest update, {}", head.sequence)));
         }
         self.send(&Notice::new(Resumed { after, head })).await?;
-        let mut sent = Sent { sequence: after, horizon };
+        let mut sent = Sent { sequence: after.max(first), horizon };
         self.catch_up(&mut sent, head.end()).await?;
         Ok(sent)
     }

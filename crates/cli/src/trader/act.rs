@@ -430,8 +430,8 @@ impl CancelAll {
             (self.online.connect().await?, self.online.signer.trader()?);
         if self.after.is_none() && !self.disarm {
             let results = match &self.market {
-                Some(name) => client.cancel_all_in(&trader, name).await?,
-                None => client.cancel_all(&trader, None).await?,
+                Some(name) => client.cancel_all_in(&trader, name).await?.into(),
+                None => client.act_everywhere(&trader, Action::CancelAll { market: None }).await,
             };
             return self.online.print_each(&genesis, results, show::cancelled);
         }

@@ -6,8 +6,9 @@ use super::rights::RightsOptions;
 use super::show;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use harbourline_client::{Client, Everywhere, Trader};
 use harbourline_link::keyfile;
-use harbourline_types::PublicKey;
+use harbourline_types::{Action, PublicKey};
 use serde_json::json;
 
 const OWN_KEY: &str = "an account's own key always signs for it";
@@ -83,20 +84,29 @@ enum Change {
 }
 
 impl TradingKey {
+    async fn make(&self, client: &Client, trader: &Trader, change: &Change) -> Result<Everywhere> {
+        let key = self.trading_key;
+        if let (Change::Revoke, true) = (change, self.assets.is_all()) {
+            return Ok(client.act_everywhere(trader, Action::RevokeKey { key }).await);
+        }
+        let (groups, whole) = self.assets.read(client, std::future::ready).await?;
+        let each = match change {
+            Change::Trade(options) => {
+                let rights = options.in_each(client, &groups).await?;
+                client.grant_rights(trader, &groups, key, |it| rights[&it]).await
+            }
+            Change::View => client.grant_viewing_key(trader, &groups, key).await,
+            Change::Revoke => client.revoke_key(trader, &groups, key).await,
+        };
+        Ok(Everywhere { each, whole })
+    }
+
     async fn run(self, change: Change) -> Result<()> {
         let ((client, genesis), trader) =
             (self.online.connect().await?, self.online.signer.trader()?);
         let is_own = self.trading_key == trader.account();
         ensure!(!is_own || matches!(change, Change::Revoke), OWN_KEY);
-        let groups = self.assets.groups(&client).await?;
-        let results = match &change {
-            Change::Trade(options) => {
-                let rights = options.in_each(&client, &groups).await?;
-                client.grant_rights(&trader, &groups, self.trading_key, |it| rights[&it]).await
-            }
-            Change::View => client.grant_viewing_key(&trader, &groups, self.trading_key).await,
-            Change::Revoke => client.revoke_key(&trader, &groups, self.trading_key).await,
-        };
+        let results = self.make(&client, &trader, &change).await?;
         self.online.print_each(&genesis, results, |answers| match change {
             Change::Revoke if is_own => {
                 harbourline_console::eprintln!(

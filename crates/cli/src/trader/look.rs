@@ -6,9 +6,10 @@ use super::report::Report;
 use super::{prove, show};
 use anyhow::Result;
 use clap::Args;
+use harbourline_client::Everywhere;
 use harbourline_client::proof::{Claim, Dated, Detail, Kind, Question};
 use harbourline_console::eprintln;
-use harbourline_types::{ActionId, FillId, Level, Limit, MarketState, Side};
+use harbourline_types::{ActionId, FillId, Level, Limit, MarketId, MarketState, Side};
 use serde_json::json;
 
 /// Names the undecided fills that an answer leaves out, if its JSON has no place for them.
@@ -57,13 +58,13 @@ pub struct Holdings {
 impl Holdings {
     pub async fn balances(self) -> Result<()> {
         let (client, genesis) = self.online.connect().await?;
-        let read = client
-            .balances(&self.assets.groups(&client).await?, self.online.signer.account()?)
-            .await;
+        let owner = self.online.signer.account()?;
+        let read = async |groups: Vec<_>| client.balances(&groups, owner).await;
+        let (read, whole) = self.assets.read(&client, read).await?;
         if !read.is_whole && read.each.iter().all(|(_, balance)| balance.is_ok()) {
             eprintln!("a fill is still settling, so it may show in one asset and not in another");
         }
-        self.online.print_each(&genesis, read.each, |balances| {
+        self.online.print_each(&genesis, Everywhere { each: read.each, whole }, |balances| {
             note_doubt(balances.iter().flat_map(|(_, balance)| balance.in_doubt()));
             let rows = balances.iter().filter_map(|(group, balance)| {
                 let (asset, balance) = (&genesis[*group], balance.value);
@@ -78,13 +79,15 @@ impl Holdings {
 
     pub async fn keys(self) -> Result<()> {
         let (client, genesis) = self.online.connect().await?;
-        let (groups, owner) = (self.assets.groups(&client).await?, self.online.signer.account()?);
-        let (grants, viewing) =
-            tokio::join!(client.grants(&groups, owner), client.viewing_keys(&groups, owner));
+        let owner = self.online.signer.account()?;
+        let read = async |groups: Vec<_>| {
+            tokio::join!(client.grants(&groups, owner), client.viewing_keys(&groups, owner))
+        };
+        let ((grants, viewing), whole) = self.assets.read(&client, read).await?;
         let results = grants.into_iter().zip(viewing).map(|((group, grants), (_, viewing))| {
             (group, grants.and_then(|grants| Ok((grants, viewing?.value))))
         });
-        self.online.print_each(&genesis, results.collect(), |granted| {
+        self.online.print_each(&genesis, Everywhere { each: results.collect(), whole }, |granted| {
             let rows = granted.iter().flat_map(|(group, (grants, viewers))| {
                 super::rights::rows(&genesis[*group], grants, viewers)
             });
@@ -94,10 +97,10 @@ impl Holdings {
 
     pub async fn orders(self) -> Result<()> {
         let (client, genesis) = self.online.connect().await?;
-        let results = client
-            .open_orders(&self.assets.groups(&client).await?, self.online.signer.account()?)
-            .await;
-        self.online.print_each(&genesis, results, |orders| {
+        let owner = self.online.signer.account()?;
+        let read = async |groups: Vec<_>| client.open_orders(&groups, owner).await;
+        let (each, whole) = self.assets.read(&client, read).await?;
+        self.online.print_each(&genesis, Everywhere { each, whole }, |orders| {
             let mut names = show::Names::new(&genesis);
             note_doubt(orders.iter().flat_map(|(_, open)| &open.in_doubt).copied());
             let rows = orders.iter().flat_map(|(_, open)| &open.orders).map(|order| {
@@ -150,8 +153,14 @@ impl Book {
             return self.online.print(Report::table(["side", "price", "size"], rows));
         }
         let (mut watch, mut in_doubt) = (client.watch_book(market)?, Vec::new());
+        let mut successor = std::pin::pin!(client.successor(market));
         loop {
-            let update = watch.next().await?;
+            let update = tokio::select! {
+                update = watch.next() => update?,
+                _ = &mut successor, if MarketId::named(&self.market).is_none() => {
+                    anyhow::bail!("{} has passed to a successor; follow it again", self.market)
+                }
+            };
             if update.is_snapshot {
                 let json = json!({ "event": "snapshot", "side": update.side });
                 self.online.print(Report::new(format!("snapshot {}", update.side), json))?;

@@ -4,7 +4,7 @@ use super::report::Report;
 use super::sent;
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use harbourline_client::{Client, Config, PerGroup, Trader};
+use harbourline_client::{Client, Config, Error, Everywhere, Trader};
 use harbourline_link::{keyfile, roster_file, verified_list};
 use harbourline_types::{Account, Genesis, GroupId, Millis};
 use std::path::{Path, PathBuf};
@@ -129,11 +129,12 @@ impl Online {
     pub fn print_each<T>(
         &self,
         genesis: &Genesis,
-        results: PerGroup<T>,
+        results: impl Into<Everywhere<T>>,
         report: impl FnOnce(Vec<(GroupId, T)>) -> Report,
     ) -> Result<()> {
         let (mut answered, mut failures) = (Vec::new(), Vec::<(String, Vec<&str>)>::new());
-        for (group, result) in results {
+        let Everywhere { each, whole } = results.into();
+        for (group, result) in each {
             let symbol = &genesis[group].symbol;
             match result.map_err(|error| error.to_string()) {
                 Ok(value) => answered.push((group, value)),
@@ -146,8 +147,8 @@ impl Online {
         if !answered.is_empty() {
             self.print(report(answered))?;
         }
-        let lines: Vec<_> =
-            failures.iter().map(|(why, of)| format!("{}: {why}", of.join(", "))).collect();
+        let lines = failures.iter().map(|(why, of)| format!("{}: {why}", of.join(", ")));
+        let lines = Vec::from_iter(lines.chain(whole.err().map(|why| why.to_string())));
         if lines.is_empty() { Ok(()) } else { bail!(lines.join("\n")) }
     }
 }
@@ -196,19 +197,26 @@ impl Assets {
     }
 
     pub async fn groups(&self, client: &Client) -> Result<Vec<GroupId>> {
-        let mut named = Vec::new();
-        for symbol in &self.symbols {
-            named.push(client.find_asset(symbol).await?);
-        }
         if self.is_all() {
-            // If too few groups answer this, the command fails for those groups anyway.
-            _ = client.learn_assets().await;
+            return Ok(client.all_assets().await?);
         }
-        Ok(client
-            .genesis()
-            .groups()
-            .filter(|group| self.is_all() || named.contains(group))
-            .collect())
+        let mut named = std::collections::BTreeSet::new();
+        for symbol in &self.symbols {
+            named.insert(client.find_asset(symbol).await?);
+        }
+        Ok(Vec::from_iter(named))
+    }
+
+    /// For a read of which a part is better than none. Also says whether it has covered them all.
+    pub async fn read<T, F: Future<Output = T>>(
+        &self,
+        client: &Client,
+        read: impl Fn(Vec<GroupId>) -> F,
+    ) -> Result<(T, Result<(), Error>)> {
+        Ok(match self.is_all() {
+            true => client.read_everywhere(read).await,
+            false => (read(self.groups(client).await?).await, Ok(())),
+        })
     }
 }
 

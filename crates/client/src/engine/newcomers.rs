@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 /// How long the founding groups have to answer.
 const ANSWERS_WITHIN: Micros = 5 * SECOND;
 /// A broker may hear of a group before most founders have admitted it, or may lie. So a hint starts
-/// a few inquiries, ever further apart.
+/// inquiries, ever further apart, until this many have been answered.
 const TRIES_FOR_A_HINT: u32 = 6;
 const FIRST_PAUSE: Micros = 100 * MS;
 const LONGEST_PAUSE: Micros = 10 * SECOND;
@@ -139,7 +139,7 @@ impl Core {
         let all = &mut self.newcomers;
         all.ended += 1;
         all.complete = if is_complete { all.ended } else { all.complete };
-        all.tries_left = all.tries_left.saturating_sub(1);
+        all.tries_left = all.tries_left.saturating_sub(is_complete.into());
         all.pause = (all.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         all.next_try = self.now.monotonic + all.pause;
     }

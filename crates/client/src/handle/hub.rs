@@ -1,5 +1,6 @@
 //! The task behind a client. It runs the handles' commands and routes the core's events to them.
 
+use super::everywhere::Switches;
 use super::tries::Tries;
 use super::{Error, LateFill, Sent};
 use crate::{Access, Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
@@ -54,6 +55,7 @@ struct Subscriber {
 pub struct Hub {
     pub driver: Driver,
     pub tries: Tries,
+    pub switches: Switches,
     pub crowded: watch::Sender<Vec<GroupId>>,
     actions: HashMap<ActionId, Awaited>,
     seals: HashMap<Ticket, Unopened>,
@@ -65,8 +67,8 @@ pub struct Hub {
 
 impl Hub {
     pub fn new(driver: Driver, late_fills: broadcast::Sender<LateFill>) -> Hub {
-        let (tries, crowded, actions, seals, replies, wishes, feeds) = Default::default();
-        Hub { driver, tries, crowded, actions, seals, replies, wishes, feeds, late_fills }
+        let (tries, switches, crowded, actions, seals, replies, wishes, feeds) = Default::default();
+        Hub { driver, tries, switches, crowded, actions, seals, replies, wishes, feeds, late_fills }
     }
 
     pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Command>) {
@@ -190,6 +192,7 @@ impl Hub {
         match event {
             Event::Outcome { id, outcome, .. } => {
                 self.tries.end(id);
+                self.switches.note_outcome(id, &outcome);
                 for waiter in self.actions.remove(&id).into_iter().flat_map(|a| a.waiters) {
                     drop(waiter.sender.send(Ok(outcome.clone())));
                 }

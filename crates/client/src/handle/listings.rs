@@ -11,9 +11,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 const GAP: Duration = Duration::from_millis(1);
 /// How long the groups have to say what a name stands for.
-const LOOK_WITHIN: Duration = Duration::from_secs(3);
+pub(super) const LOOK_WITHIN: Duration = Duration::from_secs(3);
 /// How long a broker has to greet a new client, with its hints.
 const GREET_WITHIN: Duration = Duration::from_secs(1);
+/// How often a stream asks whether its market has a successor.
+const CONFIRM_EVERY: Duration = Duration::from_secs(2);
 
 fn unknown(name: UnknownName, was_asked: bool) -> Error {
     if was_asked {
@@ -100,6 +102,19 @@ impl Client {
     /// order anyway, so this adds no wait to that order.
     pub async fn find_market_for(&self, name: &str, side: Side) -> Result<MarketId, Error> {
         self.look_up_market(name, &[side]).await
+    }
+
+    /// Waits until the name of `market` has passed to another, and gives that one. Run it beside a
+    /// stream that was asked for by name, which would otherwise just fall silent.
+    pub async fn successor(&self, market: MarketId) -> MarketId {
+        let name = self.genesis.market_name(market).unwrap_or_default();
+        loop {
+            sleep(CONFIRM_EVERY).await;
+            match self.find_market_for(&name, Side::Sell).await {
+                Ok(present) if present != market => return present,
+                _ => {}
+            }
+        }
     }
 
     /// As [`Client::cancel_all`], for the market with this name. It waits for no look-up unless the name

@@ -3,6 +3,7 @@
 mod access;
 mod account;
 mod delay;
+mod everywhere;
 mod follower;
 mod hub;
 mod listings;
@@ -23,6 +24,7 @@ mod tries;
 mod watch;
 
 pub use account::*;
+pub use everywhere::Everywhere;
 pub use follower::{Follower, Progress, Vigilance};
 pub use past::*;
 pub use reads::*;
@@ -55,6 +57,11 @@ pub enum Error {
         "this network had no {what} {name:?} when last heard from, and does not answer now; is it running?"
     )]
     NotLookedUp { what: &'static str, name: String },
+    /// The call has done its work in the assets that are known.
+    #[error(
+        "too few groups say which assets have joined, so any new asset was left out; try again"
+    )]
+    AssetsUnknown,
     /// The group's certified refusal. No balance changed.
     #[error("refused: {reason}")]
     Refused { reason: Reason, answer: Box<Answer> },

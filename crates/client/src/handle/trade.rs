@@ -3,7 +3,7 @@
 use super::past::unless_pruned;
 use super::resigning::is_arming;
 use super::tries::Earlier;
-use super::{Client, Error};
+use super::{Client, Error, Everywhere};
 use crate::{Answer, Effect, Options, Outcome, Signed, SubmitError, Trader, Unserved};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Duplicate, Fate, Fee, GroupId, Limit, Lots, MarketId, Millis,
@@ -234,7 +234,9 @@ impl Client {
         let (trader, client) = (trader.clone(), self.clone());
         self.call(move |hub| {
             let now = hub.driver.now();
-            let submit = |(action, options): (Action, Options)| {
+            let submit = |call: (Action, Options)| {
+                hub.switches.go_ahead_of((hub.driver.core(), now), trader.account(), &call);
+                let (action, options) = call;
                 let named = options
                     .client_id
                     .map(|name| (name, (action.clone(), options.full_size, options.memo)));
@@ -350,7 +352,8 @@ impl Client {
         self.act(trader, Action::Transfer { to, amount }, options).await
     }
 
-    /// Cancels the trader's orders in one market, or in all. Gives each group's result.
+    /// Cancels the trader's orders in one market, or in all. Gives each group's result. If any
+    /// group has not answered, an asset that has joined may be missing too, so repeat the whole call.
     pub async fn cancel_all(
         &self,
         trader: &Trader,
@@ -359,23 +362,16 @@ impl Client {
         let groups = match market.map(|market| self.genesis.market(market)) {
             Some(None) => return Err(SubmitError::UnknownMarket.into()),
             Some(Some(market)) => vec![market.base, market.quote],
-            None => return Ok(self.act_everywhere(trader, Action::CancelAll { market }).await),
+            None => {
+                let Everywhere { each, whole } =
+                    self.act_everywhere(trader, Action::CancelAll { market }).await;
+                let has_failed = each
+                    .iter()
+                    .any(|(_, result)| !matches!(result, Ok(_) | Err(Error::Refused { .. })));
+                return if has_failed { Ok(each) } else { whole.map(|()| each) };
+            }
         };
         Ok(self.act_in_each(trader, Action::CancelAll { market }, &groups).await)
-    }
-
-    /// Acts at once in each group that is known, and then in any other that proves to have joined.
-    pub async fn act_everywhere(&self, trader: &Trader, action: Action) -> PerGroup {
-        let known = Vec::from_iter(self.genesis.groups());
-        let elsewhere = async {
-            _ = self.learn_assets().await;
-            let others = Vec::from_iter(self.genesis.groups().filter(|it| !known.contains(it)));
-            self.act_in_each(trader, action.clone(), &others).await
-        };
-        let (mut results, more) =
-            tokio::join!(self.act_in_each(trader, action.clone(), &known), elsewhere);
-        results.extend(more);
-        results
     }
 
     /// The dead man's switch: cancels the trader's orders in `groups` after `after_ms`, unless it
@@ -424,6 +420,16 @@ impl Client {
         // Its place among this client's calls is fixed now, and not when the groups' tasks start.
         let Some(placed) = groups.first().map(|group| action(*group)) else { return Vec::new() };
         let sequence = self.call(move |hub| hub.driver.core().sequence(&placed)).await.ok();
+        self.act_in_turn(trader, action, groups, sequence).await
+    }
+
+    pub(super) async fn act_in_turn(
+        &self,
+        trader: &Trader,
+        action: impl Fn(GroupId) -> Action,
+        groups: &[GroupId],
+        sequence: Option<u64>,
+    ) -> PerGroup {
         self.in_each(groups, |client, group| {
             let (trader, action) = (trader.clone(), action(group));
             let options = Options { sequence, ..Options::in_group(group) };

@@ -51,6 +51,8 @@ pub enum News {
     Traced(u64, ActionId, Trace),
     Commit(GroupId, AccountCommit),
     Head(GroupId, Head),
+    /// Every asset that had joined before this mass cancel is now known.
+    Assets(String),
 }
 
 pub struct Trading {
@@ -78,6 +80,9 @@ pub struct Trading {
     /// When each group last got orders.
     signed_at: HashMap<GroupId, Millis>,
     symbols: crate::symbols::Symbols,
+    /// Of the request at hand.
+    is_symbol_unconfirmed: bool,
+    pub widenings: Vec<crate::mass_cancel::Widening>,
     /// The assets that were known when it last looked.
     assets: HashSet<GroupId>,
     pub haste: Haste,
@@ -120,6 +125,8 @@ impl Trading {
             signed_at,
             haste,
             symbols: Default::default(),
+            is_symbol_unconfirmed: false,
+            widenings: Vec::new(),
             assets: HashSet::new(),
             questions: Questions::default(),
         }
@@ -137,21 +144,24 @@ impl Trading {
     }
 
     pub fn look_up_symbols(&mut self, request: &Message) {
-        // It needs a broker anyway, whose greeting names the assets that have joined.
-        if request.kind == crate::tags::ORDER_MASS_CANCEL_REQUEST
-            && self.line.is_none()
-            && let Ok(line) = self.line()
-        {
-            tokio::task::block_in_place(|| {
-                tokio::runtime::Handle::current().block_on(line.client.catch_up())
-            });
-        }
+        self.is_symbol_unconfirmed = false;
         for symbol in request.all(SYMBOL) {
-            if self.symbols.is_due(&self.genesis, symbol)
+            if self.symbols.is_due(symbol)
                 && let Ok(line) = self.line()
             {
-                self.symbols.look_up(line.client, symbol, request.kind == MARKET_DATA_REQUEST);
+                let must_wait = request.kind == MARKET_DATA_REQUEST;
+                self.is_symbol_unconfirmed |= !self.symbols.look_up(line.client, symbol, must_wait);
             }
+        }
+    }
+
+    /// A symbol is called unknown only on a group's word.
+    pub fn unless_unconfirmed(&self, refusal: Refusal) -> Refusal {
+        match refusal.cause {
+            Cause::UnknownSymbol if self.is_symbol_unconfirmed => {
+                Cause::Other.at(SYMBOL, "it could not be looked up in time; try again")
+            }
+            _ => refusal,
         }
     }
 
@@ -188,6 +198,7 @@ impl Trading {
     pub fn resume(&mut self, state: &State) -> Result<()> {
         self.learn_assets(state)?;
         self.follow_assets(state)?;
+        self.resume_widenings(state);
         self.unsent.extend(state.calls.values().cloned());
         let due = wall_clock() + PENDING_AFTER_MS;
         let names = state.orders.values().flat_map(Order::live_names);
@@ -220,6 +231,14 @@ impl Trading {
                     line.tell(line.clone().prepare(group, is_new, orders).await).await
                 });
             }
+        }
+        for name in self.start_widenings() {
+            let line = self.line()?;
+            tokio::spawn(async move {
+                if line.client.await_assets().await.is_ok() {
+                    line.tell(News::Assets(name)).await
+                }
+            });
         }
         for group in self.questions.start_reads() {
             tokio::spawn(self.line()?.read_head(group));
@@ -300,6 +319,7 @@ impl Trading {
                 self.sign(wire, group, (stamp, seen), is_for_cancels);
             }
             News::Balance(asset, balance) => self.take_balance(wire, asset, balance)?,
+            News::Assets(name) => self.end_widening(wire, name),
             News::Admitted(id) => note_admitted(wire, id),
             News::Outcome(step, id, outcome) => self.take_outcome(wire, (step, id), outcome),
             News::Forgotten(step, id, last_change) => {

@@ -74,6 +74,9 @@ impl Rig {
         for group in self.only_ask(text).trading.questions.start_reads() {
             self.trading.take(&mut self.wire, News::Head(group, Ok(0))).unwrap();
         }
+        for name in self.trading.start_widenings() {
+            self.trading.take(&mut self.wire, News::Assets(name)).unwrap();
+        }
         self
     }
 

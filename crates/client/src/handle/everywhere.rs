@@ -1,0 +1,158 @@
+//! Calls over all assets. Each goes at once to those that are known, and also covers any that has
+//! joined, or says that it could not learn of them (L8).
+
+use super::listings::LOOK_WITHIN;
+use super::{Client, Error, PerGroup};
+use crate::{Answer, Core, Options, Outcome, Trader};
+use harbourline_types::{Account, Action, ActionId, GroupId, Millis, io::Now};
+use hashbrown::HashMap;
+use std::pin::pin;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// The results of a call over all assets.
+#[derive(Debug)]
+pub struct Everywhere<T = Answer> {
+    pub each: PerGroup<T>,
+    /// [`Error::AssetsUnknown`], unless those are all the assets that there are.
+    pub whole: Result<(), Error>,
+}
+
+/// For a call that has named its assets.
+impl<T> From<PerGroup<T>> for Everywhere<T> {
+    fn from(each: PerGroup<T>) -> Everywhere<T> {
+        Everywhere { each, whole: Ok(()) }
+    }
+}
+
+impl Client {
+    /// Every asset that there is now.
+    pub async fn all_assets(&self) -> Result<Vec<GroupId>, Error> {
+        let learnt = timeout(self.patience_for_assets(), self.await_assets()).await;
+        learnt.unwrap_or(Err(Error::AssetsUnknown))
+    }
+
+    /// The same, however long the founding groups take to say.
+    pub async fn await_assets(&self) -> Result<Vec<GroupId>, Error> {
+        loop {
+            match self.learn_assets().await {
+                Err(Error::Timeout) => sleep(super::trade::POLL_GAP).await,
+                learnt => return learnt.map(|()| self.genesis.groups().collect()),
+            }
+        }
+    }
+
+    fn patience_for_assets(&self) -> Duration {
+        self.read_timeout.min(self.explain_after)
+    }
+
+    /// Runs `read` on the known assets, and afresh if there prove to be more.
+    pub async fn read_everywhere<T, F: Future<Output = T>>(
+        &self,
+        read: impl Fn(Vec<GroupId>) -> F,
+    ) -> (T, Result<(), Error>) {
+        let known = Vec::from_iter(self.genesis.groups());
+        let (mut first, mut learning) = (pin!(read(known.clone())), pin!(self.all_assets()));
+        let (early, all) = tokio::select! {
+            value = &mut first => (Some(value), learning.await),
+            all = &mut learning => (None, all),
+        };
+        match (all, early) {
+            (Ok(all), _) if all != known => (read(all).await, Ok(())),
+            (all, Some(value)) => (value, all.map(drop)),
+            (all, None) => (first.await, all.map(drop)),
+        }
+    }
+
+    /// Acts at once in each group that is known, and then in any other that proves to have joined.
+    /// A switch that is armed so is also armed ahead of this client's orders in an asset that joins later.
+    pub async fn act_everywhere(&self, trader: &Trader, action: Action) -> Everywhere {
+        let (known, began) = (Vec::from_iter(self.genesis.groups()), Instant::now());
+        let (owner, called, covered) = (trader.clone(), action.clone(), known.clone());
+        let sequence = self.call(move |hub| {
+            hub.switches.note_call(owner, &called, covered);
+            hub.driver.core().sequence(&called)
+        });
+        let sequence = sequence.await.ok();
+        let (ended, end) = oneshot::channel();
+        let here = async {
+            let each = self.act_in_turn(trader, |_| action.clone(), &known, sequence).await;
+            _ = ended.send(each.iter().all(|(_, result)| result.is_ok()));
+            each
+        };
+        let given_up = async {
+            // The groups may have come back only just now.
+            if end.await == Ok(true) {
+                sleep(LOOK_WITHIN.min(self.read_timeout)).await;
+            }
+            sleep_until(began + self.patience_for_assets()).await;
+        };
+        let elsewhere = async {
+            let mut others = tokio::select! {
+                all = self.await_assets() => all?,
+                () = given_up => return Err(Error::AssetsUnknown),
+            };
+            others.retain(|it| !known.contains(it));
+            Ok(self.act_in_turn(trader, |_| action.clone(), &others, sequence).await)
+        };
+        let (mut each, more) = tokio::join!(here, elsewhere);
+        let whole = more.map(|more| each.extend(more));
+        Everywhere { each, whole }
+    }
+}
+
+/// The switches that were armed for all assets, by account.
+#[derive(Default)]
+pub struct Switches(HashMap<Account, Switch>);
+
+struct Switch {
+    trader: Trader,
+    due: Instant,
+    covered: Vec<GroupId>,
+    /// Armings in other groups that have no outcome yet.
+    under_way: Vec<ActionId>,
+}
+
+impl Switches {
+    fn note_call(&mut self, trader: Trader, action: &Action, covered: Vec<GroupId>) {
+        let Action::CancelAllAfter { after_ms } = action else { return };
+        let (account, now) = (trader.account(), Instant::now());
+        if self.0.remove(&account).is_none() {
+            self.0.retain(|_, switch| now < switch.due);
+        }
+        if let Some(due) = after_ms.and_then(|ms| now.checked_add(Duration::from_millis(ms))) {
+            self.0.insert(account, Switch { trader, due, covered, under_way: Vec::new() });
+        }
+    }
+
+    /// Arms the switch, for the time that it has left, wherever `action` pays and it is not yet armed.
+    pub fn go_ahead_of(
+        &mut self,
+        (core, now): (&mut Core, Now),
+        account: Account,
+        (action, options): &(Action, Options),
+    ) {
+        let Some(switch) = self.0.get_mut(&account) else { return };
+        let is_bare = |group: &GroupId| !switch.covered.contains(group);
+        if let Action::CancelAllAfter { .. } = action {
+            let set_apart = options.group.filter(is_bare);
+            return switch.covered.extend(set_apart);
+        }
+        for group in Vec::from_iter(action.payers(core.genesis()).filter(is_bare)) {
+            let Some(left) = switch.due.checked_duration_since(Instant::now()) else { return };
+            let arming = Action::CancelAllAfter { after_ms: Some(left.as_millis() as Millis + 1) };
+            let sent = core.submit(now, &switch.trader, arming, Options::in_group(group));
+            switch.under_way.extend(sent);
+        }
+    }
+
+    pub fn note_outcome(&mut self, id: ActionId, outcome: &Outcome) {
+        let Outcome::Answered(answer) = outcome else { return };
+        let Some(switch) = self.0.get_mut(&answer.facts.owner) else { return };
+        if switch.under_way.extract_if(.., |it| *it == id).count() > 0 && answer.refusal().is_none()
+        {
+            switch.covered.push(id.group);
+        }
+    }
+}
