@@ -4,6 +4,7 @@ import asyncio
 import json
 import socket
 import subprocess
+from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from decimal import Decimal
@@ -13,9 +14,11 @@ from typing import Any
 import pytest
 from aiohttp import web
 from conftest import BINARY, Dev, NewTrader, run
-from liar import Liar
+from liar import Json, Liar
 
 import harbourline as hl
+from harbourline import wire
+from harbourline.postcard import encode
 
 BTC, EUR = range(2)
 
@@ -108,6 +111,86 @@ async def test_a_name_passes_to_its_successor(dev: Dev, trader: NewTrader) -> No
     await (await trader()).create_order("BTC/EUR", "limit", "buy", 1, 60_000)
     async with hl.Reader(hl.Network.load(dev.genesis), dev.urls, account=seller.account) as reader:
         assert [trade.amount for trade in await reader.fetch_my_trades("BTC/EUR")] == [1]
+
+
+async def test_retries_cursors_and_streams_outlast_a_change_of_steps(
+    dev: Dev, trader: NewTrader, exchange: Callable[..., Any]
+) -> None:
+    seller, buyer, bot, tiny = await trader(), await trader(), await exchange(), await exchange()
+    sizes, named = [], {"clientOrderId": "rounded"}
+
+    def reopen(size_step: str) -> None:
+        steps = f"--size-step {size_step} --price-step 1"
+        decide(f"market open BTC/EUR {steps}", configs(dev, BTC, EUR))
+
+    async def trade(size: str) -> hl.Order:
+        await seller.create_order("BTC/EUR", "limit", "sell", size, 500)
+        sizes.append(Decimal(size))
+        return await buyer.create_order("BTC/EUR", "limit", "buy", size, 500, client_id=size)
+
+    reopen("0.1")
+    first = await trade("0.1")
+    quote = await bot.create_order("BTC/EUR", "limit", "buy", 0.25, 100, named)
+    await tiny.load_markets(reload=True)
+    (start,) = await buyer.fetch_trades(first.market_key, after=0)
+    live, books = buyer.watch_trades("BTC/EUR", start.sequence), buyer.watch_order_book("BTC/EUR")
+    await trade("0.2")
+    await anext(live), await anext(books)
+    await trade("0.3")
+    reopen("0.01")
+    await trade("0.04")
+
+    again = await buyer.create_order("BTC/EUR", "limit", "buy", "0.1", 500, client_id="0.1")
+    assert (again.id, again.filled, again.price) == (first.id, first.filled, 500)
+    assert (await bot.create_order("BTC/EUR", "limit", "buy", 0.25, 100))["amount"] == 0.25
+    assert (await bot.create_order("BTC/EUR", "limit", "buy", 0.25, 100, named))["id"] == quote[
+        "id"
+    ]
+    assert (await tiny.create_order("BTC/EUR", "limit", "buy", 0.05, 101))["amount"] == 0.05
+    assert [it.amount for it in await buyer.fetch_trades("BTC/EUR", after=start.cursor)] == sizes[
+        1:
+    ]
+    assert [it.amount for it in await buyer.fetch_trades("BTC/EUR", start.timestamp)] == sizes
+    assert [it.amount for it in await buyer.fetch_trades(first.market_key)] == sizes[:3]
+    assert [it.amount for it in await buyer.fetch_orders("BTC/EUR")] == sizes
+    with pytest.raises(hl.BadRequest, match="no cursor"):
+        await buyer.fetch_trades("id:0", after=start.cursor)
+    async with asyncio.timeout(60):
+        for stream, rest in (
+            (live, sizes[2:]),
+            (seller.watch_trades("BTC/EUR", start.sequence), sizes[1:]),
+        ):
+            assert [(await anext(stream))[0].amount for _ in rest] == rest
+            await stream.aclose()
+        while (101, Decimal("0.05")) not in (await anext(books)).bids:
+            pass
+    await books.aclose()
+
+
+async def test_a_broker_can_neither_invent_nor_alter_a_market(dev: Dev, liar: Liar) -> None:
+    decide("market open EUR/BTC --size-step 1 --price-step 0.01", configs(dev, BTC, EUR))
+    async with hl.Reader(hl.Network.load(dev.genesis), dev.urls) as reader:
+        true = (await reader.load_markets())["EUR/BTC"]
+    # The next number states a lot that is ten times as large.
+    real, made_up = (encode(wire.CancelAll(true.number + n), wire.Action)[2:] for n in (0, 1))
+
+    def in_words(answer: Json) -> Json:
+        told = [it | {"size_step": "7"} for it in answer.get("markets", [])]
+        return answer | {"markets": [*told, *(it | {"name": "EUR/GOLD"} for it in told[:1])]}
+
+    def in_records(answer: Json) -> Json:
+        forged = (b64decode(it).replace(real, made_up) for it in answer.get("evidence", []))
+        return answer | {"evidence": [b64encode(it).decode() for it in forged]}
+
+    async with hl.Reader(hl.Network.load(dev.genesis), [liar.url], timeout=3) as reader:
+        liar.lie = in_records
+        with pytest.raises(hl.Unavailable, match="Forged"):
+            await reader.load_markets()
+        assert "EUR/BTC" not in reader.markets
+    async with hl.Reader(hl.Network.load(dev.genesis), [liar.url]) as reader:
+        liar.lie = in_words
+        markets = await reader.load_markets()
+        assert (markets["EUR/BTC"].size.step, "EUR/GOLD" in markets) == (1, False)
 
 
 async def test_a_new_assets_market_is_traded_halted_and_delisted(

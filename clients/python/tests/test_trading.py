@@ -141,6 +141,18 @@ async def test_a_transfer_that_nobody_could_spend_is_refused(trader: NewTrader) 
             await client.transfer("EUR", 1, typo)
 
 
+async def test_a_memo_is_in_the_payees_history(trader: NewTrader) -> None:
+    payer, payee = await trader(), await trader()
+    for bad in ("", "a\nb", "x" * 65):
+        with pytest.raises(hl.BadRequest, match="Memo"):
+            await payer.transfer("EUR", 1, payee.account, memo=bad)
+    await payer.transfer("EUR", 1, payee.account, client_id="paid", memo="007")
+    with pytest.raises(hl.DuplicateId):
+        await payer.transfer("EUR", 1, payee.account, client_id="paid", memo="7")
+    changes = [change async for change in payee.fetch_history("EUR")]
+    assert [record.memo for change in changes for record in change.records] == ["007", None]
+
+
 async def test_takes_sweeps_and_candles(trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
     _, asks_before = (await taker.fetch_order_book("GOLD/EUR")).sequences

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from dataclasses import replace
 
 from . import errors, wire
 from . import records as r
@@ -118,13 +119,13 @@ def _outcome(
     signed: SignedRequest, action: Action, full_size: bool, id: Id, evidence: Evidence
 ) -> Outcome:
     """Raises `Forged` if the evidence lacks a part of it."""
-    said = evidence.said
+    said, first_action = evidence.said, None
     at, records = said[id][0], [evidence.records[at] for at in said[id]]
     if all(isinstance(record, r.Skipped | r.Reading | r.Provisional) for record in records):
         return errors.NeverRan(f"{id} was not admitted in time, and never will be")
     match records:
-        case [r.Duplicate(same=True, first=first)] if first in said and len(said[first]) == 1:
-            at, id = said[first][0], first
+        case [r.Duplicate(same=True, first=first) as retry] if len(said.get(first, ())) == 1:
+            at, id, first_action = said[first][0], first, retry.first_action
         case [r.Duplicate(same=True, fate=r.Pending() | r.Answered())]:
             raise errors.Forged("the first answer is left out")
         case [r.Duplicate(first=first)]:
@@ -132,6 +133,8 @@ def _outcome(
         case [_, _, *_]:
             return errors.Conflict(str(id), signed, "its group gave two answers")
     answer = _assemble(evidence, id, at)
+    if first_action:
+        answer, action = replace(answer, first_action=first_action), first_action
     if wrong := answer.misfit(evidence.verifier.network, signed.request.owner, action, full_size):
         return errors.Conflict(str(id), signed, f"the answer {at} does not fit: {wrong}")
     return _failure(answer) or answer

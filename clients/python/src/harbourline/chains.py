@@ -27,9 +27,14 @@ _TRADES_FOR_A_DELTA = 3
 _MOST_PAGES_HELD = 32
 
 
+def origin(sequence: int) -> int:
+    """The number before its chain's first link. Each market of one name has its own (L2)."""
+    return sequence - sequence % 2**40
+
+
 @struct
 class Position:
-    """A link's number, and where a broker finds it. Number 0 is before the first link.
+    """A link's number, and where a broker finds it. Its `origin` is before the first link.
 
     A head names the undecided fills that may yet add links after it (S2).
     """
@@ -49,7 +54,7 @@ class Link(Generic[T]):
 
 
 class Chain(ABC, Generic[T]):
-    """Links numbered from 1, which are the same at every broker."""
+    """Numbered links, which are the same at every broker."""
 
     def __init__(self, brokers: Brokers, group: int, topic: Query) -> None:
         self.brokers, self.group, self.topic = brokers, group, topic
@@ -94,7 +99,7 @@ class Chain(ABC, Generic[T]):
         links, run = self.links(evidence), list[Link[T]]()
         while link := links.get(newest - len(run)):
             run.append(link)
-        if newest and not run:
+        if newest > origin(newest) and not run:
             raise Forged(f"link {newest} of a history is left out")
         return run
 
@@ -106,7 +111,7 @@ class Chain(ABC, Generic[T]):
         The first page has about `size`, and later ones grow.
         """
         brokers, size = self.brokers.apart(), min(size, _LARGEST_PAGE)
-        while start is None or start.sequence > after:
+        while start is None or start.sequence > max(after, origin(start.sequence)):
             size = min(size, start.sequence - after) if start else size
             page = await self._page(brokers, start, size)
             if wanted := [link for link in page if link.sequence > after]:

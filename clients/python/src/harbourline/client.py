@@ -51,6 +51,7 @@ from .results import (
 )
 from .sending import Item, Sender
 from .stops import Stop
+from .switch import Switch
 from .tasks import running
 from .times import Receipts
 from .trades import MOST_FEE_PPM
@@ -98,6 +99,7 @@ class Client(Reader):
         self.quotes, self._receipts = quotes, Receipts(self._brokers)
         # The orders that were last left resting. An edit needs their terms, which never change.
         self._resting: OrderedDict[str, Order] = OrderedDict()
+        self._switch: Switch | None = None
 
     @property
     def seal(self) -> bool:
@@ -215,7 +217,7 @@ class Client(Reader):
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         """Places a batch. Each order has its own result, so errors are returned, not raised."""
         results = await self._create(orders)
-        late = [n for n, it in enumerate(results) if _is_delisted(it)]
+        late = [n for n, it in enumerate(results) if is_delisted(it)]
         if late and await look_up(self._brokers, None):
             # The others have run, so a price that does not fit the successor must not be raised.
             with suppress(BadRequest):
@@ -375,7 +377,12 @@ class Client(Reader):
     async def cancel_all_orders_after(
         self, timeout_ms: int, assets: Sequence[str] | None = None
     ) -> None:
-        """The dead man's switch, for orders that give `assets`. A repeat resets it; 0 disarms."""
+        """The dead man's switch, for orders that give `assets`. A repeat resets it; 0 disarms.
+
+        With no `assets`, it is also armed ahead of this client's orders in one that joins later.
+        """
+        if assets is None and isinstance(timeout_ms, int) and 0 <= timeout_ms < 2**63:
+            self._switch = Switch(self.network, timeout_ms)
         await self._set(self._assets(assets), wire.CancelAllAfter(timeout_ms or None))
 
     async def grant_key(
@@ -461,15 +468,22 @@ class Client(Reader):
         *,
         client_id: str | None = None,
         first_tried: int | None = None,
+        memo: str | None = None,
     ) -> str:
         """Moves free balance to another account, and returns the transfer's id.
 
-        Under one `client_id` it is paid once, however late the retry.
+        Under one `client_id` it is paid once, however late the retry. The payee sees `memo`.
         """
         held = self.network.asset(asset)
         transfer = wire.Transfer(parse_key(to), held.amount.count(amount))
+
+        async def pay(first_tried: int | None) -> str:
+            extras = *_extras(client_id, first_tried), *_memo(memo)
+            (result,) = await self.batch([(held.group, transfer, *extras)])
+            return result.first if isinstance(result, AlreadyRan) else str(_raising(result).id)
+
         try:
-            return await self._pay(held, transfer, client_id, first_tried)
+            return await pay(first_tried)
         except Refused as refusal:
             if client_id is None or refusal.reason is not wire.Reason.RETRY_TOO_OLD:
                 raise
@@ -484,16 +498,10 @@ class Client(Reader):
             if paid is None and first_tried is not None:
                 raise
         if paid is None:
-            return await self._pay(held, transfer, client_id, now)
+            return await pay(now)
         if paid.amount != transfer.amount:
             raise DuplicateId(str(paid.id))
         return str(paid.id)
-
-    async def _pay(
-        self, held: Asset, transfer: wire.Transfer, client_id: str | None, first_tried: int | None
-    ) -> str:
-        (result,) = await self.batch([(held.group, transfer, *_extras(client_id, first_tried))])
-        return result.first if isinstance(result, AlreadyRan) else str(_raising(result).id)
 
     async def batch(self, actions: Sequence[Item]) -> list[Outcome]:
         """Runs any actions, each as `(group, action, *extras)`, with one signature for 256.
@@ -501,7 +509,11 @@ class Client(Reader):
         An order that can take shares no request with a cancel, a replacement or a stop. It is sent
         once an earlier one has its answer, or after 2 s. A later one does not wait for it.
         """
-        return await self._sender.batch(actions)
+        if not ((switch := self._switch) and (armings := switch.armings_before(actions))):
+            return await self._sender.batch(actions)
+        outcomes = await self._sender.batch([*armings, *actions])
+        switch.cover(it.id.group for it in outcomes[: len(armings)] if isinstance(it, Answer))
+        return outcomes[len(armings) :]
 
     async def sign(
         self,
@@ -591,7 +603,7 @@ def _raising(result: T | HarbourlineError) -> T:
     return result
 
 
-def _is_delisted(result: object) -> bool:
+def is_delisted(result: object) -> bool:
     return isinstance(result, Refused) and result.reason is wire.Reason.MARKET_DELISTED
 
 
@@ -621,6 +633,12 @@ def _extras(client_id: str | None, first_tried: int | None = None) -> list[Extra
         raise BadRequest("first_tried dates a client_id, so it needs one")
     dated = [] if first_tried is None else [wire.FirstTried(first_tried)]
     return [] if client_id is None else [_named(client_id), *dated]
+
+
+def _memo(text: str | None) -> list[Extra]:
+    if text is not None and not isinstance(text, str):
+        raise BadRequest(f"a memo must be a string, not {text!r:.80}")
+    return [] if text is None else [wire.Memo(text)]
 
 
 def _order_extras(order: OrderRequest) -> list[Extra]:

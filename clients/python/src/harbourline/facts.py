@@ -33,6 +33,8 @@ class Answer:
     settled: dict[Ref, int] = field(default_factory=dict)
     # The order's receipt, if that is in an earlier commit.
     earlier_receipt: Ref | None = None
+    # What the first try signed, if this answers a retry in another market of that name (L2).
+    first_action: Action | None = None
 
     @property
     def ending_own(self) -> tuple[str, ...]:

@@ -21,6 +21,7 @@ T = TypeVar("T")
 _WITHIN = 3.0
 # The same for a name that it knows, and the milliseconds for which that answer serves.
 _CONFIRM_WITHIN, _CONFIRMED_MS = 0.5, 2_000
+_NEWCOMERS_EVERY_MS = 10_000
 # The calls whose answers would not show that their market is delisted.
 _OF_THE_PAST = {
     "fetch_orders",
@@ -96,6 +97,18 @@ async def in_assets(
         return results + await rest
 
 
+async def await_newcomers(brokers: Brokers, known: Sequence[Asset]) -> list[Asset]:
+    """The assets other than `known`, once there are any."""
+    asked = Instant.now()
+    while not (others := [asset for asset in brokers.network.assets if asset not in known]):
+        await asyncio.sleep(1)
+        if not asked.is_within(_NEWCOMERS_EVERY_MS):
+            asked = Instant.now()
+            with suppress(Unavailable):
+                await every_asset(brokers)
+    return others
+
+
 async def _was_out_of_date(brokers: Brokers, error: HarbourlineError, only_reads: bool) -> bool:
     """Each of these errors means that nothing has run."""
     if isinstance(error, _Succeeded):
@@ -106,7 +119,7 @@ async def _was_out_of_date(brokers: Brokers, error: HarbourlineError, only_reads
     return is_delisted and await look_up(brokers, None)
 
 
-async def _has_successor(brokers: Brokers, symbol: object) -> bool:
+async def has_successor(brokers: Brokers, symbol: object) -> bool:
     market = brokers.network.markets.by_name.get(str(symbol).strip().upper())
     if not market or (market.looked_up and market.looked_up.is_within(_CONFIRMED_MS)):
         return False
@@ -121,9 +134,9 @@ async def _confirming(brokers: Brokers, symbol: object) -> AsyncIterator[None]:
     """Raises `_Succeeded` if the name proves to have passed on while a read is under way."""
 
     async def interrupt() -> bool:
-        if (has_successor := await _has_successor(brokers, symbol)) and is_reading:
+        if (has_passed := await has_successor(brokers, symbol)) and is_reading:
             reading.reschedule(0)
-        return has_successor
+        return has_passed
 
     is_reading, looking = True, asyncio.create_task(interrupt())
     try:

@@ -1,6 +1,7 @@
 """A genesis file: its id, its assets and markets, and exact conversion of their amounts."""
 
 import os
+import re
 from collections.abc import Callable, Iterator, Mapping
 from decimal import Context, Decimal, InvalidOperation
 from enum import StrEnum, auto
@@ -182,21 +183,17 @@ class Network:
 
     def learn_listing(self, group: int, listing: wire.Listing) -> None:
         """Takes in what `group` has certified of one of its own markets (L5)."""
-
-        def rank(it: Market | wire.Listing) -> tuple[bool, int]:
-            return it.state is not wire.MarketState.DELISTED, it.since
-
         number, is_agreed = listing.market, "unlisted" not in (listing.base, listing.quote)
         if not (is_agreed and number in self.markets):
             return
         market = self.markets[number]
-        is_news = rank(market)[0] and (listing.since >= market.since or not rank(listing)[0])
+        is_news = _rank(market)[0] and (listing.since >= market.since or not _rank(listing)[0])
         if group in (market.base.group, market.quote.group) and is_news:
             self.markets.by_number[number] = market
             market.state, market.since = listing.state, listing.since
             name = market.symbol.upper()
             namesakes = (it for it in self.markets.by_number.values() if it.symbol.upper() == name)
-            holder = max(namesakes, key=rank)
+            holder = max(namesakes, key=_rank)
             self.revision += self.markets.by_name.get(name) is not holder
             self.markets.by_name[name] = holder
 
@@ -220,7 +217,17 @@ class Network:
         return _find("asset", symbol, self.assets.by_name)
 
     def market(self, symbol: str) -> Market:
+        """The one that has this symbol now, or this `Market.key`."""
+        if (key := re.fullmatch(r"id:([0-9]{1,20})", symbol)) and int(key[1]) < 2**64:
+            return self.markets[int(key[1])]
         return _find("market", symbol, self.markets.by_name)
+
+    def markets_named(self, symbol: str) -> list[Market]:
+        """All that have had this symbol, oldest first, or the one with this key."""
+        if symbol == (last := self.market(symbol)).key:
+            return [last]
+        known = self.markets.by_number.values()
+        return sorted((it for it in known if it.symbol.upper() == last.symbol.upper()), key=_rank)
 
     def message(self, domain: Domain, value: object) -> bytes:
         """What is signed or hashed for `value`."""
@@ -228,6 +235,10 @@ class Network:
 
     def digest(self, domain: Domain, value: object) -> bytes:
         return digest(self.message(domain, value))
+
+
+def _rank(it: Market | wire.Listing) -> tuple[bool, int]:
+    return it.state is not wire.MarketState.DELISTED, it.since
 
 
 def _users_roster(network: str) -> Path:

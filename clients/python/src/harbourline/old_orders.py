@@ -44,7 +44,7 @@ class OldOrders:
                 closed.filled if closed else None,
                 link.timestamp,
             )
-        size = brokers.network.market(order.symbol).size
+        size = brokers.network.market(order.market_key).size
         since = sum(size.count(trade.amount) for trade in later)
         # Only an order that fills wholly ends with no record.
         lots, counted = size.count(order.amount), size.count(order.counted) if order.counted else 0

@@ -253,7 +253,8 @@ class OrderHistory:
         life, network = self._lives[id], self._brokers.network
         if not (receipt := life.receipt):
             return []
-        if market and receipt.offer and receipt.offer.market != market.number:
+        offer = receipt.offer
+        if market and offer and network.markets[offer.market].symbol != market.symbol:
             return []
         life.signed = life.signed or await self._signed(id)
         action, client_id = life.signed or (None, None)
@@ -266,7 +267,7 @@ class OrderHistory:
             orders = [views.with_options(order, action, client_id)]
         else:
             orders = [self._order(id, receipt.offer)] if receipt.offer else []
-        wanted = (o for o in orders if not market or network.market(o.symbol) is market)
+        wanted = (o for o in orders if not market or o.symbol == market.symbol)
         return [order for order in wanted if not (ended and order.status == "open")]
 
     def _order(self, id: Id, limit: Limit, counted: int = 0, is_leg: bool = False) -> Order:

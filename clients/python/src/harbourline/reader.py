@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Self, TypeVar, get_args
@@ -12,7 +12,7 @@ from . import records as r
 from . import views
 from .balances import read_balances
 from .books import MOST_LEVELS, read_book, watch_book
-from .brokers import FIRST_PAUSE, Brokers
+from .brokers import FIRST_PAUSE, LONGEST_PAUSE, Brokers
 from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
@@ -23,19 +23,20 @@ from .errors import (
     HistoryEnds,
     OrderForgotten,
     OrderNotFound,
+    Private,
     Unavailable,
 )
 from .grants import Grant, grant_view
 from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
-from .listings import every_asset, in_assets, learn_markets, learning, look_up
+from .listings import await_newcomers, every_asset, in_assets, learn_markets, learning, look_up
 from .my_trades import MyTrades
 from .network import Asset, Market, Network, UnknownName
 from .order_history import OrderHistory
 from .order_pages import read_order_page
 from .orders import read_open_orders, read_orders
-from .paging import Trades, page
+from .paging import Cursor, Trades, page
 from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
 from .results import (
@@ -51,6 +52,7 @@ from .results import (
 )
 from .steps import FillCertificate
 from .streams import follow, merged
+from .successors import markets_from, watch_trades, while_named
 from .times import Tape, with_trade_times
 from .transport import Query, Route
 from .watermarks import read_watermark, settled_from
@@ -400,7 +402,19 @@ class Reader:
         after: int | str | None = None,
     ) -> Listed[PublicTrade]:
         """The market's last `limit` trades, or its first from `since` or `after`, oldest first."""
-        market = self.network.market(symbol)
+        if since is None and after is None:
+            return await self._trades_in(self.network.market(symbol), None, None, limit)
+        first, *later = await markets_from(self._brokers, symbol, Cursor.parse(after or 0).place[0])
+        start = None if after is None else 0
+        trades = await self._trades_in(first, since, after, limit)
+        while later and len(trades) < limit and not trades.in_doubt:
+            more = await self._trades_in(later.pop(0), since, start, limit - len(trades))
+            trades = Listed([*trades, *more], more.in_doubt, before=more.before)
+        return trades
+
+    async def _trades_in(
+        self, market: Market, since: int | None, after: int | str | None, limit: int
+    ) -> Listed[PublicTrade]:
         tape = Tape(self._brokers, market)
         trades = await Trades(market, tape.chain, tape.of, tape.served).page(since, after, limit)
         if not tape.away:
@@ -433,26 +447,26 @@ class Reader:
         )
         return Listed(candles, tape.chain.in_doubt, tape.chain.history_away or bool(tape.away))
 
-    def watch_order_book(self, symbol: str, limit: int = 100) -> AsyncGenerator[OrderBook, None]:
+    async def watch_order_book(
+        self, symbol: str, limit: int = 100
+    ) -> AsyncGenerator[OrderBook, None]:
         """The book now, and after it changes. A slow reader gets the newest state."""
-        return watch_book(self._brokers, self.network.market(symbol), _levels(limit))
+        while True:
+            market = self.network.market(symbol)
+            stream = watch_book(self._brokers, market, _levels(limit))
+            async with aclosing(while_named(self._brokers, symbol, market, stream)) as books:
+                async for book in books:
+                    yield book
 
-    async def watch_trades(
+    def watch_trades(
         self, symbol: str, after: int | None = None, *, began: Instant | None = None
     ) -> AsyncGenerator[list[PublicTrade], None]:
         """The market's trades after a `sequence`, or else since a moment of this program, or now.
 
         There is one list for each number.
         """
-        tape, since = Tape(self._brokers, self.network.market(symbol)), 0
-        if after is None:
-            began = began or Instant.now()
-            after = (await tape.chain.start(began)).sequence
-            since = tape.chain.time_at(began) or 0
-        async with aclosing(follow(tape.chain, after)) as links:
-            async for link in links:
-                if trades := [t for t in await tape.dated(tape.of(link)) if t.timestamp > since]:
-                    yield trades
+        start = (began or Instant.now()) if after is None else after
+        return watch_trades(self._brokers, symbol, start)
 
     async def watch_account(
         self, asset: str, after: int | None = None
@@ -495,8 +509,32 @@ class Reader:
         """Each of the account's orders whenever it is placed, trades or ends, from now."""
         market = None if symbol is None else self.network.market(symbol)
         began, assets = Instant.now(), self._assets_of(symbol) or await every_asset(self._brokers)
-        histories = (OrderHistory(self._brokers, asset, self._owner) for asset in assets)
-        async with aclosing(merged([each.watch(market, began) for each in histories])) as orders:
+        streams = [
+            OrderHistory(self._brokers, it, self._owner).watch(market, began) for it in assets
+        ]
+        later = [] if market else [self._orders_in_newcomers(assets, began)]
+        async with aclosing(merged([*streams, *later])) as orders:
+            async for order in orders:
+                yield order
+
+    async def _orders_in_newcomers(
+        self, known: list[Asset], began: Instant
+    ) -> AsyncGenerator[Order | BareOrder, None]:
+        async def orders_in(asset: Asset) -> AsyncGenerator[Order | BareOrder, None]:
+            """Its group may not run yet, or the key not be granted there."""
+            while True:
+                with suppress(Unavailable, Private):
+                    await read_balances(self._brokers.apart(), self._owner, [asset])
+                    break
+                await asyncio.sleep(LONGEST_PAUSE)
+            history = OrderHistory(self._brokers, asset, self._owner)
+            async with aclosing(history.watch(None, began)) as orders:
+                async for order in orders:
+                    yield order
+
+        new = await await_newcomers(self._brokers, known)
+        later = self._orders_in_newcomers(known + new, began)
+        async with aclosing(merged([*map(orders_in, new), later])) as orders:
             async for order in orders:
                 yield order
 

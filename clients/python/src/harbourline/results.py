@@ -133,7 +133,7 @@ class Order:
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
     account's own offers that gave way to it and have closed. `ending_own` has those whose end could
     not be learned in time. `reason` says why the rest of an order that never rests was released,
-    unless no more was offered.
+    unless no more was offered. `market_key` names its market even once that has a successor.
     """
 
     id: str
@@ -159,6 +159,7 @@ class Order:
     sweep: tuple[str, ...] = ()
     reason: Reason | None = None
     ending_own: tuple[str, ...] = ()
+    market_key: str = ""
 
 
 @struct

@@ -6,7 +6,7 @@ from contextlib import aclosing
 from typing import Generic, NoReturn, TypeVar
 
 from .brokers import FIRST_PAUSE, LONGEST_PAUSE
-from .chains import Chain, Link, Position
+from .chains import Chain, Link, Position, origin
 from .clock import Instant
 from .errors import BadRequest
 from .tasks import running
@@ -30,9 +30,9 @@ async def follow(chain: Chain[T], after: int | None) -> AsyncGenerator[Link[T], 
     Raises `Unavailable` if the chain's head, or a page of a gap, cannot be had in the timeout.
     """
     head, pause = await (chain.start(Instant.now()) if after is None else chain.head()), FIRST_PAUSE
-    after = head.sequence if after is None else after
-    if not 0 <= after <= head.sequence:
-        raise BadRequest(f"after must be from 0 to the latest sequence, {head.sequence}")
+    after = head.sequence if after is None else after or origin(head.sequence)
+    if not (first := origin(head.sequence)) <= after <= head.sequence:
+        raise BadRequest(f"after must be from {first} to the latest sequence, {head.sequence}")
     trusts_socket = True
     while True:
         trusts_socket = head.sequence - after <= (_MOST_RESUMED if trusts_socket else 0)

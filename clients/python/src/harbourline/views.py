@@ -74,6 +74,7 @@ def order(
         time,
         as_of or time,
         counted=counted,
+        market_key=market.key,
         **rest,
     )
 
@@ -100,6 +101,8 @@ def placed(
     placed_at: int,
 ) -> Order:
     """An order as its answer leaves it."""
+    if isinstance(answer.first_action, wire.Place | wire.Take):
+        action = answer.first_action
     done, effects, size = answer.record, answer.effects, network.markets[action.limit.market].size
     filled, resting = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, 1)
     old, lots = effects.replaced if effects else None, (answer.counted, filled)

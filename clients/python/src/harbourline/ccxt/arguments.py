@@ -17,6 +17,10 @@ ORDER_PARAMS = ("timeInForce", "postOnly", "clientOrderId", "expiresAt", "firstT
 _NOISE_IS_ONE_IN = 2 * 10**14
 
 
+class BelowOneStep(ccxt.InvalidOrder):  # type: ignore[misc]
+    """Nothing was sent. The market may have a successor with finer steps."""
+
+
 def accept(params: Params, *known: str) -> dict[str, Any]:
     given = {name: value for name, value in (params or {}).items() if value is not None}
     if unknown := given.keys() - set(known):
@@ -53,7 +57,7 @@ def rounded(scale: Scale, value: Any, up: bool = False) -> Decimal:
     above, below = _steps_meant(scale, value)
     steps = -(-above // below) if up else above // below
     if steps < 1:
-        raise ccxt.InvalidOrder(f"harbourline needs at least {scale.step:f}, not {value}")
+        raise BelowOneStep(f"harbourline needs at least {scale.step:f}, not {value}")
     return scale.show(steps)
 
 

@@ -9,6 +9,7 @@ from typing import Any
 
 import ccxt
 
+from ..client import is_delisted
 from ..errors import (
     AlreadyRan,
     BadRequest,
@@ -235,15 +236,39 @@ class Calls(Connection):
         return list(map(shown, await self._place(orders), orders))
 
     async def _place(self, orders: Sequence[Json]) -> list[Order | HarbourlineError]:
-        client, requests = self._signer, [await self._request(**order) for order in orders]
-        results = await client.create_orders(requests)
+        """What a delisted market refuses is rounded anew, by the steps of its successor."""
+        results = await self._try(orders)
+        late = [n for n, result in enumerate(results) if is_delisted(result)]
+        if late:
+            await self.reload()
+            # The others have run, so a size that does not fit the successor must not be raised.
+            with suppress(ccxt.InvalidOrder, HarbourlineError):
+                for n, result in zip(late, await self._try([orders[n] for n in late]), strict=True):
+                    results[n] = result
+        return results
+
+    async def _try(self, orders: Sequence[Json]) -> list[Order | HarbourlineError]:
+        client = self._signer
+        requests = [await self._request(self._market(it["symbol"]), it) for it in orders]
+        results = await client._create(requests)
         for n, (order, request, result) in enumerate(zip(orders, requests, results, strict=True)):
             if order["type"] == "market" and isinstance(result, DuplicateId):
                 results[n] = await self._first_try(request, result)
+            elif type(result) is DuplicateId:
+                results[n] = await self._as_first_rounded(order, result)
             elif isinstance(request, Unpriced) and isinstance(result, Refused):
                 is_new = result.reason is Reason.ZERO_AMOUNT
                 results[n] = Refused(result.id, Reason.NOT_ENOUGH_OFFERED) if is_new else result
         return results
+
+    async def _as_first_rounded(self, order: Json, used: DuplicateId) -> Order | HarbourlineError:
+        """Its first try may have had the steps of an earlier market, where no order can now run."""
+        for market in self._network.markets_named(order["symbol"])[-2::-1]:
+            with suppress(ccxt.InvalidOrder):
+                (result,) = await self._signer._create([await self._request(market, order)])
+                if type(result) is not DuplicateId and not is_delisted(result):
+                    return result
+        return used
 
     async def _first_try(self, retry: OrderRequest, used: DuplicateId) -> Order | HarbourlineError:
         """A market order's limit follows the book, so its retry may differ in that alone."""
@@ -262,16 +287,14 @@ class Calls(Connection):
         except (HarbourlineError, TimeoutError):
             return used if isinstance(used, AlreadyRan) else MayHaveRun(used.first)
 
-    async def _request(
-        self,
-        symbol: str,
-        type: str,
-        side: Any,
-        amount: Any,
-        price: Any = None,
-        params: Params = None,
-    ) -> OrderRequest:
-        market, given = self._market(symbol), accept(params, *ORDER_PARAMS, "slippage")
+    async def _request(self, market: Market, order: Json) -> OrderRequest:
+        type, side, amount, price = (
+            order["type"],
+            order["side"],
+            order["amount"],
+            order.get("price"),
+        )
+        given = accept(order.get("params"), *ORDER_PARAMS, "slippage")
         options = order_options({"timeInForce": "IOC" if type == "market" else "GTC"} | given)
         kind = OrderRequest
         if type == "market" and options["time_in_force"] in ("IOC", "FOK"):
@@ -385,7 +408,9 @@ class Calls(Connection):
 
     def _cancelled(self, done: Cancellation) -> Any:
         order = self._known.pop(done.id, None)
-        return self._show.cancellation(done, (self._market(order.symbol), order) if order else None)
+        return self._show.cancellation(
+            done, (self._network.market(order.market_key), order) if order else None
+        )
 
     async def cancel_all_orders(self, symbol: str | None = None, params: Params = None) -> Any:
         """The groups say how many orders they closed, and not which, so the list is empty."""
@@ -403,13 +428,14 @@ class Calls(Connection):
         """To any account, for good. `fromAccount` is this one, by its key or as "spot"."""
         if fromAccount != "spot" and parse_key(fromAccount).hex() != self._signer.account:
             raise ccxt.BadRequest("harbourline transfers only from this account")
-        atoms, given = self._network.asset(code).amount, accept(params, "clientId", "firstTried")
+        atoms = self._network.asset(code).amount
+        given = accept(params, "clientId", "firstTried", "memo")
         sum = atoms.show(
             atoms.count(meant(atoms, amount) if isinstance(amount, float) else decimal(amount))
         )
         name, first_tried = given.get("clientId"), given.get("firstTried")
         id = await self._signer.transfer(
-            code, sum, toAccount, client_id=name, first_tried=first_tried
+            code, sum, toAccount, client_id=name, first_tried=first_tried, memo=given.get("memo")
         )
         return (
             {"id": id, "currency": code, "amount": self._show.number(sum), "status": "ok"}

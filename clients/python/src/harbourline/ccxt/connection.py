@@ -105,6 +105,8 @@ class Connection:
     def _market(self, symbol: str | None) -> Market:
         if symbol is None:
             raise ccxt.ArgumentsRequired("harbourline needs a symbol for this call")
+        if symbol.startswith("id:"):
+            raise ccxt.BadSymbol("harbourline takes a market's symbol here, not its id")
         try:
             return self._network.market(symbol)
         except HarbourlineError as error:

@@ -9,6 +9,7 @@ from typing import Any
 import ccxt
 
 from . import settings
+from .arguments import BelowOneStep
 from .calls import Calls
 from .connection import Connection
 from .errors import translating
@@ -109,7 +110,7 @@ def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, 
             async with calls.turn(cost):
                 try:
                     return await getattr(calls, name)(*arguments, **keywords)
-                except ccxt.BadSymbol:
+                except (ccxt.BadSymbol, BelowOneStep):
                     if not await calls.reload():
                         raise
                 return await getattr(calls, name)(*arguments, **keywords)
