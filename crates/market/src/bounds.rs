@@ -17,6 +17,10 @@ pub struct Room {
     /// Client ids of orders, open or over, and of transfers.
     pub free_order_ids: u64,
     pub free_transfer_ids: u64,
+    /// Ended orders whose client ids lead to their answers for a whole day (O9).
+    pub order_answers: u64,
+    /// Entries that each stand for a series of client ids.
+    pub id_series: u64,
     /// Transfers of less than a bond that one account's history lists in a day, however small (O15).
     pub listed_dust: u32,
 }
@@ -28,10 +32,17 @@ impl Room {
         free_accounts: 16_000_000,
         free_settings: 4_000_000,
         unbacked_settings: 250_000,
-        free_order_ids: 8_000_000,
+        free_order_ids: 20_000_000,
         free_transfer_ids: 4_000_000,
+        order_answers: 1_000_000,
+        id_series: 8_000_000,
         listed_dust: 256,
     };
+
+    /// Past so many client ids of orders, a range stands for any that it can (O9).
+    pub fn exact_order_ids(&self) -> u64 {
+        self.free_order_ids - self.free_order_ids / 5 * 3
+    }
 
     /// Only a test network can have other room than the standard.
     pub fn of(genesis: &Genesis) -> Room {
@@ -47,6 +58,8 @@ impl Room {
             unbacked_settings: room.unbacked_settings / 4_000,
             free_order_ids: room.free_order_ids / 4_000,
             free_transfer_ids: room.free_transfer_ids / 4_000,
+            order_answers: room.order_answers / 4_000,
+            id_series: room.id_series / 4_000,
             ..room
         }
     }

@@ -57,6 +57,10 @@ pub enum Section {
     Waiters,
     Salts,
     Tries(Millis),
+    Traces,
+    IdTrends(Millis),
+    ComingRanges(Millis),
+    UsedRanges(Millis),
 }
 
 /// The chunks of a section that holds one value.

@@ -166,7 +166,7 @@ impl Exchange {
         self.name_rules(out);
         self.cx.engine.give_notice(out);
         self.members.begin_commit(&mut self.cx, out);
-        self.actions.begin_commit(&self.cx);
+        self.actions.begin_commit(&self.cx, out);
         self.claims.begin_commit();
         self.purges.closes_left = CLOSES_PER_COMMIT;
     }

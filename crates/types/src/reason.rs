@@ -94,7 +94,7 @@ pub enum Reason {
     #[error("the named offer is on the same side, or in another market")]
     WrongOffer,
     #[error(
-        "the first try is too old, has no date or is dated too far ahead, so the ledger cannot know whether it ran; see the account's history"
+        "an earlier try under this client id may have run, and the ledger does not hold its answer; see the account's history"
     )]
     RetryTooOld,
     /// Only peers say this and the next.

@@ -44,7 +44,7 @@ pub(super) struct Signed {
     memo: Option<Box<Memo>>,
     name: Option<Box<Name>>,
     /// For how long after its end it surely keeps that.
-    pub term: Option<Millis>,
+    pub term: Option<client_ids::Terms>,
 }
 
 #[derive(Default)]
@@ -254,7 +254,7 @@ impl Replay {
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
                     memo: extras.memo().copied().map(Box::new),
-                    term: name.map(|_| client_ids::term(self.rules, action, extras)),
+                    term: name.map(|_| client_ids::terms(self.rules, action, extras)),
                     name: name.map(|name| Box::new((request.namer(), *name))),
                 };
                 match stranger {

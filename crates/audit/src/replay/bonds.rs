@@ -30,7 +30,7 @@ impl Replay {
         // A transfer may pay both for its client id and for a payee that holds nothing.
         let is_new =
             matches!(&signed.action, Action::Transfer { to, .. } if self.accounts.is_empty(to));
-        let most = 1 + u64::from(is_new && signed.term == Some(Millis::MAX));
+        let most = 1 + u64::from(is_new && signed.term.is_some_and(|it| it.keeps == Millis::MAX));
         let is_fair = amount <= most * self.largest_bond()
             && until <= self.time.saturating_add(limits::BOND_MS);
         require!(is_fair, Escrow, "{id}'s bond is too large or too long");

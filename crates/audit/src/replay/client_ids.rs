@@ -11,18 +11,25 @@ use harbourline_types::{Account, Action, ActionId, ClientId, Extras, Height, Mil
 const MINUTE_MS: Millis = 60_000;
 const DAY_MS: Millis = 86_400_000;
 
-/// For how long after its end an action must keep its client id.
-pub(super) fn term(rules: Rules, action: &Action, extras: Extras) -> Millis {
-    match action {
+/// Times after the end of an action that has a client id.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// For which this action must keep its id.
+    pub keeps: Millis,
+    /// For which this action must give way to an order that had it.
+    heeds: Millis,
+}
+
+pub(super) fn terms(rules: Rules, action: &Action, extras: Extras) -> Terms {
+    let (is_dated, abridges) = (extras.first_tried().is_some(), rules.has(Rule::AbridgedIds));
+    let keeps = match action {
         _ if !rules.has(Rule::LastingIds) => MINUTE_MS,
         Action::Transfer { .. } => Millis::MAX,
-        Action::Place(_) | Action::Take { .. } | Action::Sweep { .. }
-            if extras.first_tried().is_none() =>
-        {
-            DAY_MS
-        }
+        _ if action.is_order() && (abridges || !is_dated) => DAY_MS,
         _ => MINUTE_MS,
-    }
+    };
+    let heeds_all = !abridges || action.is_order() && !is_dated;
+    Terms { keeps, heeds: if heeds_all { DAY_MS } else { MINUTE_MS } }
 }
 
 /// A client id, and whose it is.
@@ -44,12 +51,14 @@ fn has_lapsed((_, term, ended): &(Name, Millis, Option<Millis>), time: Millis) -
 
 impl ClientIds {
     /// An action has run under `name`. It counts as ended unless it is [`ClientIds::opened`].
-    pub fn take(&mut self, name: Name, id: ActionId, (time, term): (Millis, Millis)) -> Check {
+    pub fn take(&mut self, name: Name, id: ActionId, (time, terms): (Millis, Terms)) -> Check {
         if let Some(first) = self.holders.insert(name, id) {
-            let is_free = self.held.remove(&first).is_none_or(|held| has_lapsed(&held, time));
+            let is_free = self.held.remove(&first).is_none_or(|(name, term, ended)| {
+                has_lapsed(&(name, if term == DAY_MS { terms.heeds } else { term }, ended), time)
+            });
             require!(is_free, AtMostOnce, "{id} runs under the client id that {first} holds");
         }
-        self.held.insert(id, (name, term, Some(time)));
+        self.held.insert(id, (name, terms.keeps, Some(time)));
         Ok(())
     }
 

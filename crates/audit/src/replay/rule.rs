@@ -31,6 +31,8 @@ pub(super) enum Rule {
     OwnDelays,
     /// Times from another group are judged by what was last heard of its clock (M2, C5).
     HeardClocks,
+    /// In a crowded group, an order's client id bars only undated orders after its first minute (O9).
+    AbridgedIds,
 }
 
 pub(super) trait Has {
@@ -44,6 +46,7 @@ impl Has for Rules {
             Stops | WholeAnswers | UsableAccounts | Countersigning | PaidRoom => 2,
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
+            AbridgedIds => 5,
         };
         self >= Rules(since)
     }

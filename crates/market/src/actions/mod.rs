@@ -157,7 +157,8 @@ impl Actions {
         self.horizon.earliest(cx.now, cx.genesis.timings.fate_retention_ms)
     }
 
-    pub fn begin_commit(&mut self, cx: &Context) {
+    pub fn begin_commit(&mut self, cx: &Context, out: &Output) {
+        self.names.begin_commit(cx, out.height());
         self.horizon.note_commit(cx.now, cx.genesis.timings.fate_retention_ms);
     }
 
@@ -165,7 +166,6 @@ impl Actions {
     pub fn end_commit(&mut self, cx: &Context) {
         assert!(self.running.is_empty(), "an action has neither ended nor gone on");
         let horizon = self.remembers_from(cx);
-        self.names.forget(cx.now);
         self.tries.forget(cx);
         self.prompt.forget_before(horizon);
         self.late.forget_before(horizon);

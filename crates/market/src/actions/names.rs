@@ -1,14 +1,20 @@
 //! Which action holds each client id (O9).
 
 mod rows;
+pub mod series;
+mod traces;
 
 use crate::actions::Ended;
+use crate::actions::names::series::{Numbered, Ranges};
+use crate::actions::names::traces::Traces;
 use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table, whole};
+use crate::context::Context;
 use crate::tables::{Expiring, Index, Key, Keyed, Paged};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{Account, Action, Bytes, ClientId, Digest, Extras, Millis, codec};
+use harbourline_types::{Account, Action, Bytes, ClientId, Digest, Extras, Height, Millis, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// How long an action keeps its client id once it is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +48,7 @@ pub struct Name([u8; 16]);
 
 impl Name {
     pub fn new(namer: &Account, id: &ClientId) -> Name {
-        Name(shortened(&[&namer.0, id.as_str().as_bytes()].concat()))
+        Name(shortened(&[&namer.0, id.as_str().as_bytes()]))
     }
 }
 
@@ -53,15 +59,15 @@ pub struct Fingerprint([u8; 8]);
 impl Fingerprint {
     /// A retry may give another date, but not another memo or way to count its size.
     pub fn of(action: &Action, extras: Extras) -> Fingerprint {
-        let mut bytes = codec::encode(action);
-        bytes.extend(replaces(action).then_some(u8::from(extras.is_full_size())));
-        bytes.extend(extras.memo().map_or("", |memo| memo.as_str()).bytes());
-        Fingerprint(shortened(&bytes))
+        let size = replaces(action).then_some(u8::from(extras.is_full_size()));
+        let memo = extras.memo().map_or("", |memo| memo.as_str()).as_bytes();
+        let write = |bytes| codec::encode_onto(action, bytes);
+        Fingerprint(codec::with_scratch(write, |bytes| shortened(&[bytes, size.as_slice(), memo])))
     }
 
     /// Whether it was taken of `action`, whose own is `new`. Before format 5 it covered the action alone.
     pub fn fits(self, action: &Action, new: Fingerprint) -> bool {
-        self == new || replaces(action) && self.0 == shortened(&codec::encode(action))
+        self == new || replaces(action) && self.0 == shortened(&[&codec::encode(action)])
     }
 }
 
@@ -69,8 +75,11 @@ fn replaces(action: &Action) -> bool {
     matches!(action, Action::Place(order) if order.replaces.is_some())
 }
 
-fn shortened<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    *Digest::of(bytes).0.first_chunk().expect("a hash is longer")
+/// The start of the hash of `parts`, joined.
+fn shortened<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
+    let mut bytes = SmallVec::<[u8; 128]>::new();
+    parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    *Digest::of(&bytes).0.first_chunk().expect("a hash is longer")
 }
 
 /// An action that has a client id, and is not over.
@@ -83,6 +92,8 @@ pub struct Named {
     pub term: Term,
     /// Where its bond is filed, if it is an order that has posted one, or [`BOND_OWED`].
     pub bonded_until: Option<Millis>,
+    /// Set if a range is to stand for it, from a minute after its end.
+    pub in_range: Option<Numbered>,
 }
 
 /// No bond is filed at this time. It marks an order that must post one before it runs.
@@ -115,7 +126,12 @@ pub struct Names {
     lapsing: Expiring<Lapsing, 8192>,
     orders: Expiring<Lapsing, { 1 << 24 }>,
     pub transfers: Expiring<Lapsing, { Millis::MAX }>,
-    /// When an order's id was last given only a minute, for want of room.
+    /// What is left after a minute of the ids of orders that found no room in `orders`.
+    pub traces: Traces,
+    pub ranges: Ranges,
+    /// Whether `orders` was full as this commit began.
+    is_crowded: bool,
+    /// When format 4 last gave an order's id only a minute, for want of room.
     pub cut_short_at: Option<Millis>,
     /// Those of the last minute before an upgrade. Only a retry shows which term one has.
     inherited: Expiring<Lapsing, { Millis::MAX }>,
@@ -152,16 +168,20 @@ impl Names {
             .or_else(|| self.inherited.search(name).filter(is_retried))
     }
 
-    /// The ids that are held, or will be, for a day.
+    /// The ids that are held one by one, or may be, for a day.
     pub fn of_orders(&self) -> u64 {
-        u64::from(self.open.len()) + self.orders.len()
+        u64::from(self.open.len()) + self.orders.len() + self.traces.len()
     }
 
     pub fn held(&self) -> u64 {
         self.of_orders() + self.lapsing.len() + self.transfers.len() + self.inherited.len()
     }
 
-    pub fn forget(&mut self, now: Millis) {
+    pub fn begin_commit(&mut self, cx: &Context, height: Height) {
+        let now = cx.now;
+        self.is_crowded = self.orders.len() >= cx.room.order_answers;
+        self.traces.forget(now, height);
+        self.ranges.age(now);
         self.lapsing.forget_before(now.saturating_sub(OTHER_ID_MS));
         self.orders.forget_before(now.saturating_sub(ORDER_ID_MS));
     }
@@ -203,14 +223,20 @@ impl Names {
 
     /// Starts the term of the action's client id, if it has one.
     pub fn end(&mut self, now: Millis, ended: &Ended) {
-        if let Some(Named { name, action, term, .. }) = self.remove(&ended.key) {
-            let over = Lapsing { name, action, ended: ended.clone(), at: now };
-            match term {
-                Term::Minute => self.lapsing.put(now, over),
-                Term::Day => self.orders.put(now, over),
-                Term::Ever => self.transfers.put(now, over),
-            }
+        let Some(named) = self.remove(&ended.key) else { return };
+        let over =
+            Lapsing { name: named.name, action: named.action, ended: ended.clone(), at: now };
+        match named.term {
+            Term::Ever => self.transfers.put(now, over),
+            Term::Day if !self.abridge(&named, now) => self.orders.put(now, over),
+            Term::Day | Term::Minute => self.lapsing.put(now, over),
         }
+    }
+
+    /// In a crowded group, keeps just enough of an order's id to refuse a repeat. Says whether it did.
+    fn abridge(&mut self, named: &Named, now: Millis) -> bool {
+        named.in_range.inspect(|id| self.ranges.add(*id, now)).is_some()
+            || self.is_crowded && named.bonded_until.is_none() && self.traces.add(&named.name, now)
     }
 }
 
@@ -223,6 +249,8 @@ impl Names {
             .chain(whole(Section::CutShort, self.cut_short_at))
             .chain(buckets(Section::InheritedIds, self.inherited.freeze()))
             .chain(whole(Section::IdsKnownFrom, self.known_from))
+            .chain(self.traces.save())
+            .chain(self.ranges.save())
     }
 
     pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
@@ -234,7 +262,8 @@ impl Names {
             Section::CutShort => codec::decode(bytes).map(|at| self.cut_short_at = Some(at)),
             Section::InheritedIds(at) => read_bucket(bytes, at, &mut self.inherited),
             Section::IdsKnownFrom => codec::decode(bytes).map(|at| self.known_from = Some(at)),
-            _ => Ok(()),
+            Section::Traces => self.traces.load(bytes),
+            _ => self.ranges.load(section, bytes),
         }
     }
 }

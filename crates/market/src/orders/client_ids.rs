@@ -1,5 +1,6 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
 
+use crate::actions::names::series::Numbered;
 use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named, Term};
 use crate::actions::{Actions, Ended, Verdict};
 use crate::exchange::Exchange;
@@ -62,30 +63,28 @@ impl Exchange {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
             (key.id(self.cx.group), over.action, fate)
-        } else if self.only_asks(asked) {
-            let is_unsure = self.may_have_forgotten(term, extras.first_tried());
-            self.refuse(party, if is_unsure { Reason::RetryTooOld } else { Reason::Expired }, out);
-            return false;
         } else {
-            let (key, text) = ((&id).into(), text.as_str().into());
-            match self.find_term(party, (request, position), out) {
-                Ok((term, bonded_until)) => {
-                    self.actions.names.insert(Named {
-                        name,
-                        key,
-                        action,
-                        text,
-                        term,
-                        bonded_until,
-                    });
-                    return true;
-                }
-                Err(reason) => {
-                    self.actions.tries.note_refusal(&self.cx, name, out.height());
-                    self.refuse(party, reason, out);
-                }
+            let is_unsure = self.may_have_forgotten(term, extras.first_tried())
+                || term == Term::Day && self.may_have_abridged((&name, text), (request, position));
+            if self.only_asks(asked) {
+                let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
+                self.refuse(party, reason, out);
+                return false;
             }
-            return false;
+            let (key, text) = ((&id).into(), text.as_str().into());
+            let mut named =
+                Named { name, key, action, text, term, bonded_until: None, in_range: None };
+            let verdict = match is_unsure {
+                true => Err(Reason::RetryTooOld),
+                false => self.find_room(party, &mut named, (request, position), out),
+            };
+            if let Err(reason) = verdict {
+                self.actions.tries.note_refusal(&self.cx, name, out.height());
+                self.refuse(party, reason, out);
+                return false;
+            }
+            self.actions.names.insert(named);
+            return true;
         };
         let mut same = held.fits(asked, action);
         let is_first = |it: &Action| held.fits(it, Fingerprint::of(it, extras));
@@ -96,39 +95,70 @@ impl Exchange {
         false
     }
 
-    /// How long a new client id will be kept, and until when that has been paid for (O13).
-    ///
-    /// An order that dates its first try needs no bond. It gets a minute if the free room is used
-    /// up, since a later retry can then be refused. A date in the future earns neither.
-    fn find_term(
+    /// Whether an order may have had this id within a day, though its answer is no longer held.
+    fn may_have_abridged(
+        &self,
+        (name, text): (&Name, &ClientId),
+        (request, position): (&Request, usize),
+    ) -> bool {
+        let (names, now) = (&self.actions.names, self.cx.now);
+        let is_recent = |time: Millis| {
+            !self.is_ahead(time, DATED_AHEAD_MS) && now + DATED_AHEAD_MS <= time + OTHER_ID_MS
+        };
+        let is_in_range = || {
+            let (namer, text) = (request.namer(), text.as_str());
+            let places = [Some(Numbered::any(&namer, text)), Numbered::counter(&namer, text)];
+            places.into_iter().flatten().any(|id| names.ranges.may_have(id))
+        };
+        names.traces.has(name, now)
+            || names.ranges.are_any()
+                && !request.extras_of(position).first_tried().is_some_and(is_recent)
+                && is_in_range()
+    }
+
+    /// Settles how a new client id will be kept, and has that paid for if it must be (O13).
+    fn find_room(
         &mut self,
         party: Party,
+        named: &mut Named,
         (request, position): (&Request, usize),
         out: &mut Output,
-    ) -> Result<(Term, Option<Millis>), Reason> {
-        let (action, now) = (&request.actions[position].1, self.cx.now);
-        let (term, first_tried) = (Term::of(action), request.extras_of(position).first_tried());
-        if self.may_have_forgotten(term, first_tried) {
-            return Err(Reason::RetryTooOld);
-        }
-        // Every retry is taken for a recent one until that date, so a minute would not do.
+    ) -> Verdict {
+        let first_tried = request.extras_of(position).first_tried();
+        // Every retry is taken for a recent one until that date, so neither a minute nor a range would do.
         let is_ahead = first_tried.is_some_and(|time| self.is_ahead(time, DATED_AHEAD_MS));
-        let has_room = self.actions.names.of_orders() < self.cx.room.free_order_ids;
-        if is_ahead && has_room && term == Term::Minute {
-            return Ok((Term::Day, None));
+        let (held, room) = (self.actions.names.of_orders(), self.cx.room);
+        if is_ahead && named.term == Term::Minute && held < room.order_answers {
+            named.term = Term::Day;
+            return Ok(());
         }
-        if term != Term::Day || has_room {
-            return Ok((term, None));
+        if named.term != Term::Day || held < room.exact_order_ids() {
+            return Ok(());
         }
-        self.accounts.authorise(&self.cx, request, action)?;
-        if first_tried.is_some() && !is_ahead {
-            self.actions.names.cut_short_at = Some(now);
-            return Ok((Term::Minute, None));
+        self.accounts.authorise(&self.cx, request, &request.actions[position].1)?;
+        if !is_ahead {
+            named.in_range = self.find_range(request, &named.text, first_tried.is_some());
         }
-        match self.post_id_bond(party, out) {
-            Err(Reason::InDoubt) => Ok((term, Some(BOND_OWED))),
-            until => Ok((term, Some(until?))),
+        if named.in_range.is_none() && held >= room.free_order_ids {
+            named.bonded_until = match self.post_id_bond(party, out) {
+                Err(Reason::InDoubt) => Some(BOND_OWED),
+                until => Some(until?),
+            };
         }
+        Ok(())
+    }
+
+    /// A range can stand for an id if it will not hold the key's next ones, or if those are dated.
+    fn find_range(&mut self, request: &Request, text: &str, is_dated: bool) -> Option<Numbered> {
+        let (namer, ranges) = (request.namer(), &mut self.actions.names.ranges);
+        let id = match is_dated {
+            true => Numbered::any(&namer, text),
+            false => Numbered::counter(&namer, text)?,
+        };
+        let has_room = ranges.len() < self.cx.room.id_series || ranges.knows(id);
+        let mut counts_up =
+            || self.accounts.has_funds(&request.owner) && ranges.counts_up(id, self.cx.now);
+        (has_room && (is_dated || counts_up())).then_some(id)
     }
 
     /// Gives the time at which it comes back.

@@ -148,6 +148,15 @@ pub enum Row {
     Listing(harbourline_types::Listing),
     Motions(harbourline_types::Motions),
     Admissions(crate::Admissions),
+    /// Client ids whose hashes start with these two bytes: seven more bytes of each, and its hour (O9).
+    IdTraces(u16, Vec<[u8; 8]>),
+    /// Client ids that may have been used. If they are yet to count, their orders ended `at` this time.
+    IdRange {
+        series: std::num::NonZeroU64,
+        numbers: (u64, u64),
+        at: Millis,
+        is_coming: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

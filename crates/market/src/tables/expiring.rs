@@ -89,6 +89,11 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         self.buckets.values().rev().find_map(|bucket| bucket.get(key))
     }
 
+    /// Every entry under `key`.
+    pub fn search_all(&self, key: &T::Key) -> impl Iterator<Item = &T> {
+        self.buckets.values().filter_map(|bucket| bucket.get(key))
+    }
+
     /// Forgets some of the entries filed before `time`: one bucket a call, to bound the work.
     pub fn forget_before(&mut self, time: Millis) {
         if let Some(oldest) = self.buckets.first_entry()

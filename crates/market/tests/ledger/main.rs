@@ -12,6 +12,7 @@ mod clocks;
 mod closing;
 mod commits;
 mod contests;
+mod crowded_ids;
 mod crowds;
 mod delays;
 mod doctored;

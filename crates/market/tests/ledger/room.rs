@@ -15,6 +15,7 @@ const ROOM: Room = Room {
     free_order_ids: 2,
     free_transfer_ids: 2,
     listed_dust: 3,
+    ..Room::STANDARD
 };
 /// The two traders have the whole supply.
 const BOND: Atoms = limits::bond_for(2 * FUNDS);

@@ -7,7 +7,7 @@ use harbourline_types::GroupId;
 impl Names {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
         let open = self.open.clone().into_cells().flatten().map(move |named| {
-            let Named { name, key, action, text, term, bonded_until } = named;
+            let Named { name, key, action, text, term, bonded_until, .. } = named;
             let term = match term {
                 Term::Minute => IdTerm::Minute,
                 Term::Day => IdTerm::Day,
@@ -30,6 +30,8 @@ impl Names {
             .chain(self.transfers.frozen().map(ended(Some(IdTerm::Ever))))
             .chain(self.inherited.frozen().map(ended(None)))
             .chain([Row::IdLimits { known_from: self.known_from, cut_short_at: self.cut_short_at }])
+            .chain(self.traces.rows())
+            .chain(self.ranges.rows())
     }
 
     /// Gives the row back unless it is one of those that [`Names::rows`] gives.
@@ -43,7 +45,7 @@ impl Names {
                     IdTerm::Ever => Term::Ever,
                 };
                 let (name, action, key) = (Name(name), Fingerprint(action), (&id).into());
-                self.insert(Named { name, key, action, text, term, bonded_until });
+                self.insert(Named { name, key, action, text, term, bonded_until, in_range: None });
             }
             Row::EndedId { name, action, term, answer, at } => {
                 let (name, action, ended) = (Name(name), Fingerprint(action), answer.into());
@@ -58,7 +60,8 @@ impl Names {
             Row::IdLimits { known_from, cut_short_at } => {
                 (self.known_from, self.cut_short_at) = (known_from, cut_short_at);
             }
-            other => return Some(other),
+            Row::IdTraces(number, list) => self.traces.set_list(number, list.into()),
+            other => return self.ranges.import(other),
         }
         None
     }
