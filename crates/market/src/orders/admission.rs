@@ -26,26 +26,23 @@ impl Exchange {
     ) {
         let request = &signed.request;
         // Only an action's own group may speak of it, so a stray request gets no record.
-        if request.group != self.cx.group {
+        if request.group != self.cx.group || request.actions.is_empty() {
             return;
         }
         self.fire_if_overdue(&request.owner, out);
         let sets_lasting_switch = self.sets_lasting_switch(request);
-        let timely = self.cx.is_in_window(request.admit_by);
-        let (mut admitted, first_record) = (false, out.records().len());
-        for position in 0..request.actions.len() {
-            let id = ahead.next(self);
-            let fate = self.fate(&id);
-            if !timely || fate != Fate::NotYet {
-                out.push_passing(Record::Skipped { id, fate });
+        let first_record = out.records().len();
+        ahead.reach(self, request.actions.len());
+        let skipped = self.to_skip(signed);
+        if skipped.is_empty() {
+            out.push(Record::Admitted(signed.clone()));
+        } else if skipped.len() < request.actions.len() {
+            out.push(Record::PartlyAdmitted { request: signed.clone(), skipped: skipped.clone() });
+        }
+        for (position, &id) in signed.ids().iter().enumerate() {
+            if skipped.binary_search(&(position as u8)).is_ok() {
+                out.push_passing(Record::Skipped { id, fate: self.fate(&id) });
                 continue;
-            }
-            if !std::mem::replace(&mut admitted, true) {
-                out.push(self.admission(
-                    signed,
-                    position,
-                    ahead.ids(request.actions.len() - position),
-                ));
             }
             let party = Party { order: id, owner: request.owner };
             self.actions.admit(&id);
@@ -60,28 +57,15 @@ impl Exchange {
         }
     }
 
-    /// The record of a request whose first new action is at `first`. `ids` start with that one's.
-    fn admission(
-        &self,
-        signed: &Arc<SignedRequest>,
-        first: usize,
-        ids: impl Iterator<Item = ActionId>,
-    ) -> Record {
-        let request = signed.clone();
-        if request.request.actions.len() == 1 {
-            return Record::Admitted(request);
-        }
-        let mut new = Lookup::default();
-        let is_used = |(_, id): &(usize, ActionId)| {
-            new.insert(*id, ()).is_some() || self.fate(id) != Fate::NotYet
+    /// The positions of the actions that are repeats, or come outside their window.
+    fn to_skip(&self, signed: &SignedRequest) -> Vec<u8> {
+        let (ids, timely) = (signed.ids(), self.cx.is_in_window(signed.request.admit_by));
+        let mut earlier = (ids.len() > 1).then(|| Lookup::with_capacity(ids.len()));
+        let mut is_new = |id: &ActionId| {
+            earlier.as_mut().is_none_or(|it| it.insert(Key::from(id), ()).is_none())
+                && self.fate(id) == Fate::NotYet
         };
-        let used = (first..).zip(ids).filter(is_used).map(|(position, _)| position);
-        let skipped: Vec<_> = (0..first).chain(used).map(|position| position as u8).collect();
-        if skipped.is_empty() {
-            Record::Admitted(request)
-        } else {
-            Record::PartlyAdmitted { request, skipped }
-        }
+        (0..ids.len()).filter(|at| !(timely && is_new(&ids[*at]))).map(|at| at as u8).collect()
     }
 
     /// It may be called again for an action that it has refused, if that waits (S1).

@@ -21,6 +21,7 @@ struct Coming<'a> {
 pub struct Ahead<'a> {
     actions: Vec<Coming<'a>>,
     taken: usize,
+    warmed: usize,
 }
 
 impl<'a> Ahead<'a> {
@@ -44,26 +45,21 @@ impl<'a> Ahead<'a> {
             };
             Coming { id, owner, closes: closes.map(Key::from) }
         }));
-        Ahead { actions, taken: 0 }
+        Ahead { actions, taken: 0, warmed: 0 }
     }
 
     pub fn actions(&self) -> usize {
         self.actions.len()
     }
 
-    /// The ids of `count` actions, starting with the one last taken.
-    pub fn ids(&self, count: usize) -> impl Iterator<Item = ActionId> {
-        self.actions[self.taken - 1..].iter().take(count).map(|coming| coming.id)
-    }
-
-    /// The id of the next action.
-    pub fn next(&mut self, exchange: &Exchange) -> ActionId {
-        let rest = &self.actions[self.taken..];
-        if self.taken.is_multiple_of(WINDOW) {
+    /// Makes ready for the next `count` actions.
+    pub fn reach(&mut self, exchange: &Exchange, count: usize) {
+        self.taken += count;
+        while self.warmed < self.taken {
+            let rest = &self.actions[self.warmed..];
             warm(exchange, &rest[..rest.len().min(WINDOW)]);
+            self.warmed += WINDOW;
         }
-        self.taken += 1;
-        rest[0].id
     }
 }
 

@@ -14,6 +14,10 @@ impl<K, V> Default for Lookup<K, V> {
 }
 
 impl<K: Hash + Eq, V> Lookup<K, V> {
+    pub fn with_capacity(entries: usize) -> Self {
+        Lookup(HashMap::with_capacity_and_hasher(entries, TableSeed::default()))
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.0.get(key)
     }
