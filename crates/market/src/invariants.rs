@@ -61,7 +61,7 @@ impl Exchange {
         }
         assert_eq!(
             found,
-            *self.actions.under_way(),
+            self.actions.under_way().sorted(),
             "each action under way is where its stage says"
         );
         let is_over = |key| self.actions.recall(self.cx.now, key).is_some();

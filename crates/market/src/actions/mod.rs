@@ -15,7 +15,7 @@ use crate::actions::tries::Tries;
 use crate::book::offer::Offer;
 use crate::checkpoint::{Section, buckets, read_bucket};
 use crate::context::Context;
-use crate::tables::{Expiring, Key, Keyed, Mark};
+use crate::tables::{Expiring, Key, Keyed, Lookup, Mark};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{ActionId, Bytes, Lots, Millis, Output, Party, Reason, Record};
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ pub enum Stage {
 pub struct Actions {
     /// One, or two while an older action of the same owner goes first.
     running: Vec<Key>,
-    under_way: BTreeMap<Key, Stage>,
+    under_way: Lookup<Key, Stage>,
     /// Actions that ended by their admit-by time, filed by that time.
     prompt: Expiring<Ended, 512>,
     /// Actions that ended after it, filed by their end. A lookup tries every bucket.
@@ -127,7 +127,7 @@ impl Actions {
             .or_else(|| self.running.contains(key).then_some(Stage::Waiting))
     }
 
-    pub fn under_way(&self) -> &BTreeMap<Key, Stage> {
+    pub fn under_way(&self) -> &Lookup<Key, Stage> {
         &self.under_way
     }
 
@@ -178,7 +178,7 @@ impl Actions {
             .chain(buckets(Section::Barred, self.barred.freeze()))
             .chain(self.names.save())
             .chain(buckets(Section::Tries, self.tries.0.freeze()));
-        (SavedActions(self.under_way.clone(), self.horizon.clone()), tables)
+        (SavedActions(self.under_way.sorted(), self.horizon.clone()), tables)
     }
 
     /// Takes a chunk if it is one of those that [`Actions::save`] gives.
@@ -192,8 +192,9 @@ impl Actions {
         }
     }
 
-    pub fn restored(self, SavedActions(under_way, horizon): SavedActions) -> Actions {
-        Actions { under_way, horizon, ..self }
+    pub fn restored(mut self, SavedActions(under_way, horizon): SavedActions) -> Actions {
+        under_way.into_iter().for_each(|(key, stage)| _ = self.under_way.insert(key, stage));
+        Actions { horizon, ..self }
     }
 }
 

@@ -1,7 +1,7 @@
-//! A hash map that only answers for a key, so that its seed cannot reach a result (I5).
+//! A hash map that answers only for a key or in order, so that its seed cannot reach a result (I5).
 
 use harbourline_types::TableSeed;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 
 #[derive(Clone, Debug)]
@@ -24,6 +24,22 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         self.0.insert(key, value)
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.0.remove(key)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn sorted(&self) -> BTreeMap<K, V>
+    where
+        K: Ord + Copy,
+        V: Copy,
+    {
+        self.0.iter().map(|(key, value)| (*key, *value)).collect()
     }
 
     /// The value under `key`, which is the default if there was none.
