@@ -83,6 +83,7 @@ impl Exchange {
                 self.cx.clocks.hear(&extract.header.header);
                 self.hear_calls(extract);
                 self.cx.engine.receive(extract, out);
+                self.warm_settlements();
             }
             Input::Read(read) => self.hold_read(seat, read, out),
             Input::Match(hint) => self.desk().take_hint(hint, out),

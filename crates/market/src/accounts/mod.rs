@@ -24,13 +24,13 @@ use crate::accounts::settings::Settings;
 use crate::accounts::stops::Stops;
 use crate::accounts::usable::UsableKeys;
 use crate::actions::Actions;
-use crate::tables::{Expiring, Paged};
+use crate::tables::{Expiring, Paged, WINDOW, warm};
 use harbourline_types::{
     Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record, Shares,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::collections::BTreeSet;
-use std::hint::black_box;
 
 /// An account's position in this group's table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -178,24 +178,28 @@ impl Accounts {
         numbers.find(|number| self.key(*number) == account)
     }
 
-    pub fn warm_index(&self, account: &Account) {
-        self.directory.warm(account);
+    /// Starts to bring in what finding and changing these accounts will read. `also` gets their likely numbers.
+    pub fn warm<'a>(
+        &self,
+        accounts: impl Iterator<Item = &'a Account> + Clone,
+        also: impl Fn(AccountNo),
+    ) {
+        accounts.clone().for_each(|account| self.directory.warm(account));
+        let mut numbers = SmallVec::<[AccountNo; WINDOW]>::new();
+        for entry in accounts.filter_map(|account| self.directory.candidates(account).next()) {
+            match entry {
+                Entry::Numbered(number) => numbers.push(number),
+                Entry::Unused(name) => warm(&self.names()[name]),
+            }
+        }
+        numbers.iter().for_each(|number| self.warm_row(*number));
+        numbers.iter().copied().for_each(also);
+        numbers.iter().for_each(|number| warm(self.key(*number)));
     }
 
-    /// Nearly always the account's own entry, without reading the table.
-    pub fn guess(&self, account: &Account) -> Option<Entry> {
-        self.directory.candidates(account).next()
-    }
-
-    pub fn warm(&self, number: AccountNo) {
-        self.table.warm(number.0, |holder| _ = black_box((holder.name, holder.balance)));
-    }
-
-    pub fn warm_key(&self, entry: Entry) {
-        black_box(match entry {
-            Entry::Numbered(number) => *self.key(number),
-            Entry::Unused(name) => self.names()[name],
-        });
+    pub fn warm_row(&self, number: AccountNo) {
+        self.table.warm(number.0);
+        self.settings.warm(number.0);
     }
 
     fn create(&mut self, account: &Account, free: Atoms) -> AccountNo {

@@ -148,6 +148,14 @@ impl Actions {
         self.prompt.warm(key.admit_by, key);
     }
 
+    pub fn warm_end(&self, now: Millis, key: &Key) {
+        if now <= key.admit_by {
+            self.prompt.warm_end(key.admit_by, key);
+        } else {
+            self.late.warm_end(now, key);
+        }
+    }
+
     pub fn remembered(&self) -> u64 {
         self.prompt.len() + self.late.len()
     }

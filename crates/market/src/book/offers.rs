@@ -14,7 +14,6 @@ use harbourline_types::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hint::black_box;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -267,21 +266,17 @@ impl Offers {
         self.by_id[period(key)].warm(key);
     }
 
-    /// Nearly always what [`Offers::find`] gives, without reading the table.
-    pub fn guess(&self, key: &Key) -> Option<Slot> {
-        self.by_id[period(key)].candidates(*key).next().map(Slot)
+    /// Starts to bring in the offer, and what it takes to remove it.
+    pub fn warm_row(&self, key: &Key) {
+        if let Some(position) = self.by_id[period(key)].candidates(*key).next() {
+            self.by_owner.warm_link(Slot(position));
+            self.queued.warm(position);
+            self.stored.table.warm(position);
+        }
     }
 
-    /// Starts to bring in what it takes to add to `owner`'s offers, and to remove the one in `slot`.
-    pub fn warm(&self, owner: Option<AccountNo>, slot: Option<Slot>) {
-        owner.into_iter().for_each(|owner| self.by_owner.warm_list(owner));
-        if let Some(slot) = slot {
-            self.by_owner.warm_link(slot);
-            self.queued.warm(slot.0);
-            self.stored
-                .table
-                .warm(slot.0, |offer| _ = black_box((offer.key, offer.price, offer.market)));
-        }
+    pub fn warm_owner(&self, owner: AccountNo) {
+        self.by_owner.warm_list(owner);
     }
 
     /// The offer that expires first, and when.

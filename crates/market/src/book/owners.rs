@@ -4,10 +4,9 @@
 use crate::accounts::AccountNo;
 use crate::book::offer::Slot;
 use crate::tables::Key;
-use crate::tables::{Links, List, merge};
+use crate::tables::{Links, List, merge, warm};
 use harbourline_types::MarketId;
 use std::collections::BTreeMap;
-use std::hint::black_box;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 /// The offers in one account's list. Any more are kept in order.
@@ -120,7 +119,7 @@ impl Owners {
     }
 
     pub fn warm_list(&self, owner: AccountNo) {
-        black_box(self.lists.get(owner.0 as usize).copied());
+        self.lists.get(owner.0 as usize).into_iter().for_each(warm);
     }
 
     pub fn warm_link(&self, slot: Slot) {

@@ -9,7 +9,12 @@ use harbourline_types::{CloseCause, Millis, Output, Party};
 impl Exchange {
     /// Carries out the ends whose turn it is. One may be what another waits for.
     pub(crate) fn run_ends(&mut self, out: &mut Output) {
+        let waiting = self.endings.due.len();
         self.endings.pass_fences(&self.cx, &self.tops);
+        self.warm_ends(self.endings.due.iter().skip(waiting).filter_map(|it| match it.end {
+            End::Cancel { id, order } => Some((it.owner, id, order)),
+            _ => None,
+        }));
         let mut room = ENDS_PER_COMMIT;
         while !self.endings.due.is_empty() && room > 0 {
             let (room_before, mut ahead) = (room, Ahead::default());

@@ -29,10 +29,10 @@ impl Exchange {
         if request.group != self.cx.group || request.actions.is_empty() {
             return;
         }
+        ahead.next(self);
         self.fire_if_overdue(&request.owner, out);
         let sets_lasting_switch = self.sets_lasting_switch(request);
         let first_record = out.records().len();
-        ahead.reach(self, request.actions.len());
         let skipped = self.to_skip(signed);
         if skipped.is_empty() {
             out.push(Record::Admitted(signed.clone()));

@@ -1,85 +1,104 @@
 //! Reads ahead in a commit. A large ledger spends most of an action's time waiting for memory, one
-//! miss after another. The misses of many actions can overlap, so they are taken together first.
-//! Nothing here changes the state.
+//! miss after another. The misses of many actions can overlap, so they are taken together first, in
+//! passes of which each reads what the one before has brought in. Nothing here changes the state.
 
-use crate::accounts::directory::Entry;
+use crate::accounts::AccountNo;
 use crate::exchange::Exchange;
-use crate::tables::Key;
-use harbourline_types::{Account, Action, ActionId, GroupId, Input, SignedRequest};
+use crate::tables::{Key, WINDOW, warm};
+use harbourline_commit::Event;
+use harbourline_types::{Action, ActionId, GroupId, Input, Party, SignedRequest, Trade};
 
-/// Actions read ahead at a time: enough to overlap their misses, and few enough to stay in cache.
-const WINDOW: usize = 48;
-
-struct Coming<'a> {
-    id: ActionId,
-    owner: &'a Account,
-    /// The order that it would close.
-    closes: Option<Key>,
-}
-
-/// The actions of one commit's requests to one group, in order.
+/// One commit's requests to one group, in order.
 pub struct Ahead<'a> {
-    actions: Vec<Coming<'a>>,
+    requests: Vec<&'a SignedRequest>,
     taken: usize,
     warmed: usize,
 }
 
 impl<'a> Ahead<'a> {
-    pub fn new(group: GroupId, inputs: impl Iterator<Item = &'a Input> + Clone) -> Ahead<'a> {
-        let requests = inputs.filter_map(|input| match input {
-            Input::Request { request, .. } => {
-                Some(&**request).filter(|it| it.request.group == group)
-            }
+    pub fn new(group: GroupId, inputs: impl Iterator<Item = &'a Input>) -> Ahead<'a> {
+        let mut requests = Vec::with_capacity(inputs.size_hint().0);
+        requests.extend(inputs.filter_map(|input| match input {
+            Input::Request { request, .. } => Some(&**request),
             _ => None,
-        });
-        SignedRequest::identify(requests.clone());
-        let mut actions = Vec::with_capacity(requests.clone().map(|it| it.ids().len()).sum());
-        let each = requests.flat_map(|signed @ SignedRequest { request, .. }| {
-            signed.ids().iter().zip(request.actions.iter().map(|(_, it)| (&request.owner, it)))
-        });
-        actions.extend(each.map(|(&id, (owner, action))| {
-            let closes = match action {
-                Action::Cancel { order } => Some(order),
-                Action::Place(order) => order.replaces.as_ref(),
-                _ => None,
-            };
-            Coming { id, owner, closes: closes.map(Key::from) }
         }));
-        Ahead { actions, taken: 0, warmed: 0 }
+        requests.iter().for_each(|signed| warm(*signed));
+        requests.retain(|signed| signed.request.group == group);
+        requests.iter().for_each(|signed| warm(&signed.request.actions[..]));
+        SignedRequest::identify(requests.iter().copied());
+        Ahead { requests, taken: 0, warmed: 0 }
     }
 
     pub fn actions(&self) -> usize {
-        self.actions.len()
+        self.requests.iter().map(|signed| signed.request.actions.len()).sum()
     }
 
-    /// Makes ready for the next `count` actions.
-    pub fn reach(&mut self, exchange: &Exchange, count: usize) {
-        self.taken += count;
-        while self.warmed < self.taken {
-            let rest = &self.actions[self.warmed..];
-            warm(exchange, &rest[..rest.len().min(WINDOW)]);
-            self.warmed += WINDOW;
+    /// Makes ready for the next request.
+    pub fn next(&mut self, exchange: &Exchange) {
+        let mut actions = 0;
+        if self.taken == self.warmed {
+            while let Some(next) = self.requests.get(self.warmed).filter(|_| actions < WINDOW) {
+                (actions, self.warmed) = (actions + next.request.actions.len(), self.warmed + 1);
+            }
+            exchange.warm_requests(&self.requests[self.taken..self.warmed]);
         }
+        self.taken += 1;
     }
 }
 
-/// Each pass reads what the one before has brought in.
-fn warm(Exchange { accounts, offers, actions, .. }: &Exchange, window: &[Coming]) {
-    for Coming { id, owner, closes } in window {
-        accounts.warm_index(owner);
-        for key in [Key::from(id)].iter().chain(closes) {
-            offers.warm_index(key);
-            actions.warm(key);
+/// The order that an action would close.
+fn closes((_, action): &(u64, Action)) -> Option<&ActionId> {
+    match action {
+        Action::Cancel { order } => Some(order),
+        Action::Place(order) => order.replaces.as_ref(),
+        _ => None,
+    }
+}
+
+impl Exchange {
+    fn warm_requests(&self, window: &[&SignedRequest]) {
+        let Exchange { accounts, offers, actions, .. } = self;
+        let closed = window.iter().flat_map(|it| &it.request.actions).filter_map(closes);
+        closed.clone().for_each(|order| offers.warm_index(&order.into()));
+        for key in window.iter().flat_map(|it| it.ids()).map(Key::from) {
+            offers.warm_index(&key);
+            actions.warm(&key);
+        }
+        accounts.warm(window.iter().map(|it| &it.request.owner), |it| offers.warm_owner(it));
+        closed.for_each(|order| offers.warm_row(&order.into()));
+    }
+
+    /// For ends whose turn is about to come, each with its owner, its action and its order.
+    pub(crate) fn warm_ends(&self, ends: impl Iterator<Item = (AccountNo, Key, Key)>) {
+        let Exchange { accounts, offers, actions, .. } = self;
+        for window in Vec::from_iter(ends).chunks(WINDOW) {
+            for (owner, id, order) in window {
+                offers.warm_index(order);
+                accounts.warm_row(*owner);
+                offers.warm_owner(*owner);
+                [id, order].into_iter().for_each(|key| actions.warm_end(self.cx.now, key));
+            }
+            for (owner, _, order) in window {
+                offers.warm_row(order);
+                warm(accounts.key(*owner));
+            }
         }
     }
-    let mut found = [(None, None); WINDOW];
-    for (Coming { owner, closes, .. }, found) in window.iter().zip(&mut found) {
-        *found = (accounts.guess(owner), closes.and_then(|key| offers.guess(&key)));
+
+    /// For the fills that a stream has just settled.
+    pub(crate) fn warm_settlements(&self) {
+        let Exchange { accounts, offers, actions, cx, .. } = self;
+        let trades = cx.engine.events().flat_map(|event| match event {
+            Event::Settle { filled, .. } => &filled.terms.trades[..],
+            _ => &[],
+        });
+        let parties = trades.flat_map(|Trade { claimant, offer, .. }| [claimant, offer]);
+        let own = parties.clone().filter(|it| it.order.group == cx.group);
+        for Party { order, .. } in own.clone() {
+            offers.warm_index(&order.into());
+            actions.warm_end(cx.now, &order.into());
+        }
+        accounts.warm(parties.map(|it| &it.owner), |_| ());
+        own.for_each(|Party { order, .. }| offers.warm_row(&order.into()));
     }
-    for (entry, slot) in found {
-        let number = entry.and_then(Entry::number);
-        number.into_iter().for_each(|number| accounts.warm(number));
-        offers.warm(number, slot);
-    }
-    found.iter().filter_map(|(entry, _)| *entry).for_each(|entry| accounts.warm_key(entry));
 }

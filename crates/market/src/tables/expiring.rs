@@ -77,10 +77,18 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         self.buckets.get(&(time - time % SPAN))?.get(key)
     }
 
-    /// Starts to bring into the cache what [`Expiring::get`] or [`Expiring::insert`] will read.
+    /// Starts to bring into the cache what [`Expiring::get`] will read.
     pub fn warm(&self, time: Millis, key: &T::Key) {
         if let Some(bucket) = self.buckets.get(&(time - time % SPAN)) {
             bucket.index.warm(key);
+        }
+    }
+
+    /// The same for [`Expiring::insert`].
+    pub fn warm_end(&self, time: Millis, key: &T::Key) {
+        if let Some(bucket) = self.buckets.get(&(time - time % SPAN)) {
+            bucket.index.warm(key);
+            bucket.entries.warm(bucket.entries.len());
         }
     }
 

@@ -2,7 +2,6 @@
 
 use harbourline_types::TableSeed;
 use std::hash::{BuildHasher, Hash};
-use std::hint::black_box;
 
 /// Finds an entry's position by its key. It is never iterated and never saved, so its seed
 /// cannot reach a record or a snapshot.
@@ -31,6 +30,7 @@ struct Cell {
 
 const EMPTY: Cell = Cell { short: 0, position: u32::MAX };
 const FIRST_CELLS: usize = 8;
+const LIKELY_PROBES: usize = 5;
 
 impl Cell {
     fn is_empty(self) -> bool {
@@ -139,10 +139,12 @@ impl<const SHARDS: usize> Index<SHARDS> {
     }
 
     /// Starts to bring into the cache what a lookup of `key` will read.
+    #[inline]
     pub fn warm(&self, key: &impl Hash) {
         let (shard, short) = self.locate(key);
         let shard = &self.shards[shard];
-        black_box(shard.cells.get(shard.home(short)).map(|cell| cell.short));
+        let cells = shard.cells.get(shard.home(short)..).unwrap_or_default();
+        super::warm(&cells[..cells.len().min(LIKELY_PROBES)]);
     }
 
     pub fn insert(&mut self, key: &impl Hash, position: u32) {

@@ -1,8 +1,6 @@
 //! Many lists threaded through one table's positions. Adding or removing a position touches only
 //! it and its neighbours, where a tree would miss the cache at each level.
 
-use std::hint::black_box;
-
 const END: u32 = u32::MAX;
 
 /// The ends of one list.
@@ -72,7 +70,7 @@ impl Links {
 
     /// Starts to bring a position's link into the cache.
     pub fn warm(&self, position: u32) {
-        black_box(self.0.get(position as usize).copied());
+        self.0.get(position as usize).into_iter().for_each(super::warm);
     }
 }
 

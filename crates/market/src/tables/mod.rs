@@ -7,6 +7,7 @@ mod lists;
 mod lookup;
 mod paged;
 mod short;
+mod warming;
 
 pub use expiring::{Expiring, Keyed};
 pub use index::Index;
@@ -14,3 +15,4 @@ pub use lists::{Links, List, merge};
 pub use lookup::Lookup;
 pub use paged::Paged;
 pub use short::{Key, Mark};
+pub use warming::{WINDOW, warm};

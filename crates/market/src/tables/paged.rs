@@ -42,12 +42,12 @@ impl<T: Clone> Paged<T> {
     }
 
     /// Starts to bring into the cache what a change to this cell will read.
-    pub fn warm(&self, position: u32, read: impl Fn(&T)) {
+    pub fn warm(&self, position: u32) {
         let at = position as usize;
         let shelf = self.shelves.get(at / PAGE / SHELF);
         if let Some(page) = shelf.and_then(|shelf| shelf[at / PAGE % SHELF].as_ref()) {
-            std::hint::black_box(Arc::strong_count(page));
-            page[at % PAGE].iter().for_each(read);
+            branches::prefetch_read_data::<_, 0>(page.heap_ptr());
+            super::warm(&page[at % PAGE]);
         }
     }
 
