@@ -1,8 +1,8 @@
 //! The state as chunks of bytes, the same on every member (K3). Indexes are left out and rebuilt.
 
 use crate::accounts::Accounts;
+use crate::accounts::chain::Unlisted;
 use crate::accounts::directory::Directory;
-use crate::accounts::requests::Unlisted;
 use crate::actions::{Actions, SavedActions};
 use crate::book::offers::{Offers, SavedOffers, Stored};
 use crate::bounds::Room;

@@ -1,7 +1,7 @@
 //! The ledger's parts.
 
 use crate::accounts::Accounts;
-use crate::accounts::requests::Unlisted;
+use crate::accounts::chain::Unlisted;
 use crate::actions::Actions;
 use crate::book::offer::{Offer, Slot};
 use crate::book::offers::Offers;

@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Digest, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef,
-    Seat, Tag, codec::DecodeError,
+    Seat, Shares, Tag, codec::DecodeError,
 };
 use bytes::Bytes;
 
@@ -124,6 +124,11 @@ impl Output {
     /// Those that have been added, without their salts.
     pub fn records(&self) -> &[Record] {
         &self.records
+    }
+
+    /// The shares among them.
+    pub fn shares(&self) -> Shares {
+        self.secret.map(|_| Shares::among(&self.records)).unwrap_or_default()
     }
 
     /// All of the commit's records, by index.

@@ -85,7 +85,7 @@ pub struct Directory {
 }
 
 /// A key as whole numbers, which hash far faster than an array.
-fn words(account: &Account) -> (u128, u128) {
+pub fn words(account: &Account) -> (u128, u128) {
     let (halves, _) = account.0.as_chunks();
     (u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1]))
 }

@@ -1,12 +1,12 @@
 //! Balances in the group's asset (G6). Every move here keeps their sum.
 
 mod bonds;
+pub mod chain;
 mod conservation;
 pub mod directory;
 pub mod dust;
 mod keys;
 mod opening;
-pub mod requests;
 mod revoked;
 pub mod rights;
 mod rows;
@@ -19,15 +19,11 @@ use crate::accounts::bonds::Bond;
 use crate::accounts::conservation::Changed;
 use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::dust::Dust;
-use crate::accounts::requests::{REQUEST, Unlisted};
 use crate::accounts::settings::Settings;
 use crate::accounts::stops::Stops;
 use crate::accounts::usable::UsableKeys;
-use crate::actions::Actions;
 use crate::tables::{Expiring, Paged, WINDOW, warm};
-use harbourline_types::{
-    Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record, Shares,
-};
+use harbourline_types::{Account, Atoms, Balance, Holding, Millis, Reason};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -73,14 +69,6 @@ pub struct Accounts {
     usable: UsableKeys,
     changed: Changed,
     directory: Directory,
-    /// Guesses at the numbers of accounts changed of late, which spare a trip to the large index.
-    recent: Vec<u32>,
-}
-
-const RECENT: usize = 4096;
-
-fn recent(account: &Account) -> usize {
-    usize::from(u16::from_le_bytes([account.0[0], account.0[1]])) % RECENT
 }
 
 fn add(to: &mut Atoms, amount: Atoms) {
@@ -90,7 +78,6 @@ fn add(to: &mut Atoms, amount: Atoms) {
 impl Accounts {
     pub fn new(directory: Directory) -> Accounts {
         let (table, settings, switches, stops, bonds, dust, usable, changed) = Default::default();
-        let recent = vec![0; RECENT];
         Accounts {
             table,
             settings,
@@ -103,7 +90,6 @@ impl Accounts {
             usable,
             changed,
             directory,
-            recent,
         }
     }
 
@@ -149,7 +135,6 @@ impl Accounts {
     /// The balance of an account whose amounts are about to move.
     fn amounts(&mut self, number: AccountNo) -> &mut Balance {
         let holder = self.table.cell(number.0).as_mut().expect("accounts are never removed");
-        self.recent[recent(&self.directory.names()[holder.name])] = number.0;
         self.changed.note(number, &holder.balance);
         &mut holder.balance
     }
@@ -213,25 +198,6 @@ impl Accounts {
         found.unwrap_or_else(|| self.create(account, self.directory.opening_balance(account)))
     }
 
-    /// As [`Accounts::enter`], for an account whose balance has probably just changed.
-    pub fn enter_recent(&mut self, account: &Account) -> AccountNo {
-        let guess = AccountNo(self.recent[recent(account)]);
-        if guess.0 < self.len() && self.key(guess) == account {
-            return guess;
-        }
-        let number = self.enter(account);
-        self.recent[recent(account)] = number.0;
-        number
-    }
-
-    /// As [`Accounts::find`], for such an account.
-    fn find_recent(&self, account: &Account) -> Option<AccountNo> {
-        let guess = AccountNo(self.recent[recent(account)]);
-        (guess.0 < self.len() && self.key(guess) == account)
-            .then_some(guess)
-            .or_else(|| self.find(account))
-    }
-
     /// The number of an account that has at least `amount` free. A refusal leaves no state.
     pub fn funded(&mut self, account: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
         let number = match self.find(account) {
@@ -279,43 +245,5 @@ impl Accounts {
         let free = &mut self.amounts(from).free;
         *free = free.checked_sub(amount).expect("the funds were checked");
         add(&mut self.amounts(to).free, amount);
-    }
-
-    /// Ends a commit with one link in the chain of each account that its records concern.
-    pub fn chain(&mut self, waiting: (&Actions, &mut Unlisted), out: &mut Output) {
-        // Each is an account's number above a record's index, which sorts faster than a pair.
-        let mut mentions = Vec::with_capacity(out.records().len());
-        let shares = Shares::among(out.records());
-        for (position, record) in out.records().iter().enumerate() {
-            let index = out.index_of(position);
-            shares.for_each_account(index, record, |account| {
-                mentions.push(u64::from(self.enter_recent(account).0) << 32 | u64::from(index))
-            });
-        }
-        mentions.sort_unstable();
-        mentions.dedup();
-        let has_records =
-            |it: AccountNo| mentions.binary_search_by_key(&it.0, |it| (it >> 32) as u32).is_ok();
-        let requests = self.requests_to_list(has_records, waiting, out).into_iter();
-        mentions
-            .extend(requests.map(|(it, index)| u64::from(it.0) << 32 | u64::from(index | REQUEST)));
-        mentions.sort();
-        for run in mentions.chunk_by(|a, b| a >> 32 == b >> 32) {
-            let number = AccountNo((run[0] >> 32) as u32);
-            let account = *self.key(number);
-            let (records, requests) =
-                run.split_at(run.partition_point(|it| (*it as u32) < REQUEST));
-            let balance = &mut self.get_mut(number).balance;
-            balance.sequence += 1;
-            out.push(Record::Account(AccountChange {
-                account,
-                sequence: balance.sequence,
-                previous: std::mem::replace(&mut balance.height, out.height()),
-                records: records.len() as u32,
-                free: balance.free,
-                escrowed: balance.escrowed,
-                requests: requests.iter().map(|it| *it as u32 & !REQUEST).collect(),
-            }));
-        }
     }
 }

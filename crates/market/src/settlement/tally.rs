@@ -30,14 +30,14 @@ impl Settlement<'_> {
             let market = self.cx.market(trade.market);
             groups.extend([market.base, market.quote].map(|group| (trade.offer.owner, group)));
             if self.cx.serves(trade.market) {
-                let account = self.accounts.enter_recent(&trade.offer.owner);
+                let account = self.accounts.enter(&trade.offer.owner);
                 self.accounts.add_to_tally(account, share(fill, UNSETTLED));
             }
         }
         for ring in Vec::from_iter(groups).chunk_by(|a, b| a.0 == b.0) {
             if let Some(ours) = ring.iter().position(|(_, group)| *group == self.cx.group) {
                 let link = |at: usize| share(fill, RING | u64::from(ring[at % ring.len()].1.0));
-                let account = self.accounts.enter_recent(&ring[ours].0);
+                let account = self.accounts.enter(&ring[ours].0);
                 self.accounts.add_to_tally(account, link(ours).wrapping_sub(link(ours + 1)));
             }
         }
@@ -51,7 +51,7 @@ impl Settlement<'_> {
         Filled { terms, stage, .. }: &Filled,
     ) {
         for trade in terms.trades.iter().filter(|_| *stage == FillStage::PairSettled) {
-            let account = self.accounts.enter_recent(&trade.offer.owner);
+            let account = self.accounts.enter(&trade.offer.owner);
             self.accounts.add_to_tally(account, share(terms.fill, UNSETTLED).wrapping_neg());
         }
         let fill = terms.fill;
@@ -61,13 +61,13 @@ impl Settlement<'_> {
             let both = share(fill, legs + position);
             let ours = if self.cx.group < with { both } else { both.wrapping_neg() };
             for party in run.iter().flat_map(|trade| [trade.claimant, trade.offer]) {
-                let account = self.accounts.enter_recent(&party.owner);
+                let account = self.accounts.enter(&party.owner);
                 self.accounts.add_to_tally(account, ours);
             }
             // A sweep's legs form a ring, so that no pair of groups cancels out by itself.
             if open.kind.sweep().is_some() && self.cx.group < with {
                 let link = share(fill, position).wrapping_sub(share(fill, (position + 1) % legs));
-                let account = self.accounts.enter_recent(&run[0].claimant.owner);
+                let account = self.accounts.enter(&run[0].claimant.owner);
                 self.accounts.add_to_tally(account, link);
             }
         }
