@@ -57,6 +57,7 @@ pub enum Section {
     Waiters,
     Salts,
     Tries(Millis),
+    VacantNames,
     Traces,
     IdTrends(Millis),
     ComingRanges(Millis),

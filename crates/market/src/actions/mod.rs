@@ -146,9 +146,11 @@ impl Actions {
 
     pub fn warm(&self, key: &Key) {
         self.prompt.warm(key.admit_by, key);
+        self.names.open.warm_key(key);
     }
 
     pub fn warm_end(&self, now: Millis, key: &Key) {
+        self.names.open.warm_key(key);
         if now <= key.admit_by {
             self.prompt.warm_end(key.admit_by, key);
         } else {

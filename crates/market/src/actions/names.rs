@@ -1,20 +1,23 @@
 //! Which action holds each client id (O9).
 
+mod open;
 mod rows;
 pub mod series;
 mod traces;
 
 use crate::actions::Ended;
+use crate::actions::names::open::OpenNames;
 use crate::actions::names::series::{Numbered, Ranges};
 use crate::actions::names::traces::Traces;
-use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table, whole};
+use crate::checkpoint::{Section, buckets, read_bucket, whole};
 use crate::context::Context;
-use crate::tables::{Expiring, Index, Key, Keyed, Paged};
+use crate::tables::{Expiring, Key, Keyed, warm};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{Account, Action, Bytes, ClientId, Digest, Extras, Height, Millis, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::hash::{Hash, Hasher};
 
 /// How long an action keeps its client id once it is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +46,16 @@ impl Term {
 }
 
 /// A client id together with whose it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Name([u8; 16]);
+
+/// As a whole number, which hashes far faster than an array.
+impl Hash for Name {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        u128::from_le_bytes(self.0).hash(hasher);
+    }
+}
 
 impl Name {
     pub fn new(namer: &Account, id: &ClientId) -> Name {
@@ -118,10 +129,7 @@ impl Keyed for Lapsing {
 
 #[derive(Clone, Debug, Default)]
 pub struct Names {
-    /// No cell is empty. The last fills the place of one that ends.
-    open: Paged<Named>,
-    by_name: Index<32>,
-    by_key: Index<32>,
+    pub open: OpenNames,
     /// Those that are over, by their terms. A lookup tries every bucket, so each table has few.
     lapsing: Expiring<Lapsing, 8192>,
     orders: Expiring<Lapsing, { 1 << 24 }>,
@@ -140,17 +148,6 @@ pub struct Names {
 }
 
 impl Names {
-    pub fn insert(&mut self, named: Named) {
-        self.by_name.insert(&named.name, self.open.len());
-        self.by_key.insert(&named.key, self.open.len());
-        self.open.push(Some(named));
-    }
-
-    pub fn open(&self, name: &Name) -> Option<&Named> {
-        let holds = |at| self.open.get(at).is_some_and(|named| named.name == *name);
-        self.open.get(self.by_name.find(name, holds)?)
-    }
-
     /// The action that is over and still holds `name`, against one that is `asked` now.
     pub fn lapsing(
         &self,
@@ -186,44 +183,37 @@ impl Names {
         self.orders.forget_before(now.saturating_sub(ORDER_ID_MS));
     }
 
-    fn position(&self, key: &Key) -> Option<u32> {
-        let holds = |at| self.open.get(at).is_some_and(|named| named.key == *key);
-        (self.open.len() > 0).then(|| self.by_key.find(key, holds))?
-    }
-
-    pub fn of(&self, key: &Key) -> Option<&Named> {
-        self.open.get(self.position(key)?)
-    }
-
-    pub fn note_bond(&mut self, key: &Key, until: Millis) {
-        if let Some(named) = self.position(key).and_then(|at| self.open.cell(at).as_mut()) {
-            named.bonded_until = Some(until);
+    /// Starts to bring in what it takes to learn who holds these.
+    pub fn warm<'a>(&self, names: impl Iterator<Item = &'a Name> + Clone) {
+        for name in names.clone() {
+            self.open.warm_name(name);
+            self.lapsing.warm_search(name);
+            self.orders.warm_search(name);
+            self.transfers.warm_search(name);
         }
+        self.traces.warm(names);
     }
 
-    /// Frees the action's client id at once, if it has one.
-    pub fn remove(&mut self, key: &Key) -> Option<Named> {
-        let at = self.position(key)?;
-        let last = self.open.pop()?;
-        self.unfile(&last, self.open.len());
-        if at == self.open.len() {
-            return Some(last);
+    /// The same for [`Names::end`], after [`OpenNames::warm_key`].
+    pub fn warm_ends(&self, now: Millis, keys: impl Iterator<Item = Key> + Clone) {
+        if self.open.len() == 0 {
+            return;
         }
-        self.by_name.insert(&last.name, at);
-        self.by_key.insert(&last.key, at);
-        let removed = self.open.cell(at).replace(last)?;
-        self.unfile(&removed, at);
-        Some(removed)
-    }
-
-    fn unfile(&mut self, named: &Named, at: u32) {
-        self.by_name.remove(&named.name, at);
-        self.by_key.remove(&named.key, at);
+        keys.clone().for_each(|key| self.open.warm_row(&key));
+        let ending = Vec::from_iter(keys.filter_map(|key| self.open.of(&key)));
+        ending.iter().for_each(|named| warm(&*named.text));
+        let names = ending.iter().map(|named| &named.name);
+        if self.is_crowded {
+            names.clone().for_each(|name| self.lapsing.warm_end(now, name));
+            self.traces.warm(names);
+        } else {
+            names.for_each(|name| self.orders.warm_end(now, name));
+        }
     }
 
     /// Starts the term of the action's client id, if it has one.
     pub fn end(&mut self, now: Millis, ended: &Ended) {
-        let Some(named) = self.remove(&ended.key) else { return };
+        let Some(named) = self.open.remove(&ended.key) else { return };
         let over =
             Lapsing { name: named.name, action: named.action, ended: ended.clone(), at: now };
         match named.term {
@@ -242,7 +232,8 @@ impl Names {
 
 impl Names {
     pub(super) fn save(&self) -> impl Iterator<Item = Bytes> + use<> {
-        table(Section::Named, self.open.clone().into_cells())
+        self.open
+            .save()
             .chain(buckets(Section::Lapsing, self.lapsing.freeze()))
             .chain(buckets(Section::OrderIds, self.orders.freeze()))
             .chain(buckets(Section::TransferIds, self.transfers.freeze()))
@@ -255,7 +246,7 @@ impl Names {
 
     pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
         match section {
-            Section::Named => read_rows(bytes, |named| self.insert(named)),
+            Section::Named | Section::VacantNames => self.open.load(section, bytes),
             Section::Lapsing(at) => read_bucket(bytes, at, &mut self.lapsing),
             Section::OrderIds(at) => read_bucket(bytes, at, &mut self.orders),
             Section::TransferIds(at) => read_bucket(bytes, at, &mut self.transfers),

@@ -7,7 +7,7 @@ use crate::book::owners::{Owners, Pick};
 use crate::checkpoint::{Section, read_table, table};
 use crate::context::Context;
 use crate::money;
-use crate::tables::{Index, Key, Links, Mark, Paged, merge};
+use crate::tables::{ByKey, Key, Links, Mark, Paged, merge};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{
     Account, ActionId, Atoms, Bytes, Genesis, GroupId, MarketId, Millis, Party,
@@ -16,12 +16,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
-
-const PERIODS: usize = 512;
-
-fn period(key: &Key) -> usize {
-    (key.admit_by / 256 % PERIODS as u64) as usize
-}
 
 /// The owner of a claim, and where to find its number.
 pub type Claimant<'a> = Option<(&'a Accounts, &'a Account)>;
@@ -77,8 +71,7 @@ pub struct Offers {
     pub(crate) genesis: Arc<Genesis>,
     group: GroupId,
     stored: Stored,
-    /// Split by admit-by time, so that new orders and quick cancels meet in a few small tables.
-    by_id: Vec<Index<1>>,
+    by_id: ByKey,
     by_owner: Owners,
     /// Only offers that are not yet closing.
     by_expiry: BTreeMap<Expiry, Slot>,
@@ -105,7 +98,7 @@ impl Offers {
             genesis: cx.genesis.clone(),
             group: cx.group,
             stored: stored.clone(),
-            by_id: std::iter::repeat_with(Index::default).take(PERIODS).collect(),
+            by_id: ByKey::default(),
             by_owner: Owners::default(),
             by_expiry: BTreeMap::new(),
             books: BTreeMap::new(),
@@ -243,7 +236,7 @@ impl Offers {
     }
 
     pub fn find(&self, key: &Key) -> Option<Slot> {
-        self.by_id[period(key)].find(key, |at| self[Slot(at)].key == *key).map(Slot)
+        self.by_id.find(key, |at| self[Slot(at)].key == *key).map(Slot)
     }
 
     /// The offers of `owner` that `pick` has and whose ids come after `after`, in order.
@@ -263,16 +256,18 @@ impl Offers {
     }
 
     pub fn warm_index(&self, key: &Key) {
-        self.by_id[period(key)].warm(key);
+        self.by_id.warm(key);
     }
 
     /// Starts to bring in the offer, and what it takes to remove it.
     pub fn warm_row(&self, key: &Key) {
-        if let Some(position) = self.by_id[period(key)].candidates(*key).next() {
-            self.by_owner.warm_link(Slot(position));
-            self.queued.warm(position);
-            self.stored.table.warm(position);
-        }
+        self.by_id.guess(key).into_iter().for_each(|position| self.warm_slot(position));
+    }
+
+    fn warm_slot(&self, position: u32) {
+        self.by_owner.warm_link(Slot(position));
+        self.queued.warm(position);
+        self.stored.table.warm(position);
     }
 
     pub fn warm_owner(&self, owner: AccountNo) {
@@ -309,11 +304,12 @@ impl Offers {
         let book = self.books.entry(offer.market).or_default();
         book.add(&mut self.queued, (offer.priority(), slot), offer.standing());
         *self.stored.table.cell(slot.0) = Some(offer);
+        self.warm_slot(self.stored.vacant.last().map_or(self.positions(), |next| next.0));
         slot
     }
 
     fn index(&mut self, slot: Slot, offer: &Offer) {
-        self.by_id[period(&offer.key)].insert(&offer.key, slot.0);
+        self.by_id.insert(&offer.key, slot.0);
         self.by_owner.insert(offer.owner, offer.shelved(), slot);
         if offer.expires_at != NEVER && offer.activity().closing.is_none() {
             self.by_expiry.insert((offer.expires_at, offer.receipt), slot);
@@ -360,7 +356,7 @@ impl Offers {
         let offer = self.stored.table.cell(slot.0).take().expect("the offer is open");
         self.escrow_change = self.escrow_change.wrapping_sub(offer.escrow(&self.genesis));
         self.stored.vacant.push(Some(slot));
-        self.by_id[period(&offer.key)].remove(&offer.key, slot.0);
+        self.by_id.remove(&offer.key, slot.0);
         self.by_owner.remove(offer.owner, offer.shelved(), slot);
         if offer.expires_at != NEVER {
             self.by_expiry.remove(&(offer.expires_at, offer.receipt));

@@ -26,18 +26,21 @@ impl Exchange {
     ) {
         let request = &signed.request;
         // Only an action's own group may speak of it, so a stray request gets no record.
-        if request.group != self.cx.group || request.actions.is_empty() {
+        if request.group != self.cx.group {
             return;
         }
-        ahead.next(self);
+        let names = ahead.next(self);
         self.fire_if_overdue(&request.owner, out);
         let sets_lasting_switch = self.sets_lasting_switch(request);
         let first_record = out.records().len();
         let skipped = self.to_skip(signed);
-        if skipped.is_empty() {
-            out.push(Record::Admitted(signed.clone()));
-        } else if skipped.len() < request.actions.len() {
-            out.push(Record::PartlyAdmitted { request: signed.clone(), skipped: skipped.clone() });
+        if skipped.len() < request.actions.len() {
+            out.push(match skipped.is_empty() {
+                true => Record::Admitted(signed.clone()),
+                false => {
+                    Record::PartlyAdmitted { request: signed.clone(), skipped: skipped.clone() }
+                }
+            });
         }
         for (position, &id) in signed.ids().iter().enumerate() {
             if skipped.binary_search(&(position as u8)).is_ok() {
@@ -46,8 +49,8 @@ impl Exchange {
             }
             let party = Party { order: id, owner: request.owner };
             self.actions.admit(&id);
-            match request.extras_of(position).client_id() {
-                Some(text) => self.run_under_client_id(party, text, (signed, position), out),
+            match names.get(position).copied().flatten() {
+                Some(name) => self.run_under_client_id(party, name, (signed, position), out),
                 None => self.run_or_wait(party, (signed, position), out),
             }
             self.follow_through(out);
@@ -128,7 +131,7 @@ impl Exchange {
 
     pub(crate) fn refuse(&mut self, party: Party, reason: Reason, out: &mut Output) {
         let Party { order: id, owner } = party;
-        let named = self.actions.names.remove(&(&id).into());
+        let named = self.actions.names.open.remove(&(&id).into());
         self.actions.answer(&id, Record::Refused { id, owner, reason }, 0, out);
         let Some(named) = named else { return };
         self.actions.tries.note_refusal(&self.cx, named.name, out.height());

@@ -21,11 +21,10 @@ impl Exchange {
     pub(super) fn run_under_client_id(
         &mut self,
         party: Party,
-        text: &ClientId,
+        (name, text): (Name, &ClientId),
         (signed, position): (&Arc<SignedRequest>, usize),
         out: &mut Output,
     ) {
-        let name = Name::new(&signed.request.namer(), text);
         if self.take_client_id(party, (name, text), (&signed.request, position), out) {
             self.run_or_wait(party, (signed, position), out);
         }
@@ -34,7 +33,7 @@ impl Exchange {
     /// Refuses an action that does not cite the last refusal under its client id, if it has one.
     pub(super) fn check_try(&self, party: Party, request: &Request) -> Verdict {
         let (Actions { names, tries, .. }, key) = (&self.actions, (&party.order).into());
-        let named = (!request.extras.is_empty()).then(|| names.of(&key)).flatten();
+        let named = (!request.extras.is_empty()).then(|| names.open.of(&key)).flatten();
         named.map_or(Ok(()), |named| tries.check(&named.name, request))
     }
 
@@ -56,7 +55,7 @@ impl Exchange {
         let (asked, extras) = (&request.actions[position].1, request.extras_of(position));
         let (term, names) = (Term::of(asked), &self.actions.names);
         let action = Fingerprint::of(asked, extras);
-        let (first, held, fate) = if let Some(open) = names.open(&name) {
+        let (first, held, fate) = if let Some(open) = names.open.called(&name) {
             let first = open.key.id(self.cx.group);
             (first, open.action, self.fate(&first))
         } else if let Some(over) = names.lapsing(&name, (asked, action), self.cx.now) {
@@ -83,7 +82,7 @@ impl Exchange {
                 self.refuse(party, reason, out);
                 return false;
             }
-            self.actions.names.insert(named);
+            self.actions.names.open.insert(named);
             return true;
         };
         let mut same = held.fits(asked, action);
@@ -172,9 +171,9 @@ impl Exchange {
     /// Posts the bond of an order's client id, if that has had to wait for funds (S1).
     pub(super) fn post_owed_bond(&mut self, party: Party, out: &mut Output) -> Verdict {
         let key = (&party.order).into();
-        if self.actions.names.of(&key).is_some_and(|it| it.bonded_until == Some(BOND_OWED)) {
+        if self.actions.names.open.of(&key).is_some_and(|it| it.bonded_until == Some(BOND_OWED)) {
             let until = self.post_id_bond(party, out)?;
-            self.actions.names.note_bond(&key, until);
+            self.actions.names.open.note_bond(&key, until);
         }
         Ok(())
     }

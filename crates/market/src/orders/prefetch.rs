@@ -3,16 +3,25 @@
 //! passes of which each reads what the one before has brought in. Nothing here changes the state.
 
 use crate::accounts::AccountNo;
+use crate::actions::names::Name;
 use crate::exchange::Exchange;
 use crate::tables::{Key, WINDOW, warm};
 use harbourline_commit::Event;
-use harbourline_types::{Action, ActionId, GroupId, Input, Party, SignedRequest, Trade};
+use harbourline_types::{
+    Action, ActionId, ClientId, GroupId, Input, Party, Request, SignedRequest, Trade,
+};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+
+/// By the position of the action, or empty if the request has no extras.
+type ClientIds<'a> = SmallVec<[Option<(Name, &'a ClientId)>; 1]>;
 
 /// One commit's requests to one group, in order.
 pub struct Ahead<'a> {
     requests: Vec<&'a SignedRequest>,
     taken: usize,
-    warmed: usize,
+    /// For each of the next requests that has been read ahead.
+    names: VecDeque<ClientIds<'a>>,
 }
 
 impl<'a> Ahead<'a> {
@@ -24,26 +33,41 @@ impl<'a> Ahead<'a> {
         }));
         requests.iter().for_each(|signed| warm(*signed));
         requests.retain(|signed| signed.request.group == group);
-        requests.iter().for_each(|signed| warm(&signed.request.actions[..]));
+        for SignedRequest { request, .. } in &requests {
+            warm(&request.actions[..]);
+            warm(&request.extras[..]);
+        }
         SignedRequest::identify(requests.iter().copied());
-        Ahead { requests, taken: 0, warmed: 0 }
+        Ahead { requests, taken: 0, names: VecDeque::new() }
     }
 
     pub fn actions(&self) -> usize {
         self.requests.iter().map(|signed| signed.request.actions.len()).sum()
     }
 
-    /// Makes ready for the next request.
-    pub fn next(&mut self, exchange: &Exchange) {
-        let mut actions = 0;
-        if self.taken == self.warmed {
-            while let Some(next) = self.requests.get(self.warmed).filter(|_| actions < WINDOW) {
-                (actions, self.warmed) = (actions + next.request.actions.len(), self.warmed + 1);
+    /// Makes ready for the next request, and gives its client ids.
+    pub fn next(&mut self, exchange: &Exchange) -> ClientIds<'a> {
+        if self.names.is_empty() {
+            let (rest, mut actions) = (&self.requests[self.taken..], 0);
+            while let Some(next) = rest.get(self.names.len()).filter(|_| actions < WINDOW) {
+                actions += next.request.actions.len();
+                self.names.push_back(client_ids(&next.request));
             }
-            exchange.warm_requests(&self.requests[self.taken..self.warmed]);
+            exchange.actions.names.warm(self.names.iter().flatten().flatten().map(|it| &it.0));
+            exchange.warm_requests(&rest[..self.names.len()]);
         }
         self.taken += 1;
+        self.names.pop_front().expect("each request is taken once")
     }
+}
+
+fn client_ids(request: &Request) -> ClientIds<'_> {
+    if request.extras.is_empty() {
+        return ClientIds::new();
+    }
+    let (namer, positions) = (request.namer(), 0..request.actions.len());
+    let named = |text| (Name::new(&namer, text), text);
+    positions.map(|at| request.extras_of(at).client_id().map(named)).collect()
 }
 
 /// The order that an action would close.
@@ -82,6 +106,7 @@ impl Exchange {
                 offers.warm_row(order);
                 warm(accounts.key(*owner));
             }
+            actions.names.warm_ends(self.cx.now, window.iter().map(|(.., order)| *order));
         }
     }
 
@@ -99,6 +124,7 @@ impl Exchange {
             actions.warm_end(cx.now, &order.into());
         }
         accounts.warm(parties.map(|it| &it.owner), |_| ());
-        own.for_each(|Party { order, .. }| offers.warm_row(&order.into()));
+        own.clone().for_each(|Party { order, .. }| offers.warm_row(&order.into()));
+        actions.names.warm_ends(cx.now, own.map(|it| Key::from(&it.order)));
     }
 }

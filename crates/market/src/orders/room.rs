@@ -24,7 +24,7 @@ impl Exchange {
     /// of an order's client id is posted first.
     pub(crate) fn lacks_only_bonds(&self, party: Party) -> bool {
         let key = (&party.order).into();
-        let until = self.actions.names.of(&key).and_then(|named| named.bonded_until);
+        let until = self.actions.names.open.of(&key).and_then(|named| named.bonded_until);
         let posted = until.map_or(0, |until| self.accounts.bond_posted(&key, until));
         self.lacking.is_some_and(|lacking| lacking <= posted)
     }
@@ -85,7 +85,7 @@ impl Exchange {
     ) -> Result<Atoms, Reason> {
         let names = &self.actions.names;
         if names.transfers.len() < self.cx.room.free_transfer_ids
-            || names.of(&(&party.order).into()).is_none()
+            || names.open.of(&(&party.order).into()).is_none()
         {
             Ok(0)
         } else {

@@ -115,7 +115,7 @@ impl Exchange {
             Which::Id(order) => self.offers.slot_of(order),
             Which::Named { signer, client_id } => {
                 let name = Name::new(&Request::namer_of(owner, signer.as_ref()), client_id);
-                self.actions.names.open(&name).and_then(|named| self.offers.find(&named.key))
+                self.actions.names.open.called(&name).and_then(|named| self.offers.find(&named.key))
             }
         };
         one.into_iter().filter(|slot| self.offers[*slot].owner == number).collect()
@@ -129,7 +129,12 @@ impl Exchange {
             fee: offer.activity().fee,
             placed_at: (offer.escrowed_at - u64::from(offer.ahead_ms)).min(self.cx.now),
             counted: offer.activity().counted,
-            client_id: self.actions.names.of(&offer.key).and_then(|named| named.text.parse().ok()),
+            client_id: self
+                .actions
+                .names
+                .open
+                .of(&offer.key)
+                .and_then(|named| named.text.parse().ok()),
         }
     }
 

@@ -58,7 +58,8 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         let holds_key = |at| entries.get(at).is_some_and(|old| old.key() == entry.key());
         let is_new = index.insert_new(entry.key(), entries.len(), holds_key);
         if is_new {
-            entries.push(Some(entry));
+            let position = entries.push(Some(entry));
+            entries.warm(position + 2);
         }
         is_new
     }
@@ -90,6 +91,11 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
             bucket.index.warm(key);
             bucket.entries.warm(bucket.entries.len());
         }
+    }
+
+    /// The same for [`Expiring::search`].
+    pub fn warm_search(&self, key: &T::Key) {
+        self.buckets.values().for_each(|bucket| bucket.index.warm(key));
     }
 
     /// The latest entry under `key`, whenever it was filed.

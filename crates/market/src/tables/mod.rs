@@ -1,6 +1,7 @@
 //! Containers for state that grows to millions of entries. None stalls when it grows or shrinks,
 //! and each freezes for a checkpoint in microseconds (K3).
 
+mod by_key;
 mod expiring;
 mod index;
 mod lists;
@@ -9,6 +10,7 @@ mod paged;
 mod short;
 mod warming;
 
+pub use by_key::ByKey;
 pub use expiring::{Expiring, Keyed};
 pub use index::Index;
 pub use lists::{Links, List, merge};

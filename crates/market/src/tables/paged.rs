@@ -73,6 +73,10 @@ impl<T: Clone> Paged<T> {
         position
     }
 
+    pub fn last(&self) -> Option<&T> {
+        self.get(self.len.checked_sub(1)?)
+    }
+
     /// Removes the last cell.
     pub fn pop(&mut self) -> Option<T> {
         let value = self.cell(self.len.checked_sub(1)?).take();

@@ -6,7 +6,7 @@ use harbourline_types::GroupId;
 
 impl Names {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
-        let open = self.open.clone().into_cells().flatten().map(move |named| {
+        let open = self.open.frozen().map(move |named| {
             let Named { name, key, action, text, term, bonded_until, .. } = named;
             let term = match term {
                 Term::Minute => IdTerm::Minute,
@@ -45,7 +45,15 @@ impl Names {
                     IdTerm::Ever => Term::Ever,
                 };
                 let (name, action, key) = (Name(name), Fingerprint(action), (&id).into());
-                self.insert(Named { name, key, action, text, term, bonded_until, in_range: None });
+                self.open.insert(Named {
+                    name,
+                    key,
+                    action,
+                    text,
+                    term,
+                    bonded_until,
+                    in_range: None,
+                });
             }
             Row::EndedId { name, action, term, answer, at } => {
                 let (name, action, ended) = (Name(name), Fingerprint(action), answer.into());

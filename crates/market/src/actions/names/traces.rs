@@ -3,7 +3,7 @@
 use crate::actions::names::Name;
 use crate::checkpoint::{Section, read_table, table};
 use crate::rows::Row;
-use crate::tables::Paged;
+use crate::tables::{Paged, warm};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::ORDER_ID_MS;
 use harbourline_types::{Bytes, Height, Millis};
@@ -56,6 +56,12 @@ impl Traces {
         let (number, wanted) = trace(name, now);
         let undated = |trace: &Trace| u64::from_le_bytes(*trace) << 8;
         self.list(number).iter().any(|it| undated(it) == undated(&wanted) && !has_lapsed(it, now))
+    }
+
+    pub fn warm<'a>(&self, names: impl Iterator<Item = &'a Name> + Clone) {
+        let numbers = names.map(|name| trace(name, 0).0).take_while(|_| self.count > 0);
+        numbers.clone().for_each(|number| self.lists.warm(number.into()));
+        numbers.for_each(|number| warm(self.list(number)));
     }
 
     /// Says whether there was room.
