@@ -13,6 +13,7 @@ mod event;
 mod fill;
 mod groups;
 mod inbox;
+mod kept;
 mod leads;
 pub mod limits;
 mod links;

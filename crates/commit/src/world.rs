@@ -1,12 +1,12 @@
 //! All that the protocol sees of its surroundings. The engine and the model check both supply it.
 
+use crate::kept::{Kept, Uncut};
 use crate::{Event, enclosures::Worth};
-use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
     Appeal, Case, Extract, Genesis, GroupId, Message, Millis, Panel, PanelStep, RecordRef,
     SignedRequest,
 };
-use std::cell::OnceCell;
+use std::{cell::OnceCell, sync::Arc};
 
 pub(crate) trait World {
     fn me(&self) -> GroupId;
@@ -36,15 +36,15 @@ pub(crate) trait World {
     fn signed(&mut self, request: &SignedRequest) -> bool;
 }
 
-/// An extract from which single records can be cut, to show to other groups.
+/// The extract that is being applied.
 pub(crate) struct Source<'a> {
     extract: &'a Extract,
-    tree: OnceCell<Option<PartialTree>>,
+    copy: OnceCell<Arc<Uncut>>,
 }
 
 impl<'a> Source<'a> {
     pub fn new(extract: &'a Extract) -> Source<'a> {
-        Source { extract, tree: OnceCell::new() }
+        Source { extract, copy: OnceCell::new() }
     }
 
     pub fn origin(&self, index: u32) -> Origin<'_> {
@@ -71,11 +71,14 @@ impl Origin<'_> {
 
     /// The certificate of this record alone; `None` for one of our own.
     pub fn witness(&self) -> Option<Extract> {
-        let Source { extract, tree } = self.source?;
-        if extract.records.len() == 1 {
-            return Some((*extract).clone());
-        }
-        extract.part(tree.get_or_init(|| extract.tree()).as_ref()?, &[self.at.index])
+        self.keep()?.cut()
+    }
+
+    /// The same for later.
+    pub fn keep(&self) -> Option<Kept> {
+        let Source { extract, copy } = self.source?;
+        let from = copy.get_or_init(|| Uncut::new((*extract).clone()));
+        Some(Kept { from: Some(from.clone()), index: self.at.index })
     }
 }
 

@@ -143,6 +143,7 @@ pub fn root(width: u32, leaves: Vec<(u32, Digest)>, proof: &[Digest]) -> Option<
 }
 
 /// The nodes that one proof reveals, from which a proof for any subset of its leaves follows.
+#[derive(Debug)]
 pub struct PartialTree {
     width: u32,
     /// Sibling pairs by level and left index, ascending.

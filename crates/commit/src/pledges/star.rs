@@ -51,7 +51,8 @@ impl Pledges {
         let has_other_partner = |pledge: &&Pledge| {
             shape::ends(genesis, &self.open).any(|leg| leg.touch(pledge.group) && !leg.touch(home))
         };
-        let witnesses = others().filter(has_other_partner).flat_map(|p| p.witnesses.clone());
+        let witnesses =
+            others().filter(has_other_partner).flat_map(|p| &p.witnesses).filter_map(|it| it.cut());
         let pledges = self.all.iter().map(Pledge::relay).collect();
         Some(Arc::new(Gathered { pledges, witnesses: enclosed(witnesses) }))
     }
