@@ -157,8 +157,27 @@ impl<'a> postcard::de_flavors::Flavor<'a> for Frame<'a> {
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $len:expr $(, $check:path)?) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         pub struct $name(pub [u8; $len]);
+
+        /// The order of the bytes. The first eight nearly always decide it, with no call.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let word = |bytes: &[u8; 8]| u64::from_be_bytes(*bytes);
+                let (ours, theirs) = (self.0.as_chunks().0, other.0.as_chunks().0);
+                ours.iter().map(word).cmp(theirs.iter().map(word))
+            }
+        }
+
+        const _: () = assert!($len % 8 == 0);
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
