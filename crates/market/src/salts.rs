@@ -9,18 +9,23 @@ use harbourline_types::{Digest, Height, Input, Tag, codec};
 #[derive(Clone, Copy, Default)]
 pub struct Salts(pub Option<Digest>);
 
+/// As much of an input as an outsider could not guess.
+fn unseen(input: &Input) -> Option<Tag> {
+    match input {
+        Input::Request { request, .. } => request.signature.0.first_chunk().copied().map(Tag),
+        Input::Sealed { seal, .. } => Some(seal.seal.nonce),
+        // This is the hash of one of the other group's salts.
+        Input::Stream(extract) => extract.proof.first()?.0.first_chunk().copied().map(Tag),
+        _ => None,
+    }
+}
+
 impl Salts {
     /// Takes in a commit's `inputs`, and gives its secret. That tells nothing of another commit's.
     pub fn next<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>, height: Height) -> Tag {
-        let unseen = inputs.fold(Vec::new(), |bytes, input| match input {
-            Input::Request { request, .. } => codec::encode_onto(&request.signature, bytes),
-            Input::Sealed { seal, .. } => codec::encode_onto(&seal.seal.nonce, bytes),
-            // This is the hash of one of the other group's salts.
-            Input::Stream(extract) => codec::encode_onto(&extract.proof.first(), bytes),
-            _ => bytes,
-        });
+        let unseen: Vec<Tag> = inputs.filter_map(unseen).collect();
         if !unseen.is_empty() {
-            self.0 = Some(Digest::of(&codec::encode(&("stir", self.0, unseen))));
+            self.0 = Some(Digest::of_value(&("stir", self.0, unseen)));
         }
         let secret = Digest::of(&codec::encode(&("salt", self.0, height)));
         Tag(*secret.0.first_chunk().expect("a digest is longer than a tag"))
