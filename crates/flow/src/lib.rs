@@ -8,6 +8,7 @@ mod fair_queue;
 mod generations;
 mod line;
 mod rate;
+mod warming;
 
 pub use derived::Derived;
 pub use due::Due;
@@ -16,6 +17,7 @@ pub use fair_queue::FairQueue;
 pub use generations::Generations;
 pub use line::Line;
 pub use rate::RateLimiter;
+pub use warming::{warm, warm_address};
 
 /// Microseconds, or a reading of a clock that counts them and never falls.
 pub type Micros = u64;

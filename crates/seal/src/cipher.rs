@@ -85,18 +85,24 @@ pub fn encrypt(key: &Secret, mut text: Vec<u8>) -> Vec<u8> {
     text
 }
 
+fn read<T: serde::de::DeserializeOwned>(key: &Secret, seal: &Seal) -> Option<T> {
+    let (cipher, nonce) = cipher(key);
+    let decrypt = |mut text: Vec<u8>| {
+        text.extend_from_slice(&seal.body);
+        let length = cipher.open_in_place(nonce, Aad::empty(), &mut text).map_or(0, |it| it.len());
+        text.truncate(length);
+        text
+    };
+    codec::with_scratch(decrypt, |plain| Some(postcard::take_from_bytes(plain).ok()?.0))
+}
+
 /// The request in a seal. The seal's signature is good for a covered one, and any other's is unchecked.
 pub fn decrypt(key: &Secret, SignedSeal { seal, signature }: &SignedSeal) -> Option<SignedRequest> {
-    let Seal { form, body, .. } = seal;
-    let ((cipher, nonce), mut text) = (cipher(key), body.to_vec());
-    let plain = &*cipher.open_in_place(nonce, Aad::empty(), &mut text).ok()?;
-    let SealForm::Covered { signer, content, .. } = *form else {
-        return postcard::take_from_bytes(plain).ok().map(|(request, _)| request);
-    };
-    let ((salt, mut request), _): ((Tag, Request), _) = postcard::take_from_bytes(plain).ok()?;
+    let SealForm::Covered { signer, content, .. } = seal.form else { return read(key, seal) };
+    let (salt, mut request): (Tag, Request) = read(key, seal)?;
     let is_signed = request.cover.is_none()
         && request.signing_key() == signer
         && Cover::content(salt, &request) == content;
-    request.cover = Some(Cover { envelope: seal.envelope(), salt });
+    request.cover = Some(Cover { envelope: seal.known_envelope(), salt });
     (is_signed && request.within_limits()).then_some(SignedRequest::new(request, *signature))
 }

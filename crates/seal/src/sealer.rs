@@ -85,12 +85,12 @@ impl Sealer {
         let Locks { group, epoch, .. } = self.locks;
         let (sealer, nonce) = (self.public, cipher::tag(&self.nonces, &plain));
         let ids = request.identified().map(|(id, _)| id).collect();
-        let (body, known_name) = Default::default();
-        let seal = Seal { form, group, epoch, sealer, nonce, ids, body, known_name };
+        let (body, known) = Default::default();
+        let seal = Seal { form, group, epoch, sealer, nonce, ids, body, known };
         let name = seal.name();
         let key = cipher::key(&self.secrets.each_ref().map(|secret| secret.part(&name)));
-        let (body, known_name) = (cipher::encrypt(&key, plain).into(), Default::default());
-        let seal = Seal { body, known_name, ..seal };
+        let (body, known) = (cipher::encrypt(&key, plain).into(), Default::default());
+        let seal = Seal { body, known, ..seal };
         (seal.body.len() <= limits::MAX_SEALED_BYTES).then_some(seal)
     }
 }

@@ -2,14 +2,14 @@
 
 use crate::cipher;
 use crate::dealing::Dealing;
-use harbourline_flow::crew;
+use harbourline_flow::{crew, warm};
 use harbourline_types::{
     Committee, Digest, Input, Seal, SealForm, Seat, SignedLocks, SignedRequest, SignedSeal,
-    Unsealing, Verifier,
+    TableSeed, Unsealing, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 /// Seals that one thread opens at a time. That takes several times as long as waking it.
@@ -21,7 +21,7 @@ pub struct Sealing {
     /// The signatures of the requests that this commit has opened, and whether each one's seal
     /// took all the slots that it needs.
     #[serde(skip)]
-    just_opened: BTreeMap<[u8; 64], bool>,
+    just_opened: HashMap<[u8; 64], bool, TableSeed>,
 }
 
 /// An input with the member that ordered it.
@@ -33,10 +33,17 @@ fn borrowed<'a>(&(seat, input): &(Seat, &'a Input)) -> Ordered<'a> {
 
 /// Each seal's request, if it has the ids that the seal lists.
 fn decrypt_all(seals: Vec<(Arc<SignedSeal>, cipher::Secret)>) -> Vec<Option<Arc<SignedRequest>>> {
-    let open = |(signed, key): &(Arc<SignedSeal>, _)| {
-        cipher::decrypt(key, signed).filter(|it| it.ids() == signed.seal.ids).map(Arc::new)
-    };
-    seals.iter().map(open).collect()
+    for (signed, _) in &seals {
+        warm(&signed.seal.body[..]);
+        warm(&signed.seal.ids[..]);
+    }
+    let open = |(signed, key): &(Arc<SignedSeal>, _)| cipher::decrypt(key, signed).map(Arc::new);
+    let mut opened: Vec<_> = seals.iter().map(open).collect();
+    SignedRequest::identify(opened.iter().flatten().map(Arc::as_ref));
+    for (request, (signed, _)) in opened.iter_mut().zip(&seals) {
+        request.take_if(|it| it.ids() != signed.seal.ids);
+    }
+    opened
 }
 
 impl Sealing {
@@ -104,6 +111,11 @@ impl Sealing {
         round: &[(Seat, &'a Input)],
         keys: &BTreeMap<Digest, Digest>,
     ) -> Vec<Ordered<'static>> {
+        for (_, input) in round {
+            if let Input::Sealed { seal, .. } = input {
+                warm(&**seal);
+            }
+        }
         let with_key = |&(seat, input): &(Seat, &'a Input)| {
             let Input::Sealed { seal: signed, broker } = input else { return None };
             let seal = Some(&signed.seal).filter(|seal| seal.is_for(committee))?;

@@ -25,8 +25,14 @@ pub struct Seal {
     /// The ids of the request's actions, by which its answers find their way back.
     pub ids: Vec<ActionId>,
     pub body: Bytes,
-    /// Set by [`Seal::name`]. From then on only a clone may be changed.
-    pub known_name: Derived<Digest>,
+    pub known: KnownHashes,
+}
+
+/// Once a seal has been named or checked, only a clone may be changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KnownHashes {
+    name: Derived<Digest>,
+    envelope: Derived<Tag>,
 }
 
 /// Who signs a seal. `slots` is the room that it takes in a block, which lets it run at once (J4).
@@ -89,7 +95,14 @@ impl Seal {
 
     /// Its digest, as a [`Cover`] has it.
     pub fn envelope(&self) -> Tag {
-        Tag::of(&Digest::of_value(self).0)
+        let envelope = Tag::of(&Digest::of_value(self).0);
+        _ = self.known.envelope.set(envelope);
+        envelope
+    }
+
+    /// The same for a seal that is in a block, which this member may have checked. No verdict rests on it.
+    pub fn known_envelope(&self) -> Tag {
+        self.known.envelope.get().copied().unwrap_or_else(|| self.envelope())
     }
 
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
@@ -108,7 +121,7 @@ impl Seal {
             bytes[48..].copy_from_slice(&self.signer().0);
             Digest::of(&bytes)
         };
-        *self.known_name.get_or_init(name)
+        *self.known.name.get_or_init(name)
     }
 
     pub fn is_for(&self, committee: &Committee) -> bool {
@@ -136,7 +149,7 @@ impl<'de> Deserialize<'de> for Seal {
         else {
             return Err(serde::de::Error::custom("a seal starts with its mark"));
         };
-        Ok(Seal { form, group, epoch, sealer, nonce, ids, body, known_name: Default::default() })
+        Ok(Seal { form, group, epoch, sealer, nonce, ids, body, known: Default::default() })
     }
 }
 

@@ -8,13 +8,15 @@ mod lists;
 mod lookup;
 mod paged;
 mod short;
-mod warming;
 
 pub use by_key::ByKey;
 pub use expiring::{Expiring, Keyed};
+pub use harbourline_flow::warm;
 pub use index::Index;
 pub use lists::{Links, List, merge};
 pub use lookup::Lookup;
 pub use paged::Paged;
 pub use short::{Key, Mark};
-pub use warming::{WINDOW, warm};
+
+/// Entries to warm at a time: enough to overlap their misses, and few enough to stay in cache.
+pub const WINDOW: usize = 32;

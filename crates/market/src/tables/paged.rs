@@ -46,7 +46,7 @@ impl<T: Clone> Paged<T> {
         let at = position as usize;
         let shelf = self.shelves.get(at / PAGE / SHELF);
         if let Some(page) = shelf.and_then(|shelf| shelf[at / PAGE % SHELF].as_ref()) {
-            branches::prefetch_read_data::<_, 0>(page.heap_ptr());
+            harbourline_flow::warm_address(page.heap_ptr().cast());
             super::warm(&page[at % PAGE]);
         }
     }
