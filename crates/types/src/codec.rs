@@ -42,7 +42,7 @@ pub fn encode_onto<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8>
 
 /// Has `write` fill this thread's buffer, which is in the cache and seldom grows, for `read` to use.
 pub fn with_scratch<R>(write: impl FnOnce(Vec<u8>) -> Vec<u8>, read: impl FnOnce(&[u8]) -> R) -> R {
-    const KEPT: usize = 16 << 10;
+    const KEPT: usize = 64 << 10;
     thread_local! {
         static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
     }

@@ -41,7 +41,11 @@ pub struct Tree {
 impl Tree {
     /// Builds the tree over encoded records.
     pub fn new<R: AsRef<[u8]>>(records: &[R]) -> Tree {
-        let mut levels = vec![leaves(records.iter().map(R::as_ref))];
+        Tree::above(leaves(records.iter().map(R::as_ref)))
+    }
+
+    pub fn above(leaves: Vec<Digest>) -> Tree {
+        let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let ((siblings, odd), mut parents) =
                 (level.as_chunks(), Vec::with_capacity(level.len().div_ceil(2)));

@@ -7,6 +7,7 @@ use crate::{
     Limit, Lots, MarketId, Query, ReadAnswer, Reading, Reason, RecordRef, Side, SignedRequest,
     Terms, Ticks, limits,
 };
+use harbourline_flow::warm;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -448,6 +449,13 @@ impl Record {
             | Record::Restated(request) => Some(request),
             _ => None,
         }
+    }
+
+    /// Starts to bring the requests among `records` into the cache.
+    pub fn warm_requests(records: &[Record]) {
+        let requests = records.iter().filter_map(Record::request);
+        requests.clone().for_each(|signed| warm(&**signed));
+        requests.for_each(|signed| warm(&signed.request.actions[..]));
     }
 
     /// This record as the answer to a read, if it is one.

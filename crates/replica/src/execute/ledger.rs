@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
-use harbourline_types::{GroupId, Header, Height, Machine, Micros, Millis, Output, Record, codec};
+use harbourline_types::{GroupId, Header, Height, Machine, Micros, Millis, Output, Record};
 
 use super::undo::{Earlier, Undo};
 use crate::block::EpochRound;
@@ -97,8 +97,8 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
 
 fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, (commit, step): (Commit, Step)) -> Applied {
     let records = lock(ledger).take(&commit, step);
-    let encoded = encode_all(&records);
-    Applied { commit, records, tree: Tree::new(&encoded), encoded, step }
+    let (records, encoded, tree) = super::encoding::encode(records);
+    Applied { commit, records, tree, encoded, step }
 }
 
 impl<M: Machine> Execution<M> {
@@ -211,17 +211,4 @@ impl<M: Machine> Ledger<M> {
         }
         output.into_records()
     }
-}
-
-/// Encodes the records into one allocation.
-fn encode_all(records: &[Record]) -> Vec<Bytes> {
-    let (mut buffer, mut spans) =
-        (Vec::with_capacity(96 * records.len()), Vec::with_capacity(records.len()));
-    for record in records {
-        let start = buffer.len();
-        buffer = codec::encode_onto(record, buffer);
-        spans.push(start..buffer.len());
-    }
-    let buffer = Bytes::from(buffer);
-    spans.into_iter().map(|span| buffer.slice(span)).collect()
 }

@@ -1,5 +1,6 @@
 //! Execution: commits go in, and come out as records under a Merkle tree (R1).
 
+mod encoding;
 mod ledger;
 mod undo;
 
