@@ -8,7 +8,7 @@ use crate::tables::Lookup;
 use crate::takers::Taker;
 use harbourline_commit::Undecided;
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Party, Side,
+    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Millis, Party, Side,
 };
 use std::collections::BTreeSet;
 
@@ -42,6 +42,17 @@ pub struct Exposure {
 }
 
 impl Exposure {
+    fn to(fill: &Undecided, now: Millis) -> Exposure {
+        match fill.doubt_at <= now {
+            true => Exposure { is_in_doubt: true, ..Exposure::default() },
+            false => Exposure {
+                oldest: Some((fill.pledged_at, fill.fill)),
+                pledged_at: Some(fill.pledged_at),
+                ..Exposure::default()
+            },
+        }
+    }
+
     pub fn add(&mut self, other: &Exposure) {
         self.oldest = self.oldest.into_iter().chain(other.oldest).min();
         self.most = self.most.saturating_add(other.most);
@@ -79,11 +90,34 @@ pub fn note_stake(cx: &Context, all: &mut Exposures, taker: &Taker) {
 impl Exchange {
     /// The undecided fills that may change any of `subjects`.
     pub(crate) fn exposure(&mut self, subjects: impl IntoIterator<Item = Subject>) -> Exposure {
-        let all = self.exposures.take().unwrap_or_else(|| self.exposures());
         let mut sum = Exposure::default();
-        subjects.into_iter().filter_map(|subject| all.get(&subject)).for_each(|one| sum.add(one));
-        self.exposures = Some(all);
+        for subject in subjects {
+            if let Subject::Order(order) = subject
+                && let Some(found) = self.exposure_of_order(&order)
+            {
+                sum.add(&found);
+                continue;
+            }
+            let all = self.exposures.take().unwrap_or_else(|| self.exposures());
+            all.get(&subject).into_iter().for_each(|found| sum.add(found));
+            self.exposures = Some(all);
+        }
         sum
+    }
+
+    /// Clients ask for fates when a group is late, so that must not cost a look at every open fill.
+    /// `None` if many hold this order.
+    fn exposure_of_order(&self, order: &ActionId) -> Option<Exposure> {
+        const FEW: usize = 8;
+        let activity = self.offers.slot_of(order).map(|slot| self.offers[slot].activity());
+        let holders = activity.into_iter().flat_map(|it| it.holders.iter().chain(&it.gives_way_to));
+        let taker = self.takers.get(order).filter(|taker| !taker.answered);
+        let mut fills = holders.copied().chain(taker.and_then(|taker| taker.fill));
+        let mut sum = Exposure::default();
+        for fill in fills.by_ref().take(FEW).filter_map(|it| self.cx.engine.undecided_fill(it)) {
+            sum.add(&Exposure::to(&fill, self.cx.now));
+        }
+        fills.next().is_none().then_some(sum)
     }
 
     pub(super) fn exposure_of_balance(&mut self, account: &Account) -> Exposure {
@@ -95,14 +129,7 @@ impl Exchange {
         for fill in self.cx.engine.undecided() {
             in_doubt.extend((fill.doubt_at <= self.cx.now).then_some(fill.fill));
             let Some(hold) = self.claims.holds().get(&fill.fill) else { continue };
-            let mut one = match fill.doubt_at <= self.cx.now {
-                true => Exposure { is_in_doubt: true, ..Exposure::default() },
-                false => Exposure {
-                    oldest: Some((fill.pledged_at, fill.fill)),
-                    pledged_at: Some(fill.pledged_at),
-                    ..Exposure::default()
-                },
-            };
+            let mut one = Exposure::to(&fill, self.cx.now);
             let mut note = |subject, most| {
                 one.most = most;
                 all.enter(subject).add(&one);
