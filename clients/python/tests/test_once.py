@@ -84,7 +84,7 @@ async def test_a_retry_that_is_too_old_to_be_known_is_refused(trader: NewTrader)
     now = (await client.fetch_balance())["EUR"].timestamp
     bid = partial(client.create_order, MARKET, "limit", "buy", 1, 10)
     assert await bid(client_id="a", first_tried=now) == await bid(client_id="a", first_tried=now)
-    with pytest.raises(hl.Refused, match="retry_too_old"):
+    with pytest.raises(hl.MayHaveRun, match="retry_too_old"):
         await bid(client_id="b", first_tried=now - 2 * 86_400_000)
 
 
@@ -277,7 +277,7 @@ async def test_a_transfer_from_before_an_upgrade_is_paid_once(
     async def upgraded(submission: Submission) -> list[Outcome]:
         extras = (extra for _, extra in submission._signed.request.extras)
         if not any(isinstance(it, wire.FirstTried) and it.time >= now - 60_000 for it in extras):
-            return [hl.Refused("", wire.Reason.RETRY_TOO_OLD)]
+            return [hl.RetryTooOld()]
         return await run(submission)
 
     monkeypatch.setattr(Submission, "run", upgraded)
@@ -289,7 +289,7 @@ async def test_a_transfer_from_before_an_upgrade_is_paid_once(
     assert await payer.transfer("EUR", 5, to, client_id="78") != first
 
     liar.prune(time.time_ns() // 1_000_000)
-    with pytest.raises(hl.Refused, match="retry_too_old"):
+    with pytest.raises(hl.MayHaveRun, match="retry_too_old"):
         await payer.transfer("EUR", 5, to, client_id="77")
     await payer.transfer("EUR", 5, to, client_id="79", first_tried=now)
     assert (await payee.fetch_balance(["EUR"]))["EUR"].total == 100_015

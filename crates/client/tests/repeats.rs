@@ -188,10 +188,7 @@ async fn a_transfer_from_before_an_upgrade_is_not_paid_again_even_if_history_is_
     assert!(!pay(named(78)).await.unwrap().is_repeat);
     served.brokers().kept_from = first.at.height + 1;
     let unknown = pay(named(77)).await;
-    assert!(
-        matches!(unknown, Err(Error::Refused { reason: Reason::RetryTooOld, .. })),
-        "{unknown:?}"
-    );
+    assert!(matches!(unknown, Err(Error::MayHaveRun(_))), "{unknown:?}");
     pay(Options { first_tried: Some(START + 60_000), ..named(79) }).await.unwrap();
 }
 

@@ -23,6 +23,7 @@ from .errors import (
     Private,
     Refused,
     RetiredSigners,
+    RetryTooOld,
     Unavailable,
 )
 from .fills import certificate_file, verify_certificate
@@ -91,6 +92,7 @@ __all__ = [
     "Refused",
     "Replaced",
     "RetiredSigners",
+    "RetryTooOld",
     "Swept",
     "Totals",
     "Trade",

@@ -173,6 +173,8 @@ def _failure(answer: Answer) -> errors.HarbourlineError | None:
     match answer.record:
         case r.Refused(reason=wire.Reason.INSUFFICIENT_FUNDS as reason):
             return errors.InsufficientFunds(str(answer.id), reason)
+        case r.Refused(reason=wire.Reason.RETRY_TOO_OLD):
+            return errors.RetryTooOld()
         case r.Refused(reason=reason):
             return errors.Refused(str(answer.id), reason)
         case r.NothingToCancel(order=order):

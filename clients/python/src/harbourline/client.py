@@ -26,6 +26,7 @@ from .errors import (
     OrderNotFound,
     OutcomeUnknown,
     Refused,
+    RetryTooOld,
     Unavailable,
 )
 from .grants import granting
@@ -343,7 +344,7 @@ class Client(Reader):
         match said:
             case DuplicateId():
                 return said.first
-            case Refused(reason=wire.Reason.RETRY_TOO_OLD):
+            case RetryTooOld():
                 raise Unavailable(f"the group may have let {client_id!r} lapse; see fetch_orders")
             case Refused():
                 return None
@@ -484,8 +485,8 @@ class Client(Reader):
 
         try:
             return await pay(first_tried)
-        except Refused as refusal:
-            if client_id is None or refusal.reason is not wire.Reason.RETRY_TOO_OLD:
+        except RetryTooOld as refusal:
+            if client_id is None:
                 raise
             # The ledger may have lost the id in an upgrade, so only history can tell.
             now = await self._sender.group_time(held.group)

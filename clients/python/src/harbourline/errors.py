@@ -111,6 +111,15 @@ class MayHaveRun(HarbourlineError):
         self.first = first
 
 
+class RetryTooOld(MayHaveRun):
+    """An earlier try under its client id may have run, and is not known. `first` is empty."""
+
+    def __init__(self) -> None:
+        said = "retry_too_old: an earlier try under that client id may have run; see your history"
+        HarbourlineError.__init__(self, said)
+        self.first = ""
+
+
 class CancelFailed(HarbourlineError):
     """Some cancels of a batch failed. `failures` has them by order, and `results` has all."""
 

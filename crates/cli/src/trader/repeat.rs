@@ -5,7 +5,7 @@
 
 use harbourline_client::{Answer, Client, Delay, Edit, Error, Options, Trader, Unserved};
 use harbourline_types::{
-    Action, ActionId, Genesis, GroupId, Limit, Order, Reason, Record, Side, TimeInForce,
+    Action, ActionId, Genesis, GroupId, Limit, Order, Record, Side, TimeInForce,
 };
 use tokio::task::JoinSet;
 
@@ -51,7 +51,7 @@ impl Try<'_> {
         let (mut unknown, mut other) = (None, None);
         while let Some(joined) = asked.join_next().await {
             let result = match joined.unwrap_or(Err(Error::Closed)) {
-                Err(Error::Refused { reason, .. }) if reason != Reason::RetryTooOld => continue,
+                Err(Error::Refused { .. }) => continue,
                 Err(Error::ClientIdUsed { first, answer }) => {
                     self.judge(first, answer, rebuild).await
                 }

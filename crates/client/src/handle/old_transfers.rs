@@ -3,9 +3,7 @@
 
 use super::{Client, Error};
 use crate::{AccountCommit, Answer, Effect, Options, Trader, Unserved};
-use harbourline_types::{
-    Account, Action, ActionId, ClientId, GroupId, Millis, Reason, Record, RecordRef,
-};
+use harbourline_types::{Account, Action, ActionId, ClientId, GroupId, Millis, Record, RecordRef};
 
 /// What history says of a transfer.
 enum Past {
@@ -17,7 +15,7 @@ enum Past {
 
 impl Client {
     /// Runs `action`, unless it is a transfer that was made under its client id before the group's
-    /// upgrade. That one's answer is then given. If history cannot tell, the refusal stands.
+    /// upgrade. That one's answer is then given. If history cannot tell, it may have run.
     pub(super) async fn unless_paid_before(
         &self,
         trader: &Trader,
@@ -30,7 +28,7 @@ impl Client {
             return self.act_in_time(trader, action, options).await;
         };
         let result = self.act_in_time(trader, action.clone(), options).await;
-        let Err(Error::Refused { reason: Reason::RetryTooOld, answer: refusal }) = &result else {
+        let Err(Error::MayHaveRun(refusal)) = &result else {
             return result;
         };
         let since = options.first_tried.filter(|time| *time <= refusal.time).unwrap_or(0);

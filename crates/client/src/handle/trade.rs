@@ -77,6 +77,7 @@ impl Sent {
 
 fn unless_refused(answer: Answer) -> Result<Answer, Error> {
     match answer.refusal() {
+        Some(Reason::RetryTooOld) => Err(Error::MayHaveRun(Box::new(answer))),
         Some(reason) => Err(Error::Refused { reason, answer: Box::new(answer) }),
         None => Ok(answer),
     }
