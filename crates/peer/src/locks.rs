@@ -2,7 +2,7 @@
 
 use crate::outbox::links::Priority;
 use crate::peer::Peer;
-use crate::routing::pairing::usual_seat;
+use crate::routing::pairing::{usual_counterparts, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_types::{GroupId, PeerId, SignedLocks};
 
@@ -11,7 +11,7 @@ impl Peer {
         let replica = &self.member.replica;
         if self.broker.seals.lacks(self.cx.group()) && !replica.is_executing() {
             let own = replica.machine().sealing().locks(replica.committee());
-            own.into_iter().for_each(|signed| self.locks_arrived(signed));
+            own.into_iter().for_each(|signed| self.locks_arrived(self.cx.id, signed));
         }
         self.broker.seals.ask(&mut self.cx);
     }
@@ -28,13 +28,34 @@ impl Peer {
         }
     }
 
-    pub(crate) fn locks_arrived(&mut self, signed: SignedLocks) {
-        let (group, verifier) = (signed.locks.group, self.member.replica.verifier());
-        if self.broker.seals.lacks(group)
-            && let Some(committee) = verifier.committee(group, self.roster.lineage(group))
-        {
-            self.broker.seals.learn(&self.cx, &committee, signed);
-            self.broker.send_kept(&mut self.cx, &mut self.shared, group);
+    /// A newly connected peer may have just started. A mate is told all locks, and others this group's.
+    pub(crate) fn share_locks(&mut self, peer: PeerId) {
+        let (ours, genesis) = (self.cx.group(), self.cx.genesis.clone());
+        let groups = genesis.groups().filter(|group| [*group, peer.group()].contains(&ours));
+        for signed in groups.filter_map(|group| self.broker.seals.locks(group)) {
+            self.cx.send(peer, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
         }
+    }
+
+    /// New locks spread along the usual routes. That also connects those, so that no order waits
+    /// for a handshake.
+    pub(crate) fn locks_arrived(&mut self, from: PeerId, signed: SignedLocks) {
+        let (group, verifier) = (signed.locks.group, self.member.replica.verifier());
+        let is_news = self.broker.seals.lacks(group)
+            && (verifier.committee(group, self.roster.lineage(group)))
+                .is_some_and(|committee| signed.verify(self.cx.genesis.id(), &committee));
+        if !is_news {
+            return;
+        }
+        let message = PeerMessage::Locks(Box::new(signed.clone()));
+        if group == self.cx.group() {
+            for counterpart in usual_counterparts(self.cx.id, &self.cx.genesis) {
+                self.cx.send(counterpart, Priority::Now, &message);
+            }
+        } else if !self.cx.is_mate(from) {
+            self.cx.tell_group(Priority::Lazy, &message);
+        }
+        self.broker.seals.learn(signed);
+        self.broker.send_kept(&mut self.cx, &mut self.shared, group);
     }
 }

@@ -153,8 +153,8 @@ pub enum Event {
     /// From now on, messages go to these members and come only from them.
     Link(Arc<Committee>),
     /// Ask a few peers of other groups for their wall clocks, and give the answers to
-    /// [`crate::Replica::handle_time`]. It has asked this often before, so that all get their turn.
-    AskTime(usize),
+    /// [`crate::Replica::handle_time`].
+    AskTime,
     /// The peer must stop.
     Halt(String),
 }

@@ -88,7 +88,7 @@ impl Broker {
         let requests = Requests::new(cx.genesis.group_span());
         Broker {
             requests,
-            seals: sealing::Seals::new(cx.genesis.group_span(), seed),
+            seals: sealing::Seals::new(cx, seed),
             room: Default::default(),
             fetches: Fetches::default(),
             stages: Stages::default(),

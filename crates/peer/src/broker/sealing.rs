@@ -3,24 +3,25 @@
 use super::requests::Outgoing;
 use crate::context::Context;
 use crate::outbox::links::Priority;
-use crate::routing::pairing::{ROUTES, next_hop, route_after, usual_seat};
+use crate::routing::pairing::{ROUTES, next_hop, route_after, usual_counterparts, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_seal::Sealer;
-use harbourline_types::{Committee, GroupId, Input, Micros, SignedLocks};
+use harbourline_types::{GroupId, Input, Micros, NetworkId, SignedLocks};
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
-/// The gap between requests for missing locks. It grows by this much each time, up to the longest.
+/// While requests wait for locks, the gap between questions grows by this much each time.
 const ASK_GAP: Micros = 50_000;
+/// Otherwise it is the longest, since locks come unasked unless something has failed.
 const LONGEST_GAP: Micros = 2_000_000;
-/// A group deals its locks just after it starts, so a route gets this many tries before the next.
-const TRIES_PER_ROUTE: usize = 4;
 /// Requests that wait for one group's locks. Older ones are left to their clients.
 const MAX_KEPT: usize = 16_384;
 
 pub struct Seals {
+    network: NetworkId,
     seed: [u8; 32],
-    /// By group.
-    known: Vec<Option<(SignedLocks, Sealer)>>,
+    /// By group. Most clients seal for themselves, so a sealer is made only when it is needed.
+    known: Vec<Option<(SignedLocks, OnceCell<Option<Sealer>>)>>,
     /// The requests that wait for locks.
     kept: BTreeMap<GroupId, VecDeque<Outgoing>>,
     tries: usize,
@@ -28,9 +29,10 @@ pub struct Seals {
 }
 
 impl Seals {
-    pub fn new(groups: usize, seed: [u8; 32]) -> Seals {
-        let known = std::iter::repeat_with(|| None).take(groups).collect();
-        Seals { seed, known, kept: BTreeMap::new(), tries: 0, ask_at: Some(0) }
+    pub fn new(cx: &Context, seed: [u8; 32]) -> Seals {
+        let known = std::iter::repeat_with(|| None).take(cx.genesis.group_span()).collect();
+        let (network, ask_at) = (*cx.genesis.id(), Some(cx.now.monotonic + LONGEST_GAP));
+        Seals { network, seed, known, kept: BTreeMap::new(), tries: 0, ask_at }
     }
 
     pub fn grow(&mut self, groups: usize) {
@@ -46,13 +48,10 @@ impl Seals {
         self.known.get(group.index()).is_some_and(Option::is_none)
     }
 
-    /// Keeps `signed` if the group's present `committee` vouches for it.
-    pub fn learn(&mut self, cx: &Context, committee: &Committee, signed: SignedLocks) {
-        let (network, group) = (*cx.genesis.id(), committee.group());
-        if self.lacks(group) && signed.verify(&network, committee) {
-            let sealer = Sealer::new(network, signed.locks.clone(), &self.seed);
-            self.known[group.index()] = sealer.map(|sealer| (signed, sealer));
-        }
+    /// Keeps locks that their group's present members have signed.
+    pub fn learn(&mut self, signed: SignedLocks) {
+        let group = signed.locks.group;
+        self.known[group.index()] = Some((signed, OnceCell::new()));
     }
 
     /// A handover has ended the group's locks.
@@ -61,22 +60,26 @@ impl Seals {
         (self.tries, self.ask_at) = (0, Some(0));
     }
 
-    /// Asks the next hop toward each group whose locks are missing, by every route if requests wait.
+    /// Asks for missing locks: by every route if requests wait, and otherwise only of peers that are
+    /// connected anyway. Those are the usual next hop, and each usual counterpart in turn.
     pub fn ask(&mut self, cx: &mut Context) {
-        let (now, ours, genesis) = (cx.now.monotonic, cx.group(), cx.genesis.clone());
+        let now = cx.now.monotonic;
         if self.ask_at.take_if(|at| *at <= now).is_none() {
             return;
         }
-        for group in genesis.groups().filter(|group| self.known[group.index()].is_none()) {
-            let routes = if self.kept.contains_key(&group) { ROUTES } else { 1 };
-            for step in (self.tries / TRIES_PER_ROUTE..).take(routes) {
-                let seat = route_after((ours, group), usual_seat(ours, group), step);
-                let next = next_hop(cx.id, group, seat);
-                cx.send(next, Priority::Now, &PeerMessage::WantLocks(group));
-            }
-            self.ask_at = Some(now + (ASK_GAP * (1 + self.tries as u64)).min(LONGEST_GAP));
-        }
+        let (me, ours, genesis) = (cx.id, cx.group(), cx.genesis.clone());
+        let counterparts = usual_counterparts(me, &genesis);
+        let other = self.tries.checked_rem(counterparts.len()).map(|turn| counterparts[turn]);
         self.tries += 1;
+        let gap = if self.kept.is_empty() { LONGEST_GAP } else { ASK_GAP * self.tries as u64 };
+        for group in genesis.groups().filter(|group| self.known[group.index()].is_none()) {
+            let steps = 0..if self.kept.contains_key(&group) { ROUTES } else { 1 };
+            let seats = steps.map(|step| route_after((ours, group), usual_seat(ours, group), step));
+            for peer in seats.map(|seat| next_hop(me, group, seat)).chain(other) {
+                cx.send(peer, Priority::Now, &PeerMessage::WantLocks(group));
+            }
+            self.ask_at = Some(now + gap.min(LONGEST_GAP));
+        }
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
@@ -95,7 +98,10 @@ impl Seals {
             other => return Some(other.clone()),
         };
         let group = signed.request.group;
-        if let Some((_, sealer)) = &self.known[group.index()] {
+        if let Some((known, sealer)) = &self.known[group.index()]
+            && let Some(sealer) =
+                sealer.get_or_init(|| Sealer::new(self.network, known.locks.clone(), &self.seed))
+        {
             let sealed =
                 sealer.seal(signed).map(|seal| Input::Sealed { seal: seal.into(), broker });
             return sealed.or_else(|| Some(outgoing.0.clone()));

@@ -13,7 +13,7 @@ use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::priority::on_a_fills_path;
 use crate::routing::Routing;
-use crate::routing::pairing::{ROUTES, usual_seat};
+use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
@@ -54,15 +54,6 @@ impl Gateway {
             reach: Reach::default(),
             nearest: Default::default(),
             streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us),
-        }
-    }
-
-    /// Connects to the counterparts that this peer is the gateway to, so that no order waits for
-    /// a handshake.
-    pub fn open_usual_links(&self, cx: &mut Context) {
-        let (ours, seat, genesis) = (cx.group(), cx.id.seat(), cx.genesis.clone());
-        for group in genesis.groups().filter(|g| *g != ours && usual_seat(ours, *g) == seat) {
-            cx.send(PeerId::new(group, seat), Priority::Idle, &PeerMessage::Subscribe(Vec::new()));
         }
     }
 

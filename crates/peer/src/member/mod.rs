@@ -40,6 +40,7 @@ pub struct Member {
     pub searches: Searches,
     pub repair: Repair,
     pub disk: DiskHealth,
+    pub inquiry: clock::Inquiry,
     me: Seat,
     overload: Overload,
     /// When a turn last ended with this member caught up.
@@ -59,6 +60,7 @@ impl Member {
             searches,
             repair: Repair::new(me),
             disk,
+            inquiry: Default::default(),
             me,
             overload,
             caught_up_at: None,

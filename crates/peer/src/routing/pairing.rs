@@ -4,7 +4,7 @@
 //! there to the same seat of the other group. So two groups share one connection, and with one
 //! faulty member in each, one of any three routes is sound.
 
-use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
+use harbourline_types::{Genesis, GroupId, Micros, PeerId, SEATS, Seat};
 
 /// A detour that has carried something this lately is known to work.
 pub const PROVEN_FOR: Micros = 2_000_000;
@@ -21,6 +21,12 @@ pub fn serves_from_commits(me: PeerId, group: GroupId) -> bool {
 /// The seat that joins two groups while nothing is wrong.
 pub fn usual_seat(a: GroupId, b: GroupId) -> Seat {
     Seat::wrapping((a.index() + b.index()) % ROUTES)
+}
+
+/// The peers of other groups that `me` is the usual gateway to.
+pub fn usual_counterparts(me: PeerId, genesis: &Genesis) -> Vec<PeerId> {
+    let is_mine = |it: &GroupId| *it != me.group() && usual_seat(me.group(), *it) == me.seat();
+    genesis.groups().filter(is_mine).map(|group| PeerId::new(group, me.seat())).collect()
 }
 
 /// The route between two groups that comes `steps` after `seat`. Half the pairs that share a usual

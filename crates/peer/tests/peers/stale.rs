@@ -393,9 +393,10 @@ fn p99(stale_claims: u64, claim: Sender, stale: Options) -> Millis {
     let dead = dead_offer(&mut net);
     let buy = order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
     let (mut live, mut claims) = (Vec::new(), Vec::new());
-    for _ in 0..300 {
+    for taker in 0..300 {
         live.push((net.elapsed, net.submit(1, buy.clone(), Options::default())));
-        for step in 0..11 {
+        // At even gaps, takers would keep whatever phase the first had to the waves.
+        for step in 0..10 + taker % 3 {
             claims.extend(
                 (step < stale_claims).then(|| claim(&mut net, 2 + step % 2, take(dead), stale)),
             );

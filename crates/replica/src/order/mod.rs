@@ -260,7 +260,8 @@ impl Order {
             if wall.is_unconfirmed(now) {
                 cx.fetch_from_all(now);
             }
-            cx.events.push_back(Event::AskTime(wall.asked(now)));
+            wall.asked(now);
+            cx.events.push_back(Event::AskTime);
             wall.ask_at().into_iter().for_each(|at| cx.wake_at(at));
         }
     }

@@ -59,7 +59,6 @@ pub struct WallClock {
     /// What other peers' clocks show, by group.
     witnesses: BTreeMap<GroupId, [Option<Lead>; SEATS]>,
     ask_at: Micros,
-    times_asked: usize,
     start: Start,
     /// Set once the time for an upgrade has passed, so that the other groups may be gone (V6).
     pub may_hold_back: bool,
@@ -95,7 +94,6 @@ impl WallClock {
             jury,
             witnesses: BTreeMap::new(),
             ask_at: 0,
-            times_asked: 0,
             may_hold_back: false,
             is_held_back: false,
             start: if jury.is_some() { Start::Unjudged } else { Start::Judged },
@@ -179,16 +177,13 @@ impl WallClock {
         (has_cause && self.jury.is_some()).then_some(self.ask_at)
     }
 
-    /// Returns how often it has asked before.
-    pub fn asked(&mut self, now: Micros) -> usize {
+    pub fn asked(&mut self, now: Micros) {
         self.ask_at = now
             + match self.start {
                 Start::Judged => ASK_LATER,
                 _ if self.is_unconfirmed(now) => ASK_AGAIN,
                 _ => ASK_AT_FIRST,
             };
-        self.times_asked += 1;
-        self.times_asked - 1
     }
 
     /// The wall clock, less any step that is in doubt.

@@ -483,7 +483,7 @@ impl World {
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
                 Event::Link(committee) => self.link(p, committee),
-                Event::Reseat { .. } | Event::AskTime(_) => {}
+                Event::Reseat { .. } | Event::AskTime => {}
             }
         }
     }
