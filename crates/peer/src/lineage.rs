@@ -46,6 +46,7 @@ impl Peer {
         self.reseat(lineage);
         group_of(lineage).into_iter().for_each(|group| self.broker.seals.forget(group));
         self.duties.look_again();
+        self.news = crate::poll::News::Other;
         self.cx.outbox.sessions.send_to_all(&BrokerMessage::Lineage(lineage.to_vec()));
         let listens = |p: &PeerId| p.group() == me.group() || (ours && p.seat() == me.seat());
         for peer in self.cx.genesis.peers().filter(|peer| *peer != me).filter(listens) {

@@ -97,6 +97,7 @@ impl Peer {
     pub fn stage_upgrade(&mut self, time: Option<Millis>) {
         self.upgrader.staged = time;
         self.duties.look_again();
+        self.news = crate::poll::News::Other;
     }
 
     /// The time that it gives the group. One that is held back might never reach the staged time (V6).
