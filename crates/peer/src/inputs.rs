@@ -9,6 +9,7 @@ use crate::peer::Peer;
 use crate::priority::may_take;
 use crate::wire::{PeerMessage, PrivateRead};
 use harbourline_types::{ActionId, Asked, Extract, Input, Membership, PeerId, Reason, limits};
+use smallvec::SmallVec;
 
 impl Peer {
     /// Takes an input, to be checked with the others of this turn.
@@ -93,7 +94,7 @@ impl Peer {
         true
     }
 
-    /// Checks this turn's inputs in one batch, and sends each on its way.
+    /// Sends this turn's inputs on their way.
     pub(crate) fn admit_inputs(&mut self) {
         if self.broker.room.is_refusing(self.cx.group()) {
             self.member.note_overload(self.cx.now.monotonic);
@@ -102,20 +103,34 @@ impl Peer {
         self.broker.room.distance = replica.round_trip().saturating_sub(replica.queueing_delay());
         while let Some(mut batch) = self.shared.admission.take_batch() {
             let cx = &mut self.cx;
-            batch.retain(|(from, input)| {
-                !is_ours_to_order(cx, *from, input)
-                    || (self.member.room_for(cx, *from, input))
-                        .inspect_err(|reason| self.shared.turn_away(cx, *from, input, *reason))
-                        .is_ok()
-            });
-            for (from, checked) in
-                self.shared.admission.check(cx, self.member.replica.verifier(), batch)
-            {
+            let ours = batch.extract_if(.., |(from, input)| is_ours_to_order(cx, *from, input));
+            for (from, input) in SmallVec::<[_; 4]>::from_iter(ours) {
+                match self.member.room_for(cx, from, &input) {
+                    Ok(()) => {
+                        self.shared.admission.for_next_wave.push(cx.now.monotonic, from, input)
+                    }
+                    Err(reason) => self.shared.turn_away(cx, from, &input, reason),
+                }
+            }
+            self.check_and_admit(batch);
+        }
+        let (now, replica) = (self.cx.now.monotonic, &self.member.replica);
+        let only_relays = self.only_relays();
+        let can_wait =
+            || replica.backlog().is_urgent && (only_relays || replica.is_between_waves(now));
+        let batch = self.shared.admission.for_next_wave.take_unless(now, can_wait);
+        self.check_and_admit(batch);
+        self.shared.admission.refusable.clear();
+        self.shared.admission.called_cancels.clear();
+    }
+
+    fn check_and_admit(&mut self, batch: Vec<(Asker, Input)>) {
+        if !batch.is_empty() {
+            let verifier = self.member.replica.verifier();
+            for (from, checked) in self.shared.admission.check(&mut self.cx, verifier, batch) {
                 self.admit(from, checked);
             }
         }
-        self.shared.admission.refusable.clear();
-        self.shared.admission.called_cancels.clear();
     }
 
     fn admit(&mut self, from: Asker, checked: Checked) {

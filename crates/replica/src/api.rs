@@ -100,6 +100,8 @@ pub struct Backlog {
     pub bytes: usize,
     /// How long the oldest has waited.
     pub age_micros: u64,
+    /// Whether they call for the next wave as soon as may be.
+    pub is_urgent: bool,
 }
 
 /// Why a replica cannot start.

@@ -200,7 +200,7 @@ impl Admission {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.unchecked.first().map(|_| 0)
+        self.unchecked.first().map(|_| 0).or(self.for_next_wave.next_wake())
     }
 
     pub fn take_batch(&mut self) -> Option<Vec<(Asker, Input)>> {

@@ -6,6 +6,7 @@ mod peer_score;
 pub mod quota;
 mod repeats;
 pub mod spot_checks;
+mod wave;
 pub mod words;
 
 use crate::context::Context;
@@ -21,6 +22,7 @@ use std::collections::BTreeSet;
 pub struct Admission {
     /// Inputs that wait for the next batch of checks.
     unchecked: Vec<(Asker, Input)>,
+    pub for_next_wave: wave::Wave,
     /// The first actions of those whose senders will take an early refusal.
     pub refusable: BTreeSet<ActionId>,
     /// The same for the seals that their senders call cancels.
@@ -46,6 +48,7 @@ impl Admission {
         let peers = cx.genesis.group_span() * harbourline_types::SEATS;
         Admission {
             unchecked: Vec::new(),
+            for_next_wave: Default::default(),
             refusable: BTreeSet::new(),
             called_cancels: BTreeSet::new(),
             spot_checks: SpotChecks::new(secret),

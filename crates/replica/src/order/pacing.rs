@@ -115,6 +115,11 @@ impl Pacer {
         opens
     }
 
+    /// Whether a block of `round` or later would carry inputs only to join another member's wave.
+    pub fn is_between_waves(&self, round: Round, now: u64) -> bool {
+        round >= self.wave_ends && now < self.next_wave_at
+    }
+
     pub fn last_block_at(&self) -> u64 {
         self.last_block_at.unwrap_or(0)
     }

@@ -165,7 +165,8 @@ impl InputQueue {
 
     pub fn backlog(&self, now: Micros) -> Backlog {
         let age_micros = self.batches.front().map_or(0, |first| now.saturating_sub(first.since));
-        Backlog { inputs: self.inputs, bytes: self.bytes, age_micros }
+        let is_urgent = self.batches.front().is_some_and(|first| first.urgent);
+        Backlog { inputs: self.inputs, bytes: self.bytes, age_micros, is_urgent }
     }
 }
 

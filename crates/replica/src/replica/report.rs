@@ -76,6 +76,11 @@ impl<M: Machine> Replica<M> {
         self.order.backlog(&self.cx)
     }
 
+    /// Whether a tick at this time is sure to put no queued input in a block.
+    pub fn is_between_waves(&self, now: Micros) -> bool {
+        self.order.is_between_waves(&self.cx, now)
+    }
+
     pub fn phase(&self) -> Phase {
         match self.order.phase(&self.cx) {
             Phase::Replaying => Phase::Replaying,
