@@ -1,4 +1,4 @@
-//! The event loop: read all that is ready, poll the core once, and write once to each connection.
+//! The event loop: read all that is ready, poll the core once, and write what it has said.
 
 use crate::admin::{Counters, Fault, Status};
 use crate::clock::{Alarm, Clock};
@@ -26,6 +26,8 @@ use std::time::{Duration, Instant, SystemTime};
 const WAKER: Token = Token(0);
 const ALARM: Token = Token(1);
 const SIGNALS: Token = Token(2);
+/// A turn may write for this long, or for as long as its other work took.
+const LEAST_FOR_WRITING: Duration = Duration::from_micros(500);
 
 /// How a peer is told to lie. A program that never makes one holds no liar.
 pub type SetLie = fn(&mut Peer, Option<Lie>) -> Result<()>;
@@ -160,7 +162,7 @@ impl Driver {
             while let Some((to, frame)) = self.delayed.release(started) {
                 self.net.send(to, &frame);
             }
-            self.net.flush();
+            self.net.flush(started.elapsed().max(LEAST_FOR_WRITING));
             if let Some(signed) = self.peer.signed_export() {
                 self.export = Some(codec::encode(&signed));
             }
@@ -178,6 +180,7 @@ impl Driver {
                 self.wait(&mut ready, true)?;
             }
         }
+        self.net.flush(Duration::MAX);
         Ok(())
     }
 
@@ -211,9 +214,8 @@ impl Driver {
                 Message::Stop => self.stopping = true,
             }
         }
-        for event in self.net.receive(ready) {
-            self.peer.handle(self.clock.now(), event);
-        }
+        let (events, now) = (self.net.receive(ready), self.clock.now());
+        events.for_each(|event| self.peer.handle(now, event));
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod socket;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod writing;
 
 use crate::Limits;
 use crate::admin::{Counters, Filter};
@@ -102,7 +103,7 @@ pub struct Network {
     filter: Filter,
     timers: BTreeSet<(Instant, Timer)>,
     unread: VecDeque<Id>,
-    unwritten: Vec<Id>,
+    unwritten: writing::Queues,
     events: Vec<Event>,
     scratch: Box<[u8]>,
     now: Instant,
@@ -141,7 +142,7 @@ impl Network {
             filter: Filter::default(),
             timers: BTreeSet::new(),
             unread: VecDeque::new(),
-            unwritten: Vec::new(),
+            unwritten: Default::default(),
             events: Vec::new(),
             scratch: vec![0; reading::PEER_READ].into(),
             now,
@@ -156,7 +157,7 @@ impl Network {
 
     /// When [`Network::receive`] must next be called, if no socket is ready before.
     pub fn next_wake(&self) -> Instant {
-        if !self.events.is_empty() || !self.unread.is_empty() {
+        if !self.events.is_empty() || !self.unread.is_empty() || !self.unwritten.is_empty() {
             return self.now;
         }
         self.timers.first().map_or(self.now + Duration::from_secs(3600), |timer| timer.0)
@@ -185,22 +186,6 @@ impl Network {
             }
         }
         self.events.drain(..)
-    }
-
-    /// Writes once to each connection that has something to send.
-    pub fn flush(&mut self) {
-        // Oldest first: the core puts what is most urgent first.
-        let mut next = 0;
-        while let Some(&id) = self.unwritten.get(next) {
-            next += 1;
-            let Some(connection) = self.connections.get_mut(&id) else { continue };
-            connection.unwritten = false;
-            if let Err(error) = connection.stream.flush(&mut self.counters) {
-                self.close(id, &error);
-            }
-        }
-        self.unwritten.clear();
-        self.limit_session_buffers();
     }
 
     /// Connections that lost frames to the old filter are closed, as a real cut would have
@@ -238,15 +223,6 @@ impl Network {
         self.connections.insert(id, connection);
         self.timers.insert((deadline, Timer::Deadline(id)));
         Ok(id)
-    }
-
-    /// The stream of an open connection, which the next flush will write.
-    fn writer(&mut self, id: Id) -> Option<&mut Stream> {
-        let connection = self.connections.get_mut(&id)?;
-        if !std::mem::replace(&mut connection.unwritten, true) {
-            self.unwritten.push(id);
-        }
-        Some(&mut connection.stream)
     }
 
     fn role(&self, id: Id) -> Option<Role> {

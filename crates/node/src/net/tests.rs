@@ -77,7 +77,7 @@ impl Host {
 
     fn turn(&mut self) {
         let mut ready = Events::with_capacity(1024);
-        self.net.flush();
+        self.net.flush(Duration::ZERO);
         self.poll.poll(&mut ready, Some(Duration::from_millis(1))).unwrap();
         self.heard.extend(self.net.receive(&ready).map(|event| match event {
             Event::Frame { from, frame } => Frame(from.0, frame.into()),
@@ -464,4 +464,38 @@ fn a_handshake_from_a_peers_address_outlasts_a_flood_from_many_ranges() {
 #[should_panic(expected = "strangers pushed it out")]
 fn a_clients_handshake_outlasts_a_flood_from_many_ranges() {
     assert!(outlasts(&mut Host::new(0), |n| [127, n, 0, 1]), "strangers pushed it out");
+}
+
+#[test]
+fn a_mate_is_written_to_first_and_the_others_keep_their_frames_and_wake_the_loop() {
+    for is_shared in [false, true] {
+        let (mut a, mut b) = pair();
+        a.net.settings.limits.sessions = 4;
+        let mut sessions = [(); 4].map(|()| a.session());
+        a.send(1, b"first");
+        until(&mut [&mut a, &mut b], |hosts| hosts[1].has(0, b"first"));
+        a.net.flush(Duration::MAX);
+
+        sessions.iter().for_each(|(_, id)| a.net.reply(*id, b"answer"));
+        a.send(1, b"vote");
+        let before = a.net.counters.writes;
+        a.net.flush(Duration::ZERO);
+        until(&mut [&mut b], |hosts| hosts[0].has(0, b"vote"));
+        assert_eq!(a.net.counters.writes - before, 2);
+        assert!(a.net.next_wake() <= Instant::now());
+
+        sessions.iter().for_each(|(_, id)| a.net.reply(*id, b"more"));
+        if is_shared {
+            a.net.write_side_by_side()
+        } else {
+            a.net.flush(Duration::MAX)
+        }
+        assert_eq!(a.net.counters.writes - before, 6);
+        sessions.iter().for_each(|(_, id)| a.net.reply(*id, b"last"));
+        a.net.flush(Duration::MAX);
+        for (session, _) in &mut sessions {
+            let heard = [(); 3].map(|()| session.receive().unwrap());
+            assert_eq!(heard, [&b"answer"[..], b"more", b"last"]);
+        }
+    }
 }
