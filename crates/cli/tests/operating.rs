@@ -46,15 +46,19 @@ fn founders() -> impl Iterator<Item = String> {
     ["BTC", "EUR"].into_iter().flat_map(|asset| (0..4).map(move |firm| format!("{asset}-{firm}")))
 }
 
-fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+fn in_time<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        if let Some(done) = attempt() {
+        let done = attempt();
+        if done.is_some() || Instant::now() >= deadline {
             return done;
         }
-        assert!(Instant::now() < deadline, "timed out waiting for {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+fn eventually<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
+    in_time(attempt).unwrap_or_else(|| panic!("timed out waiting for {what}"))
 }
 
 impl Network {

@@ -51,7 +51,11 @@ fn upgrade_with_members_away(mut rig: Rig) {
     rig.await_ready(&rig.programs.new, [3, 3, 4, 4]);
     load.await_fills();
 
+    // The group needs the member that missed the switch, which has lost nothing.
+    rig.kill(&["BTC-2".into()]);
     rig.start_old(&down);
+    rig.await_ready(&rig.programs.new, [3, 3, 4, 4]);
+    rig.start_old("BTC-2");
     rig.start_with(&rig.programs.new.clone(), &unstaged);
     rig.kill(std::slice::from_ref(&wiped));
     fs::remove_dir_all(rig.data(&wiped)).unwrap();

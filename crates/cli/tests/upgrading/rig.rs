@@ -144,11 +144,15 @@ impl Rig {
     }
 
     pub fn await_ready(&self, program: &Path, ready: [u64; 4]) {
-        eventually("members to be ready", || {
+        let are_ready = || {
             let text = run(program, self.root(), "status --json").ok()?;
             let groups: Value = serde_json::from_str(&text).ok()?;
             (0..4).all(|group| groups[group]["ready"] == ready[group]).then_some(())
-        })
+        };
+        if in_time(are_ready).is_none() {
+            let (Ok(status) | Err(status)) = run(program, self.root(), "status");
+            panic!("timed out waiting for {ready:?} members to be ready:\n{status}");
+        }
     }
 
     /// Stages the new program, behind its gate, for a time that is `seconds` away.
