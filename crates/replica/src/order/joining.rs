@@ -4,6 +4,7 @@
 use harbourline_types::io::DiskOp;
 use harbourline_types::{Committee, Micros, Seat};
 
+use super::dag::is_first;
 use super::signing::{Host, Reached, Response};
 use super::{BlockRef, Order, Position};
 use crate::block::{Block, Entry, EpochRound, SignedHead};
@@ -99,8 +100,10 @@ impl Order {
     /// A checkpoint takes the place of the blocks that would show this member's disk to be old (K2).
     pub fn find_own_block_in(&mut self, cx: &mut Context, at: &Position, committee: &Committee) {
         let round = at.frontier.ordered[cx.me.index()];
-        let may_be_proposal = round > 0 && self.signing.must_pass((at.epoch(), round));
-        if round > 0 && !may_be_proposal && committee.key(cx.me) == Some(cx.key.public()) {
+        // The round before an epoch's or a format's first stands for no block.
+        let is_block = !is_first(round + 1);
+        let may_be_proposal = is_block && self.signing.must_pass((at.epoch(), round));
+        if is_block && !may_be_proposal && committee.key(cx.me) == Some(cx.key.public()) {
             self.signing.found_own_block(cx, (at.epoch(), round));
         }
     }
