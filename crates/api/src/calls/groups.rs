@@ -9,7 +9,7 @@ use harbourline_types::{PeerId, Query, Reading, RecordRef, Seat};
 use serde_json::{Value, json};
 use std::time::Duration;
 
-const HEALTH_PATIENCE: Duration = Duration::from_secs(3);
+pub const HEALTH_PATIENCE: Duration = Duration::from_secs(3);
 
 fn vitals(call: &Call, read: &Read) -> Option<Value> {
     let Reading::Health { open_fills, in_doubt, resting_offers } = &read.reading else {

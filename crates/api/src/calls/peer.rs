@@ -1,9 +1,12 @@
 //! The peer's own account of itself.
 
+use super::groups::HEALTH_PATIENCE;
 use crate::call::Call;
 use crate::error::{Code, Result};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use futures_util::future::join_all;
+use harbourline_types::Query;
 
 pub async fn status(call: Call) -> Result<Response> {
     call.plain(call.app.status().await?)
@@ -23,7 +26,19 @@ pub async fn ready(call: Call) -> Result<&'static str> {
     (status["ready"] == true).then_some("ready\n").ok_or_else(refusal)
 }
 
+/// Whether this peer's group and each partner gives a certified read. Idle groups exchange too
+/// little to notice an outage by themselves.
+async fn who_answers(call: &Call) -> Vec<(String, bool)> {
+    call.app.look_up_all_soon();
+    let ask = async |group| {
+        let read = tokio::time::timeout(HEALTH_PATIENCE, call.read(group, Query::Health)).await;
+        (call.app.render.symbol(group).unwrap_or_default().to_owned(), matches!(read, Ok(Ok(_))))
+    };
+    join_all(call.app.genesis.with_partners(call.app.peer.group()).into_iter().map(ask)).await
+}
+
 pub async fn metrics(call: Call) -> Result<Response> {
-    let text = crate::metrics::text(&call.app.status().await?);
+    let (status, answers) = tokio::join!(call.app.status(), who_answers(&call));
+    let text = crate::metrics::text(&status?, &answers);
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text).into_response())
 }

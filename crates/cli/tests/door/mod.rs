@@ -125,6 +125,36 @@ fn metrics_and_status_are_only_at_the_operators_address() {
 }
 
 #[test]
+fn metrics_are_explained_and_show_a_partner_that_is_down_while_nobody_trades() {
+    let mut api = Api::start();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    api.restart(0, |config| config.http_admin = Some(address));
+    api.urls.push(format!("http://{address}"));
+    let scrape_until = |answers: [u8; 2]| {
+        once(|| {
+            let text = api.call(api.urls.len() - 1, "/metrics", None).as_str()?.to_owned();
+            let line =
+                |(asset, it)| format!("harbourline_group_answers{{asset=\"{asset}\"}} {it}\n");
+            let mut lines = ["BTC", "EUR"].into_iter().zip(answers).map(line);
+            (text.contains("harbourline_disk") && lines.all(|it| text.contains(&it)))
+                .then_some(text)
+        })
+    };
+    let text = scrape_until([1, 1]);
+    let alerts = include_str!("../../../../examples/monitoring/alerts.yml");
+    let dashboard = include_str!("../../../../examples/monitoring/dashboard.json");
+    let all = [text.as_str(), alerts, dashboard].concat();
+    let words = all.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    for family in words.filter(|word| word.starts_with("harbourline_")) {
+        assert!(text.contains(&format!("# HELP {family} ")), "metrics/help.txt lacks {family}");
+    }
+    (4..6).for_each(|peer| api.signal(peer, rustix::process::Signal::STOP));
+    scrape_until([1, 0]);
+    (4..6).for_each(|peer| api.signal(peer, rustix::process::Signal::CONT));
+    scrape_until([1, 1]);
+}
+
+#[test]
 fn long_headers_are_refused_and_sockets_are_closed_with_a_reason() {
     let api = Api::start();
     let url = &api.urls[0];

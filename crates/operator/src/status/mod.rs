@@ -183,12 +183,6 @@ fn position(genesis: &Genesis, group: GroupId) -> usize {
     genesis.groups().take_while(|it| *it < group).count()
 }
 
-/// The group itself, and those with which it has a market.
-fn partners(genesis: &Genesis, group: GroupId) -> BTreeSet<GroupId> {
-    let pairs = genesis.markets.iter().map(|market| [market.base, market.quote]);
-    pairs.filter(|pair| pair.contains(&group)).flatten().chain([group]).collect()
-}
-
 /// Has each working member read its group and that group's partners, where those have a quorum.
 fn try_groups(network: &Network, rows: &mut [Row], timeout: Duration) {
     let is_working = |row: &Row| row.status.as_ref().is_some_and(|status| status.working);
@@ -204,8 +198,14 @@ fn try_groups(network: &Network, rows: &mut [Row], timeout: Duration) {
     let peers = network.genesis.peers();
     let tried: Vec<_> =
         peers.filter(|it| is_working(&rows[row_of(*it)]) && has_quorum(&it.group())).collect();
+    for peer in &tried {
+        let listings = rows[row_of(*peer)].status.iter().flat_map(|status| &status.listings);
+        // One peer's word may add a group to try, but not hide one.
+        let live = listings.filter(|it| it.state() != harbourline_types::MarketState::Delisted);
+        live.for_each(|listing| network.genesis.learn_listing(peer.group(), *listing));
+    }
     let results = at_once(&tried, |peer| {
-        let groups = partners(&network.genesis, peer.group()).into_iter().filter(has_quorum);
+        let groups = network.genesis.with_partners(peer.group()).into_iter().filter(has_quorum);
         let address = network.dialled(&network.member(*peer).address);
         probe::run(&network.genesis, address, &Vec::from_iter(groups), timeout)
     });

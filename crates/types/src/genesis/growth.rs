@@ -124,7 +124,15 @@ impl Genesis {
         all.into_values().collect()
     }
 
-    /// The same markets, but for those that have successors.
+    /// `group` itself, and those with which it has a market that is not delisted.
+    pub fn with_partners(&self, group: GroupId) -> std::collections::BTreeSet<GroupId> {
+        let live = self.listings().into_iter().filter(|it| it.state() != MarketState::Delisted);
+        let pairs = live.filter_map(|it| self.market(it.market)).map(|it| [it.base, it.quote]);
+        let own = self.asset(group).map(|_| group);
+        pairs.filter(|pair| pair.contains(&group)).flatten().chain(own).collect()
+    }
+
+    /// All [`Self::listings`], but for those that have successors.
     pub fn named_markets(&self) -> Vec<MarketId> {
         let has_name =
             |id| self.market_name(id).and_then(|name| self.market_named(&name)) == Some(id);
