@@ -425,10 +425,18 @@ paths:
     get:
       operationId: candles
       summary: A market's candles, newest first. An interval with no trade has none.
-      description: A trade counts at the time when it was published, which is a moment after its own. It reads the same chain as `trades`, with the same bounds. If those cut an interval short, its candle has `partial`, and the next page starts with the rest of it.
+      description: |
+        The base's group keeps the last 1,500 candles of 1 minute, 5 minutes, 1 hour and 1 day. From
+        those it certifies the candles of any multiple, whole, with each trade at its own time.
+
+        Older and shorter candles are built from the chain that `trades` reads, with the same bounds,
+        and there a trade counts when it was published. If the bounds cut an interval short, its
+        candle has `partial`, and the next page starts with the rest of it.
       parameters:
         - $ref: "#/components/parameters/Market"
-        - {name: interval_ms, in: query, schema: {type: integer, minimum: 1000, maximum: 86400000, default: 60000}}
+        - {name: interval_ms, in: query, schema: {type: integer, minimum: 1000, maximum: 9007199254740991, default: 60000}}
+        - {name: since, in: query, description: "The first of the group's own candles that start at this time or later. There is no `next`.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: before, in: query, description: "Only the group's own candles that start before this time. There is no `next`.", schema: {$ref: "#/components/schemas/Time"}}
         - $ref: "#/components/parameters/From"
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Nonce"
@@ -443,7 +451,35 @@ paths:
                 required: [candles, next, in_doubt, evidence]
                 properties:
                   candles: {type: array, items: {$ref: "#/components/schemas/Candle"}}
+                  kept_from: {$ref: "#/components/schemas/Time", description: "On a page of the group's own candles: it has none that starts before this."}
+                  at: {$ref: "#/components/schemas/Place"}
+                  time: {$ref: "#/components/schemas/Time"}
                   next: {type: [string, "null"]}
+                  in_doubt: {$ref: "#/components/schemas/InDoubt"}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ticker:
+    get:
+      operationId: ticker
+      summary: A market's last price, and the sums of its last 24 hours. `depth` has its best prices.
+      parameters:
+        - $ref: "#/components/parameters/Market"
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: As the base's group certified it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [market, last, day, at, time, in_doubt, evidence]
+                properties:
+                  market: {type: string}
+                  last: {type: [string, "null"], description: "Null if nothing has traded since the group began to keep candles."}
+                  day: {oneOf: [$ref: "#/components/schemas/Candle", type: "null"], description: "It has `partial` if the group has kept candles for less than a day."}
+                  at: {$ref: "#/components/schemas/Place"}
+                  time: {$ref: "#/components/schemas/Time"}
                   in_doubt: {$ref: "#/components/schemas/InDoubt"}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
@@ -969,6 +1005,10 @@ components:
         - title: cancel
           required: [order]
           properties: {type: {const: cancel}, order: {$ref: "#/components/schemas/ActionId"}}
+        - title: reduce
+          description: Lowers an order's size, which includes what has filled, and keeps its id and its place. If fills have used that much up, it is a cancel. `market` must be the order's, since only lots are signed.
+          required: [order, market, size]
+          properties: {type: {const: reduce}, order: {$ref: "#/components/schemas/ActionId"}, market: {type: string}, size: {$ref: "#/components/schemas/Decimal"}}
         - title: take
           allOf: [$ref: "#/components/schemas/Limit"]
           required: [offer]
@@ -1060,6 +1100,7 @@ components:
         | unfilled | An order's | Nothing traded, and all is released. |
         | traded | An order's | It traded and is over. Only in a fate whose request is no longer kept. |
         | cancelled | order, filled_lots, released_lots | The answer to a cancel. |
+        | reduced | order, size_lots, filled_lots, released_lots | The order rests in its place, with this size. |
         | nothing_to_cancel | order | |
         | refused | reason, message | It changed nothing. |
         | transferred | to, asset, amount | |
@@ -1068,7 +1109,7 @@ components:
 
         An order's fields are those from `market` on. A sweep over several markets has null for its sizes.
       properties:
-        status: {type: string, enum: [resting, filled, cancelled, unfilled, traded, nothing_to_cancel, refused, transferred, acknowledged, duplicate]}
+        status: {type: string, enum: [resting, filled, cancelled, unfilled, traded, reduced, nothing_to_cancel, refused, transferred, acknowledged, duplicate]}
         time: {$ref: "#/components/schemas/Time"}
         client_id: {type: [string, "null"]}
         trades: {type: array, items: {$ref: "#/components/schemas/OwnTrade"}}
@@ -1213,7 +1254,7 @@ components:
         size: {$ref: "#/components/schemas/Decimal"}
     Candle:
       type: object
-      required: [start, open, high, low, close, volume, trades, partial]
+      required: [start, open, high, low, close, volume, cost, trades, partial]
       properties:
         start: {$ref: "#/components/schemas/Time"}
         open: {$ref: "#/components/schemas/Decimal"}
@@ -1221,6 +1262,7 @@ components:
         low: {$ref: "#/components/schemas/Decimal"}
         close: {$ref: "#/components/schemas/Decimal"}
         volume: {$ref: "#/components/schemas/Decimal"}
+        cost: {$ref: "#/components/schemas/Decimal", description: "What was paid, in the quote asset."}
         trades: {type: integer}
         partial: {type: boolean}
     Member:
@@ -1257,6 +1299,7 @@ components:
         | refused | id, owner, reason, message | The action is over and changed nothing. |
         | closed | order, owner, cause, cancel (id or null), filled_lots, released_lots, claims (how many it had; null before format 5) | The order left the book; nothing fills after this. It answers a cancel. |
         | closing | order, owner, cause, cancel, released_lots | It left the book, but fills hold some of its size. |
+        | reduced | id, owner, order, size_lots, counted_lots, filled_lots, released_lots | The order is smaller. Its size includes its own fills, and those `counted` for orders that it replaced. |
         | nothing_to_cancel | id, owner, order, fate | The cancel found nothing open. |
         | transferred | id, from, to, amount, memo | Past 256 tiny ones in a day, the payee's history has it only in a `pooled`. |
         | pooled | owner, transfers, amount | The sum of tiny transfers to the owner since its last change. |

@@ -62,6 +62,11 @@ enum DraftAction {
     Cancel {
         order: String,
     },
+    Reduce {
+        order: String,
+        market: String,
+        size: String,
+    },
     Take {
         market: String,
         side: Side,
@@ -162,7 +167,11 @@ impl DraftAction {
     fn implies_group(&self) -> bool {
         matches!(
             self,
-            Self::Place { .. } | Self::Cancel { .. } | Self::Take { .. } | Self::Sweep { .. }
+            Self::Place { .. }
+                | Self::Cancel { .. }
+                | Self::Reduce { .. }
+                | Self::Take { .. }
+                | Self::Sweep { .. }
         )
     }
 
@@ -198,6 +207,10 @@ impl DraftAction {
                 })
             }
             Self::Cancel { order } => Action::Cancel { order: parse("order", order)? },
+            Self::Reduce { order, market, size } => {
+                let lots = genesis.scales(genesis.find_market(market)?.1).size.parse(size)?;
+                Action::Reduce { order: parse("order", order)?, lots }
+            }
             Self::Take { market, side, price, size, offer, fee } => {
                 let limit = genesis.parse_limit(market, *side, size, price)?;
                 Action::Take { limit, offer: parse("offer", offer)?, fee: fee.map(DraftFee::build) }
@@ -232,6 +245,7 @@ impl Draft {
             match action {
                 DraftAction::Place { market, .. }
                 | DraftAction::Take { market, .. }
+                | DraftAction::Reduce { market, .. }
                 | DraftAction::CancelAll { market: Some(market) } => _ = names.insert(&**market),
                 DraftAction::Sweep { legs, .. } => {
                     names.extend(legs.iter().map(|leg| &*leg.market))

@@ -41,6 +41,7 @@ pub const TRADING: &[File] = &[
     site_file!("keys.js", SCRIPT),
     site_file!("noble.js", SCRIPT),
     site_file!("orders.js", SCRIPT),
+    site_file!("reducer.js", SCRIPT),
     site_file!("outbox.js", SCRIPT),
     site_file!("request.js", SCRIPT),
     site_file!("sealing.js", SCRIPT),

@@ -64,6 +64,7 @@ fn read_calls() -> Routes {
         ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
         ("/v1/handovers", get(members::handovers), &["asset", "known"]),
         ("/v1/header", get(members::header), &["asset", "height"]),
+        ("/v1/ticker", get(|call| by_market(call, candles::ticker)), &["market"]),
         ("/v1/watermark", get(|call| by_market(call, markets::watermark)), &["market"]),
         ("/v1/locks", get(members::locks), &["asset"]),
         ("/v1/stream", get(stream::open), &[]),
@@ -81,7 +82,7 @@ fn history_calls() -> Routes {
         (
             "/v1/candles",
             get(|call| by_market(call, candles::candles)),
-            &["market", "interval_ms", "from", "limit"],
+            &["market", "interval_ms", "from", "since", "before", "limit"],
         ),
         ("/v1/offers/{id}/claims", get(claims::claims), &["height", "limit"]),
         ("/v1/proofs/{kind}/{id}", get(claims::proof), &["claimant"]),

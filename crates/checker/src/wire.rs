@@ -86,6 +86,7 @@ formats! {
         RevokeKey { key: Key },
         GrantViewingKey { key: Key },
         GrantRights { key: Key, rights: Rights },
+        Reduce { order: Id, lots: u64 },
     }
     pub struct Rights {
         pub trade: bool, pub name_offers: bool, pub fee: Option<Fee>, pub withdraw: bool, pub daily_limit: u64,
@@ -151,7 +152,8 @@ formats! {
         SharedStep { whole: u32, owner: Key },
         Salt,
         SwitchDone { owner: Key, stopped: Ref, closed: u32, finished: Vec<(FillId, Id, u64)> },
-        Restated,
+        Restated, Listing, Joined,
+        Reduced { id: Id, owner: Key, order: Id, size: u64, counted: u64, filled: u64, released: u64 },
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub tail: TapeTail,
@@ -418,6 +420,7 @@ impl Record {
             | Self::Refused { id, .. }
             | Self::Closed { cause: Cause::Cancel(id), .. }
             | Self::NothingToCancel { id, .. }
+            | Self::Reduced { id, .. }
             | Self::Transferred { id, .. }
             | Self::Trickled { id, .. }
             | Self::Duplicate { id, .. }
@@ -468,6 +471,7 @@ impl Record {
             | Self::Refused { owner, .. }
             | Self::Closed { owner, .. }
             | Self::NothingToCancel { owner, .. }
+            | Self::Reduced { owner, .. }
             | Self::Acknowledged { owner, .. }
             | Self::StopDone { owner, .. }
             | Self::SwitchDone { owner, .. }

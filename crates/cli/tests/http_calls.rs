@@ -50,6 +50,10 @@ fn every_described_call_tells_the_story_of_a_trade() {
     let candle = api.get(&format!("/v1/candles?market=BTC/EUR&interval_ms=1000&{NONCE}"));
     let figures = ["open", "high", "low", "close", "volume"].map(|f| &candle["candles"][0][f]);
     assert_eq!(json!(figures), json!(["60000", "60100", "60000", "60100", "0.750"]));
+    let kept = api.pages("/v1/candles?market=BTC/EUR&limit=1", "candles", "from");
+    assert_eq!(column(&kept, "cost"), json!(["45025.00"]));
+    let ticker = api.get(&format!("/v1/ticker?market=BTC/EUR&{NONCE}"));
+    assert_eq!([&ticker["last"], &ticker["day"]["volume"]], ["60100", "0.750"]);
     let depth = api.get(&format!("/v1/depth?market=BTC/EUR&limit=1&{NONCE}"));
     assert_eq!(depth["asks"]["levels"], json!([{ "price": "60100", "size": "0.750" }]));
     let deeper = api.get("/v1/depth?market=BTC/EUR&asks_after=60100&evidence=false");

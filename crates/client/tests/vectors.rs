@@ -218,6 +218,26 @@ fn listing_records() -> Vec<Record> {
     ]
 }
 
+fn reduction_and_candles() -> Vec<Record> {
+    let (Party { order: id, owner }, order, market) =
+        (party(0, 2), party(0, 1).order, LIMIT.market);
+    let read = |query, reading| Record::Reading { id, query: Box::new(query), reading };
+    let candle = Candle::of_trade(60_000, 7, 2).followed_by(Candle::of_trade(0, 9, 300));
+    let query = CandlesQuery { market, interval: 60_000, since: Some(1), before: None, limit: 5 };
+    let ticker = Ticker { last: Some(9), day: Some(candle), is_whole: true };
+    vec![
+        Record::Noted { id, owner, action: Action::Reduce { order, lots: 6 }.into() },
+        Record::Reduced(
+            Reduced { id, owner, order, size: 6, counted: 1, filled: 2, released: 4 }.into(),
+        ),
+        read(
+            Query::Candles(query),
+            Reading::Candles(Candles { kept_from: 0, candles: vec![candle] }),
+        ),
+        read(Query::Ticker(market), Reading::Ticker(ticker.into())),
+    ]
+}
+
 fn records() -> Vec<Record> {
     let Party { order: id, owner } = party(0, 1);
     let (fee, expires_at) = (Some(Fee { to: owner, ppm: 250 }), Some(TIME));
@@ -611,7 +631,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "genesis": GenesisFile::clone(&genesis),
         "network": genesis.id(),
         "requests": requests(&genesis),
-        "records": records().iter().chain(&later_records()).chain(&listing_records()).map(both).collect::<Value>(),
+        "records": records().iter().chain(&later_records()).chain(&listing_records()).chain(&reduction_and_candles()).map(both).collect::<Value>(),
         "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
         "merkle": merkle_trees(),
         "seal": seal(&genesis),

@@ -22,6 +22,7 @@ mod mass_cancel;
 mod message;
 mod orders;
 mod outlet;
+mod reductions;
 mod reports;
 mod server;
 mod session;

@@ -18,7 +18,7 @@ use harbourline_types::{
 };
 
 /// The ExecRestatementReason for an order that has less size than was asked for.
-const PARTIAL_DECLINE: u8 = 5;
+pub const PARTIAL_DECLINE: u8 = 5;
 
 impl Trading {
     pub fn take_commit(&mut self, wire: &mut Wire, commit: &AccountCommit) {
@@ -43,6 +43,7 @@ impl Trading {
     ) {
         let (unfilled, reason) = match record {
             Record::Escrowed(receipt) => return self.take_receipt(wire, receipt, time),
+            Record::Reduced(reduced) => return self.take_reduction(wire, reduced, time),
             Record::Closed(closed) => {
                 if closed.cause == CloseCause::CancelAll {
                     self.note_swept(wire, (closed.order, true), (at, time));

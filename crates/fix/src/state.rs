@@ -319,6 +319,14 @@ impl State {
         let mut over = Vec::new();
         if let Some(old) = self.orders.get(&order.number) {
             old.actions().for_each(|action| _ = self.by_action.remove(&action));
+            // A reduction's name goes to the ledger's order, which stays the same.
+            if let Some(harbourline_types::Action::Reduce { order: part, .. }) = old.reduction()
+                && old.terms.name != order.terms.name
+            {
+                self.labels.add(part, order.id.unwrap_or(part), &order.terms.name);
+                self.names.entry(old.terms.name.clone()).and_modify(|it| it.placed = None);
+                old.replacement.iter().flat_map(|it| it.id).for_each(|id| self.labels.remove(id));
+            }
             let is_over = |name: &&String| order.live_names().all(|live| live != *name);
             over.extend(old.live_names().filter(is_over).cloned());
             for text in over.iter().filter(|it| ![&old.terms.name, &order.terms.name].contains(it))

@@ -268,6 +268,7 @@ plain! {
     u16: "a whole number from 0 to 2^16 - 1",
     u32: "a whole number from 0 to 2^32 - 1",
     u64: "a whole number from 0 to 2^64 - 1",
+    u128: "a whole number from 0 to 2^128 - 1",
     bool: "True or False",
     String: "text",
 }

@@ -63,6 +63,7 @@ union! { wire: Action {
     RevokeKey { key } => RevokeKey,
     GrantViewingKey { key } => GrantViewingKey,
     GrantRights { key, rights } => GrantRights,
+    Reduce { order, lots } => Reduce,
 } {
     Place as wire.Place,
 }}
@@ -94,6 +95,11 @@ structs! { records:
     Locks { group, epoch, keys } => Locks,
     Lead { ms, latest } => Lead,
     Watermark { before, leads } => Watermark,
+    CandlesQuery { market, interval, since, before, limit } => CandlesQuery,
+    Candle { start, open, high, low, close, lots, value, trades } => Candle,
+    Candles { kept_from, candles } => Candles,
+    Ticker { last, day, is_whole } => Ticker,
+    Reduced { id, owner, order, size, counted, filled, released } => Reduced,
     Grant { key, rights, transferred } => Grant,
     Joined { newcomer, lineage } => Admission,
     Escrowed { id, owner, amount, offer, claiming } => Escrowed,
@@ -182,6 +188,9 @@ union! { records: Query or Opaque {
     Grants(owner) => GrantsQuery,
     Listings => ListingsQuery,
     Newcomer(known) => NewcomerQuery,
+    Ticker(market) => TickerQuery,
+} {
+    Candles as records.CandlesQuery,
 }}
 
 union! { records: Reading or Opaque {
@@ -202,6 +211,8 @@ union! { records: Reading or Opaque {
     Newcomer(joined) => NextNewcomer,
 } {
     Watermark as records.Watermark,
+    Candles as records.Candles,
+    Ticker as records.Ticker,
 }}
 
 union! { records: Record or Opaque {
@@ -233,6 +244,7 @@ union! { records: Record or Opaque {
     Escrowed as records.Escrowed,
     Completed as records.Completed,
     Closed as records.Closed,
+    Reduced as records.Reduced,
     Claimed as records.Claimed,
     Sent as records.Sent,
     Filled as records.Filled,

@@ -66,3 +66,18 @@ pub struct Duplicate {
     #[serde(with = "crate::later::trailing")]
     pub first_action: Option<crate::Action>,
 }
+
+/// The answer to a reduction that leaves its order in the book (O17).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reduced {
+    pub id: ActionId,
+    pub owner: Account,
+    pub order: ActionId,
+    /// The order's size from now on. It includes `counted` and `filled`.
+    pub size: Lots,
+    /// What the orders that it replaced had filled (O3).
+    pub counted: Lots,
+    pub filled: Lots,
+    /// Zero if the order was no larger already.
+    pub released: Lots,
+}

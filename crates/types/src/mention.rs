@@ -54,6 +54,7 @@ impl Record {
             Record::Escrowed(receipt) => order(receipt.id),
             Record::Completed(completed) => order(completed.id),
             Record::Closed(closed) => order(closed.order),
+            Record::Reduced(reduced) => order(reduced.order),
             Record::Tape(entries) => entries.iter().for_each(|entry| order(entry.order)),
             Record::Claimed(claimed) => order(claimed.offer),
             Record::Refused { id, .. }

@@ -26,13 +26,24 @@ pub enum Query {
     /// What has become of an action.
     Fate(ActionId),
     /// A page of an account's open orders, by ascending id.
-    OpenOrders { owner: Account, after: Option<ActionId>, limit: u32 },
+    OpenOrders {
+        owner: Account,
+        after: Option<ActionId>,
+        limit: u32,
+    },
     /// The best levels of this group's half of a market that are worse than `after`.
-    Book { market: MarketId, after: Option<Ticks>, levels: u32 },
+    Book {
+        market: MarketId,
+        after: Option<Ticks>,
+        levels: u32,
+    },
     /// As `Balances`, with what shows whether several groups' answers belong together.
     Holdings(Vec<Account>),
     /// An account's open orders, with all that it takes to place them again.
-    Orders { owner: Account, which: Which },
+    Orders {
+        owner: Account,
+        which: Which,
+    },
     /// The other groups' handovers that this group has pinned, but for the lineages with these
     /// digests. It may list twice as many as there are groups.
     Handovers(Vec<Digest>),
@@ -52,6 +63,9 @@ pub enum Query {
     Listings,
     /// The group of the lowest number that has joined, but for these (L7).
     Newcomer(Vec<crate::GroupId>),
+    /// Only a market's base group has these two.
+    Candles(crate::CandlesQuery),
+    Ticker(MarketId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +104,8 @@ pub enum Reading {
     Grants(Vec<crate::Grant>),
     Listings(Vec<crate::Listing>),
     Newcomer(Option<Box<crate::Joined>>),
+    Candles(crate::Candles),
+    Ticker(Box<crate::Ticker>),
 }
 
 /// What a record says in answer to a read.

@@ -194,6 +194,7 @@ pub enum Record {
     Listing(crate::Listing),
     /// A quorum of the founding groups has approved this group (L6).
     Joined(Box<crate::Newcomer>),
+    Reduced(Box<crate::Reduced>),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).
@@ -425,6 +426,7 @@ impl Record {
             | Record::Reading { id, .. }
             | Record::Provisional { id, .. } => Some(*id),
             Record::Duplicate(duplicate) => Some(duplicate.id),
+            Record::Reduced(reduced) => Some(reduced.id),
             _ => None,
         }
     }
@@ -521,6 +523,7 @@ impl Record {
             | Record::SwitchDone { owner, .. }
             | Record::Trickled { from: owner, .. }
             | Record::Account(AccountChange { account: owner, .. }) => visit(owner),
+            Record::Reduced(reduced) => visit(&reduced.owner),
             Record::Stopped { owner, under_way, .. } if !under_way.is_empty() => visit(owner),
             Record::Transferred { from, to, .. } | Record::FeePaid { from, to, .. } => {
                 [from, to].into_iter().for_each(visit)

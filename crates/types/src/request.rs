@@ -147,6 +147,11 @@ pub enum Action {
         key: PublicKey,
         rights: Box<crate::Rights>,
     },
+    /// Lowers an offer's size to `lots`, which as a replacement's includes what has filled (O17).
+    Reduce {
+        order: ActionId,
+        lots: Lots,
+    },
 }
 
 impl Action {
@@ -166,8 +171,23 @@ impl Action {
     /// revocation or a setting of the switch. Whatever sheds load refuses these last, since an offer
     /// binds its owner until it is cancelled, and a switch fires unless it is renewed.
     pub fn is_protective(&self) -> bool {
-        use Action::{Cancel, CancelAll, CancelAllAfter, RevokeKey};
-        matches!(self, Cancel { .. } | CancelAll { .. } | CancelAllAfter { .. } | RevokeKey { .. })
+        use Action::{Cancel, CancelAll, CancelAllAfter, Reduce, RevokeKey};
+        matches!(
+            self,
+            Cancel { .. }
+                | Reduce { .. }
+                | CancelAll { .. }
+                | CancelAllAfter { .. }
+                | RevokeKey { .. }
+        )
+    }
+
+    /// The order that it cancels or reduces. Its answer is filed under that.
+    pub fn taken_back(&self) -> Option<ActionId> {
+        match self {
+            Action::Cancel { order } | Action::Reduce { order, .. } => Some(*order),
+            _ => None,
+        }
     }
 
     /// Whether it is an order, a take or a sweep.

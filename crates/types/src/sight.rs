@@ -43,6 +43,8 @@ impl Query {
             | Query::Handovers(_)
             | Query::Header(_)
             | Query::Watermark(_)
+            | Query::Candles(_)
+            | Query::Ticker(_)
             | Query::Listings
             | Query::Newcomer(_)
             | Query::Locks => &[],

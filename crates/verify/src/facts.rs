@@ -5,8 +5,8 @@ use crate::OwnTrade;
 use harbourline_types::{
     Account, Action, ActionId, Atoms, ClientId, CloseCause, Completed, Duplicate, Effects,
     Escrowed, Fee, Genesis, GroupId, Limit, Lots, MarketId, Millis, Order, Party, PublicKey,
-    Reason, Record, RecordRef, Replaced, Request, Side, SignedRequest, Terms, TimeInForce, Totals,
-    Trade,
+    Reason, Record, RecordRef, Reduced, Replaced, Request, Side, SignedRequest, Terms, TimeInForce,
+    Totals, Trade,
 };
 
 /// Why genuine records prove nothing together.
@@ -149,6 +149,13 @@ pub enum Effect {
         filled: Lots,
         released: Lots,
     },
+    /// The order now has `size`, which includes `filled`, as that does earlier orders' fills (O17).
+    Reduced {
+        order: ActionId,
+        size: Lots,
+        filled: Lots,
+        released: Lots,
+    },
     NothingToCancel {
         order: ActionId,
     },
@@ -268,6 +275,7 @@ impl Facts {
             Effect::Order(order) => order.status.word(),
             Effect::Refused(_) => "refused",
             Effect::Cancelled { .. } => "cancelled",
+            Effect::Reduced { .. } => "reduced",
             Effect::NothingToCancel { .. } => "nothing_to_cancel",
             Effect::Transferred { .. } => "transferred",
             Effect::Acknowledged { .. } => "acknowledged",
@@ -360,7 +368,17 @@ impl Case<'_> {
 
     fn cancels(&self, order: ActionId) -> Result<(), Misfit> {
         require(order.group == self.group, Misfit::WrongGroup)?;
-        self.answers(|action| *action == Action::Cancel { order })
+        self.answers(|action| action.taken_back() == Some(order))
+    }
+
+    fn reduction(&self, reduced: &Reduced) -> Result<Effect, Misfit> {
+        let &Reduced { order, size, counted, filled, released, .. } = reduced;
+        let filled =
+            counted.checked_add(filled).filter(|it| *it < size).ok_or(Misfit::WrongSize)?;
+        let is_met = |asked| size == asked || size < asked && released == 0;
+        self.cancels(order)?;
+        self.answers(|action| matches!(*action, Action::Reduce { lots, .. } if is_met(lots)))?;
+        Ok(Effect::Reduced { order, size, filled, released })
     }
 
     fn effect(&self) -> Result<(Account, Effect), Misfit> {
@@ -373,6 +391,7 @@ impl Case<'_> {
                 self.cancels(order)?;
                 (closed.owner, Effect::Cancelled { order, filled, released })
             }
+            Record::Reduced(reduced) => (reduced.owner, self.reduction(reduced)?),
             &Record::NothingToCancel { owner, order, .. } => {
                 self.cancels(order)?;
                 (owner, Effect::NothingToCancel { order })

@@ -76,6 +76,7 @@ impl AccountCommit {
             Record::Transferred { id, from, .. } | Record::Trickled { id, from, .. } => {
                 (from == account).then_some(id)
             }
+            Record::Reduced(ref reduced) => Some(reduced.id),
             Record::Noted { id, .. }
             | Record::Closed(Closed { cause: CloseCause::Cancel(id), .. }) => Some(id),
             _ => None,

@@ -45,6 +45,7 @@ from .results import (
     Order,
     OrderChanges,
     OrderRequest,
+    Reduction,
     SideName,
     Swept,
     TimeInForceName,
@@ -351,6 +352,28 @@ class Client(Reader):
             case NeverRan() | Forgotten():
                 raise Unavailable(f"the group did not say who holds {client_id!r}: {said}")
         return str(_raising(said).id)
+
+    async def reduce_order(self, id: str, symbol: str, amount: Amount) -> Reduction | Cancellation:
+        """Lowers an order's `amount`, which includes what has filled. It keeps its id and place.
+
+        The order is cancelled instead if fills have used that much up. A repeat changes nothing.
+        """
+        order, market = self._action_id(id), self.network.market(symbol)
+        # Only the order's own market gives a lot its meaning.
+        if (
+            self._resting.get(id) or await self._to_edit(order, None, symbol)
+        ).symbol != market.symbol:
+            raise BadRequest(f"{id} is no order in {symbol}")
+        (said,) = await self.batch([(order.group, wire.Reduce(order, market.size.count(amount)))])
+        if isinstance(said, Refused) and said.reason is wire.Reason.NOTHING_TO_REPLACE:
+            raise OrderNotFound(f"{id} is not an open order of this account")
+        answer = _raising(said)
+        if not isinstance(it := answer.record, r.Reduced):
+            return _cancellation(answer)
+        size, filled, released = map(
+            market.size.show, (it.size, it.counted + it.filled, it.released)
+        )
+        return Reduction(str(order), size, filled, released, answer.timestamp)
 
     async def cancel_order(self, id: str, symbol: str | None = None) -> Cancellation:
         """Closes an order. `symbol` is accepted as in CCXT, but the id is enough."""

@@ -14,6 +14,7 @@ Verdict = (
     | r.Completed
     | r.Refused
     | r.Closed
+    | r.Reduced
     | r.NothingToCancel
     | r.Transferred
     | r.Acknowledged

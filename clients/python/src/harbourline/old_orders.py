@@ -58,10 +58,17 @@ class OldOrders:
             in_doubt=(),
         )
 
+    def note_reductions(self, link: Link[Commit]) -> None:
+        for it in link.value.change.records:
+            if isinstance(it, r.Reduced) and (old := self._open.get(str(it.order))):
+                amount = self._chain.brokers.network.market(old.symbol).size.show(it.size)
+                self._open[old.id] = replace(old, amount=min(old.amount, amount))
+
     async def _rest_of(self, id: Id, link: Link[Commit]) -> tuple[r.Closed | None, list[Trade]]:
         """The record that has closed an order since `link`, if any, and its trades since."""
         end, trades = None, list[Trade]()
         async for later in self._chain.backward(link.sequence):
+            self.note_reductions(later)
             end = end or closings(later).get(id)
             paid = (t for t in later.value.change.trades if t.fee_asset == self._asset.symbol)
             trades += (trade for trade in paid if trade.order == str(id))

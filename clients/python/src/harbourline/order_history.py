@@ -39,6 +39,7 @@ class _Life:
     changed_at: int = 0
     is_answered_for_good: bool = False
     has_release: bool = False
+    reduced_to: int = 2**64
     reason: Reason | None = None
     listed: tuple[Ref, ...] = ()
     ended_legs: set[tuple[str, Side, str]] = field(default_factory=set)
@@ -132,6 +133,7 @@ class OrderHistory:
                 for id in touched:
                     if (orders := await self._changed(id, earlier, kept)) is None:
                         closed = closed or closings(link)
+                        old.note_reductions(link)
                         known = await old.at(id, link, closed.get(id), self._lives[id].trades)
                         if isinstance(known, BareOrder):
                             bare.append(known)
@@ -187,7 +189,9 @@ class OrderHistory:
         It forgets the ended orders that it passes, but not `kept`, whose ends are yet to be told.
         """
         life = self._lives[id]
-        if not (life.receipt or life.trades or life.is_answered_for_good):
+        if not (
+            life.receipt or life.trades or life.is_answered_for_good or life.reduced_to < 2**64
+        ):
             return []  # A bond has come back, or what was left of a taker's escrow.
         try:
             while not life.receipt and self._walked_to >= self._earliest(id):
@@ -233,6 +237,8 @@ class OrderHistory:
                     self._lives[id].reason, self._lives[id].listed = record.reason, record.fills
                 case r.Closed(order=id):
                     self._lives[id].is_answered_for_good = True
+                case r.Reduced(order=id, size=size, released=released) if released:
+                    self._lives[id].reduced_to = min(size, self._lives[id].reduced_to)
                 case r.Released(order=id):
                     self._lives[id].has_release = True
                 case _:
@@ -273,6 +279,7 @@ class OrderHistory:
     def _order(self, id: Id, limit: Limit, counted: int = 0, is_leg: bool = False) -> Order:
         life, network = self._lives[id], self._brokers.network
         market = network.markets[limit.market]
+        limit = replace(limit, lots=life.reduced_to) if life.reduced_to < limit.lots else limit
         trades = tuple(t for t in life.trades if (t.symbol, t.side) == (market.symbol, limit.side))
         filled = sum(market.size.count(trade.amount) for trade in trades)
         # A sweep is answered when it is certified, and its legs may settle later (F7).

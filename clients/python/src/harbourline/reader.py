@@ -1,7 +1,6 @@
 """Reads and streams. Those of markets need no key."""
 
 import asyncio
-import re
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import replace
@@ -9,10 +8,10 @@ from functools import partial
 from typing import Self, TypeVar, get_args
 
 from . import records as r
-from . import views
 from .balances import read_balances
 from .books import MOST_LEVELS, read_book, watch_book
 from .brokers import FIRST_PAUSE, LONGEST_PAUSE, Brokers
+from .candles import interval_of, read_candles, read_ticker
 from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
@@ -48,6 +47,7 @@ from .results import (
     Order,
     OrderBook,
     PublicTrade,
+    Ticker,
     Trade,
 )
 from .steps import FillCertificate
@@ -61,7 +61,6 @@ from .wire import Id, Ref
 T = TypeVar("T")
 
 _CLAIMS_PAGE = 100
-_UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 
 
 @learning
@@ -431,21 +430,16 @@ class Reader:
             self._last_trades[market.number] = LastTrade(self._brokers, market)
         return await self._last_trades[market.number].fetch()
 
+    async def fetch_ticker(self, symbol: str) -> Ticker:
+        """The last price, and the sums of the last 24 hours."""
+        return await read_ticker(self._brokers, self.network.market(symbol))
+
     async def fetch_ohlcv(
         self, symbol: str, timeframe: str = "1m", since: int | None = None, limit: int = 100
     ) -> Listed[Candle]:
-        """Candles built here from verified trades, oldest first. An empty interval has none."""
-        market, parts = self.network.market(symbol), re.fullmatch(r"([1-9]\d{0,5})(.)", timeframe)
-        if not parts or parts[2] not in _UNIT_MS or limit < 1:
-            raise BadRequest("a timeframe is like 30s, 1m, 4h or 1d, and a limit is 1 or more")
-        interval = int(parts[1]) * _UNIT_MS[parts[2]]
-        tape = Tape(self._brokers, market)
-        trades = await tape.intervals(interval, since, limit)
-        starts = sorted(trades)[-limit:] if since is None else sorted(trades)[:limit]
-        candles = (
-            views.candle(start, [it[2:] for it in sorted(trades[start])]) for start in starts
-        )
-        return Listed(candles, tape.chain.in_doubt, tape.chain.history_away or bool(tape.away))
+        """The last `limit` candles, or the first from `since`. An empty interval has none."""
+        market = self.network.market(symbol)
+        return await read_candles(self._brokers, market, interval_of(timeframe), since, limit)
 
     async def watch_order_book(
         self, symbol: str, limit: int = 100

@@ -214,6 +214,20 @@ class WatermarkQuery:
 
 
 @struct
+class CandlesQuery:
+    market: int
+    interval: int
+    since: int | None
+    before: int | None
+    limit: int
+
+
+@struct
+class TickerQuery:
+    market: int
+
+
+@struct
 class GrantsQuery:
     owner: PublicKey
 
@@ -242,6 +256,8 @@ Query = (
     | LocksQuery
     | ViewingKeysQuery
     | WatermarkQuery
+    | CandlesQuery
+    | TickerQuery
     | GrantsQuery
     | ListingsQuery
     | NewcomerQuery
@@ -365,6 +381,33 @@ class Watermark:
 
 
 @struct
+class Candle:
+    start: int
+    open: int
+    high: int
+    low: int
+    close: int
+    lots: int
+    value: int
+    trades: int
+
+
+@struct
+class Candles:
+    """Oldest first. The group keeps none that starts before `kept_from` (M8)."""
+
+    kept_from: int
+    candles: tuple[Candle, ...]
+
+
+@struct
+class Ticker:
+    last: int | None
+    day: Candle | None
+    is_whole: bool
+
+
+@struct
 class Grant:
     key: PublicKey
     rights: Rights
@@ -406,6 +449,8 @@ Result = (
     | Keys
     | LocksReading
     | Watermark
+    | Candles
+    | Ticker
     | Grants
     | Listings
     | NextNewcomer
@@ -448,6 +493,19 @@ class Closed:
     filled: int
     released: int
     claims: int | None = None
+
+
+@struct
+class Reduced:
+    """`size` includes `filled`, and `counted`: what the orders that it replaced had filled."""
+
+    id: Id
+    owner: PublicKey
+    order: Id
+    size: int
+    counted: int
+    filled: int
+    released: int
 
 
 @struct
@@ -767,6 +825,7 @@ Record = (
     | Completed
     | Refused
     | Closed
+    | Reduced
     | NothingToCancel
     | Transferred
     | Acknowledged

@@ -220,6 +220,17 @@ class Cancellation:
 
 
 @struct
+class Reduction:
+    """An order after `reduce_order`. `amount` includes `filled`, and `released` was taken off."""
+
+    id: str
+    amount: Decimal
+    filled: Decimal
+    released: Decimal
+    timestamp: int
+
+
+@struct
 class Balance:
     """`sequence` counts the account's changes in this asset. `used` is in escrow.
 
@@ -289,3 +300,19 @@ class Candle(NamedTuple):
     low: Decimal
     close: Decimal
     volume: Decimal
+
+
+@struct
+class Ticker:
+    """`day` sums up the last 24 hours, and `cost` is what was paid in them.
+
+    Unless `whole`, the group has kept candles for less than that, since an upgrade.
+    """
+
+    symbol: str
+    timestamp: int
+    last: Decimal | None
+    day: Candle | None
+    cost: Decimal
+    whole: bool
+    in_doubt: tuple[str, ...]

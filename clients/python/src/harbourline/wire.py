@@ -209,6 +209,13 @@ class Cancel:
 
 
 @struct
+class Reduce(Cancel):
+    """Cancels all but `lots`, which include what has filled (O17)."""
+
+    lots: int
+
+
+@struct
 class Take:
     limit: Limit
     offer: Id

@@ -41,10 +41,10 @@ pub async fn depth(call: Call) -> Result<Response> {
 /// page's bounds are reached. Returns the first delta not taken, and the fills in doubt.
 pub async fn walk(
     call: &Call,
+    mut next: Option<RecordRef>,
     mut take: impl FnMut(&Delta) -> bool,
 ) -> Result<(Option<RecordRef>, Value, Bundle)> {
     let ((id, market), mut bundle) = (call.market()?, Bundle::default());
-    let mut next: Option<RecordRef> = call.optional("from")?;
     let (has_cursor, mut in_doubt) = (next.is_some(), json!([]));
     match next {
         Some(from) if from.group != market.base => {
@@ -79,7 +79,7 @@ pub async fn walk(
 
 pub async fn trades(call: Call) -> Result<Response> {
     let (limit, mut trades) = (call.limit()? as usize, Vec::new());
-    let (next, in_doubt, bundle) = walk(&call, |delta| {
+    let (next, in_doubt, bundle) = walk(&call, call.optional("from")?, |delta| {
         let has_room = trades.len() < limit;
         if has_room {
             trades.extend(call.app.render.prints(&delta.depth, delta.time()).into_iter().rev());

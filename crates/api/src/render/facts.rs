@@ -25,6 +25,10 @@ impl Render {
             Effect::Cancelled { order, filled, released } => json!({
                 "order": text(order), "filled_lots": text(filled), "released_lots": text(released),
             }),
+            Effect::Reduced { order, size, filled, released } => json!({
+                "order": text(order), "size_lots": text(size), "filled_lots": text(filled),
+                "released_lots": text(released),
+            }),
             Effect::NothingToCancel { order } => json!({ "order": text(order) }),
             Effect::Transferred { to, amount } => json!({
                 "to": to, "asset": self.symbol(facts.id.group),

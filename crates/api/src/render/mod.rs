@@ -117,6 +117,14 @@ impl Render {
         Some(self.scales(market)?.price.format(ticks))
     }
 
+    /// A sum of prices times lots.
+    pub fn cost(&self, market: MarketId, value: u128) -> Value {
+        let shown = |it: harbourline_types::Pair| {
+            self.amount(it.quote, value.saturating_mul(it.tick.into()))
+        };
+        json!(self.genesis.market(market).map(shown))
+    }
+
     pub fn money(&self, group: GroupId, atoms: impl Into<u128>) -> Value {
         json!({ "asset": self.symbol(group), "amount": self.amount(group, atoms) })
     }
@@ -216,6 +224,9 @@ impl Render {
                 merge(order("sweep", fee), json!({ "legs": legs.collect::<Value>() }))
             }
             Action::Cancel { order } => json!({ "type": "cancel", "order": text(order) }),
+            Action::Reduce { order, lots } => {
+                json!({ "type": "reduce", "order": text(order), "size_lots": text(lots) })
+            }
             Action::Transfer { to, amount } => {
                 json!({ "type": "transfer", "to": to, "amount": self.amount(group, *amount) })
             }

@@ -2,6 +2,7 @@
 
 /** @import { OpenOrder } from "./types.js" */
 import { byId, el, onPress, roughly, row, table } from "./dom.js";
+import { reducer } from "./reducer.js";
 
 /** A closed order keeps its row for this long, and for as long as the list is pointed at or has the keyboard. */
 const LINGER_MS = 3000;
@@ -13,7 +14,9 @@ const SETTLE_MS = 600;
  * @typedef {object} Line
  * @property {string} asset
  * @property {HTMLElement} element
+ * @property {HTMLElement} size
  * @property {HTMLElement} filled
+ * @property {HTMLElement} choice
  * @property {HTMLButtonElement} button
  * @property {number} [closedAt]
  * @property {number} [movedAt]
@@ -28,16 +31,18 @@ export class OrderList {
   #table = table(["Side", "Price", "Size", "Filled", ""], []);
   #box = el("fieldset", "", this.#table);
   #ticket;
+  #reducer;
 
   /**
    * @param {string[]} assets
-   * @param {{cancel: (order: OpenOrder) => Promise<boolean>, warn: (text: string) => void}} ticket `cancel` says whether the order is over.
+   * @param {{cancel: (order: OpenOrder) => Promise<boolean>, reduce: Parameters<reducer>[0], warn: (text: string) => void}} ticket `cancel` says whether the order is over.
    * @param {AbortSignal} until
    */
   constructor(assets, ticket, until) {
     this.#isWhole = new Map(assets.map((asset) => [asset, false]));
     this.#ticket = ticket;
-    byId("orders").replaceChildren(this.#heading, this.#box);
+    this.#reducer = reducer(ticket.reduce);
+    byId("orders").replaceChildren(this.#heading, this.#box, this.#reducer.element);
     this.#count();
     const timer = setInterval(() => this.#tidy(), LINGER_MS / 6);
     until.addEventListener("abort", () => clearInterval(timer));
@@ -57,7 +62,7 @@ export class OrderList {
     const byPrice = orders.toSorted((a, b) => roughly(b.price) - roughly(a.price));
     for (const order of byPrice) {
       const line = this.#lines.get(order.id) ?? this.#add(asset, order);
-      if (line.closedAt === undefined) line.filled.textContent = order.filled;
+      if (line.closedAt === undefined) [line.size.textContent, line.filled.textContent] = [order.size, order.filled];
     }
     this.#isWhole.set(asset, isWhole);
     this.#count();
@@ -68,10 +73,10 @@ export class OrderList {
    * @param {OpenOrder} order
    */
   #add(asset, order) {
-    const [filled, button] = [el("span", ""), /** @type {HTMLButtonElement} */ (el("button", "", "Cancel"))];
-    const element = row([el("span", order.side, order.side), order.price, order.size, filled, button], `pays-${order.side}`);
+    const [size, filled, button] = [el("span", ""), el("span", ""), /** @type {HTMLButtonElement} */ (el("button", "", "Cancel"))];
+    const element = row([el("span", order.side, order.side), order.price, size, filled, button], `pays-${order.side}`);
     /** @type {Line} */
-    const line = { asset, element, filled, button };
+    const line = { asset, element, size, filled, button, choice: this.#reducer.add(order) };
     // A button that is truly disabled would lose the keyboard's focus.
     onPress(button, async ({ detail: clicks }) => {
       if (button.ariaDisabled === "true") return;
@@ -92,6 +97,7 @@ export class OrderList {
   #close(line) {
     line.closedAt ??= performance.now();
     line.element.classList.add("closed");
+    line.choice.remove();
     // It may have filled further since it was last read.
     line.filled.textContent = "";
     Object.assign(line.button, { ariaDisabled: "true", textContent: "Closed" });
@@ -101,7 +107,7 @@ export class OrderList {
     const open = [...this.#lines.values()].filter((line) => line.closedAt === undefined).length;
     const isWhole = [...this.#isWhole.values()].every(Boolean);
     this.#heading.textContent = `Open orders: ${isWhole ? open : open > 0 ? `at least ${open}` : "not known"}`;
-    this.#box.hidden = this.#lines.size === 0;
+    this.#box.hidden = this.#reducer.element.hidden = this.#lines.size === 0;
   }
 
   #tidy() {

@@ -25,6 +25,7 @@ const ENDINGS = {
   unfilled: ({ message }) => (message ? `Nothing traded, since ${message}.` : "Nothing was offered at that price."),
   cancelled: ({ order, released, message }) =>
     order ? "Cancelled." : `The other ${released} did not fill, and is released${message ? `, since ${message}` : ""}.`,
+  reduced: ({ released_lots }) => (released_lots === "0" ? "It was no larger than that." : "Reduced, in its place."),
   refused: ({ message }) => `Refused: ${message}.`,
   nothing_to_cancel: () => "The order was no longer open.",
 };
@@ -160,8 +161,10 @@ function showAccount({ streams, outbox }, market, trader, until) {
     const answer = await send(outbox, [trader, { type: "cancel", order: id }, what], until);
     return ["cancelled", "nothing_to_cancel"].includes(answer?.result?.status ?? "");
   };
+  const reduce = (/** @type {string} */ id, /** @type {string} */ size) =>
+    send(outbox, [trader, { type: "reduce", order: id, market: market.name, size }, `reduction of ${id.slice(-8)} to ${size}`], until);
   const warn = (/** @type {string} */ text) => say("bad", text);
-  const [list, mark] = [new OrderList([market.base, market.quote], { cancel, warn }, until), staleMarker("ticket")];
+  const [list, mark] = [new OrderList([market.base, market.quote], { cancel, reduce, warn }, until), staleMarker("ticket")];
   /** @type {Set<string>} */
   const hasMore = new Set();
   let pages = 1;

@@ -293,6 +293,20 @@ test("the keyboard keeps its place in the list of orders, and a cancel names its
   assert.deepEqual((await call("depth?market=BTC/EUR")).bids.levels.map(({ price }) => price), ["1000"]);
 });
 
+test("a reduced order keeps its row and its place", async (context) => {
+  await clearBooks();
+  for (const trader of [0, 2]) await act(trader, [order("buy", 1000, { size: "0.005" })]);
+  const page = await open(context);
+  await page.getByText("Reduce an order").click();
+  await page.getByLabel("Order to reduce").selectOption({ index: 1 });
+  await page.getByLabel("New size").fill("0.003");
+  await page.keyboard.press("Enter");
+  await shows(page, "#result", "Reduced, in its place");
+  await act(1, [order("sell", 1000, { tif: "ioc" })]);
+  await shows(page, "#orders", /1000\s+0.003\s+0.001/);
+  await page.screenshot({ path: "screenshots/reduced.png", fullPage: true });
+});
+
 test("on a phone a tapped trade comes into view, and no old certificate stands under its number", async (context) => {
   const page = await open(context);
   await page.setViewportSize({ width: 390, height: 500 });

@@ -133,11 +133,20 @@ impl Actions {
         (!rivals.any(|(_, it)| replaces(it) == Some(own))).then_some(own.1)
     }
 
+    /// The size that `id` asks for, if it is a reduction that has no answer yet.
+    pub fn reduces_to(&self, id: &ActionId, owner: &Account) -> Option<harbourline_types::Lots> {
+        if let Action::Reduce { lots, .. } = self.pending(id, owner)?.action {
+            Some(lots)
+        } else {
+            None
+        }
+    }
+
     /// Whether the owner asked for `order` to be closed for this cause.
     pub fn asked_to_close(&self, order: ActionId, owner: &Account, cause: CloseCause) -> bool {
         match cause {
             CloseCause::Cancel(id) => {
-                self.pending(&id, owner).is_some_and(|it| it.action == Action::Cancel { order })
+                self.pending(&id, owner).is_some_and(|it| it.action.taken_back() == Some(order))
             }
             CloseCause::CancelAll => self
                 .clearing
@@ -214,7 +223,8 @@ impl Replay {
             return Ok(());
         }
         for (position, (id, action)) in request.identified().enumerate() {
-            let is_cancel = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
+            let is_cancel =
+                action.taken_back().is_some() || matches!(action, Action::CancelAll { .. });
             if skipped.contains(&(position as u8)) || has_expired && !is_cancel {
                 continue;
             }

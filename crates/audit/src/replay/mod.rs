@@ -160,6 +160,7 @@ impl Replay {
             Record::Completed(completed) => self.completed(&completed),
             Record::Refused { id, reason, .. } => self.refused(id, reason),
             Record::Closed(closed) => self.closed(&closed),
+            Record::Reduced(reduced) => self.reduced(&reduced),
             Record::NothingToCancel { id, owner, order, fate } => {
                 self.nothing_to_cancel(id, owner, order, &fate)
             }

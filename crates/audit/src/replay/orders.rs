@@ -9,8 +9,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, MarketState, Millis, Reason, Replaced, Side,
-    TapeEntry, Ticks, TimeInForce, Totals, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, MarketState, Millis, Reason, Reduced, Replaced,
+    Side, TapeEntry, Ticks, TimeInForce, Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -140,6 +140,15 @@ impl Order {
         let (limit, filled) = (Limit { lots, ..self.parts.get(leg)?.limit }, self.filled() as u64);
         let (order, rests) = (self.origin.id, self.arrival.is_some());
         Some(TapeEntry { order, limit, rests, filled, trade: None, time: None, claims: None })
+    }
+
+    fn counted(&self) -> Lots {
+        self.replaced.as_ref().map_or(0, |old| old.counted)
+    }
+
+    fn can_shrink_to(&self, size: Lots) -> bool {
+        let (part, lots) = (&self.parts[0], size.saturating_sub(self.counted()));
+        lots >= part.limit.lots || !self.claiming && lots >= part.filled + part.reserved.max(1)
     }
 
     fn is_reserved(&self) -> bool {
@@ -385,6 +394,14 @@ impl Replay {
             CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
             // The owner's other order is in another group's history.
             CloseCause::SelfTrade => true,
+            CloseCause::Cancel(by)
+                if self
+                    .actions
+                    .reduces_to(&by, owner)
+                    .is_some_and(|it| order.can_shrink_to(it)) =>
+            {
+                false
+            }
             _ => self.actions.asked_to_close(id, owner, cause),
         };
         require!(justified, StaysFillable, "{id} is closed without cause: {cause:?}");
@@ -397,12 +414,34 @@ impl Replay {
         })
     }
 
+    /// O17.
+    pub(super) fn reduced(&mut self, said: &Reduced) -> Check {
+        let Reduced { id, owner, .. } = *said;
+        let Action::Reduce { order: offer, lots: asked } =
+            self.actions.run(id, &owner, self.time)?.action
+        else {
+            return Err(fault!(Signed, "{id} is no reduction"));
+        };
+        self.change(offer, |order| {
+            require!(order.owner == owner && order.rests(), TrueRecords, "{offer} is not open");
+            require!(order.can_shrink_to(asked), NoOverfill, "{offer} is smaller than its fills");
+            let (counted, Part { limit, filled, .. }) = (order.counted(), &mut order.parts[0]);
+            let lots = limit.lots.min(asked - counted);
+            let (size, released) =
+                (counted + lots, std::mem::replace(&mut limit.lots, lots) - lots);
+            let ours =
+                Reduced { id, owner, order: offer, size, counted, filled: *filled, released };
+            require!(*said == ours, TrueRecords, "{id} leaves {offer} a size of {size}");
+            Ok(())
+        })
+    }
+
     pub(super) fn closed(&mut self, closed: &Closed) -> Check {
         let Closed { order: id, owner, cause, filled, released, claims } = *closed;
         self.closing(id, &owner, cause)?;
         if let CloseCause::Cancel(cancel) = cause {
             let as_signed =
-                self.actions.run(cancel, &owner, self.time)?.action == Action::Cancel { order: id };
+                self.actions.run(cancel, &owner, self.time)?.action.taken_back() == Some(id);
             require!(as_signed, Signed, "{cancel} is not this cancel");
         }
         self.change(id, |order| {

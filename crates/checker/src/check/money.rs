@@ -113,9 +113,13 @@ pub fn no_double_spend(view: &View, tally: &mut Tally) {
 fn follow_offers(view: &View, account: Key, found: &Certified, open: &mut HashMap<Id, Limit>) {
     match &found.record {
         Record::Escrowed { id, owner, .. } if *owner == account => {
-            open.extend(
-                view.acts.get(id).and_then(|act| act.resting()).map(|order| (*id, order.limit)),
-            );
+            let placed = |act: &super::view::Act| {
+                Some((*id, Limit { lots: act.size()?, ..act.resting()?.limit }))
+            };
+            open.extend(view.acts.get(id).and_then(placed));
+        }
+        Record::Reduced { order, released, .. } => {
+            open.entry(*order).and_modify(|rest| rest.lots = rest.lots.saturating_sub(*released));
         }
         Record::Closing { order, .. } | Record::Closed { order, .. } => _ = open.remove(order),
         record => {

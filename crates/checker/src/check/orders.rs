@@ -17,6 +17,7 @@ pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
                 Record::Escrowed { .. }
                 | Record::Transferred { .. }
                 | Record::Trickled { .. }
+                | Record::Reduced { .. }
                 | Record::Closed { .. } => view.last.get(&answer.at) == Some(&answer),
                 _ => continue,
             };
@@ -28,6 +29,10 @@ pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
             );
         }
         let (Some(order), Some(_)) = (act.resting(), act.receipt()) else { continue };
+        if act.find(|it| matches!(it, Record::Reduced { .. })).is_some() {
+            let kept = reductions_were_asked(view, act) && act.filled() <= order.limit.lots;
+            require!(tally, kept, "{id:?} was not reduced as its owner asked");
+        }
         match act.close().map(|it| (it.time, &it.record)) {
             Some((time, &Record::Closed { cause, filled, released, .. })) => {
                 let whole = filled.checked_add(released) == Some(order.limit.lots);
@@ -47,6 +52,24 @@ pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
     }
 }
 
+/// Each took the offer down to the size that its owner signed, and no further (O17).
+fn reductions_were_asked(view: &View, offer: &Act) -> bool {
+    let mut lots = offer.size().unwrap_or_default();
+    offer.story.iter().all(|found| {
+        let Record::Reduced { id, order, counted, released, .. } = found.record else {
+            return true;
+        };
+        let by_owner = view.acts.get(&id).filter(|it| it.request.owner == offer.request.owner);
+        let Some(&Action::Reduce { order: named, lots: size }) = by_owner.map(|it| it.action)
+        else {
+            return false;
+        };
+        let cut = lots.saturating_sub(size.saturating_sub(counted));
+        lots -= cut;
+        named == order && released == cut
+    })
+}
+
 /// The actions that may end offers.
 struct Enders<'a> {
     by_name: HashMap<Id, Vec<(Id, &'a Act<'a>)>>,
@@ -60,7 +83,9 @@ impl<'a> Enders<'a> {
         let mut armed = HashSet::new();
         for (id, act) in &view.acts {
             match act.action {
-                Action::Cancel { order } | Action::Place(Order { replaces: Some(order), .. }) => {
+                Action::Cancel { order }
+                | Action::Reduce { order, .. }
+                | Action::Place(Order { replaces: Some(order), .. }) => {
                     by_name.entry(*order).or_default().push((*id, act));
                 }
                 Action::CancelAll { .. } => {

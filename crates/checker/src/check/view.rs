@@ -62,6 +62,7 @@ pub fn subject(record: &Record) -> Option<Id> {
     match record {
         Record::Escrowed { id, .. }
         | Record::Closed { order: id, .. }
+        | Record::Reduced { order: id, .. }
         | Record::Closing { order: id, .. } => Some(*id),
         other => other.answers(),
     }
@@ -157,12 +158,22 @@ impl<'a> Act<'a> {
         self.legs().first().map(|(limit, _)| limit.lots)
     }
 
-    /// The order with that size, if it is of a kind that rests.
+    /// What reductions have taken off it.
+    pub fn reduced(&self) -> u64 {
+        let released = |it: &&Certified| match it.record {
+            Record::Reduced { released, .. } => released,
+            _ => 0,
+        };
+        self.story.iter().map(released).sum()
+    }
+
+    /// The order with the size that it had in the end, if it is of a kind that rests.
     pub fn resting(&self) -> Option<Order> {
         match self.action {
             _ if self.is_unplaced() => None,
             Action::Place(order) if matches!(order.tif, Tif::Gtc | Tif::PostOnly) => {
-                Some(Order { limit: Limit { lots: self.size()?, ..order.limit }, ..*order })
+                let lots = self.size()?.saturating_sub(self.reduced());
+                Some(Order { limit: Limit { lots, ..order.limit }, ..*order })
             }
             _ => None,
         }

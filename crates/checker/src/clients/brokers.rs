@@ -176,7 +176,10 @@ impl<'a> Brokers<'a> {
         let payers = legs.iter().map(|(limit, _)| self.genesis().payer(limit.market, limit.side));
         let seen = self.pen.seen(payers.chain([group]).filter(|_| session.is_some()).collect());
         let stamp = session.map(|session| self.pen.stamp(group, session));
-        let takes_back = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
+        let takes_back = matches!(
+            action,
+            Action::Cancel { .. } | Action::Reduce { .. } | Action::CancelAll { .. }
+        );
         let request = Request {
             is_old,
             owner,

@@ -83,7 +83,7 @@ impl<'a> Scene<'a> {
         let group = match &action {
             Action::Place(Order { limit, .. }) | Action::Take { limit, .. } => self.payer(*limit),
             Action::Sweep { legs, .. } => self.payer(legs[0].0),
-            Action::Cancel { order } => order.group,
+            Action::Cancel { order } | Action::Reduce { order, .. } => order.group,
             other => unreachable!("{other:?} implies no group"),
         };
         self.brokers.sign_as(trader.key, trader, group, action, form)

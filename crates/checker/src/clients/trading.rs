@@ -52,6 +52,10 @@ impl<'a> Scene<'a> {
             return;
         };
         let _ = self.brokers.read(offer.id.group, Query::Fate(offer.id));
+        if self.rng.random_bool(0.3) {
+            let lots = self.rng.random_range(0..=limit.lots);
+            self.act(maker, Action::Reduce { order: offer.id, lots });
+        }
         if self.rng.random_bool(0.7) {
             self.nap(3000);
             self.act(maker, Action::Cancel { order: offer.id });
@@ -66,7 +70,7 @@ impl<'a> Scene<'a> {
         together(&sides, 2, |&side| self.look(taker, self.payer(Limit { side, ..limit })));
     }
 
-    /// Many takers want more than one offer has, and its owner may cancel among them.
+    /// Many takers want more than one offer has, and its owner may reduce or cancel it among them.
     fn race(&mut self) {
         let Some((maker, offer)) = self.distant_offer() else { return };
         let takers = if self.rng.random_bool(0.05) { 100 } else { 12 };
@@ -77,6 +81,10 @@ impl<'a> Scene<'a> {
         }
         if self.rng.random() {
             actions.push(self.sign(maker, Action::Cancel { order: offer.id }));
+        }
+        if self.rng.random() {
+            let lots = self.rng.random_range(1..=offer.limit.lots);
+            actions.push(self.sign(maker, Action::Reduce { order: offer.id, lots }));
         }
         let (brokers, lag) = (self.brokers, Duration::from_millis(self.rng.random_range(0..80)));
         together(&actions, actions.len(), |signed| {

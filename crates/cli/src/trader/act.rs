@@ -76,8 +76,8 @@ impl Acting {
         let options =
             Options { client_id, first_tried, seal, quote, always_order: true, ..options };
         let this = Try { client, trader, options };
-        let cancelled = match intent {
-            Intent::Sign(Action::Cancel { order }, _) => Some(order),
+        let cancelled = match &intent {
+            Intent::Sign(action, _) => action.taken_back(),
             _ => None,
         };
         let result = match intent {
@@ -406,6 +406,26 @@ impl Cancel {
     pub async fn run(self) -> Result<()> {
         let (client, _) = self.acting.online.connect().await?;
         self.acting.act(&client, Action::Cancel { order: self.order }, Options::default()).await
+    }
+}
+
+#[derive(Args)]
+pub struct Reduce {
+    /// The order's id
+    order: ActionId,
+    /// Its new size, which includes what has filled. If fills have used that up, it is cancelled
+    size: String,
+    #[command(flatten)]
+    acting: Acting,
+}
+
+impl Reduce {
+    pub async fn run(self) -> Result<()> {
+        let ((client, genesis), order) = (self.acting.online.connect().await?, self.order);
+        let market = client.market_of(order).await?.and_then(|id| genesis.market(id));
+        let market = market.with_context(|| format!("order {order} is not open"))?;
+        let lots = genesis.scales(market).size.parse(&self.size)?;
+        self.acting.act(&client, Action::Reduce { order, lots }, Options::default()).await
     }
 }
 

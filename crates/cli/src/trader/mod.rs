@@ -39,6 +39,8 @@ pub enum Command {
     Sweep(act::Sweep),
     /// Point out two resting offers that cross; anyone may
     Match(act::Match),
+    /// Lower an order's size, and keep its place in the queue
+    Reduce(act::Reduce),
     /// Cancel what remains of an order
     Cancel(act::Cancel),
     /// Cancel all your orders, now or by a dead man's switch
@@ -117,6 +119,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Take(args) => args.run().await,
         Command::Sweep(args) => args.run().await,
         Command::Match(args) => args.run().await,
+        Command::Reduce(args) => args.run().await,
         Command::Cancel(args) => args.run().await,
         Command::CancelAll(args) => args.run().await,
         Command::Transfer(args) => args.run(false).await,

@@ -130,6 +130,17 @@ impl<'a> Names<'a> {
                     json!({ "order": order.to_string(), "filled": filled, "released": released }),
                 )
             }
+            Effect::Reduced { order, size, filled, released } => {
+                let [size, filled, released] =
+                    [size, filled, released].map(|lots| self.size(market, lots));
+                let order = order.to_string();
+                (
+                    format!(
+                        "order {order} is for {size}, with {filled} filled; {released} released"
+                    ),
+                    json!({ "order": order, "size": size, "filled": filled, "released": released }),
+                )
+            }
             Effect::NothingToCancel { order } => {
                 (format!("order {order} is not open"), json!({ "order": order.to_string() }))
             }
@@ -196,6 +207,7 @@ impl<'a> Names<'a> {
                 signed.limits().map(|limit| words(self.limit(limit))).collect::<Vec<_>>().join(", ")
             }
             Action::Cancel { order } => format!("cancel {order}"),
+            Action::Reduce { order, lots } => format!("reduce {order} to {lots} lots"),
             Action::Transfer { to, amount } => {
                 let (amount, symbol) = self.amount(signed.id.group, amount);
                 format!("transfer {amount} {symbol} to {}", to.checksummed())

@@ -14,6 +14,7 @@ fn requests_run_in_turn_and_their_reports_are_true() {
     a_mass_cancel_ends_what_came_before_it_and_nothing_after(&mut alice);
     one_retry_rests_after_another_programs_stop(&network, &mut alice);
     replacements_race_a_taker(&mut alice, &mut bob, &mut copy);
+    a_smaller_replacement_keeps_its_place(&network, [&mut alice, &mut bob, &mut copy]);
     orders_keep_their_priority_and_a_deep_book_is_whole(&mut alice, &mut bob);
     a_cancel_outlasts_an_outage(&network, &mut alice);
 }
@@ -96,6 +97,25 @@ fn replacements_race_a_taker(alice: &mut QuickFix, bob: &mut QuickFix, copy: &mu
     }
     alice.send(&mass_cancel("raced"));
     all_of(alice, &["35=r|11=raced".into(), format!("37={id}|150=4|14=0.060")]);
+}
+
+fn a_smaller_replacement_keeps_its_place(
+    network: &Network,
+    [alice, bob, copy]: [&mut QuickFix; 3],
+) {
+    let [id, _] = ["large", "behind"].map(|name| {
+        alice.send(&order(name, SELL, "0.010", 60000));
+        alice.until(&format!("11={name}|150=0")).get(37).to_owned()
+    });
+    alice.send(&format!("35=G|41=large|{}", terms("less", SELL, "0.006", 60000)));
+    alice.until(&format!("11=less|41=large|37={id}|150=5|38=0.006|151=0.006"));
+    network.ask(&format!("reduce {id} 0.004"), "alice");
+    alice.until("11=less|150=D|378=5|38=0.004|151=0.004");
+    bob.send(&(order("of-less", BUY, "0.004", 60000) + "|59=3"));
+    assert!(alice.until("150=F").has("11=less|39=2|14=0.004"));
+    copy.until(&format!("35=AE|11=less|37={id}"));
+    alice.send(&cancel("not-behind", "behind"));
+    alice.until("11=not-behind|150=4|14=0.000");
 }
 
 fn orders_keep_their_priority_and_a_deep_book_is_whole(alice: &mut QuickFix, bob: &mut QuickFix) {

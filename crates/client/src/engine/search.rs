@@ -6,8 +6,8 @@ use super::resolve::Pending;
 use crate::descent::Descent;
 use crate::{ACCOUNT_PAGE, Access, Outcome, Reader, Reply, Ticket};
 use harbourline_types::{
-    Account, Action, ActionId, Digest, Fetch, GroupId, Height, Mention, Millis, Query, Reading,
-    Select, codec,
+    Account, ActionId, Digest, Fetch, GroupId, Height, Mention, Millis, Query, Reading, Select,
+    codec,
 };
 use hashbrown::{HashMap, HashSet};
 
@@ -123,10 +123,8 @@ impl Core {
         let access = self.access_for(Purpose::Answer(id));
         let mut actions = access.request.iter().flat_map(|signed| signed.request.identified());
         // A cancel's answer is filed under its order.
-        let named = match actions.find(|(other, _)| *other == id) {
-            Some((_, Action::Cancel { order })) => *order,
-            _ => id,
-        };
+        let named =
+            actions.find(|(other, _)| *other == id).and_then(|it| it.1.taken_back()).unwrap_or(id);
         let select = Select::Mentions { mention: Mention::Order(named), seat: None };
         let fetch = Fetch { group: id.group, height, select };
         let ticket = self.jobs.add(id.group, Work::Fetch(fetch, Purpose::Trace(id)), None);

@@ -161,7 +161,7 @@ impl Client {
         action: Option<&Action>,
     ) -> Result<Option<RecordRef>, Error> {
         // A cancel's answer is filed under its order.
-        let filed = if let Some(Action::Cancel { order }) = action { *order } else { id };
+        let filed = action.and_then(Action::taken_back).unwrap_or(id);
         let is_it = |record: &Record| record.is_answer() && record.subject() == Some(id);
         self.find_mention(filed, is_it).await
     }

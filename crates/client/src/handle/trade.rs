@@ -309,6 +309,17 @@ impl Client {
         self.act(trader, Action::Cancel { order }, Options::default()).await
     }
 
+    /// Lowers an order's size to `lots`, which includes what has filled, and keeps its place. It is
+    /// cancelled instead if fills have used that much up (O17).
+    pub async fn reduce(
+        &self,
+        trader: &Trader,
+        order: ActionId,
+        lots: harbourline_types::Lots,
+    ) -> Result<Answer, Error> {
+        self.act(trader, Action::Reduce { order, lots }, Options::default()).await
+    }
+
     /// Claims one named offer (C3).
     pub async fn take(
         &self,

@@ -519,6 +519,7 @@ fn action_for(
         replaces,
         ..types::Order::new(limit, terms.tif)
     });
+    let placed = order.reduction().filter(|_| replaces.is_some()).unwrap_or(placed);
     let id = identify(&placed);
     match order.replacement.as_mut().filter(|_| replaces.is_some()) {
         Some(replacement) => replacement.id = Some(id),

@@ -111,7 +111,7 @@ impl Accounts {
         let Some(signer) = signer.filter(|signer| signer != owner) else { return Ok(()) };
         let key = self.settings_of(owner).and_then(|it| it.trading_key(&signer));
         // Its orders outlast its grant, so it may still end them. It may not put off the switch.
-        let cancels = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
+        let cancels = action.taken_back().is_some() || matches!(action, Action::CancelAll { .. });
         let key = key.filter(|key| cancels || !key.rights.have_expired(cx.now));
         key.ok_or(Reason::NotAuthorised)?.check(cx, action)
     }

@@ -39,13 +39,18 @@ pub enum End {
     SelfTrade(Key),
     /// A setting of the switch that is short enough to serve as a cancel-all, by its number.
     Setting(u64),
+    Reduction {
+        id: Key,
+        order: Key,
+        lots: harbourline_types::Lots,
+    },
 }
 
 impl End {
     /// The action that is answered after it.
     pub fn action(&self) -> Option<Key> {
         match self {
-            End::Cancel { id, .. } | End::Replacement(id) => Some(*id),
+            End::Cancel { id, .. } | End::Reduction { id, .. } | End::Replacement(id) => Some(*id),
             End::CancelAll(purge) => purge.id.as_ref().map(Key::from),
             End::SelfTrade(_) | End::Setting(_) => None,
         }
@@ -227,6 +232,12 @@ impl Endings {
         let successor = self.successors.remove(&(owner, id)).expect("it is kept until its turn");
         shift(&mut self.promised, owner, (successor.promised, 0));
         successor
+    }
+
+    /// The ids of the owner's replacements of the offer `old`.
+    pub fn successors_of(&self, owner: AccountNo, old: Key) -> Vec<Key> {
+        let own = self.successors.range((owner, Key::FIRST)..=(owner, Key::LAST));
+        own.filter(|(_, it)| it.old == old).map(|((_, id), _)| *id).collect()
     }
 
     pub fn successors_mut(&mut self, owner: AccountNo) -> impl Iterator<Item = &mut Successor> {

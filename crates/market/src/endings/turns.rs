@@ -64,6 +64,10 @@ impl Exchange {
                 let party = Party { order: id.id(group), owner: *self.accounts.key(owner) };
                 self.finish_cancel(party, &order.id(group), out);
             }
+            End::Reduction { id, order, lots } => {
+                let party = Party { order: id.id(group), owner: *self.accounts.key(owner) };
+                self.finish_reduction(party, (&order.id(group), lots), out);
+            }
             End::Replacement(_) => {}
             End::CancelAll(purge) => self.finish_cancel_all(owner, *purge, out),
             End::SelfTrade(order) => {
@@ -86,7 +90,9 @@ impl Exchange {
                 Some(successor) if successor.has_vacated() => return self.awaits_fills(successor),
                 successor => successor.map(|it| it.old),
             },
-            End::Cancel { order, .. } | End::SelfTrade(order) => Some(*order),
+            End::Cancel { order, .. } | End::Reduction { order, .. } | End::SelfTrade(order) => {
+                Some(*order)
+            }
             End::CancelAll(_) | End::Setting(_) => None,
         };
         if order.is_some_and(|order| self.endings.successor(owner, order).is_some()) {

@@ -4,6 +4,7 @@ use crate::book::offer::rank;
 use crate::book::offers::Offers;
 use crate::context::Context;
 use crate::feeds::Feeds;
+use crate::feeds::charts::Charts;
 use crate::waits::Timer;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
@@ -11,6 +12,7 @@ use harbourline_types::{
     Trade,
 };
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::ops::Bound;
 
 /// Levels and trades past which a delta goes out early, so that no record grows without bound.
@@ -23,6 +25,7 @@ pub struct Feed {
     /// No delta goes out before this.
     pub quiet_until: Millis,
     pub prints: Vec<Print>,
+    pub charts: Charts,
 }
 
 impl Feeds {
@@ -45,9 +48,20 @@ impl Feeds {
         self.leads.note(market, time, cx.now);
         if cx.half(market).0 == Side::Sell {
             let taker_side = if offer_is_taker { side.opposite() } else { side };
-            let prints = &mut self.markets.entry(market).or_default().prints;
+            let Feed { prints, charts, .. } = self.markets.entry(market).or_default();
+            charts.note(time, price, lots);
             prints.push(Print { fill, record, taker_side, price, lots, time: Some(time) });
             offers.touch(market);
+        }
+    }
+
+    /// A group that is not the market's base knows nothing of its trades.
+    pub fn charts(&self, cx: &Context, market: MarketId) -> Cow<'_, Charts> {
+        match cx.serves(market) && cx.half(market).0 == Side::Sell {
+            true => {
+                self.markets.get(&market).map(|it| Cow::Borrowed(&it.charts)).unwrap_or_default()
+            }
+            false => Cow::Owned(Charts::kept_from(Millis::MAX)),
         }
     }
 

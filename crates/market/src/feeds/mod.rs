@@ -1,6 +1,7 @@
 //! What the ledger tells of its books: deltas, the tape and gone offers to readers, and best prices
 //! to the other half of each market.
 
+pub mod charts;
 mod depth;
 mod elders;
 mod gone;

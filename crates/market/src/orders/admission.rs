@@ -107,6 +107,7 @@ impl Exchange {
                 )
             }
             Action::Cancel { order } => self.cancel(party, order, out),
+            Action::Reduce { order, lots } => self.reduce(party, (order, *lots), out),
             Action::Take { limit, offer, fee } => {
                 self.take(party, (limit, offer, fee), serial, out)
             }

@@ -7,6 +7,7 @@ mod client_ids;
 mod closing;
 mod placing;
 pub mod prefetch;
+mod reducing;
 pub mod replacing;
 mod retries;
 mod room;

@@ -40,14 +40,22 @@ struct Vacated {
 }
 
 /// The order that a replacement names, as it stands when that arrives.
-struct Old {
-    owner: AccountNo,
-    market: MarketId,
+pub(super) struct Old {
+    pub owner: AccountNo,
+    pub market: MarketId,
     /// By it, and by the orders that it replaced.
     filled: Lots,
     /// Its escrow, and the part of that which no fill holds.
     escrow: Atoms,
     unreserved: Atoms,
+}
+
+impl Old {
+    /// What it takes off the size of the `order` that replaces it, and the escrow that it passes on.
+    fn towards(&self, order: &Order, manner: Manner) -> (Lots, Atoms) {
+        let counts = manner.counts_fills && self.market == order.limit.market;
+        if counts { (self.filled, self.escrow) } else { (0, self.unreserved) }
+    }
 }
 
 impl Successor {
@@ -63,7 +71,7 @@ impl Exchange {
     }
 
     /// A live offer of the same owner, or a replacement that has yet to become one.
-    fn replaceable(&self, party: Party, old: &ActionId) -> Result<Old, Reason> {
+    pub(super) fn replaceable(&self, party: Party, old: &ActionId) -> Result<Old, Reason> {
         if let Some(slot) = self.offers.slot_of(old) {
             let offer = &self.offers[slot];
             if *self.accounts.key(offer.owner) != party.owner {
@@ -107,8 +115,7 @@ impl Exchange {
             return Err(Reason::Malformed);
         }
         let old = self.replaceable(party, old_id)?;
-        let counts = manner.counts_fills && old.market == order.limit.market;
-        let (counted, freed) = if counts { (old.filled, old.escrow) } else { (0, old.unreserved) };
+        let (counted, freed) = old.towards(order, manner);
         if order.limit.lots <= counted {
             return Err(Reason::AlreadyFilled);
         }
@@ -136,6 +143,17 @@ impl Exchange {
             self.desk().keep_place((party.order, old.owner), &limit, out);
         }
         Ok(())
+    }
+
+    /// Has the replacements of an offer that was reduced find in the free balance what it has lost.
+    pub(super) fn promise_again(&mut self, owner: AccountNo, reduced: Party) {
+        for id in self.endings.successors_of(owner, (&reduced.order).into()) {
+            let Ok(old) = self.replaceable(reduced, &reduced.order) else { return };
+            let successor = self.endings.take_successor(owner, id);
+            let (counted, freed) = old.towards(&successor.order, successor.manner);
+            let promised = self.escrow_of(&successor.order, counted).saturating_sub(freed);
+            self.endings.put_successor(owner, id, Successor { promised, ..successor });
+        }
     }
 
     /// Keeps the replacements that a stop ends from being placed.

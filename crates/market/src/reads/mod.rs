@@ -90,6 +90,12 @@ impl Exchange {
                 let before = self.cx.engine.oldest_opening(*market).unwrap_or(self.cx.now);
                 Reading::Watermark(Watermark { before, leads: self.feeds.leads.of(*market) })
             }
+            Query::Candles(query) => {
+                Reading::Candles(self.feeds.charts(&self.cx, query.market).candles(query))
+            }
+            Query::Ticker(market) => {
+                Reading::Ticker(self.feeds.charts(&self.cx, *market).ticker(self.cx.now).into())
+            }
             Query::Book { market, after, levels } => {
                 self.feeds.read_book(&self.cx, &mut self.offers, *market, *after, *levels, out)
             }

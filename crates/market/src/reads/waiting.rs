@@ -31,6 +31,8 @@ fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
         Query::Balances(accounts) | Query::Holdings(accounts) => {
             (accounts, Some(Subject::AnyBalance))
         }
+        Query::Candles(query) => (&[], Some(Subject::Book(query.market))),
+        Query::Ticker(market) => (&[], Some(Subject::Book(*market))),
         Query::Fate(order) => (&[], Some(Subject::Order(*order))),
         Query::OpenOrders { owner, .. } | Query::Orders { owner, .. } => {
             (&[], Some(Subject::Orders(*owner)))
@@ -134,6 +136,8 @@ impl Exchange {
             Query::Book { market, levels, .. } if self.cx.serves(*market) => {
                 self.levels(*market).min(MAX_PAGE.min(*levels) as usize) / 4
             }
+            Query::Candles(query) => 32 + MAX_PAGE.min(query.limit) as usize / 2,
+            Query::Ticker(_) => 32,
             // They look at every open fill.
             Query::Health | Query::Watermark(_) => self.cx.engine.open_fills() / 16,
             _ => 0,

@@ -80,7 +80,9 @@ impl Exchange {
             Row::Clock { group, time } => self.cx.clocks.import(group, time),
             Row::ClocksSince(_) => {}
             Row::Horizon(_) => _ = self.actions.import(row),
-            Row::Feed { .. } | Row::Lead { .. } | Row::NamedUntil { .. } => self.feeds.import(row),
+            Row::Feed { .. } | Row::Lead { .. } | Row::NamedUntil { .. } | Row::Charts(..) => {
+                self.feeds.import(row, self.cx.now)
+            }
             Row::Lineage(_) | Row::Election(_) | Row::Disclosure(..) => {
                 self.members.import(self.cx.group, row)?
             }

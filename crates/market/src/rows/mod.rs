@@ -157,6 +157,8 @@ pub enum Row {
         at: Millis,
         is_coming: bool,
     },
+    /// The candles of the market whose [`Row::Feed`] came before (M8).
+    Charts(MarketId, Box<crate::feeds::charts::Charts>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ use harbourline_types::*;
 /// What an audit finds, once `BASE` has signed its history anew with these changes to its records.
 fn audit_with(edit: fn(&mut Record)) -> Vec<Violation> {
     let mut s = Script::new(2, 2);
-    s.rest(0, sell(100, 2));
+    let order = s.rest(0, sell(100, 3));
+    let reduction = s.act(0, BASE, Action::Reduce { order, lots: 2 });
+    s.answer(reduction);
     s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(12) });
     s.place(1, buy(100, 1), Ioc);
     s.finish();
@@ -60,6 +62,15 @@ fn an_offers_end_miscounts_its_claims() {
     rejects("miscounts", |record| {
         if let Record::Tape(tape) = record {
             tape.iter_mut().for_each(|it| it.claims = it.claims.map(|count| count - 1));
+        }
+    });
+}
+
+#[test]
+fn a_reduction_takes_off_more_than_was_asked() {
+    rejects("a size of 2", |record| {
+        if let Record::Reduced(it) = record {
+            (it.size, it.released) = (1, 2);
         }
     });
 }

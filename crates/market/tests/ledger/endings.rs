@@ -4,21 +4,22 @@
 use crate::script::*;
 use harbourline_types::*;
 
-const DELAY: Millis = 200;
+pub const DELAY: Millis = 200;
 /// All the base asset that a trader has, in lots.
 const ALL: Lots = FUNDS / 10;
 
-fn replacing(old: ActionId, limit: Limit, tif: TimeInForce) -> Action {
+pub fn replacing(old: ActionId, limit: Limit, tif: TimeInForce) -> Action {
     Action::Place(Order { replaces: Some(old), ..Order::new(limit, tif) })
 }
 
-fn ways_back(order: ActionId) -> [Action; 5] {
+fn ways_back(order: ActionId) -> [Action; 6] {
     [
         Action::Cancel { order },
         replacing(order, sell(900, 1), PostOnly),
         Action::CancelAll { market: None },
         Action::CancelAll { market: Some(MarketId(0)) },
         Action::CancelAllAfter { after_ms: Some(0) },
+        Action::Reduce { order, lots: 1 },
     ]
 }
 
@@ -43,7 +44,7 @@ fn placed(s: &mut Script, id: ActionId) -> (Lots, Option<Replaced>) {
 }
 
 /// Trader 1 holds `lots` of the offer with a sweep that needs a group which is cut off.
-fn hold_in_vain(s: &mut Script, offer: ActionId, lots: Lots) {
+pub fn hold_in_vain(s: &mut Script, offer: ActionId, lots: Lots) {
     s.cut.insert(GroupId(2));
     s.sweep(1, &[(buy(100, lots), &[offer]), (on(2, sell(1, 1)), &[])]);
     s.run_for(20);
@@ -52,15 +53,16 @@ fn hold_in_vain(s: &mut Script, offer: ActionId, lots: Lots) {
 
 #[test]
 fn no_way_back_passes_a_claim_that_queues_on_the_offer() {
-    for (way, delay) in (0..5).flat_map(|way| [(way, 0), (way, DELAY)]) {
+    for (way, delay) in (0..6).flat_map(|way| [(way, 0), (way, DELAY)]) {
         let mut s = Script::delaying((3, 3), delay);
-        let offer = s.rest(0, sell(100, 1));
-        hold_in_vain(&mut s, offer, 1);
+        let lots = if way == 5 { 2 } else { 1 };
+        let offer = s.rest(0, sell(100, lots));
+        hold_in_vain(&mut s, offer, lots);
         s.run_for(1_300);
-        let queued = s.take(2, buy(100, 1), offer);
+        let queued = s.take(2, buy(100, lots), offer);
         s.run_for(20);
         s.act(0, BASE, ways_back(offer)[way].clone());
-        assert_eq!(s.outcome(queued), Ok(1), "way {way}, delay {delay}");
+        assert_eq!(s.outcome(queued), Ok(lots), "way {way}, delay {delay}");
         s.finish();
     }
 }
@@ -231,14 +233,15 @@ fn a_post_only_replacement_that_would_take_leaves_its_old_offer() {
 
 #[test]
 fn with_no_delay_an_end_still_waits_for_the_next_commits_claims() {
-    for way in 0..5 {
+    for way in 0..6 {
         let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
-        let offer = s.rest(0, sell(100, 1));
-        let ioc = s.place(1, buy(100, 1), Ioc);
+        let lots = if way == 5 { 2 } else { 1 };
+        let offer = s.rest(0, sell(100, lots));
+        let ioc = s.place(1, buy(100, lots), Ioc);
         // The claim comes 10 ms after the order is sent, and this a commit before it.
         s.run_for(4);
         s.act(0, BASE, ways_back(offer)[way].clone());
-        assert_eq!(s.outcome(ioc), Ok(1), "{way}");
+        assert_eq!(s.outcome(ioc), Ok(lots), "{way}");
         s.finish();
     }
 }

@@ -13,6 +13,7 @@ struct Offer {
     /// Where it began to close.
     closed: Option<RecordRef>,
     claims: Vec<(RecordRef, ClaimResult)>,
+    reductions: Vec<(Height, Lots)>,
     /// The fills in which it claims.
     own: BTreeSet<FillId>,
 }
@@ -83,11 +84,24 @@ impl<'a> Story<'a> {
                 let (party, claims) = (Party { order: id, owner }, Vec::new());
                 self.offers.insert(
                     id,
-                    Offer { party, limit, receipt: at, closed: None, claims, own: BTreeSet::new() },
+                    Offer {
+                        party,
+                        limit,
+                        receipt: at,
+                        closed: None,
+                        claims,
+                        reductions: Vec::new(),
+                        own: BTreeSet::new(),
+                    },
                 );
             }
             Record::Closing { order, .. } | Record::Closed(Closed { order, .. }) => {
                 self.offers.entry(*order).and_modify(|it| _ = it.closed.get_or_insert(at));
+            }
+            Record::Reduced(it) => {
+                self.offers
+                    .entry(it.order)
+                    .and_modify(|offer| offer.reductions.push((at.height, it.released)));
             }
             Record::Claimed(it) => {
                 self.fills.entry(it.fill).or_default().has_queued |=
@@ -174,7 +188,8 @@ impl<'a> Story<'a> {
         let claimed: Lots = offer.claims.iter().filter(|(place, _)| *place < at).map(lots).sum();
         let own = self.own_claims(offer.party.order).filter(|(_, fill, _)| count(fill));
         let is_closed = offer.closed.is_some_and(|closed| closed.height <= at.height);
-        !is_closed && claimed + own.map(|(.., lots)| lots).sum::<Lots>() < offer.limit.lots
+        let cut: Lots = offer.reductions.iter().filter(|it| it.0 <= at.height).map(|it| it.1).sum();
+        !is_closed && cut + claimed + own.map(|(.., lots)| lots).sum::<Lots>() < offer.limit.lots
     }
 
     fn half(&self, market: MarketId, side: Side) -> impl Iterator<Item = &Offer> {

@@ -58,6 +58,8 @@ pub fn weight(input: &Input) -> u64 {
             Query::OpenOrders { limit, .. }
             | Query::Orders { which: Which::Page { limit, .. }, .. } => 4 + *limit as usize / 4,
             Query::Book { levels, .. } => 4 + *levels as usize / 8,
+            Query::Candles(query) => 12 + query.limit as usize / 4,
+            Query::Ticker(_) => 12,
             Query::Handovers(_) | Query::Header(_) | Query::Listings | Query::Newcomer(_) => 40,
             Query::Health
             | Query::Watermark(_)

@@ -84,9 +84,10 @@ impl Shared {
         }
         let waiting = self.waiting_for(cx, found, from, onward);
         let priority = match record {
-            Record::Escrowed(_) | Record::Closed(_) | Record::NothingToCancel { .. } => {
-                Priority::Lazy
-            }
+            Record::Escrowed(_)
+            | Record::Closed(_)
+            | Record::Reduced(_)
+            | Record::NothingToCancel { .. } => Priority::Lazy,
             _ => Priority::Now,
         };
         let following = self.following(cx, found, (from, &waiting));

@@ -4,6 +4,7 @@
 mod faults;
 mod listings;
 mod options;
+mod reductions;
 mod second_thoughts;
 mod spending;
 mod workload;
@@ -129,6 +130,9 @@ impl Plan {
             }
             if !plan.faults.is_empty() {
                 workload::draw_latecomers(&mut plan, &mut Rng::seed_from_u64(!seed ^ 1));
+            }
+            if seed % 5 == 4 && plan.races.is_empty() {
+                reductions::draw(&mut plan, &mut Rng::seed_from_u64(!seed ^ 16));
             }
             if lists && seed % 3 == 1 && plan.races.is_empty() && plan.over_faulted.is_none() {
                 listings::draw(&mut plan, &mut Rng::seed_from_u64(!seed ^ 2));

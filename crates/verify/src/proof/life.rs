@@ -77,6 +77,8 @@ pub(super) struct Life<'a> {
     pub owner: Option<Account>,
     /// If it took a place in the book.
     pub offer: Option<Limit>,
+    /// The record of the smaller size that its trades have used up (O17).
+    pub reduction: Option<RecordRef>,
     pub trades: Vec<Dated<OwnTrade>>,
     pub tape: Vec<Dated<TapeEntry>>,
     pub end: Dated<End>,
@@ -102,12 +104,20 @@ impl<'a> Life<'a> {
         let traded: u128 = trades.iter().map(|trade| u128::from(trade.value.lots)).sum();
         let stated =
             records.iter().find_map(|record| Some(record.with(end_in(record.value, order)?)));
-        let used_up =
-            trades.last().zip(offer).map(|(last, limit)| last.with((limit.lots, End::Done)));
+        // An offer never fills more than any size that it has had.
+        let reduced = records.iter().rev().find_map(|record| match record.value {
+            Record::Reduced(it) if it.order == order => {
+                Some((record.at, it.size.checked_sub(it.counted)?))
+            }
+            _ => None,
+        });
+        let (reduction, size) = reduced.filter(|_| stated.is_none()).unzip();
+        let size = size.or(offer.map(|limit| limit.lots));
+        let used_up = trades.last().zip(size).map(|(last, size)| last.with((size, End::Done)));
         let end = stated.or(used_up).filter(|end| u128::from(end.value.0) == traded);
         let end = end.ok_or(Incomplete("a fill, or the order's end"))?;
         let (owner, end) = (Some(owner), end.with(end.value.1.clone()));
-        Ok(Life { order, records, first, owner, offer, trades, tape: Vec::new(), end })
+        Ok(Life { order, records, first, owner, offer, reduction, trades, tape: Vec::new(), end })
     }
 
     /// The places of the records that make this life.
@@ -116,6 +126,7 @@ impl<'a> Life<'a> {
             .iter()
             .map(|trade| trade.at)
             .chain(self.tape.iter().map(|it| it.at))
+            .chain(self.reduction)
             .chain([self.first.at, self.end.at])
     }
 

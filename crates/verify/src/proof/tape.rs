@@ -44,6 +44,7 @@ impl<'a> Life<'a> {
             first,
             owner: None,
             offer,
+            reduction: None,
             trades: Vec::new(),
             tape: entries,
             end,

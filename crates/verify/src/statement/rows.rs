@@ -340,6 +340,11 @@ impl Sheet<'_> {
             Record::Closed(closed) => {
                 vec![about("closed", &closed.order, closed.cause.to_string())]
             }
+            Record::Reduced(it) => vec![about(
+                "reduced",
+                &it.order,
+                format!("by {} lots, to {}", it.released, it.size),
+            )],
             Record::Bonded { id, amount, .. } => {
                 vec![about("bond", id, format!("locks {}", self.scale.format(*amount)))]
             }

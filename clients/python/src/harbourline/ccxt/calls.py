@@ -26,7 +26,16 @@ from ..errors import (
 )
 from ..keys import parse_key
 from ..network import Market
-from ..results import BareOrder, Cancellation, Listed, Order, OrderRequest, PublicTrade, Unpriced
+from ..results import (
+    BareOrder,
+    Cancellation,
+    Listed,
+    Order,
+    OrderRequest,
+    Reduction,
+    Ticker,
+    Unpriced,
+)
 from ..wire import Reason
 from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
 from .connection import Connection
@@ -104,14 +113,19 @@ class Calls(Connection):
         return dict(zip(names, await asyncio.gather(*map(self._ticker, names)), strict=True))
 
     async def _ticker(self, symbol: str) -> Any:
-        book = await self._client.fetch_order_book(symbol, 1)
-        return self._show.ticker(book, await self._last_trade(symbol))
+        book, ticker = await asyncio.gather(
+            self._client.fetch_order_book(symbol, 1), self._daily(symbol)
+        )
+        return self._show.ticker(book, ticker)
 
-    async def _last_trade(self, symbol: str) -> PublicTrade | None:
-        """In a ticker, `None` says only that the last price is not known."""
-        with suppress(HistoryAway):
-            return await self._client.fetch_last_trade(symbol)
-        return None
+    async def _daily(self, symbol: str) -> Ticker:
+        """Only history has a last price from before the group kept candles. It may not be known."""
+        ticker = await self._client.fetch_ticker(symbol)
+        if ticker.last is None and not ticker.whole:
+            with suppress(HistoryAway):
+                if trade := await self._client.fetch_last_trade(symbol):
+                    return replace(ticker, last=trade.price)
+        return ticker
 
     async def fetch_trades(
         self, symbol: str, since: int | None = None, limit: int | None = None, params: Params = None
@@ -349,6 +363,19 @@ class Calls(Connection):
         else:
             new = await self._named_edits.run(name, market, side, edit)
         return self._orders([new])[0]
+
+    async def reduce_order(self, id: str, symbol: str, amount: Any, params: Params = None) -> Any:
+        """CCXT has no such call. Unlike an edit, it keeps the order's id and its place."""
+        market = self._market(symbol)
+        client, id = self._signer, await self._id(id, market.symbol, params)
+        await self._look_up([id])
+        done = await client.reduce_order(id, market.symbol, rounded(market.size, amount))
+        if not isinstance(done, Reduction):
+            return self._cancelled(done)
+        if not (known := self._known.get(done.id)):
+            return self._show.reduction(done, market.symbol)
+        sizes = replace(known, amount=done.amount, filled=done.filled, as_of=done.timestamp)
+        return self._orders([replace(sizes, remaining=done.amount - done.filled)])[0]
 
     async def cancel_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         """The id alone says which order it is. The result has that order's own symbol."""

@@ -7,7 +7,17 @@ from functools import cache
 from typing import Any, Literal
 
 from ..network import Asset, Market
-from ..results import Balance, BareOrder, Cancellation, Order, OrderBook, PublicTrade, Trade
+from ..results import (
+    Balance,
+    BareOrder,
+    Cancellation,
+    Order,
+    OrderBook,
+    PublicTrade,
+    Reduction,
+    Ticker,
+    Trade,
+)
 from .named_edits import chosen_id
 
 Json = dict[str, Any]
@@ -87,10 +97,14 @@ class Structures:
         }
         return levels | self._dated(book.timestamp, info)
 
-    def ticker(self, book: OrderBook, last: PublicTrade | None) -> Any:
-        ticker = {"symbol": book.symbol, "last": exact(last.price) if last else None}
+    def ticker(self, book: OrderBook, daily: Ticker) -> Any:
+        ticker = {"symbol": book.symbol, "last": exact(daily.last)}
         for name, half in (("bid", book.bids), ("ask", book.asks)):
             ticker[name], ticker[f"{name}Volume"] = exact(half[0]) if half else (None, None)
+        if daily.whole:
+            _, open, high, low, _, volume = exact(daily.day) or [*[None] * 5, "0"]
+            ticker |= {"open": open, "high": high, "low": low}
+            ticker |= {"baseVolume": volume, "quoteVolume": exact(daily.cost)}
         info = ticker | {"consistent": book.consistent, "in_doubt": exact(book.in_doubt)}
         return self._exchange.safe_ticker(ticker | self._dated(book.timestamp, info))
 
@@ -126,6 +140,11 @@ class Structures:
         return self._exchange.safe_order(
             known | {"lastUpdateTimestamp": order.as_of, "info": exact(order)}
         )
+
+    def reduction(self, done: Reduction, symbol: str) -> Any:
+        info = exact(done)
+        sizes = {name: info[name] for name in ("id", "amount", "filled")}
+        return self._exchange.safe_order(sizes | {"symbol": symbol, "status": "open", "info": info})
 
     def cancellation(self, done: Cancellation, terms: tuple[Market, Order] | None) -> Any:
         """`terms` are the order's, as it stood at any time. A cancel's answer has only lots."""

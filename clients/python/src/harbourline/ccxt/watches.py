@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import AsyncGenerator, Hashable
 from contextlib import aclosing
+from dataclasses import replace
 from typing import Any, TypeVar
 
 from ..clock import Instant
-from ..results import Balance, OrderBook, PublicTrade, Trade
+from ..results import Balance, OrderBook, PublicTrade, Ticker, Trade
 from ..streams import merged
 from .arguments import Params, accept
 from .calls import Calls
@@ -59,21 +60,30 @@ class Watches(Calls):
         self._exchange.tickers[name] = ticker
         return ticker
 
+    async def _after_trades(self, symbol: str, began: Instant) -> AsyncGenerator[Ticker, None]:
+        """The price follows each trade, and the day's sums are read once a second at most."""
+        daily, read = None, began
+        async with aclosing(self._client.watch_trades(symbol, began=began)) as batches:
+            async for trades in batches:
+                if not (daily and read.is_within(1000)):
+                    daily, read = await self._client.fetch_ticker(symbol), Instant.now()
+                yield replace(daily, last=trades[-1].price)
+
     async def _tickers(self, symbol: str) -> AsyncGenerator[Any, None]:
-        trades = self._client.watch_trades(symbol, began=Instant.now())
-        book, last = None, await self._last_trade(symbol)
+        began = Instant.now()
+        book, daily = None, await self._daily(symbol)
         streams: list[AsyncGenerator[Any, None]] = [
             self._client.watch_order_book(symbol, 1),
-            trades,
+            self._after_trades(symbol, began),
         ]
         async with aclosing(merged(streams)) as updates:
             async for update in updates:
                 if isinstance(update, OrderBook):
                     book = update
-                elif not last or update[-1].sequence > last.sequence:
-                    last = update[-1]
+                else:
+                    daily = update
                 if book:
-                    yield self._show.ticker(book, last)
+                    yield self._show.ticker(book, daily)
 
     async def watch_trades(
         self, symbol: str, since: int | None = None, limit: int | None = None, params: Params = None

@@ -1,0 +1,95 @@
+//! O17: an offer gets smaller and keeps its place.
+
+use crate::endings::{DELAY, hold_in_vain, replacing};
+use crate::script::*;
+use harbourline_types::*;
+
+fn reduce(s: &mut Script, order: ActionId, lots: Lots) -> ActionId {
+    s.act(0, order.group, Action::Reduce { order, lots })
+}
+
+/// The order's size, and what was taken off it.
+fn reduced(s: &mut Script, id: ActionId) -> (Lots, Lots) {
+    match s.answer(id) {
+        Record::Reduced(it) => (it.size, it.released),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn it_keeps_its_place_and_frees_its_escrow_and_nothing_makes_it_larger_or_reduces_twice() {
+    let mut s = Script::new(2, 3);
+    let order = s.rest(0, sell(100, 10));
+    s.rest(1, sell(100, 10));
+    for (lots, after) in [(4, (4, 6)), (4, (4, 0)), (7, (4, 0)), (Lots::MAX, (4, 0))] {
+        let id = reduce(&mut s, order, lots);
+        assert_eq!((reduced(&mut s, id), s.holds(0, BASE).1), (after, 40));
+    }
+    let strangers = s.act(1, BASE, Action::Reduce { order, lots: 1 });
+    assert!(s.outcome(strangers).is_err());
+    s.place(2, buy(100, 5), Ioc);
+    s.finish();
+    let trades: Vec<_> = s.settled(BASE).iter().map(|it| (it.offer.owner, it.lots)).collect();
+    assert_eq!(trades, [(account(0), 4), (account(1), 1)]);
+    assert_eq!(s.holds(0, BASE), (-40, 0));
+}
+
+#[test]
+fn all_of_it_can_be_taken_until_its_turn_and_its_size_includes_what_was() {
+    for (taken, rests) in [(3, true), (5, false), (8, false)] {
+        let mut s = Script::delaying((2, 2), DELAY);
+        let order = s.rest(0, sell(100, 10));
+        let id = reduce(&mut s, order, 4);
+        s.run_for(DELAY - 12);
+        let ioc = s.place(1, buy(100, taken), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(taken));
+        assert_eq!(matches!(s.answer(id), Record::Reduced(_)), rests);
+        s.finish();
+        assert_eq!(
+            s.closed(order),
+            (!rests).then_some((CloseCause::Cancel(id), taken, 10 - taken))
+        );
+        assert_eq!(s.holds(0, BASE).1, if rests { 10 } else { 0 });
+    }
+}
+
+#[test]
+fn size_that_a_failed_fill_gives_back_never_rests_above_what_was_asked() {
+    for (held, rests) in [(3, 40), (6, 0)] {
+        let mut s = Script::new(3, 2);
+        let order = s.rest(0, sell(100, 10));
+        hold_in_vain(&mut s, order, held);
+        let id = reduce(&mut s, order, 4);
+        s.answer(id);
+        s.run_for(5_000);
+        s.finish();
+        assert_eq!(s.holds(0, BASE), (-rests, rests as Atoms));
+    }
+}
+
+#[test]
+fn its_size_includes_what_the_orders_that_it_replaced_had_filled() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let old = s.rest(0, sell(100, 10));
+    let ioc = s.place(1, buy(100, 3), Ioc);
+    s.answer(ioc);
+    let new = s.act(0, BASE, replacing(old, sell(101, 10), Gtc));
+    s.run_for(20);
+    let id = reduce(&mut s, new, 5);
+    assert_eq!((reduced(&mut s, id), s.holds(0, BASE).1), ((5, 5), 20));
+    s.finish();
+}
+
+#[test]
+fn what_it_frees_cannot_be_spent_to_make_a_waiting_replacement_fail() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let order = s.rest(0, sell(100, FUNDS / 10));
+    let id = reduce(&mut s, order, 1);
+    s.run_for(DELAY / 2);
+    s.act(0, BASE, replacing(order, sell(101, FUNDS / 10), Gtc));
+    reduced(&mut s, id);
+    let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: 1 });
+    assert_eq!(s.outcome(transfer), Err(Reason::InsufficientFunds));
+    s.finish();
+    assert_eq!(s.holds(0, BASE).1, FUNDS);
+}
