@@ -245,3 +245,15 @@ async def test_a_stock_bot_is_killed_and_reconciles(
     held = await owner.fetch_balance()
     assert held["BTC"].total == 2 - 2 * D("0.08")
     assert line == f"reconciled {held['BTC'].total} BTC {held['EUR'].total} EUR\n"
+
+
+def test_a_program_finds_the_exchange_by_name_and_makes_one_with_no_settings(
+    tmp_path: Path,
+) -> None:
+    (tmp_path / "program.py").write_text(
+        "import sys, ccxt, ccxt.async_support, ccxt.pro\n"
+        "for it in (ccxt, ccxt.async_support, ccxt.pro):\n"
+        "    print(sys.argv[1] in it.exchanges, getattr(it, sys.argv[1])().has['fetchOHLCV'])"
+    )
+    command = sys.executable, "-m", "harbourline.ccxt", "program", "harbourline"
+    assert subprocess.check_output(command, cwd=tmp_path).split() == [b"True"] * 6

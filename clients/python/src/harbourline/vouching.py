@@ -12,7 +12,7 @@ from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError
 from .wire import Extract, Header
 
-_AT_ONCE, _MOST_HELD = 16, 1 << 16
+_AT_ONCE, _MOST_HELD = 64, 1 << 16
 # Seconds without a voucher after which an answer goes on without that group's extracts.
 _SILENT_FOR = 2.0
 Ask = Callable[[Header], Awaitable[bytes | None]]

@@ -20,7 +20,7 @@ _ALSO_HAS = (
     *("createPostOnlyOrder", "fetchL2OrderBook"),
 )
 # These share requests when there are many, so each uses little of a broker's rate.
-_COSTS = dict.fromkeys(("create_order", "edit_order", "cancel_order"), 0.025)
+_COSTS = dict.fromkeys(("create_order", "edit_order", "reduce_order", "cancel_order"), 0.025)
 
 # What a forked process has of its parent's connections. Closing them would disturb the parent.
 INHERITED: list[object] = []
@@ -47,8 +47,10 @@ class Base:
         self._calls: Calls | None = None
         self._home: tuple[int, asyncio.AbstractEventLoop] | None = None
         self._retiring: set[asyncio.Task[None]] = set()
-        with translating():
-            self._calls = self._kind(self, settings.read(self, self._own_session))
+        # Programs make one with no settings at all to see what it `has`.
+        if config is not None:
+            with translating():
+                self._calls = self._kind(self, settings.read(self, self._own_session))
 
     def describe(self) -> Any:
         ours = {
