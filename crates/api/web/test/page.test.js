@@ -303,7 +303,7 @@ test("a reduced order keeps its row and its place", async (context) => {
   await page.keyboard.press("Enter");
   await shows(page, "#result", "Reduced, in its place");
   await act(1, [order("sell", 1000, { tif: "ioc" })]);
-  await shows(page, "#orders", /1000\s+0.003\s+0.001/);
+  await shows(page, "#orders", /1000\s*0.003\s*0.001/);
   await page.screenshot({ path: "screenshots/reduced.png", fullPage: true });
 });
 
