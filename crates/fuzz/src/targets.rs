@@ -5,6 +5,7 @@ use crate::{Net, Wire, limit, order, story};
 use harbourline_client::statement::{self, AssetStatement, Statement};
 use harbourline_client::{Certified, Event, Options, Outcome, Reply, SavedCertificate, Trader};
 use harbourline_market::{Exchange, Origin};
+use harbourline_pack::{quickly, tightly, unpack};
 use harbourline_peer::{Peer, Tuning};
 use harbourline_store::{History, HistoryReader, MemoryDisk, Store};
 use harbourline_types::io::{self, DiskOp, Effect, Recovered, SavedCheckpoint};
@@ -45,10 +46,11 @@ pub enum Target {
     /// A data directory's files, by name.
     Files,
     Record,
+    Pack,
 }
 
 impl Target {
-    pub const ALL: [Target; 17] = {
+    pub const ALL: [Target; 18] = {
         use Target::*;
         [
             PeerFrame(0),
@@ -68,6 +70,7 @@ impl Target {
             Recovered,
             Files,
             Record,
+            Pack,
         ]
     };
 
@@ -103,6 +106,7 @@ impl Default for Rig {
         rig.sample_disk();
         rig.sample_rows();
         rig.sample_records();
+        rig.sample_packs();
         rig.samples.push((Target::Genesis, rig.net.genesis.to_json().into()));
         rig.samples.push((Target::Opening, codec::encode(&*rig.net.opening)));
         rig
@@ -110,6 +114,13 @@ impl Default for Rig {
 }
 
 impl Rig {
+    fn sample_packs(&mut self) {
+        for commits in Vec::from_iter(self.net.disks[0].history.values().cloned()).chunks(8) {
+            let packs = [quickly(commits), tightly(commits, self.net.genesis.id())];
+            self.samples.extend(packs.map(|pack| (Target::Pack, codec::encode(&pack))));
+        }
+    }
+
     /// Those of the history, with the fields that a test network or a calm story leaves out.
     fn sample_records(&mut self) {
         let stored = self.net.disks[0].history.values();
@@ -300,6 +311,10 @@ impl Rig {
                 let mut records = commit.stored.records.iter();
                 let is_whole = records.all(|record| codec::decode::<Record>(record).is_ok());
                 (is_whole && commit.tree.root() == commit.stored.header.header.root).then_some(())
+            }
+            Target::Pack => {
+                let pack = codec::decode::<io::Pack>(bytes).ok();
+                unpack(&pack.filter(|pack| pack.plain_length < 1 << 20)?).map(drop)
             }
             Target::Record => {
                 let record: Record = codec::decode(bytes).ok()?;

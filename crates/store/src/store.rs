@@ -269,8 +269,13 @@ fn spawn_history(
     let (is_genuine, archive) = (options.is_genuine.clone(), options.history_archive.as_ref());
     let headers_lost = DiskReply::Chronicle(DiskReply::HistoryLost.into());
     let scrubbers = [
-        spawn_scrubber(&history, (is_genuine, archive), DiskReply::HistoryLost, notify)?,
-        spawn_scrubber(&chronicle, (Arc::new(chronicle::fits), None), headers_lost, notify)?,
+        spawn_scrubber(
+            &history,
+            (is_genuine, archive, Some(options.network)),
+            DiskReply::HistoryLost,
+            notify,
+        )?,
+        spawn_scrubber(&chronicle, (Arc::new(chronicle::fits), None, None), headers_lost, notify)?,
     ];
     Worker::spawn("history", notify, move |ops, notify| {
         Background::Soon.enter();
@@ -285,13 +290,14 @@ fn spawn_history(
 /// Gives what stops it.
 fn spawn_scrubber(
     history: &Arc<Mutex<History>>,
-    (is_genuine, archive): (IsGenuine, Option<&Archive>),
+    (is_genuine, archive, network): (IsGenuine, Option<&Archive>, Option<NetworkId>),
     loss: DiskReply,
     notify: &Notify,
 ) -> Result<impl FnOnce() + Send + use<>> {
     let tell = notify.clone();
     let on_loss = Box::new(move || tell(Ok(loss.clone())));
-    let (scrubber, stop) = Scrubber::new(history.clone(), is_genuine, archive, on_loss);
+    let (mut scrubber, stop) = Scrubber::new(history.clone(), is_genuine, archive, on_loss);
+    scrubber.network = network;
     let scrubbing = Worker::<()>::spawn("scrubber", notify, |_, _| {
         Background::Later.enter();
         scrubber.run()

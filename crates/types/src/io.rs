@@ -185,6 +185,30 @@ pub enum DiskReply {
     Space(Space),
 }
 
+/// Consecutive commits, compressed together (K12). `harbourline_pack` makes and opens it.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Pack {
+    pub method: Method,
+    pub count: u32,
+    /// The length of the encoded list of its commits.
+    pub plain_length: u32,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Method {
+    Quick,
+    Tight,
+}
+
+impl Pack {
+    /// Whether it is no larger than packing makes random bytes.
+    pub fn is_lean(&self) -> bool {
+        let plain = self.plain_length as usize;
+        self.body.len() <= plain + plain / 128 + 64
+    }
+}
+
 /// The room that is left on a disk (K6).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Space {

@@ -4,19 +4,17 @@ use super::catalog::Run;
 use crate::direct::PAGE;
 use crate::files::ReadAt;
 use bytes::{Buf, BufMut, Bytes};
-use harbourline_types::{Height, codec};
+use harbourline_types::Height;
+use harbourline_types::io::{Method, Pack};
 use std::io;
 use std::ops::Range;
-use zstd::zstd_safe::CParameter;
 
-/// Bytes of commits that are compressed together.
+/// Bytes of new commits that are compressed together.
 pub const BLOCK: usize = 256 << 10;
-const MAGIC: &[u8; 4] = b"HLh1";
+/// A head starts with this and its method's digit.
+const MAGIC: &[u8; 3] = b"HLh";
+const METHODS: [Method; 2] = [Method::Quick, Method::Tight];
 const HEAD: usize = 48;
-/// History repeats whole keys and ids, and the rest is nearly random. So a search that takes long
-/// strides with a large table does as well as level 1, in two thirds of the instructions.
-const LEVEL: i32 = -3;
-const SEARCH: [CParameter; 2] = [CParameter::MinMatch(5), CParameter::HashLog(15)];
 
 /// Describes one block of a file.
 #[derive(Clone, Copy)]
@@ -26,6 +24,7 @@ pub struct Block {
     /// How much of the file was durable when this block was written.
     pub synced: u64,
     pub first: Height,
+    pub method: Method,
     count: u32,
     plain_length: u32,
     length: u32,
@@ -33,16 +32,10 @@ pub struct Block {
 }
 
 impl Block {
-    /// The block that holds `commits`, which has no place yet, and its body.
-    pub fn compress(first: Height, commits: &[Bytes]) -> io::Result<(Block, Vec<u8>)> {
-        let room = commits.iter().map(|commit| commit.len() + 8).sum();
-        let plain = codec::encode_onto(commits, Vec::with_capacity(room));
-        let mut compressor = zstd::bulk::Compressor::new(LEVEL)?;
-        SEARCH.into_iter().try_for_each(|setting| compressor.set_parameter(setting))?;
-        let body = compressor.compress(&plain)?;
-        let (count, checksum) = (commits.len() as u32, crc32fast::hash(&body));
-        let (plain_length, length) = (plain.len() as u32, body.len() as u32);
-        Ok((Block { offset: 0, synced: 0, first, count, plain_length, length, checksum }, body))
+    /// The head of `pack`, which has no place yet, and its body.
+    pub fn of(first: Height, Pack { method, count, plain_length, body }: Pack) -> (Block, Bytes) {
+        let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
+        (Block { offset: 0, synced: 0, first, method, count, plain_length, length, checksum }, body)
     }
 
     pub fn placed(self, offset: u64, synced: u64) -> Block {
@@ -51,9 +44,10 @@ impl Block {
 
     /// The bytes to write at its place.
     pub fn with_body(&self, body: &[u8]) -> Vec<u8> {
-        let Block { offset, synced, first, count, plain_length, length, checksum } = *self;
+        let Block { offset, synced, first, method, count, plain_length, length, checksum } = *self;
         let mut bytes = Vec::with_capacity(HEAD + body.len());
         bytes.put_slice(MAGIC);
+        bytes.put_u8(b'1' + method as u8);
         [offset, synced, first].into_iter().for_each(|field| bytes.put_u64(field));
         [count, plain_length, length, checksum].into_iter().for_each(|field| bytes.put_u32(field));
         bytes.put_u32(crc32fast::hash(&bytes));
@@ -64,11 +58,21 @@ impl Block {
     fn parse(bytes: &[u8], at: u64) -> Option<Block> {
         let (head, checksum) = bytes.get(..HEAD)?.split_last_chunk()?;
         let mut rest = head.strip_prefix(MAGIC)?;
+        let method = *METHODS.get(usize::from(rest.get_u8().checked_sub(b'1')?))?;
         let [offset, synced, first] = [(); 3].map(|()| rest.get_u64());
         let valid = crc32fast::hash(head).to_be_bytes() == *checksum && offset == at;
         let [count, plain_length, length, checksum] = [(); 4].map(|()| rest.get_u32());
         let valid = valid && count > 0 && first.checked_add(count.into()).is_some();
-        valid.then_some(Block { offset, synced, first, count, plain_length, length, checksum })
+        valid.then_some(Block {
+            offset,
+            synced,
+            first,
+            method,
+            count,
+            plain_length,
+            length,
+            checksum,
+        })
     }
 
     /// The blocks of a file whose heads are whole. It reads only the heads, unless one is damaged.
@@ -124,11 +128,14 @@ impl Block {
         Ok(self.unchecked_body(file)?.filter(|body| crc32fast::hash(body) == self.checksum))
     }
 
+    pub fn pack(&self, file: &mut impl ReadAt) -> io::Result<Option<Pack>> {
+        let Block { method, count, plain_length, .. } = *self;
+        Ok(self.body(file)?.map(|body| Pack { method, count, plain_length, body: body.into() }))
+    }
+
     /// The commits, unless they are damaged.
     pub fn run(&self, file: &mut impl ReadAt) -> io::Result<Option<Run>> {
-        let decode = |body: Vec<u8>| {
-            codec::decode(&zstd::bulk::decompress(&body, self.plain_length as usize).ok()?).ok()
-        };
-        Ok(self.body(file)?.and_then(decode).map(|commits| Run::new(self.first, commits)))
+        let commits = self.pack(file)?.as_ref().and_then(harbourline_pack::unpack);
+        Ok(commits.map(|commits| Run::new(self.first, commits)))
     }
 }

@@ -103,7 +103,7 @@ impl ClosedFile {
     pub fn write(
         draft: &Path,
         heights: Range<Height>,
-        blocks: impl Iterator<Item = Result<(Block, Vec<u8>)>>,
+        blocks: impl Iterator<Item = Result<(Block, Bytes)>>,
     ) -> Result<ClosedFile> {
         let mut writing = Draft::create(draft.into(), 0)?;
         for block in blocks {
@@ -137,16 +137,16 @@ pub struct Catalog {
     pub to_delete: Vec<PathBuf>,
     /// Whether a file has been closed since the scrubber last cleared this.
     pub has_grown: bool,
-    /// The files that hold many passing records: when those can go, and the first height.
-    pub to_thin: BTreeSet<(Millis, Height)>,
+    /// The files that are to be thinned and packed: from what group time, and the first height.
+    pub to_rewrite: BTreeSet<(Millis, Height)>,
     /// The group time of the last commit.
     pub time: Millis,
     pub stopping: bool,
 }
 
 impl Catalog {
-    pub fn due_for_thinning(&self) -> Option<(Millis, Height)> {
-        self.to_thin.first().copied().filter(|(due, _)| *due <= self.time)
+    pub fn due_for_rewriting(&self) -> Option<(Millis, Height)> {
+        self.to_rewrite.first().copied().filter(|(due, _)| *due <= self.time)
     }
 
     pub fn insert(&mut self, file: ClosedFile) {
@@ -223,7 +223,7 @@ impl Catalog {
         self.closed.range(..height).next_back().map(|(_, file)| file)
     }
 
-    pub fn closed_files(&self) -> impl DoubleEndedIterator<Item = &ClosedFile> {
+    pub fn closed_files(&self) -> impl DoubleEndedIterator<Item = &ClosedFile> + ExactSizeIterator {
         self.closed.values()
     }
 
@@ -278,11 +278,14 @@ impl Shared {
         self.0.1.notify_all();
     }
 
-    /// Waits for `time`, unless the scrubber has a suspect or a file to thin, or must stop.
+    /// Waits for `time`, unless the scrubber has a suspect or must stop.
     pub fn rest(&self, time: Duration) {
-        let is_calm = |catalog: &mut Catalog| {
-            catalog.suspects.is_empty() && catalog.due_for_thinning().is_none() && !catalog.stopping
-        };
+        self.rest_while(time, |_| true);
+    }
+
+    /// The same, and only while the catalog `is_idle`.
+    pub fn rest_while(&self, time: Duration, is_idle: impl Fn(&Catalog) -> bool) {
+        let is_calm = |it: &mut Catalog| it.suspects.is_empty() && !it.stopping && is_idle(it);
         drop(self.0.1.wait_timeout_while(self.lock(), time, is_calm));
     }
 }

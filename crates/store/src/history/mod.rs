@@ -10,9 +10,9 @@ mod lookup;
 mod open_file;
 mod reader;
 mod remote;
+mod rewriting;
 mod salvage;
 mod scrub;
-mod thinning;
 
 pub use archive::Archive;
 pub use lookup::Lookup;
@@ -49,7 +49,7 @@ pub struct History {
     catalog: Shared,
     open: Option<OpenFile>,
     /// Of the open file.
-    surplus: thinning::Surplus,
+    surplus: rewriting::Surplus,
     mended: Run,
     /// What lies below this height was deleted on purpose.
     trimmed_below: Height,
@@ -163,9 +163,10 @@ impl History {
         let mut catalog = self.catalog.lock();
         catalog.unwritten.push(height, commit);
         catalog.end_unread_at(height);
+        let was_due = catalog.due_for_rewriting().is_some();
         catalog.time = time;
         self.surplus.add(later);
-        if catalog.due_for_thinning().is_some() {
+        if !was_due && catalog.due_for_rewriting().is_some() {
             drop(catalog);
             self.catalog.announce(|_| ());
         }
@@ -241,11 +242,13 @@ impl History {
     fn close_file(&mut self) -> Result<()> {
         let Some(open) = self.open.take() else { return Ok(()) };
         let closed = open.close()?;
-        let (mut catalog, surplus) = (self.catalog.lock(), std::mem::take(&mut self.surplus));
-        if let Some(file) = closed.as_ref().filter(|file| surplus.is_worth_a_rewrite(file.bytes)) {
-            catalog.to_thin.insert((surplus.all_due, file.heights.start));
-        }
-        catalog.closed(closed);
+        let surplus = std::mem::take(&mut self.surplus);
+        self.catalog.announce(|catalog| {
+            let due = |it: &ClosedFile| Some((surplus.due(it, catalog.time)?, it.heights.start));
+            let due = closed.as_ref().and_then(due);
+            catalog.to_rewrite.extend(due);
+            catalog.closed(closed);
+        });
         Ok(())
     }
 
@@ -255,8 +258,8 @@ impl History {
             return Ok(());
         }
         self.restore_directory()?;
-        let blocks = run.blocks().map(|(first, commits)| Block::compress(first, commits));
-        let blocks = blocks.map(|block| block.at(&self.directory));
+        let blocks =
+            run.blocks().map(|(first, it)| Ok(Block::of(first, harbourline_pack::quickly(it))));
         let file = ClosedFile::write(&self.directory.join("mended"), run.heights(), blocks)?;
         self.catalog.lock().insert(file);
         Ok(())

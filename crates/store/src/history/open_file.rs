@@ -40,7 +40,7 @@ impl OpenFile {
 
     /// The first block after a sync starts a page, so that no write can tear what is synced.
     pub fn append(&mut self, commits: &[Bytes]) -> Result<Block> {
-        let (block, body) = Block::compress(self.heights.end, commits).at(&self.path)?;
+        let (block, body) = Block::of(self.heights.end, harbourline_pack::quickly(commits));
         let offset = self.end.max(self.synced.next_multiple_of(PAGE as u64));
         let block = block.placed(offset, self.synced);
         self.file.write_all_at(&block.with_body(&body), offset).at(&self.path)?;

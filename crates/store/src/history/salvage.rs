@@ -124,7 +124,7 @@ pub fn copy(
         // A page that could be read a moment ago may fail now, and its zeros must not be copied.
         let is_whole = !reader.has_failed || block.body(reader).at(from)?.is_some();
         reader.has_failed |= had_failed;
-        Ok((*block, body.filter(|_| is_whole).ok_or_else(corrupt)?))
+        Ok((*block, body.filter(|_| is_whole).ok_or_else(corrupt)?.into()))
     };
     ClosedFile::write(draft, run[0].first..run[run.len() - 1].next_height(), run.iter().map(read))
 }

@@ -1,24 +1,28 @@
 //! Reads all of history again and again, gently, so that damage is found while other members still
-//! have their copies (K5). It also thins files, and moves older ones to the archive. No failure
+//! have their copies (K5). It also thins and packs files, and moves older ones to the archive. No failure
 //! here stops the peer.
 
 use super::block::Block;
 use super::catalog::{ClosedFile, Shared};
+use super::rewriting;
 use super::salvage::{self, READ_AHEAD};
 use super::{ARCHIVE, Archive, History, archive, delete};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
-use harbourline_types::Height;
+use harbourline_types::{Height, NetworkId};
 use std::cell::Cell;
 use std::io::ErrorKind;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-/// Scrubbing reads 4 MB a second, which is a terabyte in three days.
-const BYTES_PER_MICRO: u64 = 4;
+/// Scrubbing reads 4 MB a second, and up to 32 where a pass would take over about a week.
+const BYTES_PER_MICRO: RangeInclusive<u64> = 4..=32;
+const FILES_A_WEEK_PER_BYTE: u64 = 16_000;
+/// Files that are written again before the next is scrubbed.
+const REWRITES: usize = 16;
 /// It rests after this many bytes, and this often looks for files to archive.
 const BURST: u64 = 256 << 10;
 const TICK: Duration = Duration::from_secs(1);
@@ -71,6 +75,8 @@ pub struct Scrubber {
     directory: PathBuf,
     is_genuine: IsGenuine,
     local_bytes: Option<u64>,
+    /// Whose commits these are. With none, no file is written again.
+    pub network: Option<NetworkId>,
     /// Called when history has been found missing.
     on_loss: Box<dyn Fn() + Send>,
     archiving: Pause,
@@ -97,6 +103,7 @@ impl Scrubber {
             directory,
             is_genuine,
             local_bytes,
+            network: None,
             on_loss,
             archiving,
             rereading,
@@ -142,7 +149,8 @@ impl Scrubber {
             } else {
                 let has_chores =
                     self.local_bytes.is_some() || !self.catalog.lock().unreadable.is_empty();
-                self.catalog.rest(if has_chores { left.min(TICK) } else { left });
+                let time = if has_chores { left.min(TICK) } else { left };
+                self.catalog.rest_while(time, |it| it.due_for_rewriting().is_none());
             }
         }
         Ok(())
@@ -150,6 +158,19 @@ impl Scrubber {
 
     /// Does what cannot wait for a pass to end. Returns whether to go on.
     fn do_chores(&self) -> Result<bool> {
+        self.do_urgent_chores()?;
+        for file in std::iter::from_fn(|| self.next_to_rewrite()).take(REWRITES) {
+            if let Err(error) = self.rewrite(&file)
+                && !self.is_stopping()
+            {
+                tracing::warn!(%error, "could not pack a history file, which stays as it was");
+            }
+            self.do_urgent_chores()?;
+        }
+        Ok(!self.is_stopping())
+    }
+
+    fn do_urgent_chores(&self) -> Result<()> {
         // A suspect stays on the list while its file is read, which keeps that from pausing.
         while let Some(height) = self.next_suspect() {
             let closed = self.catalog.lock().closed_at(height).cloned();
@@ -160,9 +181,6 @@ impl Scrubber {
             let checked = closed.map_or(height..height + 1, |file| file.heights);
             self.catalog.lock().suspects.retain(|suspect| !checked.contains(suspect));
         }
-        if let Err(error) = self.thin() {
-            tracing::warn!(%error, "could not drop passing records from history");
-        }
         self.archiving.run(|| {
             let Err(error) = self.archive() else { return true };
             tracing::warn!(%error, "could not move history to the archive, or delete it there");
@@ -170,7 +188,7 @@ impl Scrubber {
             false
         });
         self.rereading.run(|| self.read_again());
-        Ok(!self.is_stopping())
+        Ok(())
     }
 
     fn next_suspect(&self) -> Option<Height> {
@@ -222,7 +240,9 @@ impl Scrubber {
             _ if self.is_stopping() => return,
             // It will be back, and would not fit here.
             Err(_) if file.is_archived() && archive::is_absent(&self.directory) => return,
-            Ok(found) if found.holds_only(&file.heights) => return,
+            Ok(found) if found.holds_only(&file.heights) => {
+                return self.note_if_loose(file, &found.whole);
+            }
             Ok(Findings { mut reader, whole, is_foreign }) if reader.has_failed => {
                 is_unreadable = true;
                 let whole = if is_foreign { &[][..] } else { &whole };
@@ -312,7 +332,9 @@ impl Scrubber {
             whole.extend(block.body(&mut reader).at(path)?.map(|_| block));
             offset = block.end();
             if gently && offset >= rested_at + BURST {
-                self.catalog.rest(Duration::from_micros((offset - rested_at) / BYTES_PER_MICRO));
+                let pace = self.catalog.lock().closed_files().len() as u64 / FILES_A_WEEK_PER_BYTE;
+                let pace = pace.clamp(*BYTES_PER_MICRO.start(), *BYTES_PER_MICRO.end());
+                self.catalog.rest(Duration::from_micros((offset - rested_at) / pace));
                 rested_at = offset;
             }
         }
@@ -325,25 +347,38 @@ impl Scrubber {
         Ok(Findings { reader, whole, is_foreign })
     }
 
-    /// Writes the files again whose passing records are no longer needed.
-    fn thin(&self) -> Result<()> {
+    /// A file may have been fetched, or be from an earlier run.
+    fn note_if_loose(&self, file: &ClosedFile, blocks: &[Block]) {
+        let mut catalog = self.catalog.lock();
+        let is_listed = catalog.to_rewrite.iter().any(|(_, first)| *first == file.heights.start);
+        if !is_listed && !file.is_archived() && rewriting::is_loose(blocks) {
+            catalog.to_rewrite.insert((0, file.heights.start));
+        }
+    }
+
+    fn next_to_rewrite(&self) -> Option<ClosedFile> {
+        let mut catalog = self.catalog.lock();
         loop {
-            let mut catalog = self.catalog.lock();
-            let Some(due) = catalog.due_for_thinning().filter(|_| !catalog.stopping) else {
-                return Ok(());
-            };
-            catalog.to_thin.remove(&due);
-            let (file, now) = (catalog.closed_at(due.1).cloned(), catalog.time);
-            drop(catalog);
-            let Some(file) = file else { continue };
-            let found = self.read(&file.path, false)?;
-            if found.holds_only(&file.heights) {
-                let thinned = super::thinning::rewrite(&file, &found.whole, now)?;
-                let mut catalog = self.catalog.lock();
-                catalog.remove(&file);
-                catalog.insert(thinned);
+            let due = catalog.due_for_rewriting().filter(|_| !catalog.stopping)?;
+            catalog.to_rewrite.remove(&due);
+            if let Some(file) = catalog.closed_at(due.1) {
+                return Some(file.clone());
             }
         }
+    }
+
+    fn rewrite(&self, file: &ClosedFile) -> Result<()> {
+        let Some(network) = &self.network else { return Ok(()) };
+        let packed = rewriting::rewrite(file, network, &self.catalog)?;
+        let mut catalog = self.catalog.lock();
+        // The retention may have taken it meanwhile.
+        if catalog.closed_at(file.heights.start).is_none() {
+            drop(catalog);
+            return delete(&packed.path);
+        }
+        catalog.remove(file);
+        catalog.insert(packed);
+        Ok(())
     }
 
     /// Deletes what has expired there, and moves the files that are past the data directory's share,

@@ -3,6 +3,7 @@
 mod chronicle;
 mod history;
 mod packing;
+mod rewriting;
 mod strays;
 mod unread;
 mod upgrades;

@@ -1,0 +1,115 @@
+//! Writes a closed file again: without the requests of keys with no funds, which are needed only for
+//! a short while (K9), and packed tightly (K12).
+
+use super::block::Block;
+use super::catalog::{ClosedFile, Shared};
+use crate::direct::DirectReader;
+use crate::error::{At, Result};
+use crate::files::ReadAt;
+use bytes::Bytes;
+use harbourline_types::io::Method;
+use harbourline_types::{Millis, NetworkId, Thinned};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::slice::Iter;
+use std::time::Instant;
+
+const DRAFT: &str = "thinned";
+/// Thinning a file must gain this much, and one part in so many.
+const LEAST_BYTES: u64 = 256 << 10;
+const LEAST_SHARE: u64 = 16;
+/// A file is worth packing with this much in quick blocks.
+const LEAST_LOOSE: u64 = 4 << 20;
+/// Most reads are of commits that are younger than this, and a quick block is quicker to read too.
+const OFTEN_READ_MS: Millis = 15_000;
+/// Bytes of commits that are packed together. Reading one commit unpacks them all.
+const TIGHT_BLOCK: usize = 1 << 20;
+
+/// What can later be dropped from one file.
+#[derive(Clone, Copy, Default)]
+pub struct Surplus {
+    bytes: u64,
+    /// The group times from which the first of it can go, and all of it.
+    pub first_due: Millis,
+    pub all_due: Millis,
+}
+
+impl Surplus {
+    pub fn add(&mut self, (bytes, due): (usize, Millis)) {
+        if bytes > 0 {
+            self.first_due = if self.bytes == 0 { due } else { self.first_due.min(due) };
+            (self.bytes, self.all_due) = (self.bytes + bytes as u64, self.all_due.max(due));
+        }
+    }
+
+    pub fn is_worth_a_rewrite(&self, file_bytes: u64) -> bool {
+        self.bytes >= LEAST_BYTES.max(file_bytes / LEAST_SHARE)
+    }
+
+    /// The group time from which its `file`, which is closed `now`, should be written again.
+    pub fn due(&self, file: &ClosedFile, now: Millis) -> Option<Millis> {
+        let packing = (file.bytes >= LEAST_LOOSE).then_some(now.saturating_add(OFTEN_READ_MS));
+        self.is_worth_a_rewrite(file.bytes).then_some(self.all_due).or(packing)
+    }
+}
+
+/// Whether a file of these blocks is worth packing.
+pub fn is_loose(blocks: &[Block]) -> bool {
+    let quick = blocks.iter().filter(|block| block.method == Method::Quick);
+    let loose: u64 = quick.map(|block| block.end() - block.offset).sum();
+    loose >= LEAST_LOOSE.max(blocks.last().map_or(0, Block::end) / 4)
+}
+
+/// Replaces a file in one step, once its successor has been read back from the disk.
+pub fn rewrite(file: &ClosedFile, network: &NetworkId, catalog: &Shared) -> Result<ClosedFile> {
+    let (path, draft) = (&file.path, file.path.with_file_name(DRAFT));
+    let ((mut reader, blocks), now) = (open(path, file)?, catalog.lock().time);
+    let mut blocks = blocks.iter();
+    let packed = std::iter::from_fn(|| {
+        let (first, started) = (blocks.as_slice().first()?.first, Instant::now());
+        if catalog.lock().stopping {
+            return Some(Err(ErrorKind::Interrupted.into()).at(path));
+        }
+        let commits = gather(&mut reader, &mut blocks, now).at(path);
+        let pack = commits.map(|commits| harbourline_pack::tightly(&commits, network));
+        // It takes a quarter of the time, unless the next file is waiting.
+        catalog.rest_while(3 * started.elapsed(), |it| it.due_for_rewriting().is_none());
+        Some(pack.map(|pack| Block::of(first, pack)))
+    });
+    let fault = std::iter::once_with(|| read_back(&draft, file).err().map(Err)).flatten();
+    let written = ClosedFile::write(&draft, file.heights.clone(), packed.chain(fault));
+    written.inspect_err(|_| drop(super::delete(&draft)))
+}
+
+/// The blocks at `path`, if they have just the heights of `file`.
+fn open(path: &Path, file: &ClosedFile) -> Result<(DirectReader, Vec<Block>)> {
+    let mut reader = DirectReader::open(path, 0).at(path)?;
+    let blocks = Block::list(&mut reader).at(path)?;
+    match Block::span(&blocks) == Some((file.heights.clone(), reader.length().at(path)?)) {
+        true => Ok((reader, blocks)),
+        false => Err(ErrorKind::InvalidData.into()).at(path),
+    }
+}
+
+fn read_back(draft: &Path, file: &ClosedFile) -> Result<()> {
+    let (mut reader, blocks) = open(draft, file)?;
+    let read = |block: &Block| block.body(&mut reader)?.ok_or(ErrorKind::InvalidData.into());
+    blocks.iter().map(read).try_for_each(|body| body.map(drop)).at(draft)
+}
+
+/// The commits for the next tight block, less what has passed by `now`.
+fn gather(
+    reader: &mut DirectReader,
+    blocks: &mut Iter<Block>,
+    now: Millis,
+) -> io::Result<Vec<Bytes>> {
+    let (mut commits, mut bytes) = (Vec::new(), 0);
+    while bytes < TIGHT_BLOCK
+        && let Some(block) = blocks.next()
+    {
+        let run = block.run(reader)?.ok_or(ErrorKind::InvalidData)?;
+        bytes += run.bytes();
+        commits.extend(run.commits.into_iter().map(|commit| Thinned::new(commit, now).commit));
+    }
+    Ok(commits)
+}

@@ -1,0 +1,69 @@
+//! Closed files of history are packed tightly.
+
+use crate::*;
+use harbourline_store::History;
+use harbourline_types::{Action, GroupId, Reason, Record, Request, Signature, SignedRequest};
+use harbourline_types::{codec, fixture};
+
+/// Over 4 MiB of ids, each of which follows from a request.
+pub fn past() -> Vec<Bytes> {
+    let (genesis, owner) = (fixture::small_network(2, 1, 1).0, fixture::trader_key(0).public());
+    let request = |number: u64| {
+        let actions = (0..200).map(|at| (200 * number + at, Action::CancelAll { market: None }));
+        let request = Request::new(owner, GroupId(0), number, actions.collect());
+        let signed = SignedRequest::new(request, Signature([0; 64]));
+        let refusal = |&id| Record::Refused { id, owner, reason: Reason::Expired };
+        let refusals = Vec::from_iter(signed.ids().iter().map(refusal));
+        [Record::Admitted(signed.into())].into_iter().chain(refusals)
+    };
+    let commit = |height: u64| {
+        let records = Vec::from_iter((4 * height..4 * height + 4).flat_map(request));
+        let made = fixture::certify(&genesis, (GroupId(0), height, 0), Digest::ZERO, &records);
+        codec::encode_exactly(&made.stored)
+    };
+    (1..=300).map(commit).collect()
+}
+
+fn write(data: &Path, commits: &[Bytes]) -> PathBuf {
+    let mut history = History::open(data, None).unwrap();
+    (1..).zip(commits).for_each(|(height, it)| history.append(height, it.clone()).unwrap());
+    history.close().unwrap();
+    files(&data.join("history")).remove(0)
+}
+
+fn await_that(holds: impl Fn() -> bool) {
+    let deadline = std::time::Instant::now() + Duration::from_secs(300);
+    while !holds() {
+        assert!(std::time::Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn is_tight(file: &Path) -> bool {
+    let mut magic = [0; 4];
+    std::io::Read::read_exact(&mut fs::File::open(file).unwrap(), &mut magic).unwrap();
+    magic == *b"HLh2"
+}
+
+#[test]
+fn a_file_is_packed_to_under_half_and_a_stop_or_a_cut_on_the_way_loses_nothing() {
+    let (directory, past) = (tempdir().unwrap(), past());
+    let (file, history) = (write(directory.path(), &past), directory.path().join("history"));
+    let (before, draft) = (size(&history), history.join("thinned"));
+    let is_whole = || {
+        let stored = HistoryReader::open(directory.path()).unwrap();
+        stored.map(|commit| commit.unwrap().1).eq(past.iter().cloned())
+    };
+    let disk = open(&directory).0;
+    await_that(|| draft.exists() || is_tight(&file));
+    disk.store.close();
+    assert!(is_whole() && !draft.exists());
+
+    fs::write(&draft, item(1, 3 << 20)).unwrap();
+    let mut disk = open(&directory).0;
+    await_that(|| is_tight(&file));
+    let read = DiskOp::ReadHistory { token: 0, from: 1, commits: 999, bytes: !0 };
+    assert!(disk.ask(read) == DiskReply::History { token: 0, commits: past.clone() });
+    disk.store.close();
+    assert!(is_whole() && 2 * size(&history) < before);
+}
