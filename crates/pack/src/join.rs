@@ -18,8 +18,9 @@ pub const END: usize = LENGTHS.len();
 pub const OPAQUE: u64 = 256;
 /// The first byte of [`Record::Admitted`].
 const ADMITTED: u64 = 0;
-/// Past this many numbers a phrase is a list, whose numbers take turns in two fields.
+/// Past this many numbers a phrase is a list. Its numbers' fields go by the sizes of the four before.
 const LONGEST: usize = 20;
+const IN_LIST: u8 = u8::MAX - 1;
 const MAX_FIELDS: usize = 1 << 16;
 const FOLLOWERS: usize = 1 << 13;
 
@@ -110,12 +111,12 @@ impl<S: Supply> Joiner<S> {
             let start = self.numbers.len();
             self.numbers.resize(start + count + 1, 0);
             if ending == END {
-                self.numbers_from(start, kind, out);
+                self.numbers_from(start, kind, out)?;
                 break;
             }
             let is_name = ending == ID || (last, count) == (u8::MAX, 0);
             let string = self.string(ending, is_name)?;
-            self.numbers_from(start, kind, out);
+            self.numbers_from(start, kind, out)?;
             let length = LENGTHS[ending];
             put_string(out, &self.strings[ending].bytes[string * length..][..length]);
             (last, self.names[0]) = (this, self.names[1]);
@@ -166,17 +167,23 @@ impl<S: Supply> Joiner<S> {
     }
 
     #[inline(always)]
-    fn numbers_from(&mut self, start: usize, kind: u8, out: &mut Vec<u8>) {
-        let mut before = [0; 2];
+    fn numbers_from(&mut self, start: usize, kind: u8, out: &mut Vec<u8>) -> Option<()> {
+        let (mut before, mut sizes) = ([0; 2], 0);
         for (index, here) in (start..self.numbers.len() - 1).enumerate() {
             let row = 61 * (64 * usize::from(kind) + 2 * index);
             let [a, b] = [row + before[0], row + 61 + before[1]].map(|at| at % FOLLOWERS);
-            let field = self.next + 2 + index.min(LONGEST - 2 + index % 2);
+            let field = match index {
+                ..LONGEST => self.next + 2 + index,
+                _ => self.fields_of([kind, IN_LIST, sizes], 1)?,
+            };
             let value = self.number(field, here, [0, self.followers[a], self.followers[b]]);
             (self.followers[a], self.followers[b], self.numbers[here]) = (value, value, value);
             before = [usize::from(value as u8) * usize::from(value < 256), before[0]];
+            sizes = sizes << 2
+                | [0, 0x7f, 0x1ffff].map(|most| u8::from(value > most)).iter().sum::<u8>();
             put_number(out, value);
         }
+        Some(())
     }
 
     /// Numbers each action's id, and sets beside it what its receipt is likely to say.
