@@ -155,10 +155,12 @@ impl Liar {
                 }
                 true
             }
-            PeerMessage::Repair(RepairMessage::Commits { commits, .. })
-                if self.lie == Lie::Forge =>
-            {
-                commits.last_mut().into_iter().for_each(flip_last_bit);
+            PeerMessage::Repair(RepairMessage::Commits { packs, .. }) if self.lie == Lie::Forge => {
+                if let Some(pack) = packs.last_mut() {
+                    let mut commits = harbourline_pack::unpack(pack).unwrap_or_default();
+                    commits.first_mut().into_iter().for_each(flip_last_bit);
+                    *pack = harbourline_pack::quickly(&commits);
+                }
                 true
             }
             PeerMessage::Locks(_) if self.lie.is_insider() => false,

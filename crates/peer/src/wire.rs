@@ -141,17 +141,13 @@ pub enum RepairMessage {
         offset: u32,
         /// The size of a page.
         bytes: u32,
+        /// The sender no longer waits for answers with lower tokens than this.
+        oldest: u64,
     },
-    Commits {
-        token: u64,
-        commits: Vec<Bytes>,
-    },
-    /// A piece of the top commit, which has `total` bytes.
-    Part {
-        token: u64,
-        total: u32,
-        bytes: Bytes,
-    },
+    /// From the top down.
+    Commits { token: u64, packs: Vec<harbourline_types::io::Pack> },
+    /// A piece of the top commit's encoded pack, which has `total` bytes.
+    Part { token: u64, total: u32, bytes: Bytes },
     /// The sender lacks the top commit. The highest that it has below that is just under `next_end`.
     Lacks {
         token: u64,

@@ -1,7 +1,7 @@
 //! The header of every commit, which no retention deletes (K11). Its files are like history's.
 
 use crate::error::Result;
-use crate::history::History;
+use crate::history::{History, pack_down};
 use bytes::Bytes;
 use harbourline_types::codec::{self, Frame};
 use harbourline_types::io::DiskReply;
@@ -31,12 +31,14 @@ pub fn read_down<T>(
     mut read: impl FnMut(T) -> DiskReply,
 ) -> DiskReply {
     let mut reply = read(chronicle);
-    if let DiskReply::HistoryDown { commits: headers, next_end, is_unread, .. } = &mut reply
+    if let DiskReply::HistoryDown { packs: headers, next_end, is_unread, .. } = &mut reply
         && headers.is_empty()
-        && let DiskReply::HistoryDown { commits, next_end: end, is_unread: has_failed, .. } =
+        && let DiskReply::HistoryDown { packs, next_end: end, is_unread: has_failed, .. } =
             read(history)
     {
-        headers.extend(commits.iter().map_while(|commit| entry_of(commit)));
+        let commits =
+            packs.iter().map_while(harbourline_pack::unpack).flat_map(|it| it.into_iter().rev());
+        headers.extend(pack_down(commits.map_while(|commit| entry_of(&commit)), u32::MAX));
         (*next_end, *is_unread) = (end.max(*next_end), *is_unread || has_failed);
     }
     DiskReply::Chronicle(reply.into())

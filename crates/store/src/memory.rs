@@ -181,14 +181,15 @@ fn read_down(kept: &BTreeMap<Height, Bytes>, op: DiskOp) -> DiskReply {
     let DiskOp::ReadHistoryDown { token, heights, bytes } = op else { unreachable!("{op:?}") };
     let below = kept.range(..heights.end.saturating_sub(1)).next_back();
     let next_end = below.map_or(0, |(height, _)| height + 1);
-    let commits = up_to(bytes, heights.rev().map_while(|at| kept.get(&at).cloned()));
-    DiskReply::HistoryDown { token, commits, next_end, is_unread: false }
+    let commits = heights.rev().map_while(|at| kept.get(&at).cloned());
+    let packs = Vec::from_iter(crate::history::pack_down(commits, bytes));
+    DiskReply::HistoryDown { token, packs, next_end, is_unread: false }
 }
 
 fn mend(kept: &mut BTreeMap<Height, Bytes>, wanted_from: Height, op: DiskOp) -> DiskReply {
     match op {
-        DiskOp::MendHistory { first, commits } => {
-            kept.extend((first..).zip(commits));
+        DiskOp::MendHistory { first, packs } => {
+            kept.extend((first..).zip(packs.iter().map_while(harbourline_pack::unpack).flatten()));
             DiskReply::Mended { has_room: true }
         }
         DiskOp::FindGaps { end } => {

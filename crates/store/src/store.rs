@@ -256,6 +256,7 @@ fn spawn_history(
     let chronicle = chronicle::open(&options.directory)?;
     let (mut headers, chronicle) = (chronicle.lookup(), Arc::new(Mutex::new(chronicle)));
     let reader = Worker::spawn("history-reader", notify, move |ops, notify| {
+        Background::Soon.enter();
         for op in ops {
             notify(Ok(match op {
                 DiskOp::Chronicle(op) => {
@@ -374,8 +375,8 @@ fn run_history(
 
 fn mend(history: &mut History, op: DiskOp) -> Result<DiskReply> {
     Ok(match op {
-        DiskOp::MendHistory { first, commits } => {
-            DiskReply::Mended { has_room: history.mend(first, commits)? }
+        DiskOp::MendHistory { first, packs } => {
+            DiskReply::Mended { has_room: history.mend(first, packs)? }
         }
         DiskOp::FindGaps { end } => DiskReply::Gaps(history.holdings(end)?),
         _ => unreachable!("only repairs are sent here"),
@@ -394,9 +395,9 @@ fn look_up(lookup: &mut Lookup, op: DiskOp) -> DiskReply {
         }
         DiskOp::ReadHistoryDown { token, heights, bytes } => {
             lookup.take_failure();
-            let commits = lookup.read_down(heights.clone(), bytes);
+            let packs = lookup.read_down(heights.clone(), bytes);
             let next_end = lookup.end_below(heights.end.saturating_sub(1));
-            DiskReply::HistoryDown { token, commits, next_end, is_unread: lookup.take_failure() }
+            DiskReply::HistoryDown { token, packs, next_end, is_unread: lookup.take_failure() }
         }
         _ => unreachable!("only reads of history are sent here"),
     }

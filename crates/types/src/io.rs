@@ -111,13 +111,14 @@ pub enum DiskOp {
     /// Reads up to `commits` consecutive commits, stopping after the one that passes `bytes`; then
     /// [`DiskReply::History`].
     ReadHistory { token: u64, from: Height, commits: u32, bytes: u32 },
-    /// The same from the top of `heights` down; then [`DiskReply::HistoryDown`].
+    /// Reads packs from the top of `heights` down. They pass `bytes` only if one commit does; then
+    /// [`DiskReply::HistoryDown`].
     ReadHistoryDown { token: u64, heights: Range<Height>, bytes: u32 },
     /// Reads the commits from the height `from` up that may have `mention`, stopping after the one
     /// that passes `bytes` (K8); then [`DiskReply::History`].
     ReadMentions { token: u64, mention: crate::Mention, from: Height, bytes: u32 },
     /// Keeps consecutive commits from `first`, which lie in a gap (K5); then [`DiskReply::Mended`].
-    MendHistory { first: Height, commits: Vec<Bytes> },
+    MendHistory { first: Height, packs: Vec<Pack> },
     /// Makes what was mended durable, and looks for gaps below `end`; then [`DiskReply::Gaps`].
     FindGaps { end: Height },
     /// A `ReadHistoryDown`, `MendHistory` or `FindGaps` for the chronicle, whose entries are the
@@ -167,7 +168,7 @@ pub enum DiskReply {
     /// `next_end` follows the highest commit that is held below the top one that was asked for.
     HistoryDown {
         token: u64,
-        commits: Vec<Bytes>,
+        packs: Vec<Pack>,
         next_end: Height,
         /// Whether the read stopped at a commit that may be here, but cannot be given now.
         is_unread: bool,
@@ -202,6 +203,11 @@ pub enum Method {
 }
 
 impl Pack {
+    /// About what it takes on a disk or a link.
+    pub fn bytes(&self) -> u64 {
+        self.body.len() as u64 + 48
+    }
+
     /// Whether it is no larger than packing makes random bytes.
     pub fn is_lean(&self) -> bool {
         let plain = self.plain_length as usize;

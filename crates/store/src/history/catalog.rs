@@ -2,7 +2,7 @@
 //! they hold it.
 
 use super::EXTENSION;
-use super::block::{BLOCK, Block};
+use super::block::Block;
 use super::open_file::OpenFile;
 use crate::error::Result;
 use crate::files::{Draft, Name};
@@ -45,25 +45,6 @@ impl Run {
         self.first = height - self.commits.len() as u64;
         self.bytes += commit.len();
         self.commits.push(commit);
-    }
-
-    /// `commits` must end where this run starts, unless it is empty.
-    pub fn prepend(&mut self, first: Height, mut commits: Vec<Bytes>) {
-        commits.append(&mut self.commits);
-        *self = Run::new(first, commits);
-    }
-
-    /// The commits, a block's worth at a time, each with its first height.
-    pub fn blocks(&self) -> impl Iterator<Item = (Height, &[Bytes])> {
-        let (mut next, mut bytes) = (self.first, 0);
-        let blocks = self.commits.chunk_by(move |commit, _| {
-            bytes = if bytes < BLOCK { bytes + commit.len() } else { commit.len() };
-            bytes < BLOCK
-        });
-        blocks.map(move |commits| {
-            next += commits.len() as u64;
-            (next - commits.len() as u64, commits)
-        })
     }
 }
 

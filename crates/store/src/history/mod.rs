@@ -16,6 +16,7 @@ mod scrub;
 
 pub use archive::Archive;
 pub use lookup::Lookup;
+pub(crate) use lookup::pack_down;
 pub use reader::HistoryReader;
 pub use scrub::{IsGenuine, Scrubber};
 
@@ -23,8 +24,11 @@ use crate::error::{At, Result};
 use crate::files::{self, Name, unless_gone};
 use block::{BLOCK, Block};
 use bytes::Bytes;
-use catalog::{Catalog, ClosedFile, Run, Shared};
-use harbourline_types::{Height, Thinned, io::Holdings};
+use catalog::{Catalog, ClosedFile, Shared};
+use harbourline_types::{
+    Height, Thinned,
+    io::{Holdings, Pack},
+};
 use open_file::OpenFile;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -38,7 +42,7 @@ const ARCHIVE: &str = "archive";
 /// A file is closed at this size, or at an eighth of the retention.
 const FILE_BYTES: u64 = 64 << 20;
 /// Commits that fill a gap gather in memory up to this size, and then make a file.
-const MEND_BYTES: u64 = 16 << 20;
+const MEND_BYTES: u64 = 32 << 20;
 
 /// Writes a data directory's history.
 pub struct History {
@@ -50,9 +54,16 @@ pub struct History {
     open: Option<OpenFile>,
     /// Of the open file.
     surplus: rewriting::Surplus,
-    mended: Run,
+    mended: Mended,
     /// What lies below this height was deleted on purpose.
     trimmed_below: Height,
+}
+
+/// What has come for a gap and is not yet in a file, from the top down.
+#[derive(Default)]
+struct Mended {
+    blocks: Vec<(Block, Bytes)>,
+    bytes: u64,
 }
 
 /// The files in `directory`, and then those in its archive.
@@ -86,7 +97,7 @@ impl History {
                 None => left_open.push((name.0, path)),
             }
         }
-        let (catalog, mended) = (Shared::new(catalog), Run::default());
+        let (catalog, mended) = (Shared::new(catalog), Mended::default());
         let (open, surplus) = Default::default();
         let archive = fs::read_link(directory.join(ARCHIVE)).ok();
         let mut history = History {
@@ -175,14 +186,21 @@ impl History {
 
     /// Keeps consecutive commits from `first` that lie in a gap, which is filled from the top down.
     /// Returns whether the retention leaves room for older ones.
-    pub fn mend(&mut self, first: Height, commits: Vec<Bytes>) -> Result<bool> {
-        if first.saturating_add(commits.len() as u64) != self.mended.heights().start {
+    pub fn mend(&mut self, first: Height, packs: Vec<Pack>) -> Result<bool> {
+        let mut end = first + packs.iter().map(|pack| u64::from(pack.count)).sum::<u64>();
+        if self.mended.blocks.last().is_some_and(|(lowest, _)| lowest.first != end) {
             self.write_mended()?;
         }
-        self.mended.prepend(first, commits);
-        if self.mended.bytes() as u64 >= MEND_BYTES.min(self.file_limit()) {
-            self.write_mended()?;
-            return Ok(first > self.wanted_from());
+        for pack in packs.into_iter().rev() {
+            (end, self.mended.bytes) =
+                (end - u64::from(pack.count), self.mended.bytes + pack.bytes());
+            self.mended.blocks.push(Block::of(end, pack));
+            if self.mended.bytes >= MEND_BYTES.min(self.file_limit()) {
+                self.write_mended()?;
+                if end <= self.wanted_from() {
+                    return Ok(false);
+                }
+            }
         }
         Ok(true)
     }
@@ -253,14 +271,11 @@ impl History {
     }
 
     fn write_mended(&mut self) -> Result<()> {
-        let run = std::mem::take(&mut self.mended);
-        if run.commits.is_empty() {
-            return Ok(());
-        }
+        let blocks = std::mem::take(&mut self.mended).blocks;
+        let Some((top, lowest)) = blocks.first().zip(blocks.last()) else { return Ok(()) };
+        let (heights, draft) = (lowest.0.first..top.0.next_height(), self.directory.join("mended"));
         self.restore_directory()?;
-        let blocks =
-            run.blocks().map(|(first, it)| Ok(Block::of(first, harbourline_pack::quickly(it))));
-        let file = ClosedFile::write(&self.directory.join("mended"), run.heights(), blocks)?;
+        let file = ClosedFile::write(&draft, heights, blocks.into_iter().rev().map(Ok))?;
         self.catalog.lock().insert(file);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Reads the archive on a thread of its own, since a call to a network's file system may never return.
 
-use super::catalog::{ClosedFile, Run};
-use super::lookup::Files;
+use super::catalog::ClosedFile;
+use super::lookup::{Files, Stored};
 use harbourline_types::Height;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
@@ -11,10 +11,10 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 
 pub struct Remote {
     asks: Sender<(ClosedFile, Height)>,
-    runs: Receiver<Option<Run>>,
+    runs: Receiver<Option<Stored>>,
     is_overdue: bool,
     /// What an overdue read brought, for whoever asks again.
-    late: Option<Run>,
+    late: Option<Stored>,
 }
 
 impl Remote {
@@ -30,11 +30,11 @@ impl Remote {
     }
 
     /// The block of `file` that has `height`.
-    pub fn read(&mut self, file: ClosedFile, height: Height) -> Option<Run> {
+    pub fn read(&mut self, file: ClosedFile, height: Height) -> Option<Stored> {
         if self.is_overdue {
             (self.late, self.is_overdue) = (self.runs.try_recv().ok()?, false);
         }
-        if let Some(late) = self.late.take_if(|late| late.get(height).is_some()) {
+        if let Some(late) = self.late.take_if(|late| late.heights.contains(&height)) {
             return Some(late);
         }
         self.asks.send((file, height)).ok()?;

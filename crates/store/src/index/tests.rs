@@ -1,5 +1,6 @@
 use super::*;
 use crate::History;
+use harbourline_pack::quickly;
 use harbourline_types::{fixture::*, *};
 
 /// Enough for two closed runs.
@@ -34,7 +35,12 @@ fn new_repaired_and_reopened_history_is_found_and_a_lost_index_is_made_again() {
         history.append(height, commit(&genesis, height)).unwrap();
     }
     assert_eq!(heights(&mut index, 0, 1), [100, 300, 400, 500, 600]);
-    history.mend(150, (150..250).map(|height| commit(&genesis, height)).collect()).unwrap();
+    history
+        .mend(
+            150,
+            vec![quickly(&Vec::from_iter((150..250).map(|height| commit(&genesis, height))))],
+        )
+        .unwrap();
     history.close().unwrap();
     let all = [100, 200, 300, 400, 500, 600];
     assert_eq!(heights(&mut index, 0, 1), all);
@@ -126,7 +132,7 @@ fn a_foreign_file_does_not_stand_in_the_index_for_the_commits_that_replace_it() 
     let file = files::Name(100, Some(100)).path(&data.path().join("history"), "history");
     std::fs::remove_file(file).unwrap();
     let mut history = History::open(data.path(), None).unwrap();
-    history.mend(100, vec![commit(&genesis, 100)]).unwrap();
+    history.mend(100, vec![quickly(&[commit(&genesis, 100)])]).unwrap();
     history.close().unwrap();
     index.lookup = history.lookup();
     assert_eq!(heights(&mut index, 0, 1), [100]);

@@ -27,7 +27,7 @@ impl Disk {
 
     fn headers(&mut self, heights: std::ops::Range<u64>) -> Vec<Bytes> {
         match self.ask_chronicle(DiskOp::ReadHistoryDown { token: 0, heights, bytes: !0 }) {
-            DiskReply::HistoryDown { commits, .. } => commits,
+            DiskReply::HistoryDown { packs, .. } => downward(&packs),
             other => panic!("{other:?}"),
         }
     }
@@ -66,6 +66,6 @@ fn history_from_before_the_chronicle_gives_its_headers_to_mend_that() {
     let mut commits = disk.headers(1..4);
     assert_eq!(commits, [3, 2, 1].map(header));
     commits.reverse();
-    disk.ask_chronicle(DiskOp::MendHistory { first: 1, commits });
+    disk.ask_chronicle(DiskOp::MendHistory { first: 1, packs: vec![quickly(&commits)] });
     assert!(!disk.lacks_headers(4));
 }

@@ -12,6 +12,10 @@ fn commits(heights: impl IntoIterator<Item = u64>) -> Vec<Bytes> {
     heights.into_iter().map(|height| item(height, SIZE)).collect()
 }
 
+fn packs(heights: Range<u64>) -> Vec<Pack> {
+    vec![quickly(&commits(heights))]
+}
+
 /// A closed file for each range, with a block for each commit.
 fn write_files(data: &Path, ranges: &[Range<u64>]) {
     let mut history = History::open(data, None).unwrap();
@@ -88,7 +92,7 @@ fn history_is_found_by_height_across_gaps_files_and_restarts() {
         {
             assert!(lookup.read(from, most, bytes) == commits(from..from + found), "from {from}");
         }
-        assert!(lookup.read_down(1..53, !0) == commits([52, 51, 50]));
+        assert!(downward(&lookup.read_down(1..53, !0)) == commits([52, 51, 50]));
         assert_eq!([1, 45, 60].map(|height| lookup.end_below(height)), [0, 40, 60]);
         assert_eq!(history.holdings(95).unwrap().gaps, [40..50, 90..95]);
         history.sync().unwrap();
@@ -118,7 +122,7 @@ fn mending_goes_down_until_the_retention_is_nearly_used() {
         let mut history = History::open(directory.path(), retention).unwrap();
         history.append(301, item(301, SIZE)).unwrap();
         let mut pages = (0..60).rev().map(|page| 1 + 5 * page);
-        let last = pages.find(|&first| !history.mend(first, commits(first..first + 5)).unwrap());
+        let last = pages.find(|&first| !history.mend(first, packs(first..first + 5)).unwrap());
         let first = last.unwrap_or(1);
         assert!(lowest.contains(&first), "{first}");
         assert_eq!(
@@ -199,7 +203,7 @@ fn the_scrubber_finds_each_kind_of_damage_unasked_and_keeps_what_is_whole() {
     }
     assert!(all[4].with_extension("foreign").exists());
     for (first, end) in expected {
-        let reply = disk.ask_history(DiskOp::MendHistory { first, commits: commits(first..end) });
+        let reply = disk.ask_history(DiskOp::MendHistory { first, packs: packs(first..end) });
         assert_eq!(reply, DiskReply::Mended { has_room: true });
     }
     assert!(disk.gaps(25).is_empty() && disk.read(1) == commits(1..25));
@@ -389,7 +393,7 @@ fn a_directory_that_is_deleted_is_made_again_with_its_link_to_the_archive() {
     eventually("both files move", || sorted_files(directory.path()).is_empty());
     // The scrubber may make it again before it has all gone.
     drop(fs::remove_dir_all(directory.path().join("history")));
-    let mend = DiskOp::MendHistory { first: 7, commits: commits(7..9) };
+    let mend = DiskOp::MendHistory { first: 7, packs: packs(7..9) };
     assert_eq!(disk.ask_history(mend), DiskReply::Mended { has_room: true });
     eventually("all is served", || disk.gaps(9).is_empty() && !disk.is_busy(1));
     disk.store.close();

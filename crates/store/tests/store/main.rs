@@ -9,8 +9,9 @@ mod unread;
 mod upgrades;
 
 use bytes::Bytes;
+use harbourline_pack::{quickly, unpack};
 use harbourline_store::{HistoryReader, Options, Store, StoreError};
-use harbourline_types::io::{DiskOp, DiskReply, Recovered, SavedCheckpoint};
+use harbourline_types::io::{DiskOp, DiskReply, Pack, Recovered, SavedCheckpoint};
 use harbourline_types::{Digest, PeerId};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::collections::BTreeMap;
@@ -83,6 +84,11 @@ impl Disk {
 fn item(name: u64, size: usize) -> Bytes {
     let block = |n: u64| Digest::of([name, n].map(u64::to_le_bytes).as_flattened()).0;
     (0..).flat_map(block).take(size).collect()
+}
+
+/// The commits of packs that go from the top down.
+fn downward(packs: &[Pack]) -> Vec<Bytes> {
+    packs.iter().flat_map(|pack| unpack(pack).unwrap().into_iter().rev()).collect()
 }
 
 fn files(directory: &Path) -> Vec<PathBuf> {

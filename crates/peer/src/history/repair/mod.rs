@@ -1,6 +1,7 @@
 //! Members make up each other's gaps in history (K5), and in the chronicle of its headers (K11).
 
 mod donor;
+mod lanes;
 mod pace;
 mod page;
 mod pass;
@@ -15,8 +16,8 @@ use crate::wire::RepairMessage;
 use donor::{Donor, Wanted};
 use harbourline_market::Exchange;
 use harbourline_replica::Replica;
-use harbourline_types::io::{DiskOp, DiskReply};
-use harbourline_types::{Bytes, Digest, Header, Height, Micros, PeerId, SEATS, Seat, codec};
+use harbourline_types::io::{DiskOp, DiskReply, Pack};
+use harbourline_types::{Digest, Header, Height, Micros, PeerId, SEATS, Seat, codec};
 use pass::Pass;
 
 /// The token of a read for another member is its seat. Those for the two passes' anchors come next,
@@ -50,8 +51,8 @@ fn read_header(cx: &mut Context, token: u64, height: Height) {
     Shelf::Chronicle.disk(cx, DiskOp::ReadHistoryDown { token, heights, bytes: 0 });
 }
 
-fn first_header(entries: &[Bytes]) -> Option<Header> {
-    codec::decode(entries.first()?).ok()
+fn first_header(packs: &[Pack]) -> Option<Header> {
+    codec::decode(harbourline_pack::unpack(packs.first()?)?.last()?).ok()
 }
 
 impl RepairMessage {
@@ -116,16 +117,16 @@ impl Repair {
         message: RepairMessage,
     ) {
         match message {
-            RepairMessage::Want { token, heights, offset, bytes } => {
+            RepairMessage::Want { token, heights, offset, bytes, oldest } => {
                 let wanted = Wanted { token, heights, offset, bytes };
-                self.donors[shelf as usize].asked(from.seat(), wanted)
+                self.donors[shelf as usize].asked(from.seat(), wanted, oldest)
             }
             answer => self.pass_of(shelf).answered(from.seat(), answer, replica, cx),
         }
     }
 
     pub fn checked(&mut self, (shelf, checked): (Shelf, Checked), cx: &mut Context) {
-        self.pass_of(shelf).checked(checked, cx);
+        self.pass_of(shelf).checked(checked, cx.now.monotonic);
     }
 
     /// Gives back a reply that is not about repair.
@@ -135,17 +136,17 @@ impl Repair {
             reply => (Shelf::History, reply),
         };
         match reply {
-            DiskReply::HistoryDown { token: token @ QUESTION.., commits, .. } => {
-                let digest = first_header(&commits).map(|header| header.digest(cx.genesis.id()));
+            DiskReply::HistoryDown { token: token @ QUESTION.., packs, .. } => {
+                let digest = first_header(&packs).map(|header| header.digest(cx.genesis.id()));
                 self.found.push((token - QUESTION, digest));
             }
-            DiskReply::HistoryDown { token: token @ ANCHOR.., commits, .. } => {
+            DiskReply::HistoryDown { token: token @ ANCHOR.., packs, .. } => {
                 let pass = if token == ANCHOR { &mut self.pass } else { &mut self.headers };
-                pass.anchored(first_header(&commits), cx.now.monotonic);
+                pass.anchored(first_header(&packs), cx.now.monotonic);
             }
-            DiskReply::HistoryDown { token, commits, next_end, is_unread } => {
+            DiskReply::HistoryDown { token, packs, next_end, is_unread } => {
                 let to = Seat::wrapping(token as usize);
-                self.donors[shelf as usize].read(to, commits, (next_end, is_unread), cx)
+                self.donors[shelf as usize].read(to, packs, (next_end, is_unread), cx)
             }
             DiskReply::Mended { has_room } => self.pass_of(shelf).mended(has_room, cx),
             DiskReply::Gaps(holdings) => {

@@ -1,29 +1,40 @@
-//! Fits the pages that a member is asked for, and the wait for them, to its link and its disk (K5).
+//! Fits the size and number of the pages that a member is asked for, and the wait for them, to its link
+//! and its disk (K5).
 
 use harbourline_types::Micros;
 
-pub const LARGEST_PAGE: u32 = 512 << 10;
+pub const LARGEST_PAGE: u32 = 1 << 20;
 const FIRST_PAGE: u32 = 32 << 10;
 const SMALLEST_PAGE: u32 = 4 << 10;
 /// How long a member has to answer, at first and at most.
 pub const TIMEOUT: Micros = 2_000_000;
 const LONGEST_TIMEOUT: Micros = 16_000_000;
+/// The most pages that a member is asked for at once, below the top of a gap.
+pub const WIDEST: usize = 8;
+/// An answer that takes this much longer than the quickest has stood in a queue, where votes stand too.
+const SLACK: Micros = 30_000;
+const LONGEST_ROUND_TRIP: Micros = 300_000;
 
 #[derive(Clone, Copy)]
 pub struct Pace {
     pub page: u32,
     pub timeout: Micros,
+    pub width: usize,
+    quickest: Micros,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { page: FIRST_PAGE, timeout: TIMEOUT }
+        Pace { page: FIRST_PAGE, timeout: TIMEOUT, width: 1, quickest: LONGEST_ROUND_TRIP }
     }
 }
 
 impl Pace {
     /// A page should take under half of the wait, since trading shares the link.
     pub fn answered(&mut self, took: Micros) {
+        self.quickest = self.quickest.min(took);
+        let width = if self.queued(took) == 0 { self.width + 1 } else { self.width - 1 };
+        self.width = width.clamp(1, WIDEST);
         if took < self.timeout / 4 {
             match self.timeout {
                 TIMEOUT => self.page = LARGEST_PAGE.min(2 * self.page),
@@ -34,8 +45,13 @@ impl Pace {
         }
     }
 
+    /// The part of an answer's time that was more than its way takes.
+    pub fn queued(&self, took: Micros) -> Micros {
+        took.saturating_sub(self.quickest + SLACK)
+    }
+
     pub fn missed(&mut self) {
-        self.page = SMALLEST_PAGE;
+        (self.page, self.width) = (SMALLEST_PAGE, 1);
     }
 
     /// An answer has come too late. Returns whether the next gets longer.

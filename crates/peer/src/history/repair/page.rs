@@ -2,106 +2,110 @@
 
 use super::Shelf;
 use harbourline_types::codec::{self, Frame};
+use harbourline_types::io::Pack;
 use harbourline_types::{
-    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, Roster, StoredCommit, Verifier,
-    Warrant,
+    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, Roster, Seat, SignedHeader,
+    StoredCommit, Verifier, Warrant,
 };
+use serde::{Serialize, de::DeserializeOwned};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// Commits from the top of `heights` down, as they came.
+/// The largest pack that is taken, packed or not.
+pub const MAX_PACK: usize = 256 << 20;
+/// No honest pack has more than this before its last commit. A larger one would slow every read of it.
+const MAX_BEFORE_LAST: usize = 4 << 20;
+const MAX_COUNT: u32 = 1 << 16;
+
+/// Packs from the top of `heights` down, as they came.
 pub struct Page {
     pub shelf: Shelf,
+    pub from: Seat,
     pub genesis: Arc<Genesis>,
     pub group: GroupId,
     /// The group's handovers so far.
     pub lineage: Vec<Handover>,
     pub heights: Range<Height>,
-    /// The digest of the top header. It is unknown only below headers that no member has.
-    pub top: Option<Digest>,
-    /// Whether they are from this member's own disk.
-    pub is_own: bool,
-    pub commits: Vec<Bytes>,
+    pub packs: Vec<Pack>,
 }
 
-/// A background job's result.
-pub enum Checked {
-    /// The lowest header, and the commits from there up.
-    Genuine(Header, Vec<Bytes>),
-    /// Nothing proves the top header, so a second member must send the same height and digest.
-    Unanchored((Height, Digest)),
-    Forged,
+/// A page that is the group's if its top header is.
+pub struct Piece {
+    pub from: Seat,
+    /// The height and digest of that header, and whether its signers all still hold their seats.
+    pub top: (Height, Digest),
+    pub is_warranted: bool,
+    pub lowest: Header,
+    pub packs: Vec<Pack>,
+    pub bytes: u64,
 }
 
-/// What a page holds, from the top down.
-struct Decoded {
-    headers: Vec<Header>,
-    entries: Vec<Bytes>,
-    /// Whether the top header's signers all still hold their seats.
-    is_warranted: bool,
-}
+/// A background job's result: a request's token, and its answer unless that is forged.
+pub struct Checked(pub(super) u64, pub(super) Option<Piece>);
 
 impl Page {
-    pub fn check(self) -> Checked {
-        let decoded = if self.shelf == Shelf::History { self.commits() } else { self.headers() };
-        let Some(Decoded { headers, mut entries, is_warranted }) = decoded else {
-            return Checked::Forged;
-        };
-        let (true, Some(top), Some(lowest)) =
-            (self.chain(&headers), headers.first(), headers.last())
-        else {
-            return Checked::Forged;
-        };
-        if !(self.top.is_some() || self.is_own || is_warranted) {
-            return Checked::Unanchored((top.height, top.digest(self.genesis.id())));
-        }
-        entries.reverse();
-        Checked::Genuine(*lowest, entries)
-    }
-
-    /// Whether each header is the one that the one above points back to.
-    fn chain(&self, headers: &[Header]) -> bool {
-        let (mut heights, mut expected) = (self.heights.clone(), self.top);
-        headers.iter().all(|header| {
-            let named = expected.replace(header.previous);
-            (header.group, Some(header.height)) == (self.group, heights.next_back())
-                && named.is_none_or(|digest| digest == header.digest(self.genesis.id()))
-        })
-    }
-
-    fn headers(&self) -> Option<Decoded> {
-        let headers = self.commits.iter().map(|bytes| Frame::new(bytes).only().ok());
-        let headers: Vec<Header> = headers.collect::<Option<_>>()?;
-        let entries = headers.iter().map(|header| codec::encode(header).into()).collect();
-        Some(Decoded { headers, entries, is_warranted: false })
-    }
-
     /// The chain shows that the records are the group's. The signatures are checked too, since clients
     /// will be given them.
-    fn commits(&self) -> Option<Decoded> {
-        let (mut signed, mut entries) = (Vec::new(), Vec::new());
-        for bytes in &self.commits {
-            let commit: StoredCommit = Frame::new(bytes).only().ok()?;
-            (self.lineage.starts_with(&commit.header.lineage) && commit.is_true()).then_some(())?;
-            entries.push(codec::encode(&commit).into());
-            signed.push(commit.header);
+    pub fn check(self) -> Option<Piece> {
+        let (mut headers, mut signed) = (Vec::<Header>::new(), Vec::new());
+        let (network, mut heights) = (self.genesis.id(), self.heights.clone());
+        for pack in &self.packs {
+            for entry in entries(pack)?.iter().rev() {
+                let header = match self.shelf {
+                    Shelf::Chronicle => decode(entry)?,
+                    Shelf::History => signed.push_mut(self.header_of(entry)?).header,
+                };
+                let is_next = (header.group, Some(header.height))
+                    == (self.group, heights.next_back())
+                    && headers.last().is_none_or(|above| above.previous == header.digest(network));
+                is_next.then(|| headers.push(header))?;
+            }
         }
         Verifier::new(self.genesis.clone()).all_valid(&signed).then_some(())?;
         let mut roster = Roster::default();
         roster.set(&self.lineage);
-        let is_warranted = roster.warrant(&self.genesis, signed.first()?) == Warrant::Present;
-        Some(Decoded {
-            headers: signed.iter().map(|it| it.header).collect(),
-            entries,
-            is_warranted,
+        let warrant = signed.first().map(|top| roster.warrant(&self.genesis, top));
+        Some(Piece {
+            from: self.from,
+            top: headers.first().map(|top| (top.height, top.digest(network)))?,
+            is_warranted: warrant == Some(Warrant::Present),
+            lowest: *headers.last()?,
+            bytes: self.packs.iter().map(Pack::bytes).sum(),
+            packs: self.packs,
         })
     }
+
+    /// The header of a commit whose records are those that it names.
+    fn header_of(&self, entry: &[u8]) -> Option<Arc<SignedHeader>> {
+        let commit: StoredCommit = decode(entry)?;
+        (self.lineage.starts_with(&commit.header.lineage) && commit.is_true())
+            .then_some(commit.header)
+    }
+}
+
+/// The pack will be stored as it is, so it must be of a kind that this member could have made.
+fn entries(pack: &Pack) -> Option<Vec<Bytes>> {
+    let fits = pack.plain_length as usize <= MAX_PACK && pack.count <= MAX_COUNT && pack.is_lean();
+    let entries = harbourline_pack::unpack(Some(pack).filter(|_| fits)?)?;
+    (pack.plain_length as usize - entries.last()?.len() <= MAX_BEFORE_LAST).then_some(entries)
+}
+
+fn decode<T: Serialize + DeserializeOwned>(entry: &[u8]) -> Option<T> {
+    Frame::new(entry).only().ok().filter(|value| codec::size(value) == entry.len())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use harbourline_pack::quickly;
     use harbourline_types::{Record, fixture};
+
+    /// What a page for the heights 1 and 2 has at its top, unless it is forged.
+    fn top_of(shelf: Shelf, packs: Vec<Pack>) -> Option<(Height, Digest)> {
+        let (genesis, group) = (fixture::small_network(2, 1, 1).0, GroupId(1));
+        let (from, lineage) = (Seat(0), Vec::new());
+        Some(Page { shelf, from, genesis, group, lineage, heights: 1..3, packs }.check()?.top)
+    }
 
     #[test]
     fn only_the_commits_that_the_anchor_leads_to_pass_with_their_records_and_signatures() {
@@ -114,11 +118,8 @@ mod tests {
         let first = certify(1, 5, Digest::ZERO);
         let second = certify(2, 6, digest(&first));
         let passes = |commits: &[&StoredCommit]| {
-            let commits = commits.iter().map(|commit| codec::encode(commit).into()).collect();
-            let (genesis, lineage, top) = (genesis.clone(), Vec::new(), Some(digest(&second)));
-            let (shelf, is_own) = (Shelf::History, false);
-            let page = Page { shelf, is_own, genesis, group, lineage, heights: 1..3, top, commits };
-            matches!(page.check(), Checked::Genuine(..))
+            let packs = commits.iter().map(|it| quickly(&[codec::encode_exactly(it)])).collect();
+            top_of(Shelf::History, packs) == Some((2, digest(&second)))
         };
         assert!(passes(&[&second, &first]) && passes(&[&second]));
         assert!(!passes(&[]) && !passes(&[&first]) && !passes(&[&second, &first, &first]));
@@ -138,18 +139,18 @@ mod tests {
         let first =
             Header { group, epoch: 0, height: 1, time: 5, records: 1, root, previous: root };
         let second = Header { height: 2, previous: first.digest(&network), ..first };
-        let check = |top, headers: [Header; 2]| {
-            let commits = headers.iter().map(|header| codec::encode(header).into()).collect();
-            let (shelf, genesis, lineage) = (Shelf::Chronicle, genesis.clone(), Vec::new());
-            Page { shelf, genesis, group, lineage, heights: 1..3, top, is_own: false, commits }
-                .check()
-        };
-        let top = Some(second.digest(&network));
-        assert!(
-            matches!(check(top, [second, first]), Checked::Genuine(lowest, _) if lowest == first)
-        );
-        assert!(matches!(check(top, [second, Header { time: 4, ..first }]), Checked::Forged));
-        assert!(matches!(check(top, [Header { time: 6, ..second }, first]), Checked::Forged));
-        assert!(matches!(check(None, [second, first]), Checked::Unanchored((2, _))));
+        let pack = |headers: [Header; 2]| quickly(&headers.map(|it| codec::encode_exactly(&it)));
+        let passes =
+            |pack| top_of(Shelf::Chronicle, vec![pack]) == Some((2, second.digest(&network)));
+        assert!(passes(pack([first, second])));
+        assert!(!passes(pack([Header { time: 4, ..first }, second])));
+        assert!(!passes(pack([first, Header { time: 6, ..second }])));
+        assert!(!passes(Pack { count: 1, ..pack([first, second]) }) && !passes(quickly(&[])));
+
+        // Zstd skips a frame of this kind.
+        let padding = [&[0x50, 0x2a, 0x4d, 0x18, 0, 1, 0, 0][..], &[0; 256]].concat();
+        let body = [&pack([first, second]).body[..], &padding].concat().into();
+        let padded = Pack { body, ..pack([first, second]) };
+        assert!(harbourline_pack::unpack(&padded).is_some() && !passes(padded));
     }
 }

@@ -1,31 +1,36 @@
 //! Fills the gaps in this member's history, or in its chronicle, from the other members (K5, K11).
 //!
-//! It works down from the top of each gap, a page at a time. So every commit that it takes is the one
-//! that a header of its own points back to, whoever holds the keys of that time.
+//! It takes commits from the top of each gap down. So each is the one that a header of its own points
+//! back to, whoever holds the keys of that time. It asks for lower stripes meanwhile, but only what
+//! members say of the top can make it give anything up.
 
+use super::lanes::{Lanes, Request};
 use super::pace::{Pace, TIMEOUT};
-use super::page::{Checked, Page};
+use super::page::{Checked, MAX_PACK, Page};
 use super::{ANCHOR, RepairMessage, Shelf, read_header};
 use crate::context::Context;
 use harbourline_market::Exchange;
 use harbourline_replica::Replica;
-use harbourline_types::io::{DiskOp, Effect, Holdings, Space};
-use harbourline_types::{Bytes, Digest, Header, Height, Micros, SEATS, Seat};
+use harbourline_types::io::{DiskOp, Effect, Holdings, Pack, Space};
+use harbourline_types::{Digest, Header, Height, Micros, SEATS, Seat, codec};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// How long a member may go on sending the parts of one commit, before the others get a turn.
 const TURN: Micros = 20_000_000;
-/// A member is left alone for this many times as long as it took, so a slow one is seldom waited for.
+/// A member that is asked for one page at a time is left alone for this many times as long as its answer
+/// queued. So a slow one is seldom waited for, and a thin link is mostly free.
 const REST: u64 = 4;
+/// A member that did not give a page is asked only for the top of the gap for this long.
+const TOP_ONLY_FOR: Micros = 10_000_000;
+/// A member goes on with its stripe if a page brought this many bytes for each millisecond.
+const QUICK: u64 = 500;
 /// History that two members lack is given up once the third has missed this many answers.
 const MISSES: u32 = 2;
 /// How long readiness waits for a member that cannot read what it has. It may be a liar.
 const UNREAD_FOR: Micros = 300_000_000;
 /// How soon history that was given up, or that there was no room for, is asked for again.
 const RETRY: Micros = 20_000_000;
-/// The largest commit that is taken in parts.
-const MAX_COMMIT: usize = 256 << 20;
 /// Gaps that a status lists.
 const SHOWN: usize = 16;
 
@@ -58,15 +63,7 @@ enum Step {
     },
     /// The disk is reading the header above the gap.
     Anchoring,
-    Choosing,
-    /// `since` is when the member's turn began, and `at` when it was last asked.
-    Asking {
-        seat: Seat,
-        since: Micros,
-        at: Micros,
-        deadline: Micros,
-    },
-    Checking(Seat),
+    Fetching,
     Mending,
 }
 
@@ -85,6 +82,7 @@ struct Source {
     /// The first request that it has missed since it last answered.
     overdue: Option<u64>,
     free_at: Micros,
+    top_only_until: Micros,
 }
 
 pub struct Pass {
@@ -97,9 +95,12 @@ pub struct Pass {
     /// A height and the digest of its header, if known: at the top of the gap, and when the pass began.
     anchor: Option<(Height, Digest)>,
     head: (Height, Digest),
+    lanes: Lanes,
     sources: [Source; SEATS],
     paces: [Pace; SEATS],
     token: u64,
+    /// When it last looked for something to ask.
+    polled_at: Micros,
     /// The last height that went to the disk.
     appended: Height,
     /// The height that the next pass waits for.
@@ -129,9 +130,11 @@ impl Pass {
             given_up: Vec::new(),
             anchor: None,
             head: (0, Digest::ZERO),
+            lanes: Lanes::default(),
             sources: Default::default(),
             paces: Default::default(),
             token: 0,
+            polled_at: 0,
             appended: 0,
             executed: None,
             is_stale: true,
@@ -191,10 +194,11 @@ impl Pass {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        match &self.step {
-            Step::Asking { deadline, .. } => Some(*deadline),
-            Step::Choosing if self.put_off_until.is_some() => self.put_off_until,
-            Step::Choosing => self.best_source().map(|seat| self.sources[seat.index()].free_at),
+        let rests = self.sources.iter().flat_map(|it| [it.free_at, it.top_only_until]);
+        let rests = rests.chain(self.put_off_until).filter(|until| *until > self.polled_at);
+        let deadlines = self.lanes.requests().filter_map(|(_, request)| request.deadline);
+        match self.step {
+            Step::Fetching | Step::Mending => rests.chain(deadlines).min(),
             _ => self.retry_at,
         }
     }
@@ -255,20 +259,41 @@ impl Pass {
                 self.is_due = false;
                 self.survey(false, cx);
             }
-            Step::Asking { seat, since, deadline, .. } if deadline <= cx.now.monotonic => {
-                let source = &mut self.sources[seat.index()];
-                (source.misses, source.overdue) =
-                    (source.misses + 1, source.overdue.or(Some(self.token)));
-                self.paces[seat.index()].missed();
-                self.done_with(seat, since, cx.now.monotonic);
+            Step::Fetching | Step::Mending => {
+                self.polled_at = cx.now.monotonic;
+                self.note_misses(cx.now.monotonic);
+                while matches!(self.step, Step::Fetching) && self.work_at_top(cx) {}
+                self.ask_below(cx);
             }
             _ => {}
         }
-        while matches!(self.step, Step::Choosing) && self.choose(cx) {}
+    }
+
+    fn note_misses(&mut self, now: Micros) {
+        let is_over = |(_, it): &(usize, Request)| it.deadline.is_some_and(|at| at <= now);
+        while let Some((lane, request @ Request { seat, token, .. })) =
+            { self.lanes.requests().find(is_over) }
+        {
+            let is_top = self.is_top(lane);
+            let source = &mut self.sources[seat.index()];
+            (source.misses, source.overdue) =
+                (source.misses + u32::from(is_top), source.overdue.or(Some(token)));
+            self.paces[seat.index()].missed();
+            self.rest(request, now);
+            self.keep_to_top(seat, now);
+            for lane in &mut self.lanes.all {
+                lane.request.take_if(|it| it.seat == seat && it.deadline.is_some());
+            }
+        }
+    }
+
+    /// Whether what the lane asks for ends where the gap does.
+    fn is_top(&self, lane: usize) -> bool {
+        self.holdings.gaps.last().is_some_and(|gap| gap.end == self.lanes.all[lane].heights.end)
     }
 
     fn survey(&mut self, is_last: bool, cx: &mut Context) {
-        self.step = Step::Surveying { is_last };
+        (self.step, self.lanes) = (Step::Surveying { is_last }, Lanes::default());
         self.shelf.disk(cx, DiskOp::FindGaps { end: self.head.0 + 1 });
     }
 
@@ -292,8 +317,9 @@ impl Pass {
 
     fn start_gap(&mut self, cx: &mut Context) {
         let Some(gap) = self.holdings.gaps.last() else { return self.survey(true, cx) };
+        self.lanes = Lanes::of(gap.clone());
         if gap.end > self.head.0 {
-            (self.anchor, self.step) = (Some(self.head), Step::Choosing);
+            (self.anchor, self.step) = (Some(self.head), Step::Fetching);
         } else {
             read_header(cx, ANCHOR + self.shelf as u64, gap.end);
             self.step = Step::Anchoring;
@@ -308,7 +334,7 @@ impl Pass {
             return (self.step, self.retry_at) = (Step::Idle, Some(now + TIMEOUT));
         }
         self.anchor = above.map(|header| (header.height.saturating_sub(1), header.previous));
-        self.step = Step::Choosing;
+        self.step = Step::Fetching;
     }
 
     /// Headers may also come from this member's own history.
@@ -323,16 +349,24 @@ impl Pass {
         self.others().filter(move |(_, source)| source.lacks_from.is_none_or(|from| from >= end))
     }
 
-    /// Of equals its own disk comes first, and then the spare, which has least to do.
-    fn best_source(&self) -> Option<Seat> {
+    /// The lane's donor, or whoever has been free longest. Of equals its own disk comes first, and then the
+    /// spare, which has least to do.
+    fn best_source(
+        &self,
+        lane: usize,
+        now: Micros,
+        suits: impl Fn(Seat, &Source) -> bool,
+    ) -> Option<Seat> {
         let order = |(seat, source): &(Seat, &Source)| {
-            (source.free_at, *seat != self.me, std::cmp::Reverse(*seat))
+            let is_new = self.lanes.all[lane].donor != Some(*seat);
+            (is_new, source.free_at, *seat != self.me, std::cmp::Reverse(*seat))
         };
-        self.candidates().min_by_key(order).map(|(seat, _)| seat)
+        let free = self.candidates().filter(|(seat, it)| it.free_at <= now && suits(*seat, it));
+        free.min_by_key(order).map(|(seat, _)| seat)
     }
 
-    /// Asks a member for the top of the gap, or gives that up. Returns whether it did either.
-    fn choose(&mut self, cx: &mut Context) -> bool {
+    /// Takes the top of the gap, asks a member for it, or gives it up. Returns whether it did any of those.
+    fn work_at_top(&mut self, cx: &mut Context) -> bool {
         let has_room = self.has_room();
         if !has_room && self.unsurveyed > 0 {
             // A survey writes out what has been fetched. An archive may then make room.
@@ -344,14 +378,39 @@ impl Pass {
         if self.put_off_until.is_some() {
             return false;
         }
+        if self.lanes.top().is_some() {
+            self.take_pieces(cx);
+            return true;
+        }
+        if self.lanes.next_idle(0) != Some(0) {
+            return false;
+        }
         let misses: Vec<_> = self.candidates().map(|(_, source)| source.misses).collect();
         if matches!(misses[..], [] | [MISSES..=u32::MAX]) {
             self.give_up_top(cx);
             return true;
         }
-        let free =
-            self.best_source().filter(|at| self.sources[at.index()].free_at <= cx.now.monotonic);
-        free.inspect(|seat| self.ask(*seat, cx.now.monotonic, cx)).is_some()
+        let best = self.best_source(0, cx.now.monotonic, |_, _| true);
+        best.inspect(|seat| self.ask(0, *seat, cx.now.monotonic, cx)).is_some()
+    }
+
+    /// Keeps each member as busy as its pace allows.
+    fn ask_below(&mut self, cx: &mut Context) {
+        let (now, mut from) = (cx.now.monotonic, 0);
+        let is_fetching = matches!(self.step, Step::Fetching | Step::Mending);
+        let has_room = is_fetching && self.has_room() && self.lanes.has_room();
+        while let Some(lane) = self.lanes.next_idle(from).filter(|_| has_room) {
+            let donor = self.lanes.all[lane].donor;
+            let suits = |seat: Seat, source: &Source| {
+                donor.is_none_or(|donor| donor == seat)
+                    && source.top_only_until <= now
+                    && self.lanes.awaited_from(seat).count() < self.paces[seat.index()].width
+            };
+            if let Some(seat) = self.best_source(lane, now, suits) {
+                self.ask(lane, seat, now, cx);
+            }
+            from = lane + 1;
+        }
     }
 
     /// Goes on from the highest commit that some member says it has.
@@ -368,29 +427,35 @@ impl Pass {
         self.sources.iter_mut().for_each(|source| source.parts = Vec::new());
         match self.holdings.gaps.pop_if(|gap| gap.is_empty()) {
             None if self.anchor.is_some_and(|(top, _)| top + 1 == end) => {
-                self.step = Step::Choosing
+                self.step = Step::Fetching
             }
             _ => self.start_gap(cx),
         }
     }
 
-    fn ask(&mut self, seat: Seat, since: Micros, cx: &mut Context) {
-        let heights = self.holdings.gaps.last().cloned().unwrap_or_default();
+    fn ask(&mut self, lane: usize, seat: Seat, since: Micros, cx: &mut Context) {
         self.token += 1;
+        let (token, heights, at) = (self.token, self.lanes.wanted(lane), cx.now.monotonic);
         let (source, pace) = (&self.sources[seat.index()], self.paces[seat.index()]);
-        let (offset, at) = (source.parts.len() as u32, cx.now.monotonic);
-        self.shelf.send(
-            cx,
-            seat,
-            RepairMessage::Want { token: self.token, heights, offset, bytes: pace.page },
-        );
-        let deadline = at + pace.timeout.max(TIMEOUT << source.misses.min(2));
-        self.step = Step::Asking { seat, since, at, deadline };
+        let offset = if self.is_top(lane) { source.parts.len() as u32 } else { 0 };
+        let oldest = self.lanes.awaited_from(seat).map(|(_, it)| it.token).fold(token, u64::min);
+        let want = RepairMessage::Want { token, heights, offset, bytes: pace.page, oldest };
+        self.shelf.send(cx, seat, want);
+        let deadline = Some(at + pace.timeout.max(TIMEOUT << source.misses.min(2)));
+        self.lanes.all[lane].request =
+            Some(Request { token, seat, page: pace.page, since, at, deadline });
+        self.lanes.all[lane].donor = None;
     }
 
-    fn done_with(&mut self, seat: Seat, since: Micros, now: Micros) {
-        self.sources[seat.index()].free_at = now + REST * (now - since);
-        self.step = Step::Choosing;
+    fn rest(&mut self, Request { seat, since, .. }: Request, now: Micros) {
+        let pace = &self.paces[seat.index()];
+        let queued = if pace.width == 1 { pace.queued(now - since) } else { 0 };
+        self.sources[seat.index()].free_at = now + REST * queued;
+    }
+
+    fn keep_to_top(&mut self, seat: Seat, now: Micros) {
+        self.sources[seat.index()].top_only_until = now + TOP_ONLY_FOR;
+        self.lanes.all.iter_mut().for_each(|lane| _ = lane.donor.take_if(|donor| *donor == seat));
     }
 
     pub fn answered(
@@ -401,59 +466,75 @@ impl Pass {
         cx: &mut Context,
     ) {
         let (now, token) = (cx.now.monotonic, answer.token());
-        let (since, at) = match self.step {
-            Step::Asking { seat, since, at, .. } if (from, token) == (seat, self.token) => {
-                (since, at)
-            }
-            _ => return self.came_late(from, token),
-        };
-        let Some(gap) = self.holdings.gaps.last().cloned() else { return };
-        self.done_with(from, since, now);
+        let asked = self.lanes.awaited_from(from).find(|(_, request)| request.token == token);
+        let Some((lane, request)) = asked else { return self.came_late(from, token) };
+        self.lanes.all[lane].request = None;
+        self.rest(request, now);
         let (source, pace) = (&mut self.sources[from.index()], &mut self.paces[from.index()]);
-        let (page, mut parts) = (pace.page, std::mem::take(&mut source.parts));
         (source.misses, source.overdue) = (0, None);
         if !matches!(answer, RepairMessage::Lacks { .. }) {
-            pace.answered(now - at);
+            pace.answered(now - request.at);
         }
-        let commits = match answer {
-            RepairMessage::Commits { commits, .. } => commits,
-            RepairMessage::Part { total, bytes, .. }
-                if is_next_part(&parts, &bytes, total, page) =>
-            {
-                parts.extend_from_slice(&bytes);
-                if parts.len() < total as usize {
-                    source.parts = parts;
-                    if now < since + TURN {
-                        self.ask(from, since, cx);
-                    }
-                    return;
-                }
-                vec![parts.into()]
+        let packs = match answer {
+            RepairMessage::Commits { packs, .. } => packs,
+            RepairMessage::Part { total, bytes, .. } if self.is_top(lane) => {
+                let Some(pack) = self.add_part(request, (&bytes, total), cx) else { return };
+                vec![pack]
             }
-            RepairMessage::Lacks { is_unread: true, .. }
-                if !self.is_settled
-                    && now < *source.unread_since.get_or_insert(now) + UNREAD_FOR =>
-            {
-                return source.free_at = source.free_at.max(now + TIMEOUT);
+            RepairMessage::Lacks { next_end, is_unread, .. } if self.is_top(lane) => {
+                return self.lacks_top(from, (next_end, is_unread), now);
             }
+            // The next page may be large enough.
+            RepairMessage::Part { .. } if self.paces[from.index()].page > request.page => return,
+            _ => return self.keep_to_top(from, now),
+        };
+        let is_quick =
+            packs.iter().map(Pack::bytes).sum::<u64>() * 1000 >= QUICK * (now - request.at);
+        let lane = &mut self.lanes.all[lane];
+        (lane.request, lane.donor) =
+            (Some(Request { deadline: None, ..request }), is_quick.then_some(from));
+        let (shelf, lineage) = (self.shelf, replica.committee().lineage().to_vec());
+        let (genesis, group, heights) = (cx.genesis.clone(), cx.group(), lane.heights.clone());
+        let page = Page { shelf, from, genesis, group, lineage, heights, packs };
+        cx.effects
+            .push(Effect::Job(Box::new(move || Box::new((shelf, Checked(token, page.check()))))));
+    }
+
+    /// Gives the top commit's pack once it is whole.
+    fn add_part(
+        &mut self,
+        request: Request,
+        (part, total): (&[u8], u32),
+        cx: &mut Context,
+    ) -> Option<Pack> {
+        let source = &mut self.sources[request.seat.index()];
+        let is_next = is_next_part(&source.parts, part, total, request.page);
+        source.parts.extend_from_slice(part);
+        if is_next && source.parts.len() < total as usize {
+            if cx.now.monotonic < request.since + TURN {
+                self.ask(0, request.seat, request.since, cx);
+            }
+            return None;
+        }
+        let pack = codec::decode(&std::mem::take(&mut source.parts)).ok().filter(|_| is_next);
+        source.lacks_from = if pack.is_some() { source.lacks_from } else { Some(0) };
+        pack
+    }
+
+    fn lacks_top(&mut self, seat: Seat, (next_end, is_unread): (Height, bool), now: Micros) {
+        self.keep_to_top(seat, now);
+        let (source, end) = (&mut self.sources[seat.index()], self.lanes.all[0].heights.end);
+        source.parts = Vec::new();
+        if is_unread
+            && !self.is_settled
+            && now < *source.unread_since.get_or_insert(now) + UNREAD_FOR
+        {
+            source.free_at = source.free_at.max(now + TIMEOUT);
+        } else {
             // One that lacks what it last said it had is not believed again.
-            RepairMessage::Lacks { next_end, .. } if source.lacks_from != Some(gap.end) => {
-                return source.lacks_from = Some(next_end.min(gap.end - 1));
-            }
-            _ => return source.lacks_from = Some(0),
-        };
-        let page = Page {
-            shelf: self.shelf,
-            is_own: from == self.me,
-            genesis: cx.genesis.clone(),
-            group: cx.group(),
-            lineage: replica.committee().lineage().to_vec(),
-            top: self.anchor.filter(|(height, _)| height + 1 == gap.end).map(|anchor| anchor.1),
-            heights: gap,
-            commits,
-        };
-        cx.effects.push(Effect::Job(Box::new(move || Box::new((page.shelf, page.check())))));
-        self.step = Step::Checking(from);
+            let is_believed = source.lacks_from != Some(end);
+            source.lacks_from = Some(if is_believed { next_end.min(end - 1) } else { 0 });
+        }
     }
 
     /// A member that is only slow may be the one keeper, so it is not given up while the wait can grow.
@@ -466,39 +547,63 @@ impl Pass {
         }
     }
 
-    pub fn checked(&mut self, checked: Checked, cx: &mut Context) {
-        let Step::Checking(seat) = self.step else { return };
-        self.step = Step::Choosing;
-        match checked {
-            Checked::Genuine(..) if !self.has_room() => {
-                self.sources[seat.index()].unread_since = None;
-                (self.put_off_until, self.is_settled) = (Some(cx.now.monotonic + RETRY), false);
-            }
-            Checked::Genuine(lowest, commits) => {
-                self.sources[seat.index()].unread_since = None;
-                self.repaired_commits += commits.len() as u64;
-                self.unsurveyed += commits.iter().map(Bytes::len).sum::<usize>() as u64;
-                self.anchor = Some((lowest.height - 1, lowest.previous));
-                (self.step, self.is_settled) = (Step::Mending, false);
-                self.shelf.disk(cx, DiskOp::MendHistory { first: lowest.height, commits });
-            }
-            Checked::Unanchored(top)
-                if self.sources.iter().any(|other| other.sent == Some(top)) =>
-            {
-                self.anchor = Some(top);
-                // The first to send it may keep more than the second.
-                let first = self.sources.iter_mut().filter(|other| other.sent == Some(top));
-                first.for_each(|source| source.lacks_from = None);
-            }
-            Checked::Unanchored(top) => {
-                let source = &mut self.sources[seat.index()];
-                (source.sent, source.lacks_from) = (Some(top), Some(0));
-            }
-            Checked::Forged => {
-                tracing::warn!(%seat, "a member sent history that is not the group's");
-                self.sources[seat.index()].lacks_from = Some(0);
-            }
+    pub fn checked(&mut self, Checked(token, piece): Checked, now: Micros) {
+        let asked = self.lanes.requests().find(|(_, request)| request.token == token);
+        let Some((lane, Request { seat, .. })) = asked else { return };
+        self.lanes.all[lane].request = None;
+        match piece {
+            Some(piece) => self.lanes.add(lane, piece),
+            None => self.forged(seat, now),
         }
+    }
+
+    fn forged(&mut self, seat: Seat, now: Micros) {
+        tracing::warn!(%seat, "a member sent history that is not the group's");
+        self.sources[seat.index()].lacks_from = Some(0);
+        self.keep_to_top(seat, now);
+    }
+
+    /// Gives the disk the pieces that the anchor leads to, or else has the top stripe fetched again.
+    fn take_pieces(&mut self, cx: &mut Context) {
+        let Some(piece) = self.lanes.top() else { return };
+        let (seat, top, now) = (piece.from, piece.top, cx.now.monotonic);
+        match self.anchor.filter(|(height, _)| *height == top.0) {
+            Some(anchor) if anchor != top => self.forged(seat, now),
+            None if !piece.is_warranted && seat != self.me => self.seek_second(seat, top, now),
+            _ if !self.has_room() => {
+                self.sources[seat.index()].unread_since = None;
+                (self.put_off_until, self.is_settled) = (Some(now + RETRY), false);
+            }
+            _ => return self.mend_from(top, cx),
+        }
+        self.lanes.restart_top(top.0 + 1);
+    }
+
+    /// Nothing proves the `top` header, so a second member must send the same.
+    fn seek_second(&mut self, seat: Seat, top: (Height, Digest), now: Micros) {
+        if let Some(first) = self.sources.iter_mut().find(|other| other.sent == Some(top)) {
+            // The first to send it may keep more than the second.
+            (self.anchor, first.lacks_from) = (Some(top), None);
+        } else {
+            let source = &mut self.sources[seat.index()];
+            (source.sent, source.lacks_from) = (Some(top), Some(0));
+            self.keep_to_top(seat, now);
+        }
+    }
+
+    fn mend_from(&mut self, mut next: (Height, Digest), cx: &mut Context) {
+        let mut packs = Vec::new();
+        while self.has_room() && self.lanes.top().is_some_and(|piece| piece.top == next) {
+            let piece = self.lanes.take_top();
+            self.sources[piece.from.index()].unread_since = None;
+            self.repaired_commits += next.0 + 1 - piece.lowest.height;
+            self.unsurveyed += piece.bytes;
+            next = (piece.lowest.height - 1, piece.lowest.previous);
+            packs.extend(piece.packs);
+        }
+        packs.reverse();
+        (self.anchor, self.step, self.is_settled) = (Some(next), Step::Mending, false);
+        self.shelf.disk(cx, DiskOp::MendHistory { first: next.0 + 1, packs });
     }
 
     pub fn mended(&mut self, has_room: bool, cx: &mut Context) {
@@ -512,5 +617,5 @@ impl Pass {
 /// Parts are full pages, so that a commit cannot be sent a byte at a time.
 fn is_next_part(held: &[u8], part: &[u8], total: u32, page: u32) -> bool {
     let left = (total as usize).saturating_sub(held.len());
-    total as usize <= MAX_COMMIT && part.len() == left.min(page as usize)
+    total as usize <= MAX_PACK && part.len() == left.min(page as usize)
 }
