@@ -54,9 +54,11 @@ impl Name {
     }
 
     fn parse(stem: &str) -> Option<Name> {
+        let number =
+            |text: &str| text.parse().ok().filter(|_| text.len() == 20 && !text.starts_with('+'));
         Some(match stem.split_once('-') {
-            None => Name(stem.parse().ok()?, None),
-            Some((first, second)) => Name(first.parse().ok()?, Some(second.parse().ok()?)),
+            None => Name(number(stem)?, None),
+            Some((first, second)) => Name(number(first)?, Some(number(second)?)),
         })
     }
 }
@@ -65,9 +67,9 @@ impl Name {
 pub fn names(directory: &Path, extension: &str) -> Result<Vec<Name>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(directory).at(directory)? {
-        let path = entry.at(directory)?.path();
-        let name = path.file_prefix().and_then(|stem| Name::parse(stem.to_str()?));
-        names.extend(name.filter(|name| path == name.path(directory, extension)));
+        let name = entry.at(directory)?.file_name();
+        let parts = name.to_str().and_then(|name| name.split_once('.'));
+        names.extend(parts.filter(|it| it.1 == extension).and_then(|it| Name::parse(it.0)));
     }
     names.sort_unstable();
     Ok(names)

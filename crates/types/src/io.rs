@@ -107,7 +107,7 @@ pub enum DiskOp {
     AppendHistory { height: Height, commit: Bytes },
     /// The [`crate::fingerprints`] of the commit that was just appended, with its size. They spare
     /// the index reading it back (K8). They may be dropped.
-    IndexHistory { height: Height, fingerprints: Vec<u32>, bytes: usize },
+    IndexHistory { height: Height, fingerprints: Vec<u64>, bytes: usize },
     /// Reads up to `commits` consecutive commits, stopping after the one that passes `bytes`; then
     /// [`DiskReply::History`].
     ReadHistory { token: u64, from: Height, commits: u32, bytes: u32 },

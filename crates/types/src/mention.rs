@@ -13,18 +13,18 @@ pub enum Mention {
 }
 
 impl Mention {
-    /// What an index keeps of it. These are spread evenly.
-    pub fn fingerprint(self) -> u32 {
+    /// An index keeps its upper bits, which are spread evenly.
+    pub fn fingerprint(self) -> u64 {
         let bits = match self {
             Mention::Order(id) => u128::from_le_bytes(id.tag.0) as u64 ^ id.admit_by,
             Mention::Fill(fill) => u64::from(fill.home.0) << 48 ^ fill.sequence,
         };
-        (bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+        bits.wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 }
 
 /// The fingerprints of all that a commit of `group` is found by, maybe repeated.
-pub fn fingerprints(group: GroupId, records: &[Record]) -> Vec<u32> {
+pub fn fingerprints(group: GroupId, records: &[Record]) -> Vec<u64> {
     let passing = records.iter().rev().find_map(|record| match record {
         Record::Passing(passing) => Some(passing),
         _ => None,

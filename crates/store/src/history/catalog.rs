@@ -53,6 +53,7 @@ impl Run {
 pub struct ClosedFile {
     pub heights: Range<Height>,
     pub path: PathBuf,
+    /// A start leaves it 0 unless a retention or an archive needs it, since there may be a million.
     pub bytes: u64,
 }
 
@@ -67,10 +68,13 @@ impl ClosedFile {
     }
 
     /// Takes the file at its name's word. `None` if that is not a closed file's.
-    pub fn named(Name(first, last): Name, path: &Path) -> Option<ClosedFile> {
+    pub fn named(Name(first, last): Name, path: PathBuf) -> Option<ClosedFile> {
         let heights = first..last.filter(|last| *last >= first)?.checked_add(1)?;
-        let bytes = fs::metadata(path).map_or(0, |file| file.len());
-        Some(ClosedFile { heights, path: path.into(), bytes })
+        Some(ClosedFile { heights, path, bytes: 0 })
+    }
+
+    pub fn measured(self) -> ClosedFile {
+        ClosedFile { bytes: fs::metadata(&self.path).map_or(0, |file| file.len()), ..self }
     }
 
     /// The file for `heights` in the directory of `neighbour`.
@@ -108,6 +112,8 @@ pub struct Written {
 pub struct Catalog {
     /// By first height. Files may overlap, but none lies within another.
     closed: BTreeMap<Height, ClosedFile>,
+    /// Their heights with neighbours joined, if that is known.
+    joined: Option<Vec<Range<Height>>>,
     pub open: Option<Written>,
     pub unwritten: Run,
     /// Heights that could not be read, whose files the scrubber checks next.
@@ -135,13 +141,14 @@ impl Catalog {
         if self.closed_at(start).is_none_or(|held| held.heights.end < end) {
             self.closed.extract_if(start..end, |_, held| held.heights.end <= end).for_each(drop);
             self.closed.insert(start, file);
-            self.has_grown = true;
+            (self.has_grown, self.joined) = (true, None);
         }
     }
 
     pub fn remove(&mut self, file: &ClosedFile) {
         if self.closed.get(&file.heights.start) == Some(file) {
             self.closed.remove(&file.heights.start);
+            self.joined = None;
         }
     }
 
@@ -179,6 +186,7 @@ impl Catalog {
             total > bytes
         });
         let Some(newest) = newest.map(|file| file.heights.start) else { return Vec::new() };
+        self.joined = None;
         let closed = self.closed.extract_if(..=newest, |_, _| true).map(|(_, file)| file);
         closed.chain(self.unreadable.extract_if(.., |file| file.heights.end <= newest)).collect()
     }
@@ -223,6 +231,15 @@ impl Catalog {
         parts
     }
 
+    /// The stretches that are held, ascending and with a gap between each two.
+    pub fn stretches(&mut self) -> Vec<Range<Height>> {
+        let closed = self.closed.values().map(|file| file.heights.clone());
+        let mut all = self.joined.get_or_insert_with(|| join(closed)).clone();
+        all.extend(self.newest_parts().map(|(heights, _)| heights));
+        all.sort_by_key(|heights| heights.start);
+        join(all)
+    }
+
     /// The height after the highest that is held below `height`, or 0.
     pub fn end_below(&self, height: Height) -> Height {
         let closed = self.closed_below(height).map(|file| file.heights.clone());
@@ -238,6 +255,17 @@ impl Catalog {
     pub fn end(&self) -> Height {
         self.end_below(Height::MAX)
     }
+}
+
+fn join(ascending: impl IntoIterator<Item = Range<Height>>) -> Vec<Range<Height>> {
+    let mut joined = Vec::<Range<Height>>::new();
+    for part in ascending {
+        match joined.last_mut().filter(|last| part.start <= last.end) {
+            Some(last) => last.end = last.end.max(part.end),
+            None => joined.push(part),
+        }
+    }
+    joined
 }
 
 /// The catalog, and a way to wait for it to change.

@@ -134,15 +134,7 @@ impl Lookup {
 
     /// The stretches of history that are held, ascending and with a gap between each two.
     pub fn held(&self) -> Vec<Range<Height>> {
-        let mut held = Vec::<Range<Height>>::new();
-        for (part, _) in self.catalog.lock().parts() {
-            match held.last_mut() {
-                _ if part.is_empty() => {}
-                Some(last) if part.start <= last.end => last.end = last.end.max(part.end),
-                _ => held.push(part),
-            }
-        }
-        held
+        self.catalog.lock().stretches()
     }
 
     fn get(&mut self, height: Height) -> Option<Bytes> {

@@ -91,15 +91,18 @@ impl History {
     pub(crate) fn open_at(directory: PathBuf, retention: Option<u64>) -> Result<History> {
         files::make_directory(&directory)?;
         let (mut catalog, mut left_open) = (Catalog::default(), Vec::new());
+        let archive = fs::read_link(directory.join(ARCHIVE)).ok();
+        let counts =
+            |file: &ClosedFile| retention.is_some() || archive.is_some() && !file.is_archived();
         for (name, path) in list(&directory)? {
-            match ClosedFile::named(name, &path) {
+            match ClosedFile::named(name, path.clone()) {
+                Some(file) if counts(&file) => catalog.insert(file.measured()),
                 Some(file) => catalog.insert(file),
                 None => left_open.push((name.0, path)),
             }
         }
         let (catalog, mended) = (Shared::new(catalog), Mended::default());
         let (open, surplus) = Default::default();
-        let archive = fs::read_link(directory.join(ARCHIVE)).ok();
         let mut history = History {
             directory,
             archive,
@@ -209,8 +212,8 @@ impl History {
     pub fn holdings(&mut self, end: Height) -> Result<Holdings> {
         self.write_mended()?;
         let wanted = self.wanted_from()..end;
-        let catalog = self.catalog.lock();
-        let held = catalog.parts().into_iter().map(|part| part.0);
+        let mut catalog = self.catalog.lock();
+        let held = catalog.stretches();
         let unread_from = catalog.unreadable.iter().map(|file| file.heights.start).min();
         Ok(Holdings { unread_from, ..Holdings::new(held, wanted) })
     }
@@ -286,7 +289,9 @@ impl History {
 
     /// The lowest height worth fetching: what lies below would soon be deleted again.
     fn wanted_from(&self) -> Height {
-        let enough = self.retention.map_or(u64::MAX, |bytes| bytes - 3 * self.file_limit());
+        let Some(enough) = self.retention.map(|bytes| bytes - 3 * self.file_limit()) else {
+            return 1;
+        };
         let mut total = 0;
         let last = self.catalog.lock().parts().into_iter().rfind(|(_, bytes)| {
             total += bytes;

@@ -313,7 +313,10 @@ impl Scrubber {
     fn other_files(&self, except: &Path) -> Vec<ClosedFile> {
         let listed = super::list(&self.directory).unwrap_or_default().into_iter();
         let others = listed.filter(|(_, path)| path != except);
-        others.filter_map(|(name, path)| ClosedFile::named(name, &path)).collect()
+        others
+            .filter_map(|(name, path)| ClosedFile::named(name, path))
+            .map(ClosedFile::measured)
+            .collect()
     }
 
     fn report(&self, path: &Path, problem: &str) {

@@ -4,6 +4,7 @@
 //! one case. It is only a cache: what is lost or deleted is made again, and a failure stops nothing.
 //! While it keeps up, it is handed each new commit's fingerprints, and reads nothing.
 
+mod merge;
 mod run;
 
 use crate::error::{At, Result, StoreError};
@@ -12,7 +13,10 @@ use crate::history::{IsGenuine, Lookup};
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, DiskReply, Holdings, up_to};
 use harbourline_types::{Height, Mention};
+use merge::Merge;
 use run::{ClosedRun, EXTENSION, OpenRun};
+use rustix::io::Errno;
+use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,6 +30,10 @@ const NAP: Duration = Duration::from_secs(2);
 const STRETCH: Duration = Duration::from_millis(100);
 /// Commits are read in pieces of this size.
 const PIECE_BYTES: u32 = 1 << 20;
+/// A small merge goes ahead of a large one that is under way.
+const MAX_MERGES: usize = 6;
+/// A merge starts only if twice its size is free, and this much more.
+const SPARE_BYTES: u64 = 2 << 30;
 
 pub struct Index {
     directory: PathBuf,
@@ -38,6 +46,8 @@ pub struct Index {
     closed: Vec<ClosedRun>,
     /// The newest commits, and older ones that are being caught up with.
     open: [OpenRun; 2],
+    merges: Vec<Merge>,
+    spare_bytes: u64,
 }
 
 impl Index {
@@ -52,6 +62,7 @@ impl Index {
         let directory = data.join(DIRECTORY);
         let names = files::names(&directory, EXTENSION).unwrap_or_default().into_iter();
         let closed = names.filter_map(|name| ClosedRun::named(name, &directory)).collect();
+        (0..MAX_MERGES).for_each(|number| _ = std::fs::remove_file(draft(&directory, number)));
         Index {
             directory,
             held: lookup.held(),
@@ -59,14 +70,17 @@ impl Index {
             is_genuine: Arc::new(|_, _| true),
             closed,
             open: [OpenRun::at(0), OpenRun::at(0)],
+            merges: Vec::new(),
+            spare_bytes: SPARE_BYTES,
         }
     }
 
     /// Serves [`DiskOp::ReadMentions`], and indexes in between, until `ops` is closed. Whoever
     /// sends one must wake the thread.
     pub(crate) fn serve(mut self, ops: Receiver<DiskOp>, reply: impl Fn(DiskReply)) {
-        // Files of format 3 have no checksums. They are made again now, before a search needs them.
-        self.keep_closed(ClosedRun::is_sound);
+        // Files of earlier formats are made again now, before a search needs them.
+        self.keep_closed(|run| !run.check().is_err_and(|error| is_damage(&error)));
+        self.forget_merged();
         let mut is_behind = false;
         loop {
             std::thread::park_timeout(if is_behind { 2 * STRETCH } else { NAP });
@@ -87,12 +101,12 @@ impl Index {
                     Err(TryRecvError::Disconnected) => return,
                 }
             }
-            is_behind = self.catch_up();
+            is_behind = self.catch_up() | self.merge();
         }
     }
 
     /// Takes a commit's fingerprints if it is the next. Any other is left to [`Index::catch_up`].
-    fn add(&mut self, height: Height, fingerprints: Vec<u32>, bytes: usize) {
+    fn add(&mut self, height: Height, fingerprints: Vec<u64>, bytes: usize) {
         if self.open[0].heights.end == height {
             if self.open[0].is_full() {
                 self.close(0, height).unwrap_or_else(complain);
@@ -121,12 +135,15 @@ impl Index {
     /// `None` if some that are held may be left out, since they are not indexed or cannot be read.
     pub fn read(&mut self, mention: Mention, from: Height, bytes: u32) -> Option<Vec<Bytes>> {
         let mut heights: Vec<_> = self.open.iter().flat_map(|run| run.find(mention)).collect();
-        // A run that is damaged or cannot be read is forgotten, and so made again.
+        // A run that is damaged is forgotten, and so made again.
+        let mut has_failed = false;
         self.keep_closed(|run| {
-            run.heights.end <= from || run.find(mention).map(|found| heights.extend(found)).is_ok()
+            let found = if from < run.heights.end { run.find(mention) } else { Ok(Vec::new()) };
+            has_failed |= found.is_err();
+            !found.map(|found| heights.extend(found)).is_err_and(|error| is_damage(&error))
         });
         let is_behind = self.uncovered(&self.held).last().is_some_and(|last| from < last.end);
-        if is_behind || self.lookup.has_unreadable(from) {
+        if has_failed || is_behind || self.lookup.has_unreadable(from) {
             return None;
         }
         heights.retain(|height| *height >= from);
@@ -179,11 +196,69 @@ impl Index {
     fn close(&mut self, which: usize, next: Height) -> Result<()> {
         let run = std::mem::replace(&mut self.open[which], OpenRun::at(next));
         if !run.heights.is_empty() {
-            let at = self.closed.partition_point(|other| other.heights.start < run.heights.start);
             files::make_directory(&self.directory)?;
-            self.closed.insert(at, run.close(&self.directory)?);
+            self.insert(run.close(&self.directory)?);
         }
         Ok(())
+    }
+
+    fn insert(&mut self, run: ClosedRun) {
+        self.closed.retain(|other| other.path != run.path);
+        let at = self.closed.partition_point(|other| other.heights.start < run.heights.start);
+        self.closed.insert(at, run);
+    }
+
+    /// Takes a step in merging runs. Returns whether there was one.
+    pub fn merge(&mut self) -> bool {
+        self.try_merge().unwrap_or_else(|error| {
+            if let StoreError::Io(path, cause) = &error {
+                self.keep_closed(|run| run.path != *path || !is_damage(cause));
+            }
+            _ = std::fs::remove_file(draft(&self.directory, self.merges.len()));
+            complain(error);
+            false
+        })
+    }
+
+    fn try_merge(&mut self) -> Result<bool> {
+        if let Some(runs) = self.next_merge() {
+            self.merges.push(Merge::start(runs, draft(&self.directory, self.merges.len()))?);
+        }
+        let Some(mut merge) = self.merges.pop() else { return Ok(false) };
+        if merge.step()? {
+            self.insert(merge.finish(&self.directory)?);
+            self.forget_merged();
+        } else {
+            self.merges.push(merge);
+        }
+        Ok(true)
+    }
+
+    /// A run covers at most a quarter of history, since a retention deletes only whole ones.
+    fn next_merge(&self) -> Option<&[ClosedRun]> {
+        let most = self.held.iter().map(|part| part.end - part.start).sum::<u64>() / 4;
+        let free = std::cell::LazyCell::new(|| {
+            rustix::fs::statvfs(&self.directory)
+                .map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize))
+        });
+        merge::choose(&self.closed, |Range { start, end }, bytes| {
+            let is_apart = |it: &Merge| end <= it.heights.start || it.heights.end <= start;
+            self.merges.len() < MAX_MERGES
+                && end - start <= most
+                && self.merges.iter().all(|it| is_apart(it) && 2 * bytes < it.bytes)
+                && 2 * bytes + self.spare_bytes <= *free
+        })
+    }
+
+    /// Deletes the runs that lie within another.
+    fn forget_merged(&mut self) {
+        self.closed.sort_by_key(|run| (run.heights.start, std::cmp::Reverse(run.heights.end)));
+        let mut reached = 0;
+        self.keep_closed(|run| {
+            let goes_further = reached < run.heights.end;
+            reached = reached.max(run.heights.end);
+            goes_further
+        });
     }
 
     /// Deletes the runs whose history has been deleted.
@@ -197,6 +272,15 @@ impl Index {
             std::fs::remove_file(run.path).ok();
         }
     }
+}
+
+fn draft(directory: &Path, merge: usize) -> PathBuf {
+    directory.join(format!("merging-{merge}"))
+}
+
+/// A run can take days to make again, so it stays when the process is only short of something.
+fn is_damage(error: &io::Error) -> bool {
+    !matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 fn complain(error: StoreError) {

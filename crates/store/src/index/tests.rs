@@ -137,3 +137,68 @@ fn a_foreign_file_does_not_stand_in_the_index_for_the_commits_that_replace_it() 
     index.lookup = history.lookup();
     assert_eq!(heights(&mut index, 0, 1), [100]);
 }
+
+/// A history of one small commit for each of `runs`. The index is told that each mentions order 0, and ten
+/// of its own.
+fn with_runs(data: &Path, runs: Height, mut each: impl FnMut(&mut Index)) -> (History, Index) {
+    let mut history = History::open(data, None).unwrap();
+    let mut index = Index { spare_bytes: 0, ..Index::open(data, history.lookup()) };
+    for height in 1..=runs {
+        history.append(height, codec::encode_exactly(&height)).unwrap();
+        index.close(0, height).unwrap();
+        let numbers = (10 * height..10 * height + 10).chain([0]);
+        index.add(height, numbers.map(|it| Mention::Order(order(it)).fingerprint()).collect(), 1);
+        index.catch_up();
+        each(&mut index);
+    }
+    index.close(0, runs + 1).unwrap();
+    (history, index)
+}
+
+fn found(index: &mut Index, number: u64) -> Option<Vec<Height>> {
+    let commits = index.read(Mention::Order(order(number)), 1, u32::MAX)?;
+    Some(commits.iter().map(|commit| codec::decode(commit).unwrap()).collect())
+}
+
+fn finds_all(index: &mut Index, runs: Height) -> bool {
+    found(index, 0) == Some(Vec::from_iter(1..=runs))
+        && (1..=runs).all(|height| found(index, 10 * height + height % 10) == Some(vec![height]))
+}
+
+#[test]
+fn runs_are_merged_as_they_come_and_all_is_still_found() {
+    let data = tempfile::tempdir().unwrap();
+    let mut index = with_runs(data.path(), 700, |index| while index.merge() {}).1;
+    let files = std::fs::read_dir(&index.directory).unwrap().count();
+    assert!(files < 50 && files == index.closed.len(), "{files}");
+    assert!(finds_all(&mut index, 700));
+}
+
+#[test]
+fn a_cut_before_or_after_a_merged_run_gets_its_name_leaves_nothing_over() {
+    let (data, saved) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (history, mut index) = with_runs(data.path(), 70, |_| ());
+    let copy = |from: &Path, to: &Path| {
+        let files = std::fs::read_dir(from).unwrap().map(|file| file.unwrap());
+        files.for_each(|file| _ = std::fs::copy(file.path(), to.join(file.file_name())).unwrap());
+    };
+    copy(&index.directory, saved.path());
+    assert!(index.merge());
+    copy(saved.path(), &index.directory);
+    std::fs::write(draft(&index.directory, 0), "torn").unwrap();
+
+    let mut index = Index::open(data.path(), history.lookup());
+    assert!(finds_all(&mut index, 70));
+    index.forget_merged();
+    assert_eq!(std::fs::read_dir(&index.directory).unwrap().count(), 70 - 15);
+    assert!(finds_all(&mut index, 70));
+}
+
+#[test]
+fn a_merge_does_not_pass_on_damage() {
+    let data = tempfile::tempdir().unwrap();
+    let mut index = with_runs(data.path(), 70, |_| ()).1;
+    std::fs::write(&index.closed[3].path, [0; 96]).unwrap();
+    assert!(!index.merge() && index.merge());
+    assert_eq!(found(&mut index, 40), None);
+}
