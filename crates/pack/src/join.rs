@@ -6,7 +6,7 @@
 
 use crate::guess::{Field, Known};
 use foldhash::HashMap;
-use harbourline_types::{Limit, Record, Side, SignedRequest, codec::Frame};
+use harbourline_types::{Action, Limit, Record, Side, SignedRequest, codec::Frame};
 
 /// The lengths of ids, of keys and hashes, and of signatures. Other strings count as numbers.
 pub const LENGTHS: [usize; 3] = [16, 32, 64];
@@ -193,7 +193,8 @@ impl<S: Supply> Joiner<S> {
             self.numbers.extend([id.admit_by, id.group.0.into(), ids.places.len() as u64, owner]);
             ids.bytes.extend(id.tag.0);
             ids.places.push(self.numbers.len() as u32 - 2);
-            if let Some(&Limit { market, side, price, lots }) = action.limits().next() {
+            if let Action::Place(order) = action {
+                let Limit { market, side, price, lots } = order.limit;
                 let paid = if side == Side::Buy { price.wrapping_mul(lots) } else { lots };
                 self.numbers.extend([market.0, side as u64, price, lots, paid]);
             }

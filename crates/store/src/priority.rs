@@ -10,6 +10,8 @@ pub enum Background {
     Soon = 5,
     /// A tenth, for work that can fall seconds behind.
     Later = 10,
+    /// Next to nothing, for work that can wait for hours.
+    Idle = 19,
 }
 
 impl Background {

@@ -3,12 +3,14 @@
 use crate::*;
 use harbourline_client::Unserved;
 use harbourline_fuzz::Wire;
+use harbourline_pack::{quickly, unpack};
 use harbourline_peer::wire::{PeerMessage, RepairMessage, decode_frame};
 use harbourline_peer::{Peer, Setup, Status};
 use harbourline_store::MemoryDisk;
-use harbourline_types::io::{DiskReply, Event, Lie, Space};
+use harbourline_types::io::{DiskReply, Event, Lie, Pack, Space};
 use harbourline_types::{
-    Bytes, ClientMessage, Consent, Digest, Fetch, Member, Select, StoredCommit, codec, fixture,
+    Bytes, ClientMessage, Consent, Digest, Fetch, Member, Record, Select, StoredCommit, codec,
+    fixture,
 };
 
 const MEMBERS: [PeerId; 4] = [PeerId(0), PeerId(1), PeerId(2), PeerId(3)];
@@ -222,6 +224,81 @@ fn repair_slowly(keepers: usize, (lag, rate): (u64, u64)) {
         }
     }
     assert!(records(&net, MEMBER) == before, "it is ready without its history");
+}
+
+/// Has [`MEMBER`] fetch all its history over links of 80 ms, whose answers pass through `change`. Gives the
+/// most that were on their way at once, and from how many members.
+fn repair_from_afar(change: impl Fn(PeerId, &mut Vec<Pack>) + 'static) -> (usize, usize) {
+    let mut net = with_a_past();
+    (0..450).for_each(|_| _ = rest(&mut net, 0, Side::Sell, 10, 1));
+    let (before, (held, link)) = (records(&net, MEMBER), std::sync::mpsc::channel());
+    net.tap = Box::new(move |wire, frame| {
+        let Wire::Peers { from, to: MEMBER } = wire else { return vec![frame] };
+        let mut messages = decode_frame(&frame).unwrap();
+        messages.retain_mut(|message| {
+            let PeerMessage::Repair(RepairMessage::Commits { packs, .. }) = message else {
+                return true;
+            };
+            change(from, packs);
+            held.send((from, codec::encode_exactly(message))).is_err()
+        });
+        vec![messages.iter().flat_map(codec::encode).collect()]
+    });
+    lose(&mut net, MEMBER, 1..590);
+    let mut widest = (0, 0);
+    for _ in 0..200 {
+        net.run(80);
+        let answers = Vec::from_iter(link.try_iter());
+        let members = MEMBERS.iter().filter(|it| answers.iter().any(|(from, _)| from == *it));
+        widest = widest.max((answers.len(), members.count()));
+        answers
+            .into_iter()
+            .rev()
+            .for_each(|(from, frame)| net.tell(MEMBER, Event::Frame { from, frame }));
+    }
+    assert!(status(&net, MEMBER).ready && records(&net, MEMBER).starts_with(&before));
+    widest
+}
+
+#[test]
+fn history_is_fetched_from_all_three_others_at_once() {
+    let (pages, members) = repair_from_afar(|_, packs| {
+        let commits = unpack(&packs[0]).unwrap();
+        *packs = vec![quickly(&commits[commits.len().saturating_sub(8)..])];
+    });
+    assert!(pages >= 3 && members == 3, "{pages} from {members}");
+}
+
+/// As retired keys could, the liar gives commits that are well signed, and that name each other.
+#[test]
+fn a_stripe_that_holds_together_but_is_of_another_chain_is_fetched_again() {
+    for liar in [0, 1, 3].map(PeerId) {
+        let genesis = network().genesis.clone();
+        repair_from_afar(move |from, packs| {
+            let mut previous = Digest::ZERO;
+            let forge = |commit: Bytes| {
+                let header = codec::decode::<StoredCommit>(&commit).unwrap().header.header;
+                let (place, records) = ((BASE, header.height, header.time), [Record::Gone(vec![])]);
+                let forged = fixture::certify(&genesis, place, previous, &records).stored;
+                previous = forged.header.header.digest(genesis.id());
+                codec::encode_exactly(&forged)
+            };
+            if from == liar {
+                *packs = vec![quickly(&Vec::from_iter(
+                    unpack(&packs[0]).unwrap().into_iter().map(forge),
+                ))];
+            }
+        });
+    }
+}
+
+#[test]
+fn a_torn_pack_is_fetched_from_another_member() {
+    repair_from_afar(|from, packs| {
+        if from == PeerId(0) {
+            packs[0].body.truncate(100);
+        }
+    });
 }
 
 #[test]

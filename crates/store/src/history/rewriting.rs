@@ -6,12 +6,14 @@ use super::catalog::{ClosedFile, Shared};
 use crate::direct::DirectReader;
 use crate::error::{At, Result};
 use crate::files::ReadAt;
+use crate::priority::Background;
 use bytes::Bytes;
-use harbourline_types::io::Method;
+use harbourline_types::io::{Method, Pack};
 use harbourline_types::{Millis, NetworkId, Thinned};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::slice::Iter;
+use std::thread;
 use std::time::Instant;
 
 const DRAFT: &str = "thinned";
@@ -60,18 +62,29 @@ pub fn is_loose(blocks: &[Block]) -> bool {
     loose >= LEAST_LOOSE.max(blocks.last().map_or(0, Block::end) / 4)
 }
 
-/// Replaces a file in one step, once its successor has been read back from the disk.
-pub fn rewrite(file: &ClosedFile, network: &NetworkId, catalog: &Shared) -> Result<ClosedFile> {
+/// Replaces a file in one step, once its successor has been read back from the disk. Before each block
+/// it asks whether it `may_go_on`.
+pub fn rewrite(
+    file: &ClosedFile,
+    network: &NetworkId,
+    catalog: &Shared,
+    mut may_go_on: impl FnMut() -> bool,
+) -> Result<ClosedFile> {
     let (path, draft) = (&file.path, file.path.with_file_name(DRAFT));
     let ((mut reader, blocks), now) = (open(path, file)?, catalog.lock().time);
+    let is_large = blocks.last().is_some_and(|last| last.end() >= LEAST_LOOSE);
     let mut blocks = blocks.iter();
     let packed = std::iter::from_fn(|| {
-        let (first, started) = (blocks.as_slice().first()?.first, Instant::now());
-        if catalog.lock().stopping {
-            return Some(Err(ErrorKind::Interrupted.into()).at(path));
-        }
-        let commits = gather(&mut reader, &mut blocks, now).at(path);
-        let pack = commits.map(|commits| harbourline_pack::tightly(&commits, network));
+        let first = blocks.as_slice().first()?.first;
+        let commits = match may_go_on() {
+            true => gather(&mut reader, &mut blocks, now).at(path),
+            false => Err(ErrorKind::Interrupted.into()).at(path),
+        };
+        let started = Instant::now();
+        let pack = commits.and_then(|commits| match is_large {
+            true => pack_when_idle(&commits, network).at(path),
+            false => Ok(harbourline_pack::quickly(&commits)),
+        });
         // It takes a quarter of the time, unless the next file is waiting.
         catalog.rest_while(3 * started.elapsed(), |it| it.due_for_rewriting().is_none());
         Some(pack.map(|pack| Block::of(first, pack)))
@@ -79,6 +92,17 @@ pub fn rewrite(file: &ClosedFile, network: &NetworkId, catalog: &Shared) -> Resu
     let fault = std::iter::once_with(|| read_back(&draft, file).err().map(Err)).flatten();
     let written = ClosedFile::write(&draft, file.heights.clone(), packed.chain(fault));
     written.inspect_err(|_| drop(super::delete(&draft)))
+}
+
+/// The thread that waits for an idle core holds no lock of the store's.
+fn pack_when_idle(commits: &[Bytes], network: &NetworkId) -> io::Result<Pack> {
+    thread::scope(|scope| {
+        let packer = thread::Builder::new().name("packer".into()).spawn_scoped(scope, || {
+            Background::Idle.enter();
+            harbourline_pack::tightly(commits, network)
+        });
+        Ok(packer?.join().expect("packing does not panic"))
+    })
 }
 
 /// The blocks at `path`, if they have just the heights of `file`.

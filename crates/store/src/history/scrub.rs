@@ -69,6 +69,11 @@ impl Findings {
     }
 }
 
+fn lacks_room(path: &Path, bytes: u64) -> bool {
+    let disk = rustix::fs::statvfs(path);
+    disk.is_ok_and(|it| it.f_blocks > 0 && it.f_bavail.saturating_mul(it.f_frsize) < bytes)
+}
+
 pub struct Scrubber {
     history: Arc<Mutex<History>>,
     catalog: Shared,
@@ -121,12 +126,7 @@ impl Scrubber {
         let history = Arc::new(Mutex::new(history));
         // The first search for gaps finds what is lost now.
         let scrubber = Scrubber::new(history.clone(), is_genuine, archive, Box::new(|| ())).0;
-        let is_short = |_: &&ClosedFile| {
-            let disk = rustix::fs::statvfs(&scrubber.directory);
-            disk.is_ok_and(|it| {
-                it.f_blocks > 0 && it.f_bavail.saturating_mul(it.f_frsize) < Archive::ROOM
-            })
-        };
+        let is_short = |_: &&ClosedFile| lacks_room(&scrubber.directory, Archive::ROOM);
         let due = scrubber.past_share();
         if let Err(error) =
             due.iter().take_while(is_short).try_for_each(|it| scrubber.move_file(it))
@@ -160,12 +160,7 @@ impl Scrubber {
     fn do_chores(&self) -> Result<bool> {
         self.do_urgent_chores()?;
         for file in std::iter::from_fn(|| self.next_to_rewrite()).take(REWRITES) {
-            if let Err(error) = self.rewrite(&file)
-                && !self.is_stopping()
-            {
-                tracing::warn!(%error, "could not pack a history file, which stays as it was");
-            }
-            self.do_urgent_chores()?;
+            self.rewrite(&file)?;
         }
         Ok(!self.is_stopping())
     }
@@ -370,18 +365,37 @@ impl Scrubber {
         }
     }
 
+    /// That can take minutes on a busy machine, so it does urgent chores between two blocks.
     fn rewrite(&self, file: &ClosedFile) -> Result<()> {
-        let Some(network) = &self.network else { return Ok(()) };
-        let packed = rewriting::rewrite(file, network, &self.catalog)?;
+        let has_room = |_: &&NetworkId| !lacks_room(&file.path, 2 * file.clone().measured().bytes);
+        let Some(network) = self.network.as_ref().filter(has_room) else { return Ok(()) };
+        let (first, mut chores) = (file.heights.start, Ok(()));
+        let packed = rewriting::rewrite(file, network, &self.catalog, || {
+            chores = self.do_urgent_chores();
+            chores.is_ok()
+                && !self.is_stopping()
+                && self.catalog.lock().closed_at(first) == Some(file)
+        });
         let mut catalog = self.catalog.lock();
-        // The retention may have taken it meanwhile.
-        if catalog.closed_at(file.heights.start).is_none() {
-            drop(catalog);
-            return delete(&packed.path);
+        match (packed, catalog.closed_at(first).map(|it| it == file)) {
+            // The retention has taken it meanwhile.
+            (Ok(packed), None) => {
+                drop(catalog);
+                drop(delete(&packed.path));
+            }
+            (Ok(packed), Some(_)) => {
+                catalog.remove(file);
+                catalog.insert(packed);
+            }
+            // It has gone to the archive, or has been split.
+            (Err(_), Some(false)) => _ = catalog.to_rewrite.insert((0, first)),
+            (Err(error), Some(true)) if !catalog.stopping => {
+                drop(catalog);
+                tracing::warn!(%error, "could not pack a history file, which stays as it was");
+            }
+            (Err(_), _) => {}
         }
-        catalog.remove(file);
-        catalog.insert(packed);
-        Ok(())
+        chores
     }
 
     /// Deletes what has expired there, and moves the files that are past the data directory's share,

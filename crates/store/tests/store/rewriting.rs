@@ -3,10 +3,10 @@
 use crate::*;
 use harbourline_store::History;
 use harbourline_types::{Action, GroupId, Reason, Record, Request, Signature, SignedRequest};
-use harbourline_types::{codec, fixture};
+use harbourline_types::{codec, fixture, io::Method};
 
 /// Over 4 MiB of ids, each of which follows from a request.
-pub fn past() -> Vec<Bytes> {
+fn past() -> Vec<Bytes> {
     let (genesis, owner) = (fixture::small_network(2, 1, 1).0, fixture::trader_key(0).public());
     let request = |number: u64| {
         let actions = (0..200).map(|at| (200 * number + at, Action::CancelAll { market: None }));
@@ -66,4 +66,33 @@ fn a_file_is_packed_to_under_half_and_a_stop_or_a_cut_on_the_way_loses_nothing()
     assert!(disk.ask(read) == DiskReply::History { token: 0, commits: past.clone() });
     disk.store.close();
     assert!(is_whole() && 2 * size(&history) < before);
+}
+
+#[test]
+fn another_member_is_given_whole_blocks_as_they_are_stored() {
+    let (directory, past) = (tempdir().unwrap(), past());
+    let (file, disk) = (write(directory.path(), &past), open(&directory).0);
+    await_that(|| is_tight(&file));
+    disk.store.close();
+    let mut lookup = History::open(directory.path(), None).unwrap().lookup();
+    for page in [100, 60_000, 1 << 20] {
+        let (copy, mut heights, mut tight) = (tempdir().unwrap(), 3..298, 0);
+        let mut history = History::open(copy.path(), None).unwrap();
+        while !heights.is_empty() {
+            let mut packs = lookup.read_down(heights.clone(), page);
+            let count = downward(&packs).len() as u64;
+            assert!(count == 1 || packs.iter().map(Pack::bytes).sum::<u64>() <= page.into());
+            tight += packs
+                .iter()
+                .filter(|it| it.method == Method::Tight)
+                .map(|it| it.count)
+                .sum::<u32>();
+            heights.end -= count;
+            packs.reverse();
+            history.mend(heights.end, packs).unwrap();
+        }
+        history.close().unwrap();
+        assert!(history.lookup().read(3, 999, !0) == past[2..297]);
+        assert_eq!(tight > 250, page > 100, "{tight}");
+    }
 }
