@@ -142,6 +142,7 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<(Space, Instant)>>> {
     let seen = Arc::new(Mutex::new((Space::default(), Instant::now())));
     let shared = seen.clone();
     let run = move || {
+        let mut level = Level::default();
         loop {
             let found = rooms(&link).ok();
             // One that may not be written has no room for this peer, whatever is free.
@@ -161,6 +162,8 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<(Space, Instant)>>> {
             }
             (seen.archive_is_absent, seen.archive_is_full) = (is_absent, is_full);
             seen.archive_free_bytes = found.map(|[bytes, _]| bytes.free);
+            seen.seconds_left =
+                seen.archive_free_bytes.and_then(|it| level.read(it, Archive::ROOM));
             drop(last);
             std::thread::sleep(LOOK_EVERY);
         }
@@ -172,7 +175,8 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<(Space, Instant)>>> {
 fn with_archive(own: Space, seen: Space, ago: Duration) -> Space {
     let Space { archive_free_bytes, archive_is_absent, archive_is_full, .. } = seen;
     let archive_is_absent = archive_is_absent || ago > LOOK_EVERY + ANSWER_WITHIN;
-    Space { archive_free_bytes, archive_is_absent, archive_is_full, ..own }
+    let seconds_left = own.seconds_left.into_iter().chain(seen.seconds_left).min();
+    Space { archive_free_bytes, archive_is_absent, archive_is_full, seconds_left, ..own }
 }
 
 /// Starts a thread that gives `report` a reading every second.
@@ -236,6 +240,13 @@ mod tests {
             with_archive(Space::default(), Space::default(), Duration::from_secs(seconds))
         };
         assert_eq!([2, 7].map(|seconds| after(seconds).archive_is_absent), [false, true]);
+    }
+
+    #[test]
+    fn the_time_left_is_the_archives_if_that_fills_first() {
+        let left = |seconds_left| Space { seconds_left, ..Space::default() };
+        let shown = |own| with_archive(left(own), left(Some(50)), Duration::ZERO).seconds_left;
+        assert_eq!([None, Some(90), Some(9)].map(shown), [50, 50, 9].map(Some));
     }
 
     #[test]

@@ -223,7 +223,7 @@ pub struct Space {
     pub reserve_bytes: u64,
     /// Of bytes or of inodes.
     pub is_short: bool,
-    /// Until only the reserve of either is left, if the disk has been filling.
+    /// Until only the reserve of either is left or the archive is full, if one has been filling.
     pub seconds_left: Option<u64>,
     /// `None` on a file system that makes them as it needs them.
     pub free_inodes: Option<u64>,

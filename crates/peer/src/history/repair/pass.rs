@@ -349,8 +349,8 @@ impl Pass {
         self.others().filter(move |(_, source)| source.lacks_from.is_none_or(|from| from >= end))
     }
 
-    /// The lane's donor, or whoever has been free longest. Of equals its own disk comes first, and then the
-    /// spare, which has least to do.
+    /// The lane's donor, or whoever owes fewest answers and has been free longest. Of equals its own disk
+    /// comes first, and then the spare, which has least to do.
     fn best_source(
         &self,
         lane: usize,
@@ -359,7 +359,8 @@ impl Pass {
     ) -> Option<Seat> {
         let order = |(seat, source): &(Seat, &Source)| {
             let is_new = self.lanes.all[lane].donor != Some(*seat);
-            (is_new, source.free_at, *seat != self.me, std::cmp::Reverse(*seat))
+            let awaited = self.lanes.awaited_from(*seat).count();
+            (is_new, awaited, source.free_at, *seat != self.me, std::cmp::Reverse(*seat))
         };
         let free = self.candidates().filter(|(seat, it)| it.free_at <= now && suits(*seat, it));
         free.min_by_key(order).map(|(seat, _)| seat)
