@@ -192,6 +192,11 @@ impl Index {
         Ok(false)
     }
 
+    /// Writes the newest run out, though it is not full.
+    pub fn end_run(&mut self) -> std::result::Result<(), StoreError> {
+        self.close(0, self.open[0].heights.end)
+    }
+
     /// Writes an open run out, and starts another at `next`.
     fn close(&mut self, which: usize, next: Height) -> Result<()> {
         let run = std::mem::replace(&mut self.open[which], OpenRun::at(next));
