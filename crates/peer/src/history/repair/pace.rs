@@ -21,11 +21,13 @@ pub struct Pace {
     pub timeout: Micros,
     pub width: usize,
     quickest: Micros,
+    /// Answers in a row that have queued. A few may only have met a long turn of an event loop.
+    late: u32,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { page: FIRST_PAGE, timeout: TIMEOUT, width: 1, quickest: LONGEST_ROUND_TRIP }
+        Pace { page: FIRST_PAGE, timeout: TIMEOUT, width: 1, quickest: LONGEST_ROUND_TRIP, late: 0 }
     }
 }
 
@@ -33,8 +35,12 @@ impl Pace {
     /// A page should take under half of the wait, since trading shares the link.
     pub fn answered(&mut self, took: Micros) {
         self.quickest = self.quickest.min(took);
-        let width = if self.queued(took) == 0 { self.width + 1 } else { self.width - 1 };
-        self.width = width.clamp(1, WIDEST);
+        self.late = if self.queued(took) == 0 { 0 } else { self.late.saturating_add(1) };
+        match self.late {
+            0 => self.width = WIDEST.min(self.width + 1),
+            1..=3 => {}
+            _ => self.width = 1.max(self.width - 1),
+        }
         if took < self.timeout / 4 {
             match self.timeout {
                 TIMEOUT => self.page = LARGEST_PAGE.min(2 * self.page),
@@ -60,4 +66,14 @@ impl Pace {
         self.timeout = LONGEST_TIMEOUT.min(2 * before);
         self.timeout > before
     }
+}
+
+#[test]
+fn a_standing_queue_narrows_the_pace_and_a_few_late_answers_do_not() {
+    let mut pace = Pace::default();
+    let mut width_after = |millis: &[Micros]| {
+        millis.iter().cycle().take(40).for_each(|took| pace.answered(took * 1000));
+        pace.width
+    };
+    assert_eq!([&[80, 200, 150][..], &[120], &[100]].map(&mut width_after), [WIDEST, 1, WIDEST]);
 }
