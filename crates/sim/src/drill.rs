@@ -1,5 +1,7 @@
 //! Steady trade through a fault, for the exact waits that failing over costs.
 
+mod sites;
+
 use crate::{
     MILLISECOND, Rng, SECOND,
     plan::{Act, CLIENTS, Call, Conditions, Cut, DiskFate, Fault, Plan, members, order},
@@ -46,7 +48,15 @@ fn trade(
 ) -> Vec<Taker> {
     let conditions =
         Conditions { latency: hop, jitter: 2_000, sync_time: 1_000, checkpoint_bytes: 16 << 20 };
-    let (mut plan, mut rng) = (Plan::idle(0, GROUPS, conditions), Rng::seed_from_u64(0));
+    trade_by(Plan::idle(0, GROUPS, conditions), faults, (lasting, after, gap))
+}
+
+fn trade_by(
+    mut plan: Plan,
+    faults: Vec<Fault>,
+    (lasting, after, gap): (Micros, Micros, Micros),
+) -> Vec<Taker> {
+    let mut rng = Rng::seed_from_u64(plan.seed);
     plan.healed_at = BEGINS + lasting;
     plan.faults = faults.into_iter().map(|fault| (BEGINS, plan.healed_at, fault)).collect();
     let offers = (0..MARKETS).map(|market| (SECOND / 4, market, true));

@@ -32,6 +32,8 @@ pub struct Plan {
     pub seed: u64,
     pub network: Network,
     pub conditions: Conditions,
+    /// What a frame between two peers takes on top of the latency, for their sites.
+    pub distance: fn(PeerId, PeerId) -> Micros,
     pub options: options::ClientOptions,
     /// By time.
     pub calls: Vec<(Micros, Call)>,
@@ -70,6 +72,7 @@ impl Plan {
             seed,
             network: Network { genesis, opening },
             conditions,
+            distance: |_, _| 0,
             options: Default::default(),
             calls: Vec::new(),
             races: Vec::new(),

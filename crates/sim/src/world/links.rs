@@ -48,7 +48,13 @@ impl World<'_> {
     fn delay(&mut self, from: Node, to: Node) -> Micros {
         let conditions = self.plan.conditions;
         let spread = conditions.jitter + self.slowness(from) + self.slowness(to);
-        conditions.latency + self.rng.random_range(0..=spread)
+        let distance = match (from, to) {
+            (Node::Process(from), Node::Process(to)) => {
+                (self.plan.distance)(self.processes[from].id, self.processes[to].id)
+            }
+            _ => 0,
+        };
+        distance + conditions.latency + self.rng.random_range(0..=spread)
     }
 
     /// Connects the two, unless they are connected already or cannot be.

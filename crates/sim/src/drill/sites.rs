@@ -1,0 +1,60 @@
+//! The same trade between sites, in several layouts. Clients are beside their brokers.
+
+use super::*;
+
+const HOP: Micros = 40 * MILLISECOND;
+
+type Layout = fn(PeerId, PeerId) -> Micros;
+
+/// Equal seats share a site, and the spares take the sites in turn.
+fn by_seat(peer: PeerId) -> usize {
+    (if peer.seat() == Seat(3) { peer.group().index() } else { peer.seat().index() }) % 3
+}
+
+fn even(a: PeerId, b: PeerId) -> Micros {
+    if by_seat(a) == by_seat(b) { 0 } else { HOP }
+}
+
+/// Round trips of 20, 80 and 160 ms.
+fn uneven(a: PeerId, b: PeerId) -> Micros {
+    even(a, b) * [0, 1, 4, 8, 0][by_seat(a) + by_seat(b)] / 4
+}
+
+/// Each group starts one site further on.
+fn staggered<const SITES: usize>(a: PeerId, b: PeerId) -> Micros {
+    let site = |peer: PeerId| (peer.group().index() + peer.seat().index()) % SITES;
+    if site(a) == site(b) { 0 } else { HOP }
+}
+
+/// The waits of the takers that are sent in the first 6 s of `faults`, over several seeds.
+fn waits_in(distance: Layout, faults: &[Fault], seeds: u64) -> [u64; 3] {
+    const LASTING: Micros = 6 * SECOND;
+    let conditions =
+        Conditions { latency: 300, jitter: 1_000, sync_time: 1_000, checkpoint_bytes: 16 << 20 };
+    let run = |seed| {
+        let plan = Plan { distance, ..Plan::idle(seed, GROUPS, conditions) };
+        trade_by(plan, faults.to_vec(), (LASTING, 0, ORDER_GAP))
+    };
+    let takers: Vec<_> = (0..seeds).into_par_iter().flat_map(run).collect();
+    assert!(takers.iter().all(|taker| taker.filled));
+    waits(sent_in(&takers, BEGINS..BEGINS + LASTING))
+}
+
+/// `cargo test -p harbourline-sim --lib -- --ignored --nocapture sites::figures`
+#[test]
+#[ignore = "prints the tables in the journal"]
+fn figures_by_layout() {
+    let layouts: [(_, Layout); 4] =
+        [("even", even), ("uneven", uneven), ("three", staggered::<3>), ("five", staggered::<5>)];
+    for (name, layout) in layouts {
+        println!("{name}: {:?}", waits_in(layout, &[], 4));
+    }
+}
+
+#[test]
+#[ignore = "prints the tables in the journal"]
+fn figures_by_fault() {
+    for (name, faults) in faults() {
+        println!("{name}: {:?}", waits_in(even, &faults, 4));
+    }
+}
