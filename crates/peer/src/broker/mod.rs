@@ -15,7 +15,6 @@ mod window;
 use crate::admission::intake::{destination, ids};
 use crate::context::Context;
 use crate::outbox::Asker;
-use crate::routing::pairing::next_hop;
 use crate::routing::table::RouteTable;
 use crate::sampling::Point;
 use crate::shared::Shared;
@@ -49,7 +48,7 @@ fn send_by(
     (group, seat): (GroupId, Seat),
     outgoing: Outgoing,
 ) {
-    let (next, (input, urgent)) = (next_hop(cx.id, group, seat), outgoing);
+    let (next, (input, urgent)) = (shared.routing.next_hop(group, seat), outgoing);
     if let Input::Read(read) = &input
         && private::is_private(cx, &input)
     {

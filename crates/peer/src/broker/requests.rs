@@ -340,10 +340,10 @@ mod tests {
     #[test]
     fn the_nearest_gateway_takes_over_all_but_a_route_that_has_moved() {
         let mut bench = Bench::warm();
-        bench.routing.table.prefer(Some(Seat(0)));
+        bench.routing.table.prefer(FAR, Some(Seat(0)), false);
         assert_eq!(bench.routing.seat(10_000, FAR), Seat(0));
         bench.routing.table.fail(10_000, FAR, Seat(1));
-        bench.routing.table.prefer(None);
+        bench.routing.table.prefer(FAR, None, false);
         assert_eq!(bench.routing.seat(10_000, FAR), Seat(2));
         assert_eq!(bench.routing.seat(20_000 + SHUN_FOR, FAR), Seat(1));
     }

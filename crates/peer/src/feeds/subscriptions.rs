@@ -6,7 +6,7 @@ use crate::feeds::topics::{MAX_PER_CLIENT, MAX_PER_GATEWAY, MAX_PER_MATE, RENEW_
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::routing::Routing;
-use crate::routing::pairing::{next_hop, serves_from_commits};
+use crate::routing::pairing::serves_from_commits;
 use crate::wire::PeerMessage;
 use harbourline_types::io::SessionId;
 use harbourline_types::{Feed, GroupId, PeerId, Reason, Seat, Topic};
@@ -108,7 +108,7 @@ impl Feeds {
         }
         let now = cx.now.monotonic;
         let seat = routing.seat(now, group);
-        let next = next_hop(cx.id, group, seat);
+        let next = routing.next_hop(group, seat);
         cx.send(next, priority, &PeerMessage::Subscribe(topics));
         Some(seat)
     }

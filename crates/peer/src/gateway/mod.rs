@@ -1,7 +1,6 @@
 //! The gateway's role: it joins its group to a third of the others. It passes on its own group's
 //! brokers' inputs, and sends its group's streams.
 
-mod nearest;
 mod reach;
 mod stream_sender;
 
@@ -14,7 +13,6 @@ use crate::outbox::links::Priority;
 use crate::priority::on_a_fills_path;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
-use crate::routing::route_health::RouteHealth;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
@@ -30,7 +28,6 @@ pub struct Gateway {
     heard: BTreeMap<GroupId, Height>,
     pub streams: StreamSender,
     pub reach: Reach,
-    pub nearest: nearest::Nearest,
 }
 
 /// How much of `group`'s stream the signer of `extract` has applied.
@@ -52,7 +49,6 @@ impl Gateway {
         Gateway {
             heard: Default::default(),
             reach: Reach::default(),
-            nearest: Default::default(),
             streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us),
         }
     }
@@ -120,19 +116,21 @@ impl Gateway {
     pub fn send_word(
         &mut self,
         cx: &mut Context,
-        (member, health): (&Member, &RouteHealth),
+        (member, routing): (&Member, &mut Routing),
         to: GroupId,
         mut word: Box<Word>,
     ) {
         let now = cx.now.monotonic;
-        let is_of_use =
-            member.has_news(now) && [cx.group(), to].iter().all(|it| cx.genesis.is_founder(*it));
-        let Some(seat) = member.replica.nearest_regular().filter(|_| is_of_use) else {
+        let are_founders = [cx.group(), to].iter().all(|it| cx.genesis.is_founder(*it));
+        if !member.has_news(now)
+            || !are_founders
+            || self.streams.is_late(now, to, member.replica.span())
+        {
             return;
-        };
-        let seat = self.nearest.seat(cx, health, PeerId::new(to, seat));
+        }
+        let seat = routing.seat_for_words(now, to);
         let brings_records =
-            self.streams.carries(now, to, health) && word.bytes() <= MAX_WORD_BYTES;
+            self.streams.carries(now, to, &routing.health) && word.bytes() <= MAX_WORD_BYTES;
         let body = word.body.take().filter(|_| brings_records);
         let mut send = |seat: usize, word| {
             let message = PeerMessage::Input(Input::Word(word));

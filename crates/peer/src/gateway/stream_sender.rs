@@ -30,6 +30,9 @@ const LONGEST_TURN: Micros = 600_000;
 const FIRST_DUTY: Micros = 500_000;
 const LONGEST_DUTY: Micros = 60_000_000;
 
+/// A reply takes about two round trips. After this many, its group is late.
+const LATE_ROUND_TRIPS: u64 = 6;
+
 /// An extract ends with the record that takes it to this size, since it must fit in a block.
 const EXTRACT_BYTES: usize = 2 << 20;
 
@@ -126,6 +129,13 @@ impl StreamSender {
     pub fn carries(&self, now: Micros, group: GroupId, health: &RouteHealth) -> bool {
         let stands_in = self.streams.get(&group).is_some_and(|it| it.duty_until.is_some());
         self.me.seat().index() < ROUTES && (stands_in || self.is_on_duty(now, group, health))
+    }
+
+    /// Whether `group` is so far behind that a word would only add to its work (R7).
+    pub fn is_late(&self, now: Micros, group: GroupId, round_trip: Micros) -> bool {
+        let mut open = self.streams.get(&group).into_iter().flat_map(|it| &it.unacknowledged);
+        let patience = (LATE_ROUND_TRIPS * round_trip).max(LONGEST_TURN);
+        open.find(|it| it.expects_reply).is_some_and(|it| now > it.certified + patience)
     }
 
     /// Whether `from` sent its stream by way of `author`, though this member should be its way.

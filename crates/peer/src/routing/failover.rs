@@ -29,7 +29,9 @@ impl Routing {
     pub fn depends_on(&self, peer: PeerId) -> bool {
         peer != self.me
             && peer.seat().index() < ROUTES
-            && (peer.group() == self.me.group() || peer.seat() == self.me.seat())
+            && (peer.group() == self.me.group()
+                || peer.seat() == self.me.seat()
+                || self.table.is_direct(peer))
     }
 
     /// Tells a mate, which may have missed it, which of this gateway's counterparts are down.
@@ -40,7 +42,7 @@ impl Routing {
                 cx.send(peer, Priority::Now, &PeerMessage::Counterpart { group, down: true });
             }
         }
-        if self.depends_on(peer) {
+        if self.depends_on(peer) || self.is_spread {
             self.detector.link_up(cx.now.monotonic, peer);
         }
     }
@@ -88,6 +90,7 @@ impl Routing {
     /// Sends the pings that are due, and acts on who has stopped or come back.
     pub fn detect_failures(&mut self, cx: &mut Context) {
         let now = cx.now.monotonic;
+        self.nearest.send_pings(cx);
         for peer in cx.outbox.links.take_asked() {
             match self.depends_on(peer) {
                 true if cx.is_mate(peer) => self.detector.asked_mate(now, peer),
@@ -102,7 +105,7 @@ impl Routing {
             }
             let (group, down) = (peer.group(), verdict == Verdict::Down);
             let priority = if self.mark(now, peer, down) { Priority::Now } else { Priority::Idle };
-            if !cx.is_mate(peer) {
+            if peer.seat() == self.me.seat() {
                 cx.tell_group(priority, &PeerMessage::Counterpart { group, down });
             }
         }

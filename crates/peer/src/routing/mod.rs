@@ -5,6 +5,7 @@
 
 mod failover;
 pub mod failure_detector;
+mod nearest;
 pub mod pairing;
 mod ping_timeout;
 pub mod route_health;
@@ -15,6 +16,7 @@ pub mod watches;
 
 use failure_detector::FailureDetector;
 use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
+use pairing::ROUTES;
 use route_health::RouteHealth;
 use scale::Scale;
 use table::RouteTable;
@@ -36,6 +38,10 @@ pub struct Routing {
     pub table: RouteTable,
     pub detector: FailureDetector,
     pub watches: Watches,
+    pub nearest: nearest::Nearest,
+    /// This peer's seat, or for the spare that of the nearest other member.
+    beside: Seat,
+    is_spread: bool,
     scale: Scale,
     members: [Attendance; SEATS],
     /// The member that other groups were last warned of, and when.
@@ -54,6 +60,9 @@ impl Routing {
             table: RouteTable::new(me, groups, least_wait),
             detector: FailureDetector::new(least_wait),
             watches: Watches::default(),
+            nearest: Default::default(),
+            beside: Seat::wrapping(me.seat().index() % ROUTES),
+            is_spread: false,
             scale: Scale::FULL,
             members: Default::default(),
             warned: None,
@@ -61,9 +70,34 @@ impl Routing {
         }
     }
 
-    /// The route to use for `group`.
+    /// Notes which working member this peer is `beside`, and the longest round trip in its group.
+    pub fn set_site(&mut self, beside: Option<Seat>, is_spread: bool, span: Micros) {
+        (self.beside, self.is_spread) = (beside.unwrap_or(self.beside), is_spread);
+        self.nearest.near = span / 4;
+    }
+
+    /// The route to use for `group`. Sharing one saves packets, but between sites costs long hops.
     pub fn seat(&mut self, now: Micros, group: GroupId) -> Seat {
+        let routes = Seat::ALL.map(|seat| seat.index() < ROUTES);
+        let nearest = self.is_spread.then(|| match group == self.me.group() {
+            true => self.beside,
+            false => self.nearest.seat(now, PeerId::new(group, self.beside), routes),
+        });
+        self.table.prefer(group, nearest, nearest.is_some_and(|seat| seat != self.beside));
         self.table.seat(now, group, &self.health)
+    }
+
+    /// Where to send what is bound for `group` by the route `seat`.
+    pub fn next_hop(&self, group: GroupId, seat: Seat) -> PeerId {
+        let member = PeerId::new(group, seat);
+        if self.table.is_direct(member) { member } else { pairing::next_hop(self.me, group, seat) }
+    }
+
+    /// The nearest working member of `group` (R7). The spare works only while another has failed.
+    pub fn seat_for_words(&mut self, now: Micros, group: GroupId) -> Seat {
+        let mut works = Seat::ALL.map(|it| !self.health.has_failed(now, PeerId::new(group, it)));
+        works[ROUTES] &= works.contains(&false);
+        self.nearest.seat(now, PeerId::new(group, self.beside), works)
     }
 
     /// The groups whose members' health has changed since this was last asked.

@@ -24,6 +24,8 @@ fn shared_seat(me: PeerId, to: GroupId) -> Seat {
 
 struct Route {
     usual: Seat,
+    /// Whether that one goes straight to its member, past this group's gateway.
+    is_direct: bool,
     seat: Seat,
     moved: Micros,
     /// Moves since the last answer. Each doubles the wait.
@@ -57,6 +59,7 @@ impl RouteTable {
         let route = |group| Route {
             usual: shared_seat(me, group),
             seat: shared_seat(me, group),
+            is_direct: false,
             moved: 0,
             failures: 0,
             heard: [0; SEATS],
@@ -66,15 +69,19 @@ impl RouteTable {
         self.routes.extend((self.routes.len() as u16..groups as u16).map(GroupId).map(route));
     }
 
-    /// Makes the `nearest` gateway the usual way to every group, or with `None` the shared ones.
-    /// Sharing saves packets, but a gateway at another site costs a long hop each way.
-    pub fn prefer(&mut self, nearest: Option<Seat>) {
-        for (group, route) in (0..).map(GroupId).zip(&mut self.routes) {
-            let usual = nearest.unwrap_or_else(|| shared_seat(self.me, group));
-            if route.seat == std::mem::replace(&mut route.usual, usual) {
-                route.seat = usual;
-            }
+    /// Makes the `nearest` member the usual way to `group`, or with `None` the shared route.
+    pub fn prefer(&mut self, group: GroupId, nearest: Option<Seat>, is_direct: bool) {
+        let route = &mut self.routes[group.index()];
+        let usual = nearest.unwrap_or_else(|| shared_seat(self.me, group));
+        if route.seat == std::mem::replace(&mut route.usual, usual) {
+            route.seat = usual;
         }
+        route.is_direct = is_direct;
+    }
+
+    pub fn is_direct(&self, member: PeerId) -> bool {
+        let route = self.routes.get(member.group().index());
+        route.is_some_and(|route| route.is_direct && route.usual == member.seat())
     }
 
     /// The median time that answers take, counted as fills.
@@ -88,8 +95,10 @@ impl RouteTable {
 
     /// The seat to use for `group`, passing over closed routes.
     pub fn seat(&mut self, now: Micros, group: GroupId, health: &RouteHealth) -> Seat {
-        let closed = health.closed(now, group);
+        let mut closed = health.closed(now, group);
         let route = &mut self.routes[group.index()];
+        closed[route.usual.index()] &=
+            !route.is_direct || health.has_failed(now, PeerId::new(group, route.usual));
         if now > route.moved + SHUN_FOR {
             route.seat = route.usual;
         }

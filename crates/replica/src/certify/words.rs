@@ -12,12 +12,12 @@ use crate::execute::Applied;
 #[derive(Default)]
 struct Sent {
     indices: Vec<u32>,
-    is_numbered: bool,
+    is_awaited: bool,
     claim: u64,
 }
 
 /// Gives a word to each group whose stream a commit adds to. A claim waits for every earlier
-/// message, so only bare acknowledgements go without.
+/// message, so only bare acknowledgements go without, and appeals, which reach every group by three routes.
 pub fn give(
     cx: &mut Context,
     (header, signature): (Header, Signature),
@@ -31,13 +31,13 @@ pub fn give(
         {
             let sent = all.entry(envelope.to).or_default();
             sent.indices.push(index);
-            sent.is_numbered |= envelope.sequence > 0;
+            sent.is_awaited |= envelope.sequence > 0 && envelope.message.panel_step().is_none();
             if matches!(envelope.message, Message::Fill(_, Step::Open(_))) {
                 sent.claim = sent.claim.max(envelope.sequence);
             }
         }
     }
-    for (to, Sent { indices, claim, .. }) in all.into_iter().filter(|(_, sent)| sent.is_numbered) {
+    for (to, Sent { indices, claim, .. }) in all.into_iter().filter(|(_, sent)| sent.is_awaited) {
         let record = |&index: &u32| (index, applied.encoded[index as usize].clone());
         let records = indices.iter().map(record).collect();
         let body = Some(WordBody { records, proof: applied.tree.prove(&indices) });
