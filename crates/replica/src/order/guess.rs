@@ -32,13 +32,21 @@ impl Order {
         is_split.then(|| Sealed::place(slots, valid))
     }
 
+    /// Whether this member has yet to send its vote on a round that it would have split.
+    pub fn is_about_to_guess(&self, cx: &Context) -> bool {
+        let round = self.position.frontier.decided + 1;
+        self.epoch.attendance.latest(cx.me.index()) == round
+            && self.has_unordered_work()
+            && self.epoch.dag.slot(round, cx.me.index()).any(|own| own.head().wants_split())
+    }
+
     /// The streams of the next round, if that is split and commits as this member has voted. It gives
     /// them once. One more honest vote like it would fix the round (G2).
     pub fn guess(&mut self, cx: &mut Context) -> Option<Commit> {
         let (round, holders) = (self.position.frontier.decided + 1, self.position.holders());
         let vote = self.epoch.unguessed.take_if(|vote| vote.round == round + 1)?;
         let dag = &self.epoch.dag;
-        self.blocks_of(round).find(|block| block.head().wants_split())?;
+        self.blocks_of(round).find(|block| block.head().wants_split() && self.keeps_up(cx))?;
         let slots = foresee(dag, dag.vertex(&vote)?, round, holders)?;
         let mut position = self.position.clone();
         let ordered = Some(position.advance(dag, &slots)).filter(|it| !it.is_empty())?;

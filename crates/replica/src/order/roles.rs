@@ -20,7 +20,7 @@ impl Order {
 
     /// R5: a split saves two of a fill's hops, and needs every round to stand and vote.
     pub(super) fn wants_split(&self, cx: &Context) -> bool {
-        self.is_spread(cx) && !self.wants_bare_votes(cx) && !self.queue.overflows()
+        self.is_spread(cx) && !self.wants_bare_votes(cx) && self.keeps_up(cx)
     }
 
     /// The parents of `block` that stand for a slot.

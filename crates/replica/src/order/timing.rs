@@ -57,6 +57,11 @@ impl Order {
         }
     }
 
+    /// Whether its inputs fit one block, and its ledger has lately needed no round trip for a commit.
+    pub(super) fn keeps_up(&self, cx: &Context) -> bool {
+        !self.queue.overflows() && self.timing.longest_execution < self.round_trip(cx)
+    }
+
     pub fn has_large_commits(&self) -> bool {
         self.timing.commit_size >= LARGE_COMMIT
     }

@@ -137,7 +137,8 @@ impl<M: Machine> Replica<M> {
             }
         }
         let was_full = self.certifier.is_full();
-        while let Some((certified, executed_at)) = self.certifier.pop() {
+        let may_report = !self.saves_reports_for_guess();
+        while may_report && let Some((certified, executed_at)) = self.certifier.pop() {
             let signed = &certified.commit.stored.header;
             let height = signed.header.height;
             let entry = Entry::Certificate(height, signed.signatures.into());
@@ -156,6 +157,16 @@ impl<M: Machine> Replica<M> {
                 "this peer's ledger differs from the other three at height {height}"
             ));
         }
+    }
+
+    /// R5: a commit is certified just as the next vote is due. The vote goes first, and the commit's
+    /// answers and certificates then share their frames with the next guess's words.
+    fn saves_reports_for_guess(&mut self) -> bool {
+        let Replica { cx, order, executor, certifier, .. } = self;
+        let is_coming =
+            order.is_about_to_guess(cx) || (executor.is_guessing() && executor.is_busy());
+        let decided_at = certifier.waiting_since().filter(|_| is_coming);
+        decided_at.is_some_and(|at| !cx.is_due(at + order.distance(cx) / 8))
     }
 
     /// A member that sends blocks but no signatures would make the others wake the spare again and
