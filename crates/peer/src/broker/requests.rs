@@ -340,10 +340,10 @@ mod tests {
     #[test]
     fn the_nearest_gateway_takes_over_all_but_a_route_that_has_moved() {
         let mut bench = Bench::warm();
-        bench.routing.table.prefer(FAR, Some(Seat(0)), false);
+        bench.routing.set_site(Some(Seat(0)), true, 80_000);
         assert_eq!(bench.routing.seat(10_000, FAR), Seat(0));
         bench.routing.table.fail(10_000, FAR, Seat(1));
-        bench.routing.table.prefer(FAR, None, false);
+        bench.routing.set_site(None, false, 0);
         assert_eq!(bench.routing.seat(10_000, FAR), Seat(2));
         assert_eq!(bench.routing.seat(20_000 + SHUN_FOR, FAR), Seat(1));
     }

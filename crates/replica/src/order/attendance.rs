@@ -16,7 +16,7 @@ const TOLERATED_MISSES: u32 = 4;
 /// A member that holds up a round of proposals is then the first to vote.
 const LAST_WAVE: u32 = 0b110;
 
-/// One block is late by itself at this many times the tolerated mean.
+/// One block is late by itself at this many times the tolerance.
 const GROSSLY: u64 = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,8 +72,8 @@ impl Attendance {
     }
 
     /// Judges the rounds whose wait has ended. Call it before noting blocks that arrive at `now`.
-    /// A member that always comes just in time is late too, once its mean passes `tolerance`.
-    pub fn judge(&mut self, tolerance: u64, now: u64) {
+    /// A member that always comes just in time is late too, once its mean passes `steadily`.
+    pub fn judge(&mut self, (steadily, once): (u64, u64), now: u64) {
         while let Some(open) =
             self.open.pop_front_if(|open| open.deadline <= now || !open.arrivals.contains(&None))
         {
@@ -81,7 +81,7 @@ impl Attendance {
                 let mean = &mut self.members[seat].lateness;
                 let lateness = arrival.unwrap_or(open.deadline) - open.opened_at;
                 *mean = (*mean * 7 + lateness) / 8;
-                let late = arrival.is_none() || *mean > tolerance || lateness > GROSSLY * tolerance;
+                let late = arrival.is_none() || *mean > steadily || lateness > GROSSLY * once;
                 self.mark(seat, late, now);
             }
         }

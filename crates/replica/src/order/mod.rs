@@ -361,11 +361,6 @@ impl Order {
         seats.without(SPARE).without(cx.me.index()).iter().for_each(|s| self.complain_of(cx, s));
     }
 
-    /// Judges the rounds whose wait has ended.
-    pub fn judge_attendance(&mut self, cx: &Context) {
-        self.epoch.attendance.judge(self.tolerated_lateness(cx), cx.now.monotonic);
-    }
-
     /// Whether another member is late or absent in this one's own view.
     pub fn is_silent(&self, cx: &Context, seat: Seat) -> bool {
         if seat.index() == SPARE && self.spare_rests(cx) {

@@ -61,7 +61,7 @@ pub struct Demand {
     pub has_inputs: bool,
     /// Others need the block: they have reached its round, or inputs are still unordered.
     pub needed: bool,
-    /// Another member's block of this round carries inputs.
+    /// Another member's block of this round carries inputs, or every round may (R5).
     pub wave_started: bool,
 }
 

@@ -71,7 +71,8 @@ impl Order {
                 || downstream.owes_parts
                 || downstream.carries
                 || self.keeps_rolling(cx),
-            wave_started: self.blocks_of(round).any(|block| block.head().has_work()),
+            wave_started: self.wants_split(cx)
+                || self.blocks_of(round).any(|block| block.head().has_work()),
         })
     }
 
@@ -158,7 +159,7 @@ impl Order {
 
     /// An input that finds rounds running waits one delay at most for the next. One that has to start
     /// them may wait two. Between distant sites that is worth a few empty rounds.
-    fn keeps_rolling(&self, cx: &Context) -> bool {
+    pub(super) fn keeps_rolling(&self, cx: &Context) -> bool {
         let until = |seen_at| seen_at + ROLLING_ROUND_TRIPS * self.round_trip(cx);
         self.is_spread(cx) && self.epoch.work_seen_at.is_some_and(|at| cx.now.monotonic < until(at))
     }

@@ -46,12 +46,26 @@ impl RoundTrips {
     /// The one of `seats` with the least round trip, if any has been timed.
     pub fn nearest(&self, seats: Seats) -> Option<usize> {
         let timed = seats.iter().filter(|seat| self.0[*seat].window_ends > 0);
-        timed.min_by_key(|seat| self.0[*seat].least.into_iter().min())
+        timed.min_by_key(|seat| self.least(*seat))
     }
 
     /// The least round trip to the farthest of `seats`.
     pub fn farthest(&self, seats: Seats) -> Micros {
-        seats.iter().filter_map(|seat| self.0[seat].least.into_iter().min()).max().unwrap_or(0)
+        seats.iter().map(|seat| self.least(seat)).max().unwrap_or(0)
+    }
+
+    /// How much farther `seat` is than the nearest of `others`.
+    pub fn excess(&self, seat: usize, others: Seats) -> Micros {
+        self.least(seat).saturating_sub(self.nearest(others).map_or(0, |it| self.least(it)))
+    }
+
+    /// Whether `seat` is half as far again as any of `others`.
+    pub fn is_outlier(&self, seat: usize, others: Seats) -> bool {
+        2 * self.least(seat) > 3 * self.farthest(others.without(seat))
+    }
+
+    fn least(&self, seat: usize) -> Micros {
+        self.0[seat].least[0].min(self.0[seat].least[1])
     }
 
     /// No single member can raise this.

@@ -193,9 +193,10 @@ impl Order {
             .chain(downstream.uncertified_since)
             .min()
             .filter(|_| !cx.is_spare() && self.is_caught_up(cx));
-        if waiting_since
-            .is_some_and(|since| cx.is_due(since + pacing.round_gap + self.slot_wait(cx)))
-        {
+        let overdue = waiting_since.map(|since| {
+            (since + self.slot_wait(cx)).min(self.out_of_step_at(cx)) + pacing.round_gap
+        });
+        if overdue.is_some_and(|at| cx.is_due(at)) {
             self.call_spare(cx);
         }
         if self.spare_rests(cx) {
@@ -212,6 +213,15 @@ impl Order {
         let unanswered =
             self.epoch.dag.slot(self.epoch.attendance.latest(seat) + 1, cx.me.index()).next();
         seat != SPARE && self.has_called_spare(cx) && unanswered.is_some_and(waited)
+    }
+
+    /// While rounds roll, the third block is due with the second, and not a round trip after the first.
+    fn out_of_step_at(&self, cx: &Context) -> Micros {
+        let (round, second_came) = self.epoch.opened;
+        if round <= self.epoch.quorum || !self.keeps_rolling(cx) {
+            return Micros::MAX;
+        }
+        second_came + self.tolerated_lateness(cx).0 + self.distance(cx) / 2
     }
 
     fn short_of_quorum_since(&self, cx: &Context) -> Option<Micros> {

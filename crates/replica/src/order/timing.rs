@@ -113,9 +113,29 @@ impl Order {
         if self.has_large_commits() { wait } else { wait.min(most) }
     }
 
-    pub(super) fn tolerated_lateness(&self, cx: &Context) -> Micros {
+    /// Judges the rounds whose wait has ended. A far member may keep up with rounds that do not wait for
+    /// it, so a complaint of it lasts while it is far.
+    pub fn judge_attendance(&mut self, cx: &Context) {
+        self.epoch.attendance.judge(self.tolerated_lateness(cx), cx.now.monotonic);
+        for seat in self.epoch.attendance.accused().iter() {
+            if self.is_spread(cx) && self.timing.round_trips.is_outlier(seat, cx.others()) {
+                self.complain_of(cx, seat);
+            }
+        }
+    }
+
+    /// How late a member may be in the mean, and for single blocks.
+    ///
+    /// While rounds roll, blocks come in step. One that is steadily late then gives way to the spare,
+    /// whether it lies or is only far, unless the spare is as far.
+    pub(super) fn tolerated_lateness(&self, cx: &Context) -> (Micros, Micros) {
         let pacing = &cx.settings.pacing;
         let busy = self.timing.allowance_for_work(cx.now.monotonic).min(pacing.max_round_trip);
-        pacing.tolerated_lateness + self.round_trip(cx) + 2 * self.queueing_delay(cx) + busy
+        let single =
+            pacing.tolerated_lateness + self.round_trip(cx) + 2 * self.queueing_delay(cx) + busy;
+        let (distance, regulars) = (self.distance(cx), cx.others().without(SPARE));
+        let in_step = distance / 8 + self.timing.round_trips.excess(SPARE, regulars);
+        let spared = if self.keeps_rolling(cx) { distance.saturating_sub(in_step) } else { 0 };
+        (single - spared, single)
     }
 }
