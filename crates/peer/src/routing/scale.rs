@@ -6,6 +6,7 @@ use harbourline_types::Micros;
 const LEAST_PERMILLE: u64 = 50;
 /// Fills that take this long, at the median, leave the waits at their settings.
 const SLOW_FILL: Micros = 240_000;
+const ROUND_TRIPS_IN_A_FILL: u64 = 3;
 
 /// The share of each fixed wait that the network's speed calls for. Quick fills mean idle machines,
 /// where a false alarm is cheap and a long wait stands out. Slow ones mean the opposite.
@@ -15,7 +16,9 @@ pub struct Scale(u64);
 impl Scale {
     pub const FULL: Scale = Scale(1000);
 
-    pub fn for_fills(median: Option<Micros>) -> Scale {
+    /// What `distance` explains of a fill's time says nothing of the machines.
+    pub fn for_fills(median: Option<Micros>, distance: Micros) -> Scale {
+        let median = median.map(|it| it.saturating_sub(ROUND_TRIPS_IN_A_FILL * distance));
         median.map_or(Scale::FULL, |m| Scale((m * 1000 / SLOW_FILL).clamp(LEAST_PERMILLE, 1000)))
     }
 

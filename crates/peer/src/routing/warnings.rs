@@ -44,20 +44,22 @@ impl Routing {
             return;
         }
         if let Some((seat, _)) = self.warned.filter(|(seat, _)| faulty != Some(*seat)) {
-            Self::send_warnings(cx, seat, false);
+            self.send_warnings(cx, seat, false);
         }
         self.warned = faulty.map(|seat| (seat, now));
-        faulty.into_iter().for_each(|seat| Self::send_warnings(cx, seat, true));
+        faulty.into_iter().for_each(|seat| self.send_warnings(cx, seat, true));
     }
 
-    /// Only groups for which `seat` is the first or second route are told. The first route's
+    /// Between sites every seat is some broker's first route. In one room,
+    /// only groups for which `seat` is the first or second route are told. The first route's
     /// warning goes by both others, since one of them may end at that group's own faulty member.
-    fn send_warnings(cx: &mut Context, seat: Seat, holds: bool) {
+    fn send_warnings(&self, cx: &mut Context, seat: Seat, holds: bool) {
         let (ours, mine) = (cx.id.group(), cx.id.seat());
         let is_mine_to_tell = |group: &GroupId| {
             let usual = usual_seat(ours, *group);
             *group != ours
-                && (usual == seat
+                && (self.is_spread
+                    || usual == seat
                     || (usual == mine && route_after((ours, *group), usual, 1) == seat))
         };
         let warning = PeerMessage::Warning { member: PeerId::new(ours, seat), holds };

@@ -173,6 +173,19 @@ fn j5_withheld_parts_cost_no_timeout() {
     }
 }
 
+#[test]
+fn g2_between_sites_a_member_that_is_steadily_late_gives_way_to_the_spare() {
+    let median = |fault| {
+        let waits = sealed_waits(1, 40 * MS, fault);
+        waits[waits.len() / 2]
+    };
+    let sound = median(Fault::None);
+    for late in [20, 30, 40, 60, 100] {
+        let slowed = median(Fault::Slow(late * MS));
+        assert!(2 * slowed < 3 * sound, "{late} ms late: {slowed} µs, against {sound}");
+    }
+}
+
 /// `cargo test -p harbourline-replica -- --ignored --nocapture sealed_figures`
 #[test]
 #[ignore = "prints the tables in the journal"]

@@ -41,6 +41,21 @@ fn waits_in(distance: Layout, faults: &[Fault], seeds: u64) -> [u64; 3] {
     waits(sent_in(&takers, BEGINS..BEGINS + LASTING))
 }
 
+#[test]
+fn a_fill_takes_eight_hops_however_seats_are_dealt_to_three_sites() {
+    for layout in [even, staggered::<3>] {
+        let [median, ..] = waits_in(layout, &[], 2);
+        assert!(median * MILLISECOND < 8 * HOP + HOP / 4, "{median} ms");
+    }
+}
+
+/// With a member at each site, every round would take 80 ms.
+#[test]
+fn at_uneven_distances_each_group_works_with_its_three_nearest_members() {
+    let [median, p99, _] = waits_in(uneven, &[], 2);
+    assert!(median < 3 * 80 && p99 < 7 * 80, "{median} and {p99} ms");
+}
+
 /// `cargo test -p harbourline-sim --lib -- --ignored --nocapture sites::figures`
 #[test]
 #[ignore = "prints the tables in the journal"]
@@ -55,8 +70,9 @@ fn figures_by_layout() {
 #[test]
 #[ignore = "prints the tables in the journal"]
 fn figures_by_fault() {
-    for (name, faults) in
-        faults().into_iter().filter(|(name, _)| name != "wipe" && name != "rollback")
+    for (name, faults) in faults()
+        .into_iter()
+        .filter(|(name, _)| !["wipe", "rollback", "Replay", "StaleBook"].contains(&name.as_str()))
     {
         println!("{name}: {:?}", waits_in(even, &faults, 4));
     }
