@@ -119,9 +119,8 @@ fn one_faulty_member_keeps_no_input_waiting_long_on_links_with_much_jitter() {
     simulate_unlisted(32_004_605, &[], false).unwrap();
 }
 
-/// The same seed with a newcomer's traffic besides. An input waits over the 250 ms allowed, which is not traced.
+/// The same seed with a newcomer's traffic besides. Its members waited for one that they knew to be dead.
 #[test]
-#[should_panic(expected = "stalled for")]
-fn known_issue_nor_does_one_while_a_group_joins() {
+fn nor_does_one_while_a_group_joins() {
     simulate(32_004_605, &[], false).unwrap();
 }

@@ -22,6 +22,9 @@ use scale::Scale;
 use table::RouteTable;
 use watches::Watches;
 
+/// A round trip of up to this is within one site.
+const NEAR: Micros = 10_000;
+
 /// What the replica knows of another member.
 #[derive(Clone, Copy, Default)]
 pub struct Attendance {
@@ -73,7 +76,7 @@ impl Routing {
     /// Notes which working member this peer is `beside`, and the longest round trip in its group.
     pub fn set_site(&mut self, beside: Option<Seat>, is_spread: bool, span: Micros) {
         (self.beside, self.is_spread) = (beside.unwrap_or(self.beside), is_spread);
-        self.nearest.near = span / 4;
+        self.nearest.near = (span / 4).max(NEAR);
     }
 
     /// The route to use for `group`. Sharing one saves packets, but between sites costs long hops.

@@ -10,11 +10,13 @@ use std::collections::BTreeMap;
 /// The gap between a group's pings grows from the one to the other. The first pings wait for handshakes.
 const GAPS: (Micros, Micros) = (500_000, 32_000_000);
 const GROWTH: u64 = 4;
+/// The most that one ping adds to a round trip.
+const DRIFT: Micros = 2_000;
 
 #[derive(Default)]
 struct Distances {
-    /// The last two for each seat, since one may have met a stall.
-    round_trips: [[Option<Micros>; 2]; SEATS],
+    /// About the least for each seat, so that a busy member is not taken for a far one.
+    round_trips: [Option<Micros>; SEATS],
     is_awaited: [bool; SEATS],
     pinged: Micros,
     gap: Micros,
@@ -64,14 +66,15 @@ impl Nearest {
             return false;
         };
         known.is_awaited[seat] = false;
-        known.round_trips[seat] = [Some(now - sent), known.round_trips[seat][0]];
+        known.round_trips[seat] =
+            Some(known.round_trips[seat].map_or(Micros::MAX, |it| it + DRIFT).min(now - sent));
         true
     }
 }
 
 impl Distances {
     fn round_trip(&self, seat: Seat) -> Option<Micros> {
-        self.round_trips[seat.index()].into_iter().flatten().min()
+        self.round_trips[seat.index()]
     }
 
     fn nearest(&self, usual: Seat, margin: Micros, usable: [bool; SEATS]) -> Seat {

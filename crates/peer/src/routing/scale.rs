@@ -18,7 +18,8 @@ impl Scale {
 
     /// What `distance` explains of a fill's time says nothing of the machines.
     pub fn for_fills(median: Option<Micros>, distance: Micros) -> Scale {
-        let median = median.map(|it| it.saturating_sub(ROUND_TRIPS_IN_A_FILL * distance));
+        let explained = if distance > super::NEAR { ROUND_TRIPS_IN_A_FILL * distance } else { 0 };
+        let median = median.map(|it| it.saturating_sub(explained));
         median.map_or(Scale::FULL, |m| Scale((m * 1000 / SLOW_FILL).clamp(LEAST_PERMILLE, 1000)))
     }
 

@@ -114,6 +114,12 @@ impl Attendance {
         member.accused_until = now + member.sentence;
     }
 
+    /// The same for one that is known to have stopped, however well it has kept pace.
+    pub fn give_up(&mut self, seat: usize, now: u64) {
+        self.members[seat].misses |= 1;
+        self.accuse(seat, now);
+    }
+
     /// Members whose blocks of `round` are not worth a wait: the accused, and any that has still
     /// not sent the block that it was last late with.
     pub fn absent(&self, round: Round) -> Seats {

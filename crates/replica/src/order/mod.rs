@@ -356,6 +356,14 @@ impl Order {
         self.epoch.attendance.accuse(seat, cx.now.monotonic);
     }
 
+    /// The same for a member that has been down `since` then. If nothing has come from it, no block will.
+    pub fn distrust(&mut self, cx: &Context, seat: Seat, since: Micros) {
+        match self.last_heard(seat) > Some(since) {
+            true => self.complain_of(cx, seat.index()),
+            false => self.epoch.attendance.give_up(seat.index(), cx.now.monotonic),
+        }
+    }
+
     /// Complains of those of `seats` that owe this member something. The spare owes nothing.
     pub fn complain_of_regulars(&mut self, cx: &Context, seats: Seats) {
         seats.without(SPARE).without(cx.me.index()).iter().for_each(|s| self.complain_of(cx, s));

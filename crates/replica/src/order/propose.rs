@@ -53,7 +53,10 @@ impl Order {
         {
             return None;
         }
-        let furthest = downstream.executing.map_or(Round::MAX, |at| at + PIPELINE_ROUNDS);
+        // The group may be waiting for a spare that has yet to execute what it missed.
+        let has_slot = !cx.is_spare() || self.position.holders().contains(cx.me.index());
+        let furthest =
+            downstream.executing.filter(|_| has_slot).map_or(Round::MAX, |at| at + PIPELINE_ROUNDS);
         let round = self.next_round().filter(|round| *round <= furthest)?;
         if let Some((_, since)) = downstream.unopened.filter(|(at, _)| round > at + UNOPENED_ROUNDS)
         {

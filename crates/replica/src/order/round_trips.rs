@@ -43,6 +43,11 @@ impl RoundTrips {
         })
     }
 
+    /// The least that it has lately been.
+    pub fn distance(&self, seats: Seats) -> Micros {
+        self.second_highest(seats, |path| path.least[0].min(path.least[1]))
+    }
+
     /// The one of `seats` with the least round trip, if any has been timed.
     pub fn nearest(&self, seats: Seats) -> Option<usize> {
         let timed = seats.iter().filter(|seat| self.0[*seat].window_ends > 0);

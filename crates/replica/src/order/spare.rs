@@ -85,6 +85,10 @@ impl Order {
         cx.now.monotonic < self.rest.calling_until
     }
 
+    fn is_sent_for(&self, cx: &Context) -> bool {
+        cx.now.monotonic < self.rest.called_until.max(self.rest.calling_until)
+    }
+
     pub(super) fn has_just_woken(&self, cx: &Context) -> bool {
         let is_recent = |since| cx.now.monotonic < since + self.slot_wait(cx);
         cx.is_spare() && self.rest.awake_since.is_some_and(is_recent)
@@ -149,6 +153,10 @@ impl Order {
                 self.rest.called_until = now + LEASE;
             }
             return;
+        }
+        // The others may have let it rest before it had seen that decided.
+        if wake_flag == WakeFlag::Call && !self.is_sent_for(cx) {
+            self.rest.awake_since = None;
         }
         if wake_flag == WakeFlag::Nudge || self.rest.awake_since.is_none() {
             self.rest.polled = from;
@@ -261,8 +269,7 @@ impl Order {
 
     /// Whether this member must not make a block now, because it rests or has only just woken.
     pub(super) fn is_off_duty(&self, cx: &mut Context, downstream: &Downstream) -> bool {
-        let sent_for = cx.now.monotonic < self.rest.called_until.max(self.rest.calling_until);
-        let has_all = sent_for
+        let has_all = self.is_sent_for(cx)
             && downstream.executing.is_none()
             && self.epoch.waiting.iter().next().is_none();
         self.is_resting(cx) || !(has_all || cx.is_due(self.rest.drowsy_until))

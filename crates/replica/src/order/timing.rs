@@ -83,7 +83,7 @@ impl Order {
 
     /// The round trip without its queueing.
     pub fn distance(&self, cx: &Context) -> Micros {
-        self.round_trip(cx).saturating_sub(self.queueing_delay(cx))
+        self.timing.round_trips.distance(cx.others())
     }
 
     pub fn is_spread(&self, cx: &Context) -> bool {

@@ -126,6 +126,11 @@ impl<M: Machine> Replica<M> {
         self.order.round_trip(&self.cx)
     }
 
+    /// The same without its queueing.
+    pub fn distance(&self) -> Micros {
+        self.order.distance(&self.cx)
+    }
+
     /// This member, or for the spare the nearest of the other three.
     pub fn nearest_regular(&self) -> Option<Seat> {
         self.order.nearest_regular(&self.cx)

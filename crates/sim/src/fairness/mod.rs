@@ -213,9 +213,11 @@ mod tests {
     #[test]
     #[should_panic(expected = "the liar wins")]
     fn known_issue_with_no_delay_a_member_cannot_cancel_on_seeing_an_order_open() {
-        let row = Row::Liar(Lie::TipOff, Place::OnRoute);
+        let row = Row::Trick(Lie::TipOff, Scene::FarSweep, Reach::Room);
         for seed in 0..400 {
-            let score = Races::draw(seed, row).run(false).unwrap();
+            let mut races = Races::draw(seed, row);
+            races.plan.delay_cancels(0);
+            let score = races.run(false).unwrap();
             assert!(row.allows(score), "the liar wins in seed {seed}: {score:?}");
         }
     }

@@ -166,7 +166,8 @@ impl Plan {
     /// Has every market delay cancels. This makes another network, so it comes before any call.
     pub fn delay_cancels(&mut self, delay: Millis) {
         let mut file = GenesisFile::clone(&self.network.genesis);
-        file.cancel_delays = file.markets.iter().map(|it| (it.name.clone(), delay)).collect();
+        file.cancel_delays =
+            file.markets.iter().filter(|_| delay > 0).map(|it| (it.name.clone(), delay)).collect();
         self.network.genesis = Genesis::new(file).expect("the delay is in range").into();
     }
 
