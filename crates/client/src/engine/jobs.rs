@@ -229,6 +229,16 @@ impl Jobs {
         self.table.len()
     }
 
+    /// Ends a job's wait for its next copy by `due`.
+    pub fn hasten(&mut self, number: u64, due: Micros) {
+        if let Some(Job { wait: Wait::Until(later), .. }) = self.table.get_mut(&number)
+            && due < *later
+        {
+            *later = due;
+            self.timers.push(Reverse((due, number)));
+        }
+    }
+
     /// The number that the next job will have.
     pub fn next_number(&self) -> u64 {
         self.last + 1

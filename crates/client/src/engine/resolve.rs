@@ -9,6 +9,9 @@ use harbourline_types::{
 };
 use std::sync::Arc;
 
+/// Appeals start on whole half seconds (P1).
+const APPEAL_STEP: Micros = 500_000;
+
 /// A record whose references are being fetched.
 pub struct Gathering {
     pub root: RecordRef,
@@ -171,6 +174,10 @@ impl Core {
             // We think the group's time is later than it is.
             Fate::NotYet => self.sync_clock(id.group),
             Fate::Pending { in_doubt } => {
+                // Its group has just been reached, so its appeal may be about to end.
+                if *in_doubt && !pending.is_in_doubt {
+                    self.jobs.hasten(number, self.now.monotonic + APPEAL_STEP);
+                }
                 self.actions.entry(id).and_modify(|pending| pending.is_in_doubt = *in_doubt);
             }
         }
