@@ -174,12 +174,13 @@ impl FailureDetector {
     }
 
     /// The same for a member of this peer's group that has let a round go by. With that against it, a
-    /// ping gets only the time that the network takes.
+    /// ping gets only the time that the network takes, or that it needs itself if it is farther.
     pub fn missed_round(&mut self, now: Micros, peer: PeerId) {
         self.suspect(now, peer);
-        let Watch { state, due, pinged, .. } = self.watches[&peer];
+        let Watch { state, due, pinged, slack, .. } = self.watches[&peer];
         if let State::Pinged { .. } = state {
-            self.enter(peer, state, due.min(pinged + self.timeout.hops + self.stall(now)));
+            let wait = (self.timeout.hops + self.stall(now)).max(slack.get(now) * 2 / 3);
+            self.enter(peer, state, due.min(pinged + wait));
         }
     }
 

@@ -24,6 +24,8 @@ struct Member {
     latest: Round,
     /// One bit for each judged round, newest lowest: set if the member was late.
     misses: u32,
+    /// The same without its slow slots, which others cause by not waiting for it.
+    late_blocks: u32,
     accused: bool,
     accused_until: u64,
     sentence: u64,
@@ -82,6 +84,8 @@ impl Attendance {
                 let lateness = arrival.unwrap_or(open.deadline) - open.opened_at;
                 *mean = (*mean * 7 + lateness) / 8;
                 let late = arrival.is_none() || *mean > steadily || lateness > GROSSLY * once;
+                let late_blocks = &mut self.members[seat].late_blocks;
+                *late_blocks = *late_blocks << 1 | u32::from(late);
                 self.mark(seat, late, now);
             }
         }
@@ -116,7 +120,7 @@ impl Attendance {
 
     /// The same for one that is known to have stopped, however well it has kept pace.
     pub fn give_up(&mut self, seat: usize, now: u64) {
-        self.members[seat].misses |= 1;
+        self.members[seat].late_blocks |= 1;
         self.accuse(seat, now);
     }
 
@@ -130,7 +134,7 @@ impl Attendance {
     /// Whether `seat` was on time in the round before `round`.
     pub fn keeps_pace(&self, seat: usize, round: Round) -> bool {
         let member = &self.members[seat];
-        member.latest > 0 && member.latest + 1 >= round && member.misses & (1 | LAST_WAVE) == 0
+        member.latest > 0 && member.latest + 1 >= round && member.late_blocks & (1 | LAST_WAVE) == 0
     }
 
     pub fn accused(&self) -> Seats {
