@@ -255,6 +255,7 @@ paths:
         - $ref: "#/components/parameters/Asset"
         - {name: after, in: query, description: The `next` of the page before., schema: {$ref: "#/components/schemas/ActionId"}}
         - {name: details, in: query, description: "True adds each order's `post_only`, `fee`, `placed_at`, `counted`, `total_size` and `client_id`.", schema: {type: boolean, default: false}}
+        - {name: records, in: query, description: "With false, `orders` is empty and `next` null, for a client that reads the evidence itself.", schema: {type: boolean, default: true}}
         - {name: id, in: query, description: "Only this order, with its details.", schema: {$ref: "#/components/schemas/ActionId"}}
         - {name: client_id, in: query, description: "Only the order with this client id, with its details.", schema: {type: string}}
         - {name: signer, in: query, description: "The trading key that gave `client_id`, unless the owner did.", schema: {$ref: "#/components/schemas/Account"}}

@@ -240,3 +240,14 @@ async def test_a_cancel_needs_ids_of_one_kind(exchange: Any) -> None:
         await maker.cancel_order(None, MARKET)
     (done,) = await maker.cancel_orders(None, MARKET, {"clientOrderIds": ["c"]})
     assert (done["id"], done["status"]) == (order["id"], "canceled")
+
+
+async def test_the_short_way_to_show_an_order_agrees_with_ccxts(exchange: Any) -> None:
+    maker = await exchange()
+    for n, params in enumerate(({}, {"clientOrderId": "a"}, {"postOnly": True}) * 2, 1):
+        await maker.create_order(
+            MARKET, "limit", "sell" if n > 3 else "buy", n / 100, 100 * n, params
+        )
+    orders, show = await maker._calls._client.fetch_open_orders(), Structures(maker)
+    for maker.number in (float, D):
+        assert [*map(show.order, orders)] == [show._any_order(it, "limit") for it in orders]

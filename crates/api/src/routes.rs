@@ -52,7 +52,7 @@ fn read_calls() -> Routes {
         (
             "/v1/accounts/{account}/orders",
             get(accounts::orders),
-            &["asset", "after", "limit", "details", "id", "client_id", "signer"],
+            &["asset", "after", "limit", "details", "records", "id", "client_id", "signer"],
         ),
         ("/v1/accounts/{account}/keys", get(accounts::keys), &["asset", "viewing"]),
         ("/v1/accounts/{account}/grants", get(accounts::grants), &["asset"]),

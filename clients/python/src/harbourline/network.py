@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Mapping
 from decimal import Context, Decimal, InvalidOperation
 from enum import StrEnum, auto
 from fractions import Fraction
+from functools import lru_cache
 from pathlib import Path
 from typing import Generic, Self, TypeVar
 
@@ -77,6 +78,7 @@ class Scale:
         self._ratio = step.as_integer_ratio()
         self._is_finite = self.step == step
 
+    @lru_cache(1024)  # noqa: B019
     def show(self, steps: int) -> Decimal:
         """Exact, unless the step has no finite decimal form. Then it has 100 digits."""
         if self._is_finite:

@@ -40,4 +40,4 @@ def _parameters(which: r.Page | Id | r.Named) -> dict[str, str | int]:
         signer = {"signer": which.signer.hex()} if which.signer else {}
         return {"client_id": which.client_id, **signer}
     after = {"after": str(which.after)} if which.after else {}
-    return {"details": "true", "limit": which.limit, **after}
+    return {"details": "true", "records": "false", "limit": which.limit, **after}

@@ -86,6 +86,7 @@ pub async fn orders(call: Call) -> Result<Response> {
     let (app, limit) = (&*call.app, call.limit()? as usize);
     let read = call.read(call.asset()?, orders_query(&call)?).await?;
     let orders: Vec<_> = match &read.reading {
+        _ if call.optional("records")? == Some(false) => Vec::new(),
         Reading::OpenOrders(all) => all.iter().map(|order| app.render.open_order(order)).collect(),
         Reading::Orders(all) => all.iter().map(|order| detailed(&app.render, order)).collect(),
         _ => return Err(Error::senseless()),

@@ -16,6 +16,8 @@ from ..network import Market, Network
 from .settings import Settings
 from .structures import Json, Structures
 
+_SHORTEST_WAIT = 0.005
+
 
 class Connection:
     settings: Settings
@@ -80,7 +82,9 @@ class Connection:
             if cost and self.settings.gap:
                 start = max(now := time.monotonic(), self._next_turn)
                 self._next_turn = start + cost * self.settings.gap
-                await asyncio.sleep(start - now)
+                # Short waits add up, so that calls that are made together stay together.
+                if start - now > _SHORTEST_WAIT * (cost < 1):
+                    await asyncio.sleep(start - now)
             yield
         finally:
             self._under_way -= 1

@@ -15,6 +15,7 @@ from ..wire import struct
 _OPTIONS = {"genesis", "brokers", "account", "assets", "fee", "seal", "quotes", "slippage"}
 # CCXT's own entries, and two that hold here whatever their value: no clock or nonce of ours counts.
 _BESIDE = {
+    *ccxt.Exchange().get_default_options(),
     *("networksById", "cachedCurrencies", "limitsLoaded"),
     *("lastNonce", "sandbox", "testnet", "adjustForTimeDifference", "recvWindow"),
 }
@@ -103,9 +104,7 @@ def _refuse_the_rest(exchange: Any, own_session: object) -> None:
         refused["urls"] = _REFUSED["hostname"]
     if not getattr(exchange, "newUpdates", True):
         refused["newUpdates"] = "a watch gives what is new"
-    for name in (
-        exchange.options.keys() - _OPTIONS - _BESIDE - exchange.get_default_options().keys()
-    ):
+    for name in exchange.options.keys() - _OPTIONS - _BESIDE:
         if exchange.options[name] not in (None, _ONLY.get(name)):
             refused[name] = f"its options are {', '.join(sorted(_OPTIONS))}"
     for name, why in refused.items():

@@ -1,9 +1,10 @@
 """Results as CCXT's unified structures. `info` has each one's exact values, as text."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import fields, is_dataclass, replace
 from decimal import Decimal
-from functools import cache
+from functools import cache, lru_cache
+from operator import attrgetter
 from typing import Any, Literal
 
 from ..network import Asset, Market
@@ -27,23 +28,24 @@ _PLAIN = {type(None), bool, int, str}
 
 
 @cache
-def _shown_fields(kind: Any) -> list[str]:
-    names = [it.name for it in fields(kind)] if is_dataclass(kind) else []
-    return [name for name in names if name not in ("trades", "certificate")]
+def _exact_form(kind: Any) -> Callable[[Any], Any]:
+    if kind is Decimal:
+        return lambda it: text if "E" not in (text := str(it)).upper() else f"{it:f}"
+    if issubclass(kind, tuple | list):
+        return lambda it: [*map(exact, it)] if it else []
+    if not is_dataclass(kind):
+        return str if issubclass(kind, str) else lambda it: it
+    names = [it.name for it in fields(kind) if it.name not in ("trades", "certificate")]
+    parts = attrgetter(*names, "__class__")
+    return lambda value: {
+        name: it if type(it) in _PLAIN else _exact_form(it.__class__)(it)
+        for name, it in zip(names, parts(value), strict=False)
+    }
 
 
 def exact(value: Any) -> Any:
     """A result in JSON's types. Trades and certificates are left out of what holds them."""
-    if type(value) in _PLAIN:
-        return value
-    if isinstance(value, Decimal):
-        return f"{value:f}"
-    if names := _shown_fields(value.__class__):
-        parts = ((name, getattr(value, name)) for name in names)
-        return {name: it if type(it) in _PLAIN else exact(it) for name, it in parts}
-    if isinstance(value, tuple | list):
-        return [exact(each) for each in value]
-    return str(value) if isinstance(value, str) else value
+    return _exact_form(value.__class__)(value)
 
 
 class Structures:
@@ -51,12 +53,14 @@ class Structures:
 
     def __init__(self, exchange: Any) -> None:
         self._exchange = exchange
+        self._as_text = lru_cache(16)(type(exchange).iso8601)
+        self._models: dict[object, Json] = {}
 
     def number(self, value: Decimal | None) -> Any:
         return self._exchange.parse_number(exact(value))
 
     def _dated(self, timestamp: int | None, info: Any) -> Json:
-        return {"timestamp": timestamp, "datetime": self._exchange.iso8601(timestamp), "info": info}
+        return {"timestamp": timestamp, "datetime": self._as_text(timestamp), "info": info}
 
     def market(self, market: Market, fee_ppm: int) -> Any:
         base, quote = market.base.symbol, market.quote.symbol
@@ -117,6 +121,27 @@ class Structures:
         return self._exchange.safe_trade(copied | sizes | own | self._dated(trade.timestamp, info))
 
     def order(self, order: Order, type: str = "limit") -> Any:
+        """CCXT's helper is slow, and orders that have not traded differ in few of its fields."""
+        number = self._exchange.number
+        if order.filled or order.totals or number not in (float, Decimal):
+            return self._any_order(order, type)
+        kind = type, order.symbol, order.side, order.status, order.time_in_force, number
+        if kind not in self._models:
+            self._models[kind] = self._any_order(order, type)
+        info = exact(order)
+        return self._models[kind] | {
+            "id": order.id,
+            "clientOrderId": chosen_id(order),
+            "price": number(info["price"]),
+            "amount": number(info["amount"]),
+            "remaining": number(info["remaining"]),
+            "lastUpdateTimestamp": order.as_of,
+            "trades": [],
+            "fees": [],
+            **self._dated(order.timestamp, info),
+        }
+
+    def _any_order(self, order: Order, type: str) -> Any:
         info = exact(order)
         copied = ("id", "symbol", "side", "price", "amount", "filled", "remaining", "status")
         unified = self._exchange.safe_order(
