@@ -7,7 +7,8 @@ use crate::tables::Key;
 use crate::tables::{Links, List, merge, warm};
 use harbourline_types::MarketId;
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::collections::btree_map::Entry;
+use std::ops::Bound::{Excluded, Unbounded};
 
 /// The offers in one account's list. Any more are kept in order.
 const LISTED: u32 = 32;
@@ -18,10 +19,6 @@ pub struct Shelf {
     pub market: MarketId,
     /// Whether a stop has withdrawn them.
     pub is_stopped: bool,
-}
-
-impl Shelf {
-    const FIRST: Shelf = Shelf { market: MarketId(0), is_stopped: false };
 }
 
 /// Which of an account's offers to give.
@@ -38,12 +35,14 @@ impl Pick {
     }
 }
 
+type Ordered = BTreeMap<Key, Slot>;
+
 #[derive(Clone, Default)]
 pub struct Owners {
     /// By account.
     lists: Vec<List>,
     links: Links,
-    unlisted: BTreeMap<(AccountNo, Shelf, Key), Slot>,
+    unlisted: BTreeMap<(AccountNo, Shelf), Ordered>,
 }
 
 impl Owners {
@@ -53,30 +52,27 @@ impl Owners {
         if list.length() < LISTED {
             self.links.push(list, slot.0);
         } else {
-            self.unlisted.insert((owner, shelf, key), slot);
+            self.unlisted.entry((owner, shelf)).or_default().insert(key, slot);
         }
     }
 
     pub fn remove(&mut self, owner: AccountNo, (shelf, key): (Shelf, Key), slot: Slot) {
         if self.links.is_listed(slot.0) {
             self.links.remove(&mut self.lists[owner.0 as usize], slot.0);
-        } else {
-            self.unlisted.remove(&(owner, shelf, key));
+        } else if let Entry::Occupied(mut offers) = self.unlisted.entry((owner, shelf)) {
+            offers.get_mut().remove(&key);
+            if offers.get().is_empty() {
+                offers.remove();
+            }
         }
     }
 
-    /// The shelves that `pick` has, on which `owner` has unlisted offers.
-    fn shelves(&self, owner: AccountNo, pick: Pick) -> impl Iterator<Item = Shelf> {
-        let next = move |from| {
-            let (&(other, shelf, _), _): (&(_, Shelf, _), _) =
-                self.unlisted.range((from, Unbounded)).next()?;
-            (other == owner && pick.market.is_none_or(|it| it == shelf.market)).then_some(shelf)
-        };
-        let first = pick.market.map_or(Shelf::FIRST, |market| Shelf { market, ..Shelf::FIRST });
-        let first = next(Included((owner, first, Key::FIRST)));
-        let all =
-            std::iter::successors(first, move |last| next(Excluded((owner, *last, Key::LAST))));
-        all.filter(move |shelf| pick.has(*shelf))
+    /// The unlisted offers of `owner`, on the shelves that `pick` has.
+    fn shelves(&self, owner: AccountNo, pick: Pick) -> impl Iterator<Item = (Shelf, &Ordered)> {
+        let first = Shelf { market: pick.market.unwrap_or(MarketId(0)), is_stopped: false };
+        let last = Shelf { market: pick.market.unwrap_or(MarketId::LAST), is_stopped: true };
+        let own = self.unlisted.range((owner, first)..=(owner, last));
+        own.map(|((_, shelf), offers)| (*shelf, offers)).filter(move |(shelf, _)| pick.has(*shelf))
     }
 
     /// The markets of the owner's offers. Some come more than once.
@@ -86,7 +82,7 @@ impl Owners {
         market_of: impl Fn(Slot) -> MarketId,
     ) -> impl Iterator<Item = MarketId> {
         let list = self.lists.get(owner.0 as usize).copied().unwrap_or_default();
-        let unlisted = self.shelves(owner, Pick::default()).map(|shelf| shelf.market);
+        let unlisted = self.shelves(owner, Pick::default()).map(|(shelf, _)| shelf.market);
         self.links.iter(list).map(Slot).map(market_of).chain(unlisted)
     }
 
@@ -104,13 +100,11 @@ impl Owners {
         };
         let mut listed: Vec<_> = self.links.iter(list).map(Slot).filter_map(wanted).collect();
         listed.sort_unstable();
-        let run = |shelf| {
-            let from = after
-                .map_or(Included((owner, shelf, Key::FIRST)), |key| Excluded((owner, shelf, key)));
-            let range = self.unlisted.range((from, Included((owner, shelf, Key::LAST))));
-            range.map(|((.., key), slot)| (*key, *slot)).peekable()
-        };
-        let mut runs: Vec<_> = self.shelves(owner, pick).map(run).collect();
+        let from = after.map_or(Unbounded, Excluded);
+        let runs = self.shelves(owner, pick).map(|(_, offers)| {
+            offers.range((from, Unbounded)).map(|(key, slot)| (*key, *slot)).peekable()
+        });
+        let mut runs: Vec<_> = runs.collect();
         let unlisted = std::iter::from_fn(move || {
             let heads = runs.iter_mut().filter_map(|run| Some((run.peek()?.0, run)));
             heads.min_by_key(|(key, _)| *key)?.1.next()
