@@ -57,15 +57,29 @@ impl Row {
 pub struct RecordCache {
     sources: Map<(GroupId, Height), SmallVec<[Arc<Source>; 2]>>,
     rows: [Row; 2],
+    /// How long streams stay while no fill is before the panel, and until when one may be.
+    usual_keep: Option<Millis>,
+    appeals_until: Millis,
 }
 
 impl RecordCache {
+    /// Takes this group's commit at `time`, before its streams are inserted. A fill ends or is appealed
+    /// soon after `appeal_after`, so without an appeal nothing refers to much older streams.
+    pub fn note_appeals(&mut self, time: Millis, records: &[Record], appeal_after: Millis) {
+        let is_appeal = |record: &Record| matches!(record, Record::Sent(envelope) if envelope.message.panel_step().is_some());
+        if records.iter().any(is_appeal) {
+            self.appeals_until = time + FOR_APPEALS;
+        }
+        let usual = appeal_after.saturating_add(appeal_after / 2).clamp(BRIEFLY, FOR_APPEALS);
+        self.usual_keep = (time > self.appeals_until).then_some(usual);
+    }
+
     /// Adds `source` at the group time `time`, and drops what is too old by then.
     pub fn insert(&mut self, time: Millis, source: Arc<Source>, keep: Keep) {
         let key = |source: &Source| (source.header().group, source.header().height);
         let (row, keep_for) = match keep {
             Keep::Briefly => (&mut self.rows[0], BRIEFLY),
-            Keep::ForAppeals => (&mut self.rows[1], FOR_APPEALS),
+            Keep::ForAppeals => (&mut self.rows[1], self.usual_keep.unwrap_or(FOR_APPEALS)),
         };
         while let Some((_, old)) = row.by_age.pop_front_if(|(added, _)| {
             time.saturating_sub(*added) > keep_for || row.records > MAX_RECORDS
@@ -132,6 +146,28 @@ impl RecordCache {
 mod tests {
     use super::*;
     use harbourline_types::{Digest, fixture};
+
+    #[test]
+    fn a_stream_stays_for_the_panel_only_after_an_appeal() {
+        use harbourline_types::{Appeal, Case, Envelope, FillId, Message, PanelStep};
+        let (genesis, _) = fixture::small_network(2, 1, 1);
+        let case = Case { fill: FillId::FIRST, parties: Vec::new() };
+        let message = Message::Panel(Appeal { case, step: PanelStep::Forget }.into());
+        let appeal = [Record::Sent(Envelope { to: GroupId(1), sequence: 1, ack: 0, message })];
+        let stream = |height| {
+            let commit = fixture::certify(&genesis, (GroupId(1), height, 0), Digest::ZERO, &appeal);
+            Source::part(commit.extract(&[0]))
+        };
+        for (appealed_in, last_kept) in [(None, 4), (Some(4), 11)] {
+            let mut cache = RecordCache::default();
+            for second in 1..15 {
+                let records = if Some(second) == appealed_in { &appeal[..] } else { &[] };
+                cache.note_appeals(1000 * second, records, 2_500);
+                cache.insert(1000 * second, stream(second), Keep::ForAppeals);
+                assert_eq!(cache.sources.contains_key(&(GroupId(1), 1)), second <= last_kept);
+            }
+        }
+    }
 
     #[test]
     fn an_extract_that_has_been_thinned_gives_the_same_parts() {
