@@ -29,6 +29,7 @@ impl Peer {
         self.member.repair.appended(header.header.height);
         self.commits.count(Cause::of_commit(&records));
         let (time, height) = (header.header.time, header.header.height);
+        Record::warm_requests(&records);
         let fingerprints = fingerprints(header.header.group, &records);
         let bytes = commit.stored.records.iter().map(|record| record.len()).sum();
         self.cx.effects.push(Effect::Disk(DiskOp::IndexHistory { height, fingerprints, bytes }));

@@ -87,7 +87,8 @@ impl Request {
     /// times quicker.
     pub fn ids<'a>(requests: impl Iterator<Item = &'a Request> + Clone) -> Vec<ActionId> {
         let count = requests.clone().map(|request| request.actions.len()).sum();
-        let (mut bytes, mut spans) = (Vec::with_capacity(count * BLOCK), Vec::with_capacity(count));
+        let (mut bytes, mut spans) =
+            (Vec::with_capacity(count * 2 * BLOCK), Vec::with_capacity(count));
         for request in requests.clone() {
             let namer = request.namer();
             for (at, (number, action)) in request.actions.iter().enumerate() {

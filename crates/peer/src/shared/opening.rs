@@ -7,6 +7,7 @@ use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::routing::watches::of_opening;
 use crate::wire::PeerMessage;
+use harbourline_flow::warm;
 use harbourline_types::{
     BrokerMessage, Digest, Input, PeerId, Record, SealForm, Seat, SignedRequest, Unsealing,
     Verifier,
@@ -29,15 +30,22 @@ impl Shared {
                 Record::Admitted(signed) => Some((&signed.signature, signed)),
                 _ => None,
             });
-            requests.collect::<Map<_, _>>()
+            let mut admitted = Map::with_capacity_and_hasher(inputs.len(), Default::default());
+            admitted.extend(requests);
+            admitted
         });
-        for (_, input) in inputs {
-            let Input::Sealed { seal: signed, .. } = input else { continue };
+        let seals = inputs.iter().filter_map(|(_, input)| match input {
+            Input::Sealed { seal, .. } => Some(&**seal),
+            _ => None,
+        });
+        seals.clone().for_each(warm);
+        seals.clone().for_each(|signed| warm(&signed.seal.ids[..]));
+        for signed in seals {
             let name = signed.seal.name();
             let is_awaited =
                 |first| self.routing.watches.askers(&of_opening(first, &name)).is_some();
-            let key = keys.get(&name).filter(|_| signed.seal.ids.first().is_some_and(is_awaited));
-            let Some(key) = key else { continue };
+            let key = signed.seal.ids.first().is_some_and(is_awaited).then(|| keys.get(&name));
+            let Some(key) = key.flatten() else { continue };
             let is_covered = matches!(signed.seal.form, SealForm::Covered { .. });
             // One signature is good for one message, so the ledger's request under it is this seal's.
             let is_its = |known: &&&Arc<SignedRequest>| {
