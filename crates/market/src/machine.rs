@@ -173,12 +173,12 @@ impl Exchange {
     }
 
     /// Phase 2. No input may use an order whose time has passed, or pass a claim that was held up.
-    fn clear_overdue(&mut self, out: &mut Output) {
+    fn clear_overdue(&mut self, actions: usize, out: &mut Output) {
         if self.accounts.first_due_switch(&self.cx).is_some() {
             self.fire_switches(out);
             self.fire_busy_switches(out);
         }
-        self.expire(out);
+        self.expire(actions, out);
         self.serve_deferred(out);
     }
 
@@ -251,7 +251,7 @@ impl Machine for Exchange {
         };
         let events = inputs.len() + inputs.iter().map(steps).sum::<usize>();
         out.reserve(RECORDS_PER_INPUT * events + RECORDS_PER_ACTION * ahead.actions());
-        self.clear_overdue(out);
+        self.clear_overdue(ahead.actions(), out);
         let (streams, requests) = inputs.split_at(streams);
         self.take_in_order(&ordered, (streams, requests), &mut ahead, out);
         self.pass_deadlines(out);

@@ -170,9 +170,10 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn expire(&mut self, out: &mut Output) {
+    /// A commit with many `actions` may close as many more, or expiry could fall behind without end.
+    pub(crate) fn expire(&mut self, actions: usize, out: &mut Output) {
         let mut is_any_held = false;
-        for _ in 0..CLOSES_PER_COMMIT {
+        for _ in 0..CLOSES_PER_COMMIT + actions {
             let due = self.offers.next_expiry().filter(|(time, _)| *time <= out.time());
             let Some((_, slot)) = due else { break };
             self.close(slot, CloseCause::Expired, out);

@@ -132,3 +132,18 @@ fn known_issue_one_commit_applies_all_the_messages_that_it_is_given() {
     let budget = harbourline_market::bounds::REQUEST_WORK_PER_COMMIT;
     assert!(answered <= budget, "{answered} claims are past a commit's budget");
 }
+
+#[test]
+fn expiry_keeps_up_with_large_commits() {
+    let mut s = crowded(|_| None, 0);
+    for _ in 0..20 {
+        let quote = Order { expires_at: Some(s.now + 9), ..Order::new(sell(9, 1), Gtc) };
+        for _ in 0..10 {
+            let request = s.request(0, BASE, vec![Action::Place(quote.clone()); 250]);
+            s.submit(0, &request);
+        }
+        s.run_for(1);
+    }
+    let open = s.groups[BASE.index()].exchange.counts().open_orders;
+    assert!((2_500..=5 * 2_500).contains(&open), "{open}");
+}
