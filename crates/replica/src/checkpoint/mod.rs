@@ -10,7 +10,7 @@ mod transfer;
 
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, SavedCheckpoint};
-use harbourline_types::{Height, Micros, SEATS, Seat, codec};
+use harbourline_types::{Height, Input, Micros, SEATS, Seat, codec};
 
 use self::encoder::{Draft, Encoder};
 use self::offers::Offers;
@@ -19,7 +19,7 @@ use crate::block::Entry;
 use crate::context::Context;
 use crate::log::Logged;
 use crate::message::Body;
-use crate::order::{Order, Position};
+use crate::order::{Commit, Order, Position};
 
 pub use catchup::{Catchup, Restored};
 pub use manifest::{CheckpointVote, Offer};
@@ -32,6 +32,8 @@ const BYTES_PER_PAUSE: u64 = 50;
 const PAUSE_WHEN_BEHIND: Micros = 100_000;
 /// A step of encoding is about this fraction of the least log between checkpoints.
 const STEPS: u64 = 32;
+/// An action in a batch is short, but takes as long to replay as about so many bytes of other log.
+const BYTES_PER_ACTION: u64 = 128;
 /// The least time between checkpoints that are asked for early, since a liar can feign the need.
 const EARLY_GAP: Micros = 300_000_000;
 
@@ -113,8 +115,12 @@ impl Checkpoints {
     }
 
     /// The log has grown by a commit's `bytes`.
-    pub fn ordered(&mut self, bytes: u64) {
-        self.ordered_bytes += bytes;
+    pub fn ordered(&mut self, bytes: u64, commit: &Commit) {
+        let actions = commit.inputs.iter().map(|(_, input)| match input {
+            Input::Request { request, .. } => request.request.actions.len() as u64,
+            _ => 0,
+        });
+        self.ordered_bytes += bytes.max(actions.sum::<u64>() * BYTES_PER_ACTION);
     }
 
     /// One follows each handover, so that nobody need catch up on the word of retired keys (T7).

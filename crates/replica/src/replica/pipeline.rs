@@ -39,7 +39,7 @@ impl<M: Machine> Replica<M> {
             return false;
         };
         self.asker.progressed();
-        self.checkpoints.ordered(log_bytes);
+        self.checkpoints.ordered(log_bytes, &commit);
         self.unsealer.push(&self.order, commit, sealed);
         self.execute();
         true
