@@ -5,8 +5,9 @@
 mod calling;
 
 use calling::{Api, PATIENCE, items};
-use harbourline_client::{Client, Error, Options, Start, Trader, statement};
+use harbourline_client::{Client, Error, Export, Options, Start, Trader, statement};
 use harbourline_types::{fixture::trader_key, *};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -193,4 +194,61 @@ fn nobody_fills_a_group_or_lengthens_a_history_for_nothing_and_an_honest_trader_
     assert_eq!(items(&bids).len(), 1, "no offer is evicted");
     let audit = api.command(&["audit", "--from", &api.urls[2], "--genesis", "net/genesis.json"]);
     assert!(audit.status.success(), "{audit:?}");
+}
+
+/// The group's time, and what the first three traders and the payee of fees then hold.
+async fn holdings(client: &Client) -> (Millis, BTreeMap<Account, Atoms>) {
+    let mut all = BTreeMap::new();
+    for account in (0..4).map(|number| trader_key(number).public()) {
+        let Balance { free, escrowed, .. } = client.balance(EUR, account).await.unwrap().value;
+        all.extend(Some((account, free + escrowed)).filter(|it| it.1 > 0));
+    }
+    (moment(client).await, all)
+}
+
+/// A time after all that has been answered, and before all that is yet to be sent.
+async fn moment(client: &Client) -> Millis {
+    let now = async || client.health(EUR).await.unwrap().proof.header().time;
+    let time = now().await;
+    while now().await == time {}
+    time
+}
+
+#[test]
+fn an_export_undoes_the_trades_fees_and_pooled_payments_that_came_after_its_time() {
+    let api = Api::start_with(&["--crowded"]);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
+        let mut past = vec![holdings(&client).await];
+        let fee = Some(Fee { to: trader_key(3).public(), ppm: 10_000 });
+        for (by, side) in [(1, Side::Buy), (0, Side::Sell)] {
+            let order = Order { fee, ..Order::new(limit(side, 6_000), TimeInForce::Gtc) };
+            client.place(&trader(by), order).await.unwrap();
+            past.push(holdings(&client).await);
+        }
+        // A read of the payee would show its pool, so these are reckoned.
+        for _ in 0..2 {
+            assert_eq!(flood(&client, 2, plain((0..600).map(|_| pay(1, 1)))).await, []);
+            let mut held = past.last().unwrap().1.clone();
+            *held.get_mut(&trader_key(2).public()).unwrap() -= 600;
+            *held.get_mut(&trader_key(1).public()).unwrap() += 600;
+            past.push((moment(&client).await, held));
+        }
+        let mut has_pool = false;
+        for (time, held) in past {
+            let export = client.export((EUR, time), Default::default()).await.unwrap();
+            assert_eq!(export.balances, held);
+            for left_out in 0..export.evidence.len() {
+                let mut less = export.evidence.clone();
+                let records = less.remove(left_out).records().to_vec();
+                let less =
+                    Export::of(&api.genesis, time, less).filter(|it| it.is_whole(&api.genesis));
+                has_pool |= less.is_none()
+                    && records.iter().any(|it| matches!(it.1, Record::Pooled { .. }));
+                assert!(less.is_none_or(|it| it.balances == held));
+            }
+        }
+        assert!(has_pool);
+    });
 }

@@ -2,8 +2,8 @@
 
 use crate::proof::{Finding, SavedProof};
 use crate::saved::{evidence, to_text};
-use crate::statement::{self, Statement};
-use crate::{Grounds, Proved, SavedCertificate, SavedError, ServedFill, charters};
+use crate::statement::{self, Statement, export};
+use crate::{Export, Grounds, Proved, SavedCertificate, SavedError, ServedFill, charters};
 use harbourline_types::{Charter, Genesis, GroupId, Newcomer, Verifier};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,7 @@ pub enum Form {
     /// A member's signed lie, which `harbourline-replica` checks.
     Accusation,
     Statement,
+    Export,
 }
 
 /// The fields that each kind of JSON file is known by.
@@ -37,6 +38,7 @@ impl std::fmt::Display for Form {
             Form::ServedFill => "a fill from /v1/fills",
             Form::Accusation => "a file of evidence against a member",
             Form::Statement => "a statement",
+            Form::Export => "an export of balances",
         })
     }
 }
@@ -48,6 +50,9 @@ impl Form {
         // Below its header a statement has traders' own text, which may look like anything.
         if statement::has_header(bytes) {
             return Ok((Form::Statement, text));
+        }
+        if export::has_header(bytes) {
+            return Ok((Form::Export, text));
         }
         if text.contains('\0') {
             return Err(SavedError::NotText);
@@ -80,6 +85,7 @@ pub enum Contents {
     Certificate(SavedCertificate, Box<Proved>),
     Proof(SavedProof, Box<Finding>),
     Statement(Statement),
+    Export(Export),
 }
 
 /// A file whose signatures hold, and whose records belong together.
@@ -101,6 +107,13 @@ impl CheckedFile {
             Form::ServedFill => {
                 let saved = form.parse::<ServedFill>(text)?.certificate(genesis)?;
                 CheckedFile::certificate(genesis, saved)
+            }
+            Form::Export => {
+                let charters = charters::learn(genesis, &export::voucher_texts(text.as_bytes()));
+                let (export, vouchers) = export::verify(genesis, text.as_bytes())?;
+                let mut file = CheckedFile::export(export);
+                file.grounds.vouchers = vouchers;
+                Ok(file.with_charters(charters))
             }
             Form::Statement => {
                 let charters = charters::learn(genesis, &statement::voucher_texts(text.as_bytes()));
@@ -144,6 +157,12 @@ impl CheckedFile {
         CheckedFile { contents: Contents::Statement(statement), grounds, newcomers: Vec::new() }
     }
 
+    pub fn export(export: Export) -> CheckedFile {
+        let headers = export.evidence.iter().map(|it| it.extract().header.clone()).collect();
+        let grounds = Grounds { headers, vouchers: Vec::new() };
+        CheckedFile { contents: Contents::Export(export), grounds, newcomers: Vec::new() }
+    }
+
     fn with_charters(mut self, charters: Vec<Charter>) -> CheckedFile {
         for Charter { newcomer, readings } in charters {
             self.grounds.headers.extend(readings.into_iter().map(|it| it.header));
@@ -176,6 +195,7 @@ impl CheckedFile {
         let json = match &self.contents {
             Contents::Certificate(saved, _) => saved.clone().vouched(vouchers).to_json(),
             Contents::Proof(saved, _) => saved.clone().vouched(vouchers).to_json(),
+            Contents::Export(it) => return export::write(genesis, (it, &proven), out),
             Contents::Statement(statement) => {
                 return statement.write_vouched(genesis, &proven, out);
             }

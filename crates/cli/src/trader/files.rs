@@ -21,7 +21,7 @@ pub struct NewFile {
 }
 
 impl NewFile {
-    fn create(path: &Path) -> Result<NewFile> {
+    pub fn create(path: &Path) -> Result<NewFile> {
         ensure!(path.symlink_metadata().is_err(), "{} already exists", path.display());
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let draft = NamedTempFile::new_in(directory.unwrap_or(Path::new(".")));
@@ -94,6 +94,7 @@ fn report(genesis: &Genesis, file: &CheckedFile, unchecked: Vec<&str>) -> Report
         Contents::Certificate(_, proved) => show::proved(genesis, proved, unchecked),
         Contents::Proof(_, finding) => super::prove::finding(genesis, finding),
         Contents::Statement(statement) => show::statement(genesis, statement),
+        Contents::Export(export) => super::export::report(genesis, export),
     }
 }
 
@@ -184,7 +185,7 @@ impl Statement {
 
 #[derive(Args)]
 pub struct Verify {
-    /// A certificate or proof that --save wrote, or a statement
+    /// A certificate or proof that --save wrote, a statement, or an export
     file: PathBuf,
     /// Ask nobody. If the file's signers have been replaced, it must have been saved or verified
     /// here before, or been renewed since

@@ -1,6 +1,7 @@
 //! The commands that traders use.
 
 mod act;
+mod export;
 mod files;
 mod keys;
 mod look;
@@ -76,7 +77,9 @@ pub enum Command {
     Prove(prove::Prove),
     /// Export an account's history as CSV, with its certificates
     Statement(files::Statement),
-    /// Check a certificate, proof or statement against the genesis file, and that its signers were members
+    /// As an auditor, export every balance of an asset at one time as CSV, with its certificates
+    Export(export::ExportBalances),
+    /// Check a certificate, proof, statement or export against the genesis file, and that its signers were members
     ///
     /// Exits 0 if it verifies, 1 if it does not, and 3 if it is a genuine proof that a promise was broken.
     Verify(files::Verify),
@@ -93,7 +96,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
 fn run_until_signal(command: Command) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // These send nothing, and may compute for too long to notice a signal that is caught.
-    if let Command::Verify(_) | Command::Statement(_) = command {
+    if let Command::Verify(_) | Command::Statement(_) | Command::Export(_) = command {
         return runtime.block_on(dispatch(command));
     }
     let status = runtime.block_on(async {
@@ -137,6 +140,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Certificate(args) => args.run().await,
         Command::Prove(args) => args.run().await,
         Command::Statement(args) => args.run().await,
+        Command::Export(args) => args.run().await,
         Command::Verify(args) => args.run().await,
     }
 }

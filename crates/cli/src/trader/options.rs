@@ -59,6 +59,10 @@ impl Offline {
         Ok(genesis)
     }
 
+    pub fn beside_genesis(&self, name: &str) -> PathBuf {
+        self.genesis.with_file_name(name)
+    }
+
     /// Where the handovers that have been seen since the genesis file are kept.
     pub fn roster_file(&self) -> PathBuf {
         roster_file::beside(&self.genesis)

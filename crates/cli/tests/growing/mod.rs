@@ -1,5 +1,8 @@
 //! Markets open, halt and close, and assets join, while a network with private accounts trades.
 
+mod back_office;
+mod everywhere;
+
 use super::*;
 use crate::gateway::quickfix::QuickFix;
 use std::io::{BufRead, BufReader};
@@ -10,19 +13,24 @@ const STEPS: &str = "--size-step 0.1 --price-step 0.5";
 
 impl Network {
     /// Runs an operator's command for three members of each asset, and gives what the last is told.
-    fn decide(&self, command: &str, assets: &[&str]) -> String {
+    pub(crate) fn decide(&self, command: &str, assets: &[&str]) -> String {
         let members = assets.iter().flat_map(|asset| (0..3).map(move |it| format!("{asset}-{it}")));
         members
             .fold(String::new(), |_, name| self.ok(&format!("{command} --config {name}/node.toml")))
     }
 
-    fn fails(&self, command: &str, why: &str) {
+    pub(crate) fn fails(&self, command: &str, why: &str) {
         let error = self.run(command).unwrap_err();
         assert!(error.contains(why), "{command}: {error}");
     }
 
     /// Its supply starts with the seller.
-    fn propose(&self, symbol: &str, first_host: u8, flags: &str) -> Result<String, String> {
+    pub(crate) fn propose(
+        &self,
+        symbol: &str,
+        first_host: u8,
+        flags: &str,
+    ) -> Result<String, String> {
         let names = [0, 1, 2, 3].map(|firm| format!("{symbol}-{firm}"));
         (first_host..).zip(&names).for_each(|(host, name)| self.new_member(name, host));
         let reserve = harbourline_link::keyfile::load(&self.path("seller")).unwrap().public();
@@ -33,14 +41,16 @@ impl Network {
         ))
     }
 
-    fn start_group(&mut self, symbol: &str) {
+    pub(crate) fn start_group(&mut self, symbol: &str, flags: &str) {
         for name in [0, 1, 2, 3].map(|firm| format!("{symbol}-{firm}")) {
-            self.ok(&format!("member config {name} --genesis genesis.json --asset {symbol}.json"));
+            self.ok(&format!(
+                "member config {name} --genesis genesis.json --asset {symbol}.json{flags}"
+            ));
             self.start(&name, "true");
         }
     }
 
-    fn await_groups(&self, count: usize) {
+    pub(crate) fn await_groups(&self, count: usize) {
         eventually("every group to be ready", || {
             let groups: Vec<Value> = serde_json::from_str(&self.run("status --json").ok()?).ok()?;
             (groups.len() == count && groups.iter().all(|it| it["ready"] == 4)).then_some(())
@@ -89,7 +99,7 @@ impl Network {
     }
 
     /// Stops every peer, and audits their disks.
-    fn audit_disks(&mut self, numbers: &[usize]) -> String {
+    pub(crate) fn audit_disks(&mut self, numbers: &[usize]) -> String {
         let groups = self.json("status --json");
         fs::create_dir(self.path("peers")).unwrap();
         for name in
@@ -118,7 +128,7 @@ fn an_asset_joins_trades_replaces_a_member_and_is_delisted() {
     let mut bot = network.log_on_as_buyer();
     assert!(network.propose("eur", 30, "").unwrap_err().contains("the symbol EUR is taken"));
     network.propose("TIN", 10, " --group 4").unwrap();
-    network.start_group("TIN");
+    network.start_group("TIN", "");
     assert!(network.decide("asset approve TIN.json", &["BTC"]).contains("So far: BTC."));
     network.fails("balances --asset TIN --key seller", "no asset \"TIN\"");
     network.stop("EUR-3", "KILL");
@@ -177,7 +187,7 @@ fn two_assets_that_joined_at_different_times_trade_with_each_other() {
     for (symbol, host) in [("TIN", 10), ("LEAD", 20)] {
         network.propose(symbol, host, "").unwrap();
         network.decide(&format!("asset approve {symbol}.json"), &["BTC", "EUR"]);
-        network.start_group(symbol);
+        network.start_group(symbol, "");
     }
     network.await_groups(4);
     network.propose("ZINC", 30, "").unwrap();
@@ -214,7 +224,15 @@ fn a_successor_takes_over_a_markets_name_for_those_who_have_only_the_genesis_fil
     ] {
         network.fails(&format!("market open {terms} --config BTC-0/node.toml"), why);
     }
+    let bid = "buy BTC/EUR 0.01 50000 --client-id bid --key buyer --json";
+    let (first, mut bot) = (network.json(bid), network.log_on_as_buyer());
+    bot.send("35=V|262=book|263=1|264=0|265=0|267=1|269=1|146=1|55=BTC/EUR");
+    bot.until("35=W");
     network.decide("market open BTC/EUR --size-step 0.01 --price-step 1", &["BTC", "EUR"]);
+    bot.until("35=Y|262=book");
+    let mut again = network.json(bid);
+    assert_eq!(again.as_object_mut().unwrap().remove("repeat"), Some(json!(true)));
+    assert_eq!(again, first);
     assert!(network.ok("market list --config EUR-2/node.toml").contains("is delisted"));
     network.ok("sell BTC/EUR 0.02 60001 --key seller");
     network.ok("buy BTC/EUR 0.01 60001 --tif fok --key buyer");

@@ -30,6 +30,28 @@ fn the_next_format_takes_over_through_a_power_cut_at_each_step() {
     upgrade_through_power_cuts(Rig::start(Programs::to_the_next_format(), 17604));
 }
 
+#[test]
+fn a_network_that_the_last_format_founded_lists_an_asset_and_a_successor() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17585);
+    rig.stage(&everyone(), 2);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    let network = &mut rig.network;
+    fs::copy(network.path("maker"), network.path("seller")).unwrap();
+    network.propose("TIN", 30, "").unwrap();
+    network.decide("asset approve TIN.json", &rig::ASSETS);
+    network.start_group("TIN", "");
+    network.await_groups(5);
+    for base in ["TIN", "BTC"] {
+        let open = format!("market open {base}/EUR --size-step 0.1 --price-step 0.5");
+        network.decide(&open, &[base, "EUR"]);
+        network.ok(&format!("sell {base}/EUR 2 20.5 --key maker"));
+        network.ok(&format!("buy {base}/EUR 1 20.5 --tif fok --key buyer"));
+        network.decide(&format!("market delist {base}/EUR"), &["EUR"]);
+        network.fails(&format!("buy {base}/EUR 1 20.5 --key buyer"), "delisted");
+    }
+    assert!(network.audit_disks(&[0, 1, 2, 3, 4]).contains(" 2 fills, 0 open fills"));
+}
+
 fn upgrade_with_members_away(mut rig: Rig) {
     let load = Load::start(&rig);
     two_members_are_too_few_and_status_says_so(&rig, &load);

@@ -4,6 +4,7 @@ mod access;
 mod account;
 mod delay;
 mod everywhere;
+mod export;
 mod follower;
 mod hub;
 mod listings;
@@ -139,6 +140,8 @@ pub enum Error {
     TooFarBehind,
     #[error("there is no such change to resume after; the latest is number {latest}")]
     PastTheEnd { latest: u64 },
+    #[error("its group's time is only {}", crate::time_text(*.0))]
+    TooEarly(harbourline_types::Millis),
     #[error("the client's runtime has shut down")]
     Closed,
 }

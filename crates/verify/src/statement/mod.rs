@@ -5,6 +5,7 @@
 //! closing balance, so none can be left out.
 
 mod cells;
+pub(crate) mod export;
 mod rows;
 mod verify;
 

@@ -123,12 +123,16 @@ pub fn of_vouchers(vouchers: &[std::sync::Arc<Proven>]) -> impl Iterator<Item = 
 }
 
 /// `row` with an encoded extract in its last cell, and more rows if that needs more cells.
-fn carrying(mut row: Row, prefix: &str, extract: &str) -> Vec<Row> {
-    let mut pieces = extract.as_bytes().chunks(CELL_CHARS).map(String::from_utf8_lossy);
-    row.certificate = format!("{prefix}{}", pieces.next().unwrap_or_default());
-    let more =
-        pieces.map(|piece| Row { certificate: format!("{CONTINUED}{piece}"), ..Row::default() });
-    [row].into_iter().chain(more).collect()
+fn carrying(row: Row, prefix: &str, extract: &str) -> Vec<Row> {
+    let rows = std::iter::once(row).chain(std::iter::repeat_with(Row::default));
+    pieces(prefix, extract).zip(rows).map(|(certificate, row)| Row { certificate, ..row }).collect()
+}
+
+/// The cells that hold an encoded extract.
+pub fn pieces(prefix: &str, extract: &str) -> impl Iterator<Item = String> {
+    let prefixes = std::iter::once(prefix).chain(std::iter::repeat(CONTINUED));
+    let pieces = extract.as_bytes().chunks(CELL_CHARS).map(String::from_utf8_lossy);
+    prefixes.zip(pieces).map(|(prefix, piece)| format!("{prefix}{piece}"))
 }
 
 /// The first of some `fills`, so that a cell can hold them.

@@ -31,14 +31,40 @@ pub enum StatementError {
     Uncertified(u64),
     #[error("row {0} has text outside the statement's columns, which nothing certifies")]
     ExtraColumn(u64),
+    #[error("its certificates do not show every balance of one asset at that time")]
+    NotAllBalances,
 }
 
 /// Rows above the header are not checked, so there is no room there for a second table.
 const MOST_TITLE_ROWS: usize = 8;
 
-struct Line {
-    number: u64,
-    cells: [String; COLUMNS.len()],
+pub(super) struct Line {
+    pub number: u64,
+    /// The certificate's is the last.
+    pub cells: Vec<String>,
+}
+
+impl Line {
+    fn certificate(&self) -> &str {
+        self.cells.last().map_or("", |cell| cell)
+    }
+
+    /// Fails unless its cells under `columns` say what is `certified`.
+    pub(super) fn compare(
+        &self,
+        columns: &[&'static str],
+        certified: &[&str],
+    ) -> Result<(), StatementError> {
+        for ((column, certified), found) in columns.iter().zip(certified).zip(&self.cells) {
+            // Formats 2 and 3 wrote control characters as they are.
+            if !cells::same(certified, found) && !cells::same(&cells::printable(certified), found) {
+                let [certified, found] =
+                    [*certified, found].map(|cell| cell.chars().take(80).collect());
+                return Err(StatementError::Altered { row: self.number, column, certified, found });
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The account and balance of a certified read of one account.
@@ -50,14 +76,15 @@ pub(super) fn balance_in(record: &Record) -> Option<(Account, Balance)> {
     asked.first().copied().zip(found.first().copied())
 }
 
-fn place(header: &csv::StringRecord, name: &str) -> Option<usize> {
+pub(super) fn place(header: &csv::StringRecord, name: &str) -> Option<usize> {
     header.iter().position(|cell| cell.eq_ignore_ascii_case(name))
 }
 
 /// The row of column names, and the rows below it.
-fn header(
-    bytes: &[u8],
-) -> Result<(csv::StringRecord, csv::StringRecordsIntoIter<&[u8]>), StatementError> {
+pub(super) fn header<'a>(
+    bytes: &'a [u8],
+    columns: &[&str],
+) -> Result<(csv::StringRecord, csv::StringRecordsIntoIter<&'a [u8]>), StatementError> {
     let mut records = csv::ReaderBuilder::new()
         .has_headers(false)
         .flexible(true)
@@ -66,7 +93,7 @@ fn header(
         .into_records();
     for _ in 0..=MOST_TITLE_ROWS {
         let record = records.next().ok_or(StatementError::NoHeader)??;
-        if COLUMNS.iter().filter(|name| place(&record, name).is_some()).count() > COLUMNS.len() / 2
+        if columns.iter().filter(|name| place(&record, name).is_some()).count() > columns.len() / 2
         {
             return Ok((record, records));
         }
@@ -76,24 +103,37 @@ fn header(
 
 /// Whether `bytes` start as a statement does.
 pub(crate) fn has_header(bytes: &[u8]) -> bool {
-    header(bytes).is_ok()
+    header(bytes, &COLUMNS).is_ok()
 }
 
 /// The rows below the header, less blank ones.
 fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
-    let (header, records) = header(bytes)?;
+    let (header, records) = header(bytes, &COLUMNS)?;
     let places = COLUMNS.map(|name| place(&header, name));
     let is_first = places[ADDED].iter().all(Option::is_none);
     let is_needed = |column: &usize| !is_first || !ADDED.contains(column);
     if let Some(column) = (0..COLUMNS.len()).filter(is_needed).find(|n| places[*n].is_none()) {
         return Err(StatementError::MissingColumn(COLUMNS[column]));
     }
+    let lines = lines(records, &places)?;
+    let layout = match lines.iter().any(|line| line.cells[NOTE].starts_with(IN_DOUBT)) {
+        _ if is_first => Layout::First,
+        true => Layout::Current,
+        false => Layout::Second,
+    };
+    Ok((lines, layout))
+}
+
+/// The cells at `places` of each row that is not blank.
+pub(super) fn lines(
+    records: csv::StringRecordsIntoIter<&[u8]>,
+    places: &[Option<usize>],
+) -> Result<Vec<Line>, StatementError> {
     let mut lines = Vec::new();
     for record in records {
         let record = record?;
-        let cells = std::array::from_fn(|n| {
-            places[n].and_then(|at| record.get(at)).unwrap_or("").to_owned()
-        });
+        let cell = |at: &Option<usize>| at.and_then(|at| record.get(at)).unwrap_or("").to_owned();
+        let cells = places.iter().map(cell).collect();
         let line = Line { number: record.position().map_or(0, csv::Position::line), cells };
         if record.iter().enumerate().any(|(n, cell)| !cell.is_empty() && !places.contains(&Some(n)))
         {
@@ -103,18 +143,13 @@ fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
             lines.push(line);
         }
     }
-    let layout = match lines.iter().any(|line| line.cells[NOTE].starts_with(IN_DOUBT)) {
-        _ if is_first => Layout::First,
-        true => Layout::Current,
-        false => Layout::Second,
-    };
-    Ok((lines, layout))
+    Ok(lines)
 }
 
 /// The rows' numbers and the texts of the certificates and vouchers.
-fn encoded(lines: &[Line]) -> (Vec<u64>, Vec<String>) {
+pub(super) fn encoded(lines: &[Line]) -> (Vec<u64>, Vec<String>) {
     let (mut numbers, mut texts) = (Vec::new(), Vec::<String>::new());
-    for Line { number, cells: [.., cell] } in lines {
+    for (number, cell) in lines.iter().map(|line| (&line.number, line.certificate())) {
         if let Some(first) = cell.strip_prefix(CERTIFICATE).or(cell.strip_prefix(VOUCHER)) {
             numbers.push(*number);
             texts.push(first.to_owned());
@@ -126,7 +161,7 @@ fn encoded(lines: &[Line]) -> (Vec<u64>, Vec<String>) {
 }
 
 /// Each certificate or voucher, verified, with its row's number.
-fn certificates(
+pub(super) fn certificates(
     genesis: &Arc<Genesis>,
     lines: &[Line],
 ) -> Result<Vec<(u64, Arc<Proven>)>, StatementError> {
@@ -196,8 +231,8 @@ pub(crate) fn voucher_texts(csv: &[u8]) -> Vec<String> {
     encoded(split_at_vouchers(&lines).1).1
 }
 
-fn split_at_vouchers(lines: &[Line]) -> (&[Line], &[Line]) {
-    let is_voucher = |Line { cells: [.., cell], .. }: &Line| cell.starts_with(VOUCHER);
+pub(super) fn split_at_vouchers(lines: &[Line]) -> (&[Line], &[Line]) {
+    let is_voucher = |line: &Line| line.certificate().starts_with(VOUCHER);
     lines.split_at(lines.iter().position(is_voucher).unwrap_or(lines.len()))
 }
 
@@ -212,15 +247,7 @@ pub(crate) fn verify_vouched(
     let vouchers: Vec<_> = certificates(genesis, vouchers)?.into_iter().map(|it| it.1).collect();
     let mut lines = lines.iter();
     for row in rows::of(genesis, &statement, layout).chain(rows::of_vouchers(&vouchers)) {
-        let line = lines.next().ok_or(StatementError::Unfinished)?;
-        for ((column, certified), found) in COLUMNS.into_iter().zip(row.cells()).zip(&line.cells) {
-            // Formats 2 and 3 wrote control characters as they are.
-            if !cells::same(certified, found) && !cells::same(&cells::printable(certified), found) {
-                let [certified, found] =
-                    [certified, found].map(|cell| cell.chars().take(80).collect());
-                return Err(StatementError::Altered { row: line.number, column, certified, found });
-            }
-        }
+        lines.next().ok_or(StatementError::Unfinished)?.compare(&COLUMNS, &row.cells())?;
     }
     lines
         .next()

@@ -1,0 +1,111 @@
+//! L8: no call over all assets leaves out one that has joined.
+
+use super::*;
+use harbourline_client::{Client, Trader};
+use harbourline_link::keyfile;
+use harbourline_types::{Action, Order, Side, TimeInForce};
+
+impl Network {
+    /// Its accounts are public.
+    fn list_tin(&mut self) {
+        self.propose("TIN", 10, "").unwrap();
+        self.decide("asset approve TIN.json", &["BTC", "EUR"]);
+        self.start_group("TIN", " --public-accounts");
+        self.await_groups(3);
+        self.decide(&format!("market open TIN/EUR {STEPS}"), &["TIN", "EUR"]);
+    }
+
+    /// With two members stopped, no more than half of the founding groups answer.
+    fn signal_btc(&self, signal: &str) {
+        for (_, peer) in self.running.iter().filter(|it| it.0.starts_with("BTC")).take(2) {
+            let kill = format!("kill -{signal} {}", peer.id());
+            Command::new("sh").args(["-c", &kill]).status().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_stop_that_outlasts_a_stall_covers_a_new_asset_or_fails() {
+    let mut network = Network::found(17577);
+    network.start_all();
+    let mut bot = network.log_on_as_buyer();
+    network.list_tin();
+    let buyer = keyfile::load(&network.path("buyer")).unwrap().public();
+    network.ok(&format!("deposit TIN 5 {buyer} --key seller"));
+    network.ok(&format!("key grant {buyer} --key seller"));
+    ["seller", "buyer"]
+        .iter()
+        .for_each(|it| _ = network.ok(&format!("sell TIN/EUR 1 20 --key {it}")));
+    fs::remove_file(network.path("genesis.roster.json")).unwrap();
+
+    network.signal_btc("STOP");
+    bot.send("35=q|11=all|530=7|60=20270101-00:00:00");
+    let revoke = format!("key revoke {buyer}");
+    for command in ["cancel-all", &revoke, "orders", "balances"] {
+        let command = format!("{command} --key seller --timeout 1s {}", network.afresh());
+        network.fails(&command, "any new asset was left out");
+    }
+    std::thread::scope(|scope| {
+        for (stop, list) in [("cancel-all", "orders"), (&revoke, "key list")] {
+            let network = &network;
+            scope.spawn(move || {
+                if network.run(&format!("{stop} --key seller {}", network.afresh())).is_ok() {
+                    assert!(!network.ok(&format!("{list} --key seller")).contains("TIN"), "{stop}");
+                }
+            });
+        }
+        // Longer than one look-up takes.
+        std::thread::sleep(Duration::from_secs(6));
+        network.signal_btc("CONT");
+    });
+    bot.until("35=r|531=7|533=1");
+}
+
+#[test]
+fn fix_finds_a_new_market_just_after_a_mistyped_symbol() {
+    let mut network = Network::found(17579);
+    network.start_all();
+    let mut bot = network.log_on_as_buyer();
+    network.decide("market open EUR/BTC --size-step 1 --price-step 1", &["BTC", "EUR"]);
+    for symbol in ["EUR/BCT", "EUR/BTC"] {
+        bot.send(&format!("35=D|11={symbol}|55={symbol}|54=2|60=20270101-00:00:00|38=1|40=2|44=1"));
+    }
+    let report = bot.until("11=EUR/BTC");
+    assert!(!report.has("150=8") || report.get(58).contains("try again"), "{report:?}");
+}
+
+#[tokio::test]
+async fn a_switch_that_was_armed_before_an_asset_joined_is_armed_ahead_of_orders_there() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut network = Network::found(17581);
+    network.start_all();
+    let genesis = harbourline_node::load_genesis(&network.path("genesis.json")).unwrap();
+    let client = Client::connect(genesis.into(), Default::default()).unwrap();
+    let seller = Trader::new(keyfile::load(&network.path("seller")).unwrap());
+    let arming = Action::CancelAllAfter { after_ms: Some(HOUR_MS) };
+    client.act_everywhere(&seller, arming).await.whole.unwrap();
+    let listing = tokio::task::spawn_blocking(move || {
+        network.list_tin();
+        network
+    });
+    let _network = listing.await.unwrap();
+
+    let tin = client.await_assets().await.unwrap()[2];
+    client.listings(tin).await.unwrap();
+    let limit = client.genesis().parse_limit("TIN/EUR", Side::Sell, "1", "20").unwrap();
+    client.place(&seller, Order::new(limit, TimeInForce::PostOnly)).await.unwrap();
+    let last = client.health(tin).await.unwrap().proof.header().height;
+    let mut commits = Vec::new();
+    while (commits.len() as u64) < last {
+        commits.extend(client.commits(tin, commits.len() as u64 + 1, 100).await.unwrap());
+    }
+    let requests = commits.iter().flat_map(|it| it.records()).filter_map(|it| it.1.request());
+    let ran = Vec::from_iter(requests.flat_map(|it| &it.request.actions).map(|it| &it.1));
+    assert!(
+        matches!(
+            ran[..],
+            [Action::CancelAllAfter { after_ms: Some(1..HOUR_MS) }, Action::Place(_)]
+        ),
+        "{ran:?}"
+    );
+}

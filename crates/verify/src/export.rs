@@ -1,0 +1,129 @@
+//! Every balance of an asset at one time (A11).
+//!
+//! An account's balance then follows from its first later change, or from a later read if it has had
+//! none. Whatever is left out can only lower the sum, so a sum that is the supply shows that nothing is.
+
+use crate::{OwnTrade, Proven};
+use harbourline_types::{
+    Account, AccountChange, Atoms, FillStage, Genesis, GroupId, Height, Millis, Query, Reading,
+    Record, RecordRef,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+#[derive(Clone, Debug)]
+pub struct Export {
+    pub asset: GroupId,
+    pub time: Millis,
+    /// The group's last commit by then.
+    pub height: Height,
+    /// Free plus escrowed, with no zeros.
+    pub balances: BTreeMap<Account, Atoms>,
+    pub evidence: Vec<Arc<Proven>>,
+}
+
+/// What an account held from its change at `since` on, but for tiny payments that were yet to be pooled.
+#[derive(Default)]
+struct Held {
+    since: Height,
+    atoms: i128,
+    pooled_later: Atoms,
+}
+
+impl Export {
+    /// What `evidence` proves. `None` unless it has the commits on both sides of `time`.
+    pub fn of(genesis: &Genesis, time: Millis, evidence: Vec<Arc<Proven>>) -> Option<Export> {
+        let headers = || evidence.iter().map(|it| it.header());
+        let next = headers().filter(|it| it.time > time).min_by_key(|it| it.height)?;
+        let (asset, height) = (next.group, next.height.checked_sub(1)?);
+        let is_committed = headers().all(|it| it.group == asset && it.countersigned().is_none());
+        (is_committed && (height == 0 || headers().any(|it| it.height == height))).then_some(())?;
+
+        let later = evidence.iter().filter(|it| it.header().height > height);
+        let all = later.flat_map(|it| before_changes(genesis, it).into_iter().chain(as_read(it)));
+        let mut held = BTreeMap::from_iter(all.filter(|(_, held)| held.since <= height));
+        let earlier = evidence.iter().filter(|it| it.header().height <= height);
+        let earlier =
+            BTreeMap::from_iter(earlier.flat_map(|it| it.records()).map(|it| (it.0, &it.1)));
+        for (at, record) in earlier {
+            if let Record::Trickled { to, amount, .. } = record
+                && let Some(held) = held.get_mut(to).filter(|held| held.since < at.height)
+            {
+                held.pooled_later = held.pooled_later.checked_sub(*amount)?;
+                held.atoms += i128::from(*amount);
+            }
+        }
+        held.retain(|_, held| held.atoms != 0);
+        let balances = held.into_iter().map(|(key, held)| Some((key, held.atoms.try_into().ok()?)));
+        Some(Export { asset, time, height, balances: balances.collect::<Option<_>>()?, evidence })
+    }
+
+    pub fn is_whole(&self, genesis: &Genesis) -> bool {
+        let sum = self.balances.values().try_fold(0, |sum: Atoms, it| sum.checked_add(*it));
+        sum == Some(genesis[self.asset].supply)
+    }
+}
+
+/// Those in whose histories the record `at` of `commit` belongs.
+pub fn concerned(commit: &Proven, at: RecordRef, record: &Record) -> BTreeSet<Account> {
+    let mut all = BTreeSet::new();
+    record.for_each_account(|account| _ = all.insert(*account));
+    all.retain(|account| commit.concerns(at, record, account));
+    all
+}
+
+fn as_read(extract: &Proven) -> Vec<(Account, Held)> {
+    let mut all = Vec::new();
+    for read in extract.records().iter().filter_map(|(_, record)| record.reading()) {
+        if let (Query::Balances(accounts), Reading::Balances(found)) = (read.query, read.reading) {
+            all.extend(accounts.iter().zip(found).map(|(account, it)| {
+                let atoms = i128::from(it.free) + i128::from(it.escrowed);
+                (*account, Held { since: it.height, atoms, pooled_later: 0 })
+            }));
+        }
+    }
+    all
+}
+
+/// Undoes each change of which `commit` has all the records.
+fn before_changes(genesis: &Genesis, commit: &Proven) -> Vec<(Account, Held)> {
+    let mut all = BTreeMap::<Account, (Held, u32, Option<&AccountChange>)>::new();
+    for (at, record) in commit.records() {
+        for account in concerned(commit, *at, record) {
+            let (held, count, change) = all.entry(account).or_default();
+            if let Record::Account(it) = record {
+                held.atoms += i128::from(it.free) + i128::from(it.escrowed);
+                (held.since, *change) = (it.previous, Some(it));
+            } else if let Some(gain) = gain(genesis, (at.group, account), record) {
+                (held.atoms, *count) = (held.atoms - gain, *count + 1);
+            }
+            if let Record::Pooled { amount, .. } = record {
+                held.pooled_later = held.pooled_later.saturating_add(*amount);
+            }
+        }
+    }
+    all.retain(|_, (_, count, change)| change.is_some_and(|it| it.records == *count));
+    all.into_iter().map(|(account, (held, ..))| (account, held)).collect()
+}
+
+/// What `record` adds to an account's total. `None` if it has a trade in an unknown market.
+fn gain(genesis: &Genesis, (asset, account): (GroupId, Account), record: &Record) -> Option<i128> {
+    let if_own =
+        |whose: &Account, atoms: &Atoms| i128::from(*whose == account) * i128::from(*atoms);
+    Some(match record {
+        Record::Transferred { from, to, amount, .. } | Record::FeePaid { from, to, amount, .. } => {
+            if_own(to, amount) - if_own(from, amount)
+        }
+        Record::Trickled { from, amount, .. } => -if_own(from, amount),
+        Record::Pooled { owner, amount, .. } => if_own(owner, amount),
+        Record::Filled(filled) if filled.stage != FillStage::Certified => {
+            filled.terms.trades.iter().try_for_each(|it| genesis.market(it.market).map(drop))?;
+            let half = |trade: OwnTrade| match genesis.pair(trade.id.market) {
+                pair if pair.paying_group(trade.side) == asset => -i128::from(trade.paid),
+                pair => pair.partner_of(asset).map_or(0, |_| trade.received.into()),
+            };
+            OwnTrade::all_of(genesis, &filled.terms, account).map(half).sum()
+        }
+        _ => 0,
+    })
+}
