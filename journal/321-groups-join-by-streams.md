@@ -19,4 +19,4 @@ So it asks all founders and believes over half, whose answers also carry the new
 
 **One type.** `Genesis` learns in place, so the sixty files that hold one kept their signatures. A ledger, a peer and each replay of the auditor take a copy of their own.
 
-**Not done.** The outside checker has none of these actions, since its model indexes markets and groups by the genesis file. The simulator has them.
+**Not done.** The outside checker has none of these actions, since its model indexes markets and groups by the genesis file. The simulator has them. The checker has since got those of markets (journal 394), but no asset joins in it.

@@ -7,7 +7,7 @@ import signal
 import socket
 import subprocess
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import AsyncExitStack, chdir, contextmanager
+from contextlib import AsyncExitStack, ExitStack, chdir, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -103,6 +103,12 @@ async def trader(dev: Dev) -> AsyncIterator[NewTrader]:
             return await stack.enter_async_context(client)
 
         yield make
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as entered:
+        yield entered
 
 
 async def until(watch: Callable[[], Any], is_enough: Callable[[list[Any]], Any]) -> list[Any]:

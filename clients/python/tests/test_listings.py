@@ -5,7 +5,7 @@ import json
 import socket
 import subprocess
 from base64 import b64decode, b64encode
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import ExitStack
 from decimal import Decimal
 from pathlib import Path
@@ -32,13 +32,9 @@ def decide(command: str, members: list[Path]) -> None:
         run(*command.split(), "--config", config)
 
 
-@pytest.fixture
-def stack() -> Iterator[ExitStack]:
-    with ExitStack() as entered:
-        yield entered
-
-
-def add_tin(dev: Dev, folder: Path, reserve: str, stack: ExitStack) -> list[Path]:
+def add_tin(
+    dev: Dev, folder: Path, reserve: str, stack: ExitStack, founders: list[Path]
+) -> list[Path]:
     members, file = [folder / str(firm) for firm in range(4)], folder / "tin.json"
     for member in members:
         with socket.create_server(("127.0.57.1", 0)) as free:
@@ -46,9 +42,18 @@ def add_tin(dev: Dev, folder: Path, reserve: str, stack: ExitStack) -> list[Path
         run("member", "new", member, "--firm", member.name, "--asset", "TIN", "--address", address)
     terms = f"TIN --decimals 2 --supply 100 --reserve {reserve} --genesis {dev.genesis}".split()
     run("asset", "propose", *terms, "--out", file, *(it / "member.json" for it in members))
-    decide(f"asset approve {file}", configs(dev, *range(dev.network.genesis.founders)))
+    decide(f"asset approve {file}", founders)
     for member in members:
-        run("member", "config", member, "--genesis", dev.genesis, "--asset", file)
+        run(
+            "member",
+            "config",
+            member,
+            "--genesis",
+            dev.genesis,
+            "--asset",
+            file,
+            "--public-accounts",
+        )
         peer = subprocess.Popen([BINARY, "node", "--config", member / "node.toml"])
         stack.callback(stack.enter_context(peer).kill)
     for _ in range(600):
@@ -205,7 +210,8 @@ async def test_a_new_assets_market_is_traded_halted_and_delisted(
     await buyer.load_markets()
     unaware = hl.Network.load(dev.genesis)
     unaware.roster_file = None
-    tin = add_tin(dev, tmp_path, issuer.account, stack)
+    founders = configs(dev, *range(dev.network.genesis.founders))
+    tin = add_tin(dev, tmp_path, issuer.account, stack, founders)
     decide("market open TIN/EUR --size-step 1 --price-step 0.5", tin)
     with pytest.raises(hl.BadRequest, match="no market"):
         await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)

@@ -3,15 +3,20 @@
 import asyncio
 import json
 import subprocess
-from collections.abc import Iterator
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import ExitStack, aclosing
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
 
 import aiohttp
 import pytest
 from conftest import BINARY, NewTrader, run
 from test_founded import MARKET, Founded
+from test_listings import add_tin, decide
 
 import harbourline as hl
+from harbourline import wire
 
 
 @pytest.fixture(scope="module")
@@ -64,3 +69,64 @@ async def test_orders_reads_streams_and_passes_outlive_the_first_peer(
             assert await status(dev, "/ready") == 200
     assert await status(dev, f"/v1/balances?accounts={bank}") == 403
     assert await status(dev, f"/v1/balances?accounts={maker.account}", lasting) == 403
+
+
+async def test_an_asset_joins_under_load_and_each_client_trades_it_through_the_broker(
+    stack: ExitStack, dev: Founded, trader: NewTrader, exchange: Callable[..., Any], tmp_path: Path
+) -> None:
+    issuer, maker, taker, bot = await trader(), await trader(), await trader(), await exchange()
+    is_over, eur = asyncio.Event(), [it / "node.toml" for it in dev.members[4:7]]
+
+    async def load() -> None:
+        while not is_over.is_set():
+            for seller, buyer in (maker, taker), (taker, maker):
+                await seller.create_order(MARKET, "limit", "sell", 1, 500)
+                await buyer.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
+
+    async def operators(command: str, members: list[Path]) -> None:
+        await asyncio.to_thread(decide, f"market {command}", members)
+
+    await issuer.cancel_all_orders_after(3_600_000)
+    orders = taker.watch_orders()
+    founders = [it / "node.toml" for n, it in enumerate(dev.members) if n % 4]
+    with (
+        patch.object(issuer._sender, "batch", wraps=issuer._sender.batch) as sent,
+    ):
+        async with asyncio.timeout(300), asyncio.TaskGroup() as tasks:
+            seen = tasks.create_task(first_in("TIN/EUR", orders))
+            tasks.create_task(load())
+            tin = await asyncio.to_thread(add_tin, dev, tmp_path, issuer.account, stack, founders)
+            await operators("open TIN/EUR --size-step 1 --price-step 1", tin + eur)
+            await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)
+            arming, _ = sent.call_args.args[0]
+            assert isinstance(arming[1], wire.CancelAllAfter)
+            assert (await taker.create_order("TIN/EUR", "limit", "buy", 1, 20)).filled == 1
+            assert (await bot.create_order("TIN/EUR", "limit", "buy", 2, 20))["filled"] == 2
+            await seen
+            async with (
+                aiohttp.ClientSession() as http,
+                http.ws_connect(dev.urls[0] + "/v1/stream") as socket,
+            ):
+                wish = {"op": "subscribe", "id": "a", "channel": "trades", "market": "TIN/EUR"}
+                await socket.send_json(wish)
+                after = (await socket.receive_json())["sequence"]
+                await operators("open TIN/EUR --size-step 1 --price-step 2", tin + eur)
+                for _ in "ended", "resumed":
+                    while "error" not in (message := await socket.receive_json()):
+                        pass
+                    assert message["error"]["code"] == "resume_too_old"
+                    await socket.send_json(wish | {"after": after})
+            await operators("halt TIN/EUR", eur)
+            with pytest.raises(hl.Refused, match="market_halted"):
+                await taker.create_order("TIN/EUR", "limit", "buy", 1, 20)
+            await operators("delist TIN/EUR", tin)
+            assert (await issuer.fetch_balance())["TIN"].free == 97
+            is_over.set()
+        audit = run("audit", "--from", dev.urls[0], "--genesis", dev.genesis, "--asset=TIN")
+    assert "2 fills, 0 open fills" in audit
+
+
+async def first_in(symbol: str, orders: AsyncGenerator[hl.Order | hl.BareOrder, None]) -> None:
+    async with aclosing(orders):
+        while (await anext(orders)).symbol != symbol:
+            pass

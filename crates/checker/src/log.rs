@@ -183,6 +183,26 @@ pub enum Event {
         offers: Vec<Id>,
         back_us: u64,
     },
+    Decided(Decision),
+}
+
+/// A group's operators moved a change to a market, until one of them was told that it had been made.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    pub market: u64,
+    pub group: u16,
+    pub change: Change,
+    pub from_us: u64,
+    /// `u64::MAX` if none was told.
+    pub to_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Open,
+    Halt,
+    Resume,
+    Delist,
 }
 
 /// A request of one action was admitted by its own group.

@@ -80,7 +80,7 @@ formats! {
         Take { limit: Limit, offer: Id, fee: Option<Fee> },
         Sweep { legs: Vec<(Limit, Vec<Id>)>, fee: Option<Fee> },
         Transfer { to: Key, amount: u64 },
-        CancelAll { market: Option<u16> },
+        CancelAll { market: Option<u64> },
         CancelAllAfter { after_ms: Option<u64> },
         GrantKey { key: Key },
         RevokeKey { key: Key },
@@ -97,7 +97,7 @@ formats! {
         pub limit: Limit, pub tif: Tif, pub expires_at: Option<u64>, pub replaces: Option<Id>, pub fee: Option<Fee>,
     }
     #[derive(Copy)] pub enum Tif { Gtc, Ioc, Fok, PostOnly }
-    #[derive(Copy)] pub struct Limit { pub market: u16, pub side: Side, pub price: u64, pub lots: u64 }
+    #[derive(Copy)] pub struct Limit { pub market: u64, pub side: Side, pub price: u64, pub lots: u64 }
     #[derive(Copy, PartialOrd, Ord, Hash)] pub enum Side { Buy, Sell }
     #[derive(Copy)] pub struct Fee { pub to: Key, pub ppm: u32 }
 
@@ -140,7 +140,7 @@ formats! {
         PartlyAdmitted,
         Duplicate { id: Id, owner: Key, first: Id, same: bool },
         Effects { id: Id, owner: Key, replaced: Option<Replaced>, own_offers: Vec<Id>, totals: Option<(u64, u64, u64)> },
-        Stopped { owner: Key, market: Option<u16>, by: Option<Id>, under_way: Option<Vec<FillId>> },
+        Stopped { owner: Key, market: Option<u64>, by: Option<Id>, under_way: Option<Vec<FillId>> },
         Round,
         Bonded { id: Id, owner: Key, amount: u64, until: u64 },
         Noted { id: Id, owner: Key },
@@ -166,7 +166,7 @@ formats! {
     pub struct Share { pub stage: WholeStage, pub whole: u32, pub owner: Key, pub positions: Vec<u32> }
     #[derive(Copy)] pub enum WholeStage { Settled, Certified, PairSettled }
     #[derive(Copy)]
-    pub enum Cause { Cancel(Id), CancelAll, DeadMansSwitch, Replaced, Expired, SelfTrade, WouldTake }
+    pub enum Cause { Cancel(Id), CancelAll, DeadMansSwitch, Replaced, Expired, SelfTrade, WouldTake, Delisted }
     pub enum Fate {
         NotYet, Never, Forgotten, Pending { in_doubt: bool },
         Answered { answer: Ref, filled: u64, open: Option<OpenOrder> },
@@ -176,7 +176,7 @@ formats! {
     }
     pub enum Query {
         Health, Balances(Vec<Key>), Fate(Id), OpenOrders { owner: Key, after: Option<Id>, limit: u32 },
-        Book { market: u16, after: Option<u64>, levels: u32 }, Holdings(Vec<Key>),
+        Book { market: u64, after: Option<u64>, levels: u32 }, Holdings(Vec<Key>),
     }
     pub enum Reading {
         Health { open_fills: u64, in_doubt: Vec<FillId>, resting_offers: u64 },
@@ -194,11 +194,12 @@ formats! {
         Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
         Private, BadPass, KeyMayTrade,
         OffersNotGranted, FeeNotGranted, OverDailyLimit, TooSmall, StaleCitation, RefusedMeanwhile,
+        MarketHalted, MarketDelisted,
     }
 
     #[derive(Copy)] pub enum Flag { No, Yes, NoAt(u64), YesAt(u64) }
     pub struct Trade {
-        pub leg: u16, pub market: u16, pub side: Side, pub price: u64, pub lots: u64,
+        pub leg: u16, pub market: u64, pub side: Side, pub price: u64, pub lots: u64,
         pub claimant: Party, pub offer: Party, pub offer_is_taker: Flag,
     }
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
@@ -386,15 +387,28 @@ impl Limit {
 }
 
 impl Genesis {
+    /// A founding market, or the one whose terms `id` states (L1).
+    pub fn market(&self, id: u64) -> Market {
+        let field = |from: u32, bits: u32| id >> from & ((1 << bits) - 1);
+        let step = |code: u64| code / 20 * 10u64.pow((code % 20) as u32);
+        self.markets.get(id as usize).cloned().unwrap_or_else(|| Market {
+            name: format!("id:{id}"),
+            lot: step(field(0, 13)),
+            tick: step(field(13, 13)),
+            base: field(36, 12) as u16,
+            quote: field(48, 12) as u16,
+        })
+    }
+
     /// The group of the asset that `side` gives in `market`.
-    pub fn payer(&self, market: u16, side: Side) -> u16 {
-        let market = &self.markets[usize::from(market)];
+    pub fn payer(&self, market: u64, side: Side) -> u16 {
+        let market = self.market(market);
         if side == Side::Buy { market.quote } else { market.base }
     }
 
     /// The atoms that the limit's side gives for its size at its price.
     pub fn cost(&self, limit: Limit) -> i128 {
-        let market = &self.markets[usize::from(limit.market)];
+        let market = self.market(limit.market);
         let each = match limit.side {
             Side::Buy => i128::from(limit.price) * i128::from(market.tick),
             Side::Sell => i128::from(market.lot),

@@ -3,7 +3,9 @@
 use crate::forge::{Power, sign_again};
 use crate::{Net, Wire, limit, order, story};
 use harbourline_client::statement::{self, AssetStatement, Statement};
-use harbourline_client::{Certified, Event, Options, Outcome, Reply, SavedCertificate, Trader};
+use harbourline_client::{
+    Certified, CheckedFile, Event, Export, Form, Options, Outcome, Reply, SavedCertificate, Trader,
+};
 use harbourline_market::{Exchange, Origin};
 use harbourline_pack::{quickly, tightly, unpack};
 use harbourline_peer::{Peer, Tuning};
@@ -35,6 +37,7 @@ pub enum Target {
     FillCertificate,
     SavedCertificate,
     Statement,
+    Export,
     Genesis,
     Opening,
     Commit,
@@ -62,6 +65,7 @@ impl Target {
             FillCertificate,
             SavedCertificate,
             Statement,
+            Export,
             Genesis,
             Opening,
             Commit,
@@ -103,6 +107,7 @@ impl Default for Rig {
         rig.sample_passes();
         rig.sample_answers();
         rig.sample_statement();
+        rig.sample_export();
         rig.sample_disk();
         rig.sample_rows();
         rig.sample_records();
@@ -193,6 +198,24 @@ impl Rig {
             let saved = SavedCertificate::of(&self.net.genesis, answer).to_json();
             self.samples.push((Target::SavedCertificate, saved.into()));
         }
+    }
+
+    fn sample_export(&mut self) -> Option<()> {
+        let (net, mut evidence) = (&mut self.net, Vec::new());
+        let query = Query::Balances((0..16).map(|it| fixture::trader_key(it).public()).collect());
+        let read = net.client.read(net.now(), GROUP, query, Options::default()).ok()?;
+        let Ok(Reply::Reading(_, last)) = net.reply(read)? else { return None };
+        for height in 1..last.header().height {
+            let fetch = Fetch { group: GROUP, height, select: Select::Commits(1) };
+            let fetch = net.client.fetch(net.now(), fetch, Options::default()).ok()?;
+            let Ok(Reply::Commits(commits)) = net.reply(fetch)? else { return None };
+            evidence.extend(commits);
+        }
+        evidence.push(last);
+        let (export, mut csv) = (Export::of(&net.genesis, 0, evidence)?, Vec::new());
+        CheckedFile::export(export).write(&net.genesis, &mut csv).ok()?;
+        self.samples.push((Target::Export, csv));
+        Some(())
     }
 
     fn sample_statement(&mut self) -> Option<()> {
@@ -292,6 +315,7 @@ impl Rig {
                 SavedCertificate::from_json(text?).ok()?.verify(genesis).ok().map(drop)
             }
             Target::Statement => statement::verify(genesis, bytes).ok().map(drop),
+            Target::Export => CheckedFile::read(genesis, Form::Export, text?).ok().map(drop),
             Target::Genesis => {
                 let genesis = Genesis::from_json(text?).ok()?;
                 assert!(genesis.peers().all(|peer| genesis.member(peer).is_some()));

@@ -144,8 +144,14 @@ fn symbols(genesis: &Genesis, groups: Vec<GroupId>) -> String {
 }
 
 impl OwnPeer {
+    /// It goes by its own ledger, since the roster file may already have what that has yet to hear.
     fn check_approval(&self, newcomer: &Newcomer) -> Result<(), String> {
-        self.status.admissions.check_approval(&self.network.genesis, self.id.group(), newcomer)
+        let (admissions, group) = (&self.status.admissions, self.id.group());
+        admissions.check_approval(
+            &admissions.network(&self.network.genesis, group),
+            group,
+            newcomer,
+        )
     }
 
     fn progress_of(&self, newcomer: &Newcomer) -> String {

@@ -8,6 +8,7 @@ mod contests;
 mod fills;
 mod gone;
 mod guards;
+mod listings;
 mod liveness;
 mod money;
 mod orders;
@@ -69,7 +70,7 @@ enum Arises {
 }
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check, Arises); 47] = [
+const CHECKS: [(&str, Check, Arises); 48] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -105,6 +106,7 @@ const CHECKS: [(&str, Check, Arises); 47] = [
     ("no deadlock", contests::no_deadlock, Always),
     ("limits kept", fills::limits_kept, Always),
     ("no barred trade", fills::none_barred, Always),
+    ("listings are obeyed", listings::obeyed, Sometimes),
     ("no stale read", reads::current, Always),
     ("accounts are private", privacy::kept, Private),
     ("pending at most 10 s", timing::pending, Always),

@@ -115,7 +115,7 @@ impl<'a> Enders<'a> {
             Cause::CancelAll => self.all.contains_key(&(act.request.owner, id.group)),
             Cause::Expired => order.expires_at.is_some_and(|expiry| expiry <= time),
             Cause::WouldTake => order.tif == Tif::PostOnly,
-            Cause::SelfTrade => true,
+            Cause::SelfTrade | Cause::Delisted => true,
             Cause::DeadMansSwitch => self.armed.contains(&(act.request.owner, id.group)),
         }
     }

@@ -84,7 +84,7 @@ fn is_match(id: Id, act: &Act, fill: FillId) -> bool {
 }
 
 /// Each half of each book, best first.
-fn books<'a>(view: &'a View) -> BTreeMap<(u16, Side), Vec<Rung<'a>>> {
+fn books<'a>(view: &'a View) -> BTreeMap<(u64, Side), Vec<Rung<'a>>> {
     let mut boldest = HashMap::new();
     for Order { limit, .. } in view.acts.values().filter_map(Act::resting) {
         let best = boldest.entry((limit.market, limit.side)).or_insert(u64::MAX);

@@ -125,7 +125,7 @@ fn is_long(from: Moment, to: Moment) -> bool {
 
 /// No bid and ask rest across each other for 10 s in which neither of their groups is cut off or parted from another (M2).
 pub fn crosses_clear(view: &View, tally: &mut Tally) {
-    let mut books = BTreeMap::<u16, [Vec<Stay>; 2]>::new();
+    let mut books = BTreeMap::<u64, [Vec<Stay>; 2]>::new();
     for (&id, act) in &view.acts {
         let (Some(order), Some(receipt)) = (act.resting(), act.receipt()) else { continue };
         let Some(end) =

@@ -306,8 +306,8 @@ impl<'a> Brokers<'a> {
     }
 
     /// A price in the middle of a market's book, if it has one.
-    pub fn middle(&self, market: u16) -> Result<Option<u64>> {
-        let name = &self.genesis().markets[usize::from(market)].name;
+    pub fn middle(&self, market: u64) -> Result<Option<u64>> {
+        let name = &self.genesis().market(market).name;
         let (call, _) = self.call(&format!("/v1/depth?market={name}&limit=1"), None, 6);
         let best = |side| match reading(&call, self.genesis().payer(market, side))? {
             Reading::Book { levels, .. } => Ok(levels.first().map(|level| level.0)),

@@ -25,12 +25,12 @@ pub struct Cast {
     /// The account that arms a dead man's switch.
     pub sentry: Signer,
     /// The market that is kept for sieges. A replay's network has none.
-    pub quiet: Option<u16>,
+    pub quiet: Option<u64>,
     /// The same for ladders.
-    pub ladder: Option<u16>,
+    pub ladder: Option<u64>,
     pub groups: Vec<u16>,
     /// Each market, with its middle price.
-    pub markets: Vec<(u16, u64)>,
+    pub markets: Vec<(u64, u64)>,
 }
 
 impl Cast {
@@ -46,7 +46,7 @@ impl Cast {
                 markets.push((number, persist(180, || brokers.middle(number))?.unwrap_or(1000)));
             }
         }
-        let last = brokers.genesis().markets.len() as u16 - 1;
+        let last = brokers.genesis().markets.len() as u64 - 1;
         let mut keep =
             |number| markets.pop_if(|it| !load.beside_replay && it.0 == number).map(|it| it.0);
         let (quiet, ladder) = (keep(last), keep(last.wrapping_sub(1)));

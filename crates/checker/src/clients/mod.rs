@@ -7,6 +7,7 @@ mod contests;
 mod flips;
 mod guards;
 mod ladder;
+pub mod listed;
 mod nibbles;
 mod pen;
 mod prying;
@@ -47,6 +48,9 @@ pub struct Load {
     /// Traders who take without a pause, so that a fault of an instant hits a fill. A step of the clocks brings 12 or more
     #[arg(long, default_value_t = 0)]
     pub nibblers: u16,
+    /// Also trade in the markets that `--listings` opens
+    #[arg(skip)]
+    pub in_listed: bool,
     /// Trade in the markets between the first so many assets
     #[arg(long, default_value_t = 10)]
     pub groups: u16,

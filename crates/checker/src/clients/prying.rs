@@ -28,7 +28,7 @@ impl Scene<'_> {
         let answer = self.brokers.post(&take);
         self.act(host, Action::Cancel { order: offer.id });
         let (made, taken) = (offer.id, take.id);
-        let market = &self.brokers.genesis().markets[usize::from(limit.market)].name;
+        let market = &self.brokers.genesis().market(limit.market).name;
         for path in [
             format!("/v1/trades?market={market}"),
             format!("/v1/depth?market={market}"),

@@ -57,7 +57,7 @@ impl<'a> Scene<'a> {
     }
 
     /// The same in a given market and side.
-    pub fn limit_in(&mut self, market: u16, side: Side, behind: Range<i64>) -> Limit {
+    pub fn limit_in(&mut self, market: u64, side: Side, behind: Range<i64>) -> Limit {
         let mut limits = std::iter::repeat_with(|| self.limit(behind.clone()));
         limits.find(|it| (it.market, it.side) == (market, side)).expect("it is endless")
     }

@@ -18,6 +18,8 @@ const BEAT: Duration = Duration::from_millis(300);
 const LAST_TAKES: usize = 200;
 /// How many pry at once, in a private network.
 const PRIERS: usize = 6;
+/// How many trade at once in the markets that come and go.
+const IN_LISTED: usize = 4;
 
 /// Plays flips, stops and slips.
 fn play_hasty_scenes<'a>(cast: &Cast, mut scene: impl FnMut() -> Scene<'a>, until_ms: u64) {
@@ -83,6 +85,11 @@ pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce()
         threads.spawn(move || play_hasty_scenes(cast, scenes(u64::MAX - 2), until_ms));
         for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
             threads.spawn(move || nibbler.nibble(until_ms));
+        }
+        if load.in_listed {
+            for scene in std::iter::repeat_with(scenes(u64::MAX - 5)).take(IN_LISTED) {
+                threads.spawn(move || scene.trade_listed(until_ms));
+            }
         }
         if !brokers.genesis().test_network {
             for (prier, host) in

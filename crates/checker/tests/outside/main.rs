@@ -7,6 +7,7 @@ mod fills;
 mod forgery;
 mod gone;
 mod haste;
+mod listings;
 mod liveness;
 mod orders;
 mod privacy;

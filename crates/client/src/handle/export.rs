@@ -8,10 +8,13 @@ use harbourline_types::{
     Account, GroupId, Height, Millis, Query, Reading, Record, RecordRef, Verifier,
 };
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
+use tokio::time::{Instant, sleep};
 
 /// So few that their certificate nearly fits one cell, and the read does not hold up a commit.
 const ACCOUNTS_IN_A_READ: usize = 200;
+const WRITTEN_WITHIN: std::time::Duration = std::time::Duration::from_secs(3);
 
 struct Gathering<'a> {
     client: &'a Client,
@@ -23,6 +26,7 @@ struct Gathering<'a> {
     /// The last commit by the time, and the last that has been read since.
     height: Height,
     reached: Height,
+    written_by: Instant,
 }
 
 impl Client {
@@ -39,8 +43,16 @@ impl Client {
         let (height, present) = self.last_commit_by(asset, time).await?;
         let (verifier, (evidence, shown)) =
             (Verifier::new(self.genesis.clone()), Default::default());
-        let mut it =
-            Gathering { client: self, asset, verifier, evidence, shown, height, reached: height };
+        let mut it = Gathering {
+            client: self,
+            asset,
+            verifier,
+            evidence,
+            shown,
+            height,
+            reached: height,
+            written_by: Instant::now(),
+        };
         it.read_up_to(present).await?;
         likely.extend(self.genesis[asset].reserve);
         let (mut earliest, mut span) = (height + 1, 1);
@@ -62,6 +74,24 @@ impl Client {
         }
     }
 
+    /// A member may be behind those that certified a commit, so no denial counts before `written_by`.
+    async fn written_commits(
+        &self,
+        group: GroupId,
+        heights: Range<Height>,
+        written_by: Instant,
+    ) -> Result<Vec<Arc<Proven>>, Error> {
+        let most = (heights.end - heights.start).min(MAX_PAGE.into()) as u32;
+        loop {
+            match self.commits(group, heights.start, most).await {
+                Err(Error::Unserved(why)) if why.ends_history() && Instant::now() < written_by => {
+                    sleep(super::trade::POLL_GAP).await
+                }
+                found => return found,
+            }
+        }
+    }
+
     /// Its height, and the present one. A commit that is no longer kept is taken for an early one.
     async fn last_commit_by(
         &self,
@@ -72,10 +102,13 @@ impl Client {
         if present.time <= time {
             return Err(Error::TooEarly(present.time));
         }
+        let written_by = Instant::now() + WRITTEN_WITHIN;
         let (mut early, mut late) = (0, present.height);
         while late - early > 1 {
             let middle = early.midpoint(late);
-            let found = if_served(self.commits(group, middle, 1).await)?.unwrap_or_default();
+            let found =
+                if_served(self.written_commits(group, middle..middle + 1, written_by).await)?
+                    .unwrap_or_default();
             let is_late = found.iter().any(|it| it.header().time > time);
             *(if is_late { &mut late } else { &mut early }) = middle;
         }
@@ -85,7 +118,7 @@ impl Client {
 
 impl Gathering<'_> {
     async fn page(&self, from: Height, end: Height) -> Result<Vec<Arc<Proven>>, Error> {
-        self.client.commits(self.asset, from, (end - from).min(MAX_PAGE.into()) as u32).await
+        self.client.written_commits(self.asset, from..end, self.written_by).await
     }
 
     /// The commits on both sides of the time are kept for their headers.
@@ -94,8 +127,9 @@ impl Gathering<'_> {
         commit: &Proven,
         is_needed: impl Fn(RecordRef, &Record) -> bool,
     ) -> Result<(), Error> {
-        let is_edge = |at: RecordRef| at.index == 0 && at.height.wrapping_sub(self.height) <= 1;
-        if let Some(cut) = commit.cut(|at, record| is_edge(at) || is_needed(at, record)) {
+        let is_edge = commit.header().height.wrapping_sub(self.height) <= 1;
+        let any = commit.records().last().filter(|_| is_edge).map(|(at, _)| *at);
+        if let Some(cut) = commit.cut(|at, record| Some(at) == any || is_needed(at, record)) {
             let verified = self.verifier.verify(cut).map_err(|_| Error::Nonsense)?;
             self.evidence.push(Proven::new(verified, self.client.genesis.id()));
         }
@@ -104,6 +138,9 @@ impl Gathering<'_> {
 
     /// Keeps each account's first change after the time.
     async fn read_up_to(&mut self, last: Height) -> Result<(), Error> {
+        if self.reached < last {
+            self.written_by = Instant::now() + WRITTEN_WITHIN;
+        }
         while self.reached < last {
             for commit in self.page(self.reached + 1, last + 1).await? {
                 let new = BTreeSet::from_iter(changed(&commit).filter(|it| self.shown.insert(*it)));
@@ -117,7 +154,7 @@ impl Gathering<'_> {
     /// Notes who has acted, and keeps the tiny payments that may not yet have been pooled (O15).
     async fn read_earlier(
         &mut self,
-        mut heights: std::ops::Range<Height>,
+        mut heights: Range<Height>,
         likely: &mut BTreeSet<Account>,
     ) -> Result<(), Error> {
         let payee =

@@ -20,7 +20,7 @@ pub struct Admissions {
 
 impl Admissions {
     /// The network as the ledger of `group` knows it. A newcomer knows itself from its start.
-    pub(crate) fn network(&self, given: &Genesis, group: GroupId) -> Genesis {
+    pub fn network(&self, given: &Genesis, group: GroupId) -> Genesis {
         let genesis = given.as_founded();
         for newcomer in given.newcomer(group).into_iter().chain(&self.joined) {
             genesis.learn_newcomer(newcomer);

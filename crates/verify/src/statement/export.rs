@@ -23,10 +23,10 @@ fn read(csv: &[u8]) -> Result<Vec<Line>, StatementError> {
     }
 }
 
-fn rows(
+fn rows<'a>(
     genesis: &Genesis,
-    export: &Export,
-    vouchers: &[Arc<Proven>],
+    export: &'a Export,
+    vouchers: &'a [Arc<Proven>],
 ) -> impl Iterator<Item = [String; COLUMNS.len()]> {
     let (asset, time) = (&genesis[export.asset], time_text(export.time));
     let (symbol, scale) = (cells::text(&asset.symbol), asset.scale());

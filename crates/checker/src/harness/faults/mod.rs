@@ -2,6 +2,7 @@
 
 mod clocks;
 mod groups;
+mod listings;
 mod members;
 mod operators;
 
@@ -42,6 +43,9 @@ pub struct Severity {
     /// Mix in what operators do: new keys and members, each disk emptied in turn, and one group replaced whole
     #[arg(long, conflicts_with = "calm")]
     pub operators: bool,
+    /// Open, halt, resume, succeed and delist a market meanwhile
+    #[arg(long, conflicts_with = "calm")]
+    pub listings: bool,
     /// Hold each frame between peers this long
     #[arg(long, default_value_t = 0)]
     pub delay_ms: u64,
@@ -53,6 +57,7 @@ pub struct Severity {
 impl Severity {
     /// Fails if these faults cannot be applied or judged, and adds to the load what they need.
     pub fn prepare(self, load: &mut Load, wired: bool, private: bool) -> Result<()> {
+        load.in_listed = self.listings;
         let is_injected = self.delay_ms > 0 || self.group_fault.is_some_and(OfGroup::is_injected);
         ensure!(!(private && is_injected), "only a test network's peers take that fault or delay");
         let Some(kind) = self.group_fault else { return Ok(()) };
@@ -98,6 +103,9 @@ impl Trouble<'_> {
                         deck.lock().unwrap().next().expect("it is endless")
                     })
                 });
+            }
+            if self.severity.listings {
+                threads.spawn(|| self.list_markets());
             }
             self.harry_groups();
         });
