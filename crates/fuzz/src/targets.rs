@@ -53,7 +53,7 @@ pub enum Target {
 }
 
 impl Target {
-    pub const ALL: [Target; 18] = {
+    pub const ALL: [Target; 19] = {
         use Target::*;
         [
             PeerFrame(0),
