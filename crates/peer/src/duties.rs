@@ -9,8 +9,8 @@ use harbourline_types::{
 };
 use std::collections::btree_map::{BTreeMap, Entry};
 
-/// How soon a member says again what its ledger still waits for. It also waits no longer than this
-/// for a moment at which the ledger is not at work.
+/// How soon a member says again what its ledger still waits for. A ledger that has been at
+/// work for as long is asked to pause between two commits.
 const AGAIN: Micros = 1_000_000;
 
 pub struct Duties {
@@ -20,6 +20,7 @@ pub struct Duties {
     seen: Option<(u64, bool)>,
     looked_at: Micros,
     again_at: Option<Micros>,
+    pub awaits_ledger: bool,
     /// When each height was last looked up.
     searched: BTreeMap<Height, Micros>,
 }
@@ -32,6 +33,7 @@ impl Duties {
             seen: None,
             looked_at: 0,
             again_at: None,
+            awaits_ledger: false,
             searched: BTreeMap::new(),
         }
     }
@@ -42,7 +44,7 @@ impl Duties {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.again_at
+        self.again_at.filter(|_| !self.awaits_ledger)
     }
 }
 
@@ -51,6 +53,10 @@ impl Peer {
         let now = self.cx.now.monotonic;
         let is_due = self.duties.again_at.is_some_and(|at| at <= now);
         if self.member.replica.is_executing() && !is_due && now < self.duties.looked_at + AGAIN {
+            return;
+        }
+        self.duties.awaits_ledger = !self.member.replica.ask_for_machine();
+        if self.duties.awaits_ledger {
             return;
         }
         self.duties.looked_at = now;

@@ -17,7 +17,7 @@ use harbourline_types::{
 
 /// Questions that may wait for the ledger. More are turned away as an overload.
 const MAX_WAITING: usize = 4096;
-/// After this long they hold up the peer until the ledger's commit is done.
+/// After this long the ledger pauses for them between two commits.
 const LONGEST_WAIT: Micros = 250_000;
 
 enum Question {
@@ -226,9 +226,12 @@ impl Peer {
             let question = Question::Fetch { token, fetch, sight };
             self.await_ledger(Waiting { from, leave, grantors: Grantors::Any(owners), question });
         }
-        let (gate, replica) = (&mut self.shared.gate, &self.member.replica);
+        let (gate, replica) = (&mut self.shared.gate, &mut self.member.replica);
         let can_wait = self.cx.now.monotonic < gate.waiting_since + LONGEST_WAIT;
-        if gate.waiting.is_empty() || replica.is_executing() && can_wait {
+        if gate.waiting.is_empty()
+            || replica.is_executing() && can_wait
+            || !replica.ask_for_machine()
+        {
             return;
         }
         let now = replica.wall_time(self.cx.now.monotonic);

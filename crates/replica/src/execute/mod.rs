@@ -18,6 +18,8 @@ pub struct Executor<M: Machine> {
     origin: M::Origin,
     execution: Execution<M>,
     guess: Option<Guess>,
+    /// Whether it takes no commit until those under way are done.
+    is_wanted_idle: bool,
 }
 
 /// A commit that the machine has been given, though it is not decided (R5).
@@ -40,7 +42,7 @@ impl<M: Machine> Executor<M> {
     /// `machine` is the state at `height`.
     pub fn new(origin: M::Origin, group: GroupId, machine: M, height: Height) -> Self {
         let execution = Execution::new(group, machine, height);
-        Executor { origin, execution, guess: None }
+        Executor { origin, execution, guess: None, is_wanted_idle: false }
     }
 
     /// Jumps to the state of a checkpoint.
@@ -72,7 +74,15 @@ impl<M: Machine> Executor<M> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.execution.is_full() || matches!(self.guess, Some(Guess::Away))
+        self.execution.is_full()
+            || matches!(self.guess, Some(Guess::Away))
+            || (self.is_wanted_idle && self.is_busy())
+    }
+
+    /// Whether it is idle. If not, it will be for a moment, once the commits under way are done.
+    pub fn want_idle(&mut self) -> bool {
+        self.is_wanted_idle = self.is_busy();
+        !self.is_wanted_idle
     }
 
     /// Whether what follows the last commit depends on its result, which is still to come.
@@ -138,6 +148,7 @@ impl<M: Machine> Executor<M> {
         may_leave: bool,
         before_checkpoint: bool,
     ) -> Outcome {
+        self.is_wanted_idle &= self.is_busy();
         let is_needed = self.idle_ledger().is_none_or(|ledger| ledger.needs(&commit));
         let is_large = has_inputs(&commit) && commit.bytes >= cx.settings.large_commit_bytes;
         if self.is_busy() || (may_leave && is_large) || step == Step::Correction {

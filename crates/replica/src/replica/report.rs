@@ -30,6 +30,12 @@ impl<M: Machine> Replica<M> {
         (guessed.commit.round, guessed.header(&self.order))
     }
 
+    /// Whether [`Self::machine`] would not wait. If it would, there will soon be a time between a
+    /// job's result and the next tick at which it does not, however busy the group is.
+    pub fn ask_for_machine(&mut self) -> bool {
+        self.executor.want_idle()
+    }
+
     pub fn committee(&self) -> &Arc<Committee> {
         self.order.committee()
     }
