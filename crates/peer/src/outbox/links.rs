@@ -10,12 +10,17 @@ use harbourline_types::{Bytes, Micros, PeerId, codec};
 
 /// A frame is closed once it passes this size.
 const FRAME_BYTES: usize = 1 << 20;
+/// While lazy messages rest no longer than this, packets are cheap and orders do not rest (journal 368).
+const CALM_REST: Micros = 20_000;
 
 /// How soon a message should leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// Ordering, and whatever a fill may wait for: at the end of this turn.
+    /// Ordering, and the steps and answers of fills: at the end of this turn.
     Now,
+    /// An order that may take. On its way to another group it has a short rest, if the network is
+    /// congested. A hub gets most of its packets from these.
+    Soon,
     /// A receipt or a cancel: once the link has had a rest. A quiet link sends at once, since
     /// waiting there would seldom save a frame.
     Lazy,
@@ -81,6 +86,7 @@ impl Links {
         let link = &mut self.links[to.index()];
         let due = match priority {
             Priority::Now => now,
+            Priority::Soon => link.last_sent + self.rest.saturating_sub(CALM_REST) / 3,
             Priority::Lazy => link.last_sent + self.rest,
             Priority::Idle => now + idle_wait_us,
         };
@@ -161,5 +167,17 @@ mod tests {
         assert_eq!(flush(&mut links, 14_000), [2]);
         send(&mut links, 15_000, Priority::Lazy);
         assert_eq!((flush(&mut links, 15_000), links.next_wake()), (vec![], Some(24_000)));
+    }
+
+    #[test]
+    fn orders_share_a_frame_only_under_congestion() {
+        for (rest, next_wake) in [(20_000, 101_000), (80_000, 120_000)] {
+            let mut links = links();
+            links.set_rest(rest);
+            send(&mut links, 100_000, Priority::Soon);
+            assert_eq!(flush(&mut links, 100_000), [1]);
+            send(&mut links, 101_000, Priority::Soon);
+            assert_eq!(links.next_wake(), Some(next_wake));
+        }
     }
 }

@@ -42,7 +42,8 @@ impl Shared {
             !refusable.is_empty() && ids(&input).first().is_some_and(|id| refusable.remove(id));
         let message =
             if is_refusable { PeerMessage::Claim(input) } else { PeerMessage::Input(input) };
-        cx.send(to, if urgent { Priority::Now } else { Priority::Lazy }, &message);
+        let hurried = if cx.is_mate(to) { Priority::Now } else { Priority::Soon };
+        cx.send(to, if urgent { hurried } else { Priority::Lazy }, &message);
         cx.outbox.links.expect_answer(to);
     }
 
