@@ -10,6 +10,8 @@ pub const PEER_READ: usize = 1 << 20;
 const STRANGER_READ: usize = 128 << 10;
 /// All who are not peers share this many bytes in one turn, so they cannot starve the peers.
 const STRANGERS_TURN: usize = 1 << 20;
+/// Other groups share as many, so that a burst from all of them holds up no vote for long.
+const OTHER_GROUPS_TURN: usize = 1 << 20;
 /// What a read counts for at least, and what one that may cost a key exchange counts for.
 const READ_COST: usize = 1 << 10;
 const HANDSHAKE_COST: usize = 32 << 10;
@@ -41,15 +43,21 @@ impl Network {
         }
     }
 
-    /// Reads each waiting connection once. Strangers past their share keep their places.
+    /// Reads each waiting connection once. Those past their share keep their places.
     pub(super) fn read_some(&mut self) {
         let (mut budget, mut again) = (STRANGERS_TURN, Vec::new());
+        let (ours, mut from_other_groups) = (self.settings.id.group(), 0);
         for _ in 0..self.unread.len() {
             let Some(id) = self.unread.pop_front() else { break };
             let Some(connection) = self.connections.get_mut(&id) else { continue };
+            let is_of_other_group = matches!(connection.role, Role::Peer(it) if it.group() != ours);
             let (size, least) = match connection.role {
                 Role::Peer(peer) if self.now < self.links[peer.index()].rested_at => {
                     self.timers.insert((self.links[peer.index()].rested_at, Timer::Read(id)));
+                    continue;
+                }
+                _ if is_of_other_group && from_other_groups >= OTHER_GROUPS_TURN => {
+                    self.unread.push_back(id);
                     continue;
                 }
                 Role::Peer(_) | Role::Dialled(..) => (PEER_READ, None),
@@ -81,6 +89,7 @@ impl Network {
                     continue;
                 }
             };
+            from_other_groups += if is_of_other_group { length } else { 0 };
             let handed_on = self.take_frames(id, length, budget.max(1));
             budget =
                 budget.saturating_sub(least.map_or(0, |least| length.max(least).max(handed_on)));
