@@ -146,7 +146,7 @@ impl Head {
         BlockRef {
             round: self.round,
             author: self.author.index(),
-            digest: self.role().onto(Digest::of(&self.message(network))),
+            digest: self.role().onto(Domain::Block.digest(network, self)),
         }
     }
 

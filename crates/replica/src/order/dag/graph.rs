@@ -131,19 +131,25 @@ impl<B> Default for Dag<B> {
 }
 
 impl<B: AsRef<Vertex>> Dag<B> {
-    /// How many blocks sort before `id`. Nearly all searches are for the last few rounds.
-    fn place(&self, id: &BlockRef) -> usize {
-        let newest_first = self.blocks.iter().rev().take(4 * SEATS);
-        match newest_first.map(|(other, _)| other).position(|other| other < id) {
+    /// How many blocks sort before this slot. Nearly all searches are for the last few rounds.
+    fn place(&self, round: Round, author: usize) -> usize {
+        let is_before = |(id, _): &Entry<B>| (id.round, id.author) < (round, author);
+        match self.blocks.iter().rev().take(4 * SEATS).position(is_before) {
             Some(later) => self.blocks.len() - later,
-            None => self.blocks.partition_point(|(other, _)| other < id),
+            None => self.blocks.partition_point(is_before),
         }
     }
 
     /// Where the block is, or else where it belongs.
     fn find(&self, id: &BlockRef) -> Result<usize, usize> {
-        let at = self.place(id);
-        if self.blocks.get(at).is_some_and(|(other, _)| other == id) { Ok(at) } else { Err(at) }
+        let mut at = self.place(id.round, id.author);
+        loop {
+            match self.blocks.get(at) {
+                Some((other, _)) if other == id => return Ok(at),
+                Some((twin, _)) if twin < id => at += 1,
+                _ => return Err(at),
+            }
+        }
     }
 
     pub fn insert(&mut self, block: B) {
@@ -172,7 +178,7 @@ impl<B: AsRef<Vertex>> Dag<B> {
         round: Round,
         author: usize,
     ) -> impl DoubleEndedIterator<Item = &Entry<B>> {
-        self.blocks.range(self.place(&BlockRef::first(round, author))..)
+        self.blocks.range(self.place(round, author)..)
     }
 
     /// The blocks of `round` and later, in order.

@@ -10,6 +10,10 @@ use std::ops::Range;
 
 use super::graph::{BlockRef, Dag, Round, Seats, Vertex};
 use harbourline_types::{QUORUM, SEATS};
+use smallvec::SmallVec;
+
+/// At most one for each seat.
+type Few<T> = SmallVec<[T; SEATS]>;
 
 /// A slot's anchor is at least this many rounds after it.
 const ANCHOR_GAP: Round = 3;
@@ -60,7 +64,7 @@ fn decide_from<B: AsRef<Vertex>>(
 ) -> Option<RoundDecision> {
     let round = rounds.start;
     // Every slot from the last round down, so that anchors are decided first.
-    let mut later: Vec<(Round, Option<Outcome>)> = Vec::new();
+    let mut later = SmallVec::<[(Round, Option<Outcome>); 3 * SEATS]>::new();
     for slot_round in rounds.rev() {
         for author in slot_order(slot_round, holders).rev() {
             let outcome = direct(dag, slot_round, author).or_else(|| {
@@ -164,14 +168,14 @@ fn opinion_of<B: AsRef<Vertex>>(dag: &Dag<B>, block: &Vertex, author: usize) -> 
     if !block.parents().any(|parent| parent.role().votes()) {
         return Some(Outcome::Skip);
     }
-    let parents: Vec<_> = block.parents().filter_map(|id| dag.vertex(&id)).collect();
+    let parents: Few<_> = block.parents().filter_map(|id| dag.vertex(&id)).collect();
     opinion(&parents, author)
 }
 
 /// The opinion on `author`'s slot of a block with these parents. `None` is an abstention: the
 /// parents show that `author` equivocated, but do not include all three other members.
 pub(super) fn opinion(parents: &[&Vertex], author: usize) -> Option<Outcome> {
-    let votes: Vec<_> = parents.iter().filter_map(|parent| parent.vote(author)).collect();
+    let votes: Few<_> = parents.iter().filter_map(|parent| parent.vote(author)).collect();
     if votes.is_empty() || parents.len() - votes.len() >= QUORUM {
         return Some(Outcome::Skip);
     }
