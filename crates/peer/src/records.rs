@@ -133,8 +133,9 @@ impl Peer {
     fn pass_spot_check(&mut self, from: PeerId, extracts: &[Extract]) -> bool {
         let (now, sender) = (self.cx.now.monotonic, Asker::Peer(from));
         let spot_checks = &mut self.shared.admission.spot_checks;
-        let answers = || extracts.iter().filter(|extract| !lists_gone_offers(extract));
-        if !spot_checks.must_check(now, sender) || answers().next().is_none() {
+        let picked = spot_checks.pick(now, sender, extracts.len());
+        let answers = || extracts[picked.clone()].iter().filter(|it| !lists_gone_offers(it));
+        if answers().next().is_none() {
             return true;
         }
         let valid = self.member.replica.verifier().all_valid(answers());

@@ -6,6 +6,7 @@
 use crate::Map;
 use crate::outbox::Asker;
 use harbourline_types::{Digest, Extract, Micros, PeerId, Verifier};
+use std::ops::Range;
 
 /// Items of a new sender that are all checked.
 const PROBATION: u32 = 16;
@@ -36,6 +37,16 @@ impl SpotChecks {
         self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         let trusted = |s: &Standing| s.sound >= PROBATION && now >= s.suspect_until;
         !self.senders.get(&sender).is_some_and(trusted) || (self.dice >> 40).is_multiple_of(SAMPLE)
+    }
+
+    /// Which of the `count` extracts in a frame to check: none, one, or all of a forger's.
+    pub fn pick(&mut self, now: Micros, sender: Asker, count: usize) -> Range<usize> {
+        if count == 0 || !self.must_check(now, sender) {
+            return 0..0;
+        }
+        let is_suspect = self.senders.get(&sender).is_some_and(|it| now < it.suspect_until);
+        let one = (self.dice >> 48) as usize % count;
+        if is_suspect { 0..count } else { one..one + 1 }
     }
 
     pub fn checked(&mut self, now: Micros, sender: Asker, valid: bool) {
@@ -84,5 +95,16 @@ mod tests {
         spot_checks.checked(0, sender, false);
         (0..PROBATION).for_each(|_| spot_checks.checked(0, sender, true));
         assert_eq!(checks(&mut spot_checks), 1600);
+    }
+
+    #[test]
+    fn any_extract_of_a_frame_may_be_the_one_that_is_checked() {
+        let (mut spot_checks, sender) = (SpotChecks::new(Digest::of(b"secret")), Asker::Client(1));
+        (0..PROBATION).for_each(|_| spot_checks.checked(0, sender, true));
+        let mut times = [0; 4];
+        (0..6400).flat_map(|_| spot_checks.pick(0, sender, 4)).for_each(|at| times[at] += 1);
+        assert!(times.iter().all(|count| (60..140).contains(count)), "{times:?}");
+        spot_checks.checked(0, sender, false);
+        assert_eq!(spot_checks.pick(0, sender, 4), 0..4);
     }
 }
