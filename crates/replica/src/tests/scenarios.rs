@@ -674,6 +674,30 @@ fn a_member_that_catches_up_spends_no_job_on_a_round_with_no_inputs() {
 }
 
 #[test]
+fn a_machine_that_is_always_at_work_pauses_for_one_who_asks() {
+    let longest_wait = |probe: super::world::Probe| {
+        let mut settings = Settings { large_commit_bytes: 1, ..Settings::default() };
+        settings.pacing.wave_gap = 0;
+        let quick = Conditions { settings, delay: 100, jitter: 10, sync: 100, has_seals: false };
+        let mut world = World::running(1, quick);
+        for step in 0..2_500 {
+            if step == 500 {
+                world.probe.0 = probe;
+            }
+            world.submit(0, Urgency::Urgent);
+            world.run_for(200);
+        }
+        let times = std::mem::take(&mut world.probe.1);
+        world.settle(&ALL, false);
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    };
+    let unasked = longest_wait(|it| !it.is_executing());
+    let asked = longest_wait(|it| it.ask_for_machine());
+    // Two jobs may be under way, of up to 8 ms each.
+    assert!(asked <= 17 * MS && unasked > 2 * asked, "{unasked} and {asked}");
+}
+
+#[test]
 fn a_member_saves_a_checkpoint_that_it_passes_after_the_others_have_restarted() {
     let mut world = with_frequent_checkpoints();
     world.crash(3);

@@ -118,6 +118,8 @@ struct Link {
     free_at: Micros,
 }
 
+pub type Probe = fn(&mut Replica<Toy>) -> bool;
+
 pub struct World {
     pub now: Micros,
     pub rng: ChaCha8Rng,
@@ -132,6 +134,8 @@ pub struct World {
     pub checks_keys: bool,
     /// Jobs that have gone to an executing thread.
     pub executions: u64,
+    /// Runs before each tick of process 0, and when it has said yes.
+    pub probe: (Probe, Vec<Micros>),
     verifier: Verifier,
     links: BTreeMap<(usize, usize), Link>,
     agenda: BTreeMap<(Micros, u64), (usize, u64, Delivery)>,
@@ -154,6 +158,7 @@ impl World {
             messages: 0,
             checks_keys: false,
             executions: 0,
+            probe: (|_| false, Vec::new()),
             links: BTreeMap::new(),
             agenda: BTreeMap::new(),
             sequence: 0,
@@ -429,7 +434,9 @@ impl World {
 
     fn tick(&mut self, p: usize) {
         let now = self.clock(p);
-        self.processes[p].replica.as_mut().unwrap().tick(now);
+        let replica = self.processes[p].replica.as_mut().unwrap();
+        self.probe.1.extend((p == 0 && self.probe.0(replica)).then_some(self.now));
+        replica.tick(now);
         while let Some(event) = self.processes[p].replica.as_mut().unwrap().poll_event() {
             match event {
                 Event::Send { to, mut message } => {
