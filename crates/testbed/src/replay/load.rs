@@ -107,7 +107,7 @@ impl Load<'_> {
             keys: Keys::default(),
             outcomes: Vec::with_capacity(share.actions.len()),
             actions: share.actions,
-            overloaded_us: Default::default(),
+            turned_away: Default::default(),
             unsent: Default::default(),
             next_send_us: 0,
             last_event_us: 0,
@@ -125,8 +125,8 @@ struct Sender<'a> {
     actions: Vec<&'a Timed>,
     /// One for each action sent so far.
     outcomes: Vec<Outcome>,
-    /// When brokers turned away the actions whose outcomes have yet to come, by tag.
-    overloaded_us: std::collections::HashMap<u64, Micros>,
+    /// The tags of the actions that brokers have turned away, and whose outcomes have yet to come.
+    turned_away: HashSet<u64>,
     /// The orders that were refused before they were signed.
     unsent: HashSet<ActionId>,
     next_send_us: Micros,
@@ -223,12 +223,14 @@ impl Sender<'_> {
             SubmitError::TooManyPending => Reason::Overloaded,
             _ => Reason::Malformed,
         });
-        Outcome { answered_us: refusal.map(|_| now_us), refusal, ..Outcome::default() }
+        let (answered_us, is_unsent) = (refusal.map(|_| now_us), refusal.is_some());
+        Outcome { answered_us, refusal, is_unsent, ..Outcome::default() }
     }
 
     fn not_sent(&mut self, id: ActionId, tag: u64, reason: Reason, now_us: Micros) {
         let outcome = &mut self.outcomes[tag as usize];
         (outcome.answered_us, outcome.refusal) = (Some(now_us), Some(reason));
+        outcome.is_unsent = true;
         self.unsent.insert(id);
     }
 
@@ -243,19 +245,9 @@ impl Sender<'_> {
             self.last_event_us = now_us;
         }
         match event {
-            Event::Overloaded { tag, .. } => _ = self.overloaded_us.insert(tag, now_us),
+            Event::Overloaded { tag, .. } => _ = self.turned_away.insert(tag),
             Event::Outcome { id, tag, outcome } => {
-                // An action that was turned away, and proves not to have run, was refused then.
-                if let (
-                    Some(told_us),
-                    client::Outcome::NeverRan { .. } | client::Outcome::Forgotten,
-                ) = (self.overloaded_us.remove(&tag), &outcome)
-                {
-                    let outcome = &mut self.outcomes[tag as usize];
-                    (outcome.answered_us, outcome.refusal) =
-                        (Some(told_us), Some(Reason::Overloaded));
-                    return;
-                }
+                let was_turned_away = self.turned_away.remove(&tag);
                 let refusal = match outcome {
                     client::Outcome::Answered(answer) => {
                         self.witness(&answer.evidence);
@@ -270,6 +262,7 @@ impl Sender<'_> {
                     client::Outcome::NotSent(reason) => {
                         return self.not_sent(id, tag, reason, now_us);
                     }
+                    client::Outcome::Forgotten if was_turned_away => Some(Reason::Overloaded),
                     // The client has no certified answer, so the action stays unanswered.
                     client::Outcome::Forgotten | client::Outcome::Conflict => return,
                 };

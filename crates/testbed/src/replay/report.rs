@@ -34,6 +34,8 @@ pub struct Report {
     machines: usize,
     actions: u64,
     unanswered: u64,
+    unsent: u64,
+    left_out: u64,
     fills: u64,
     instant_fills: Option<u64>,
     /// Fills in the history whose certificate never reached the taker's client, so no row has them.
@@ -129,6 +131,8 @@ impl Report {
             machines: hosts.len(),
             actions: total.sent,
             unanswered: total.unanswered,
+            unsent: total.unsent,
+            left_out: total.left_out,
             fills: audit.fills,
             unseen_fills: audit.fills.saturating_sub(total.fills),
             instant_fills: plan.instant_fills,
@@ -193,6 +197,12 @@ impl fmt::Display for Report {
                 write!(f, "  (p99 {:.0} if overload is a miss)", row.p99_with_overload_ms)?;
             }
             writeln!(f)?;
+        }
+        if let Report { unsent: unsent @ 1.., left_out, .. } = self {
+            writeln!(
+                f,
+                "{unsent} of the refused were never signed, and {left_out} cancels of those were left out"
+            )?;
         }
         write!(f, "{}{}", self.stages, self.causes)?;
         write!(f, "fills: {}", self.fills)?;

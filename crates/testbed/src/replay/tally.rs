@@ -17,7 +17,9 @@ pub struct Outcome {
     /// The fills in which it was the taker.
     pub fills: u32,
     pub refusal: Option<Reason>,
-    /// It cancels an order that was never sent, so it was left out, and counts nowhere.
+    /// Its client refused it before signing.
+    pub is_unsent: bool,
+    /// It cancels an order that was never sent, so it was left out.
     pub is_needless: bool,
 }
 
@@ -57,10 +59,12 @@ pub struct Counts {
     sent: u64,
     filled: u64,
     unanswered: u64,
+    unsent: u64,
+    left_out: u64,
     fills: u64,
     refusals: BTreeMap<Reason, u64>,
     waits: Waits,
-    /// The same, but an action refused for overload waits to the end of the run.
+    /// The same, but an action that was unsent, or refused for overload, waits to the end of the run.
     waits_with_misses: Waits,
 }
 
@@ -77,7 +81,11 @@ pub struct Row {
     pub max_ms: f64,
     /// Refusals for overload or a rate limit.
     pub overloaded: u64,
-    /// The p99 if each of those counts as unanswered.
+    /// Refusals before signing, whatever their reason.
+    pub unsent: u64,
+    /// Cancels of unsent orders. No other figure includes them.
+    pub left_out: u64,
+    /// The p99 if each action that was overloaded or unsent counts as unanswered.
     pub p99_with_overload_ms: f64,
     pub refusals: BTreeMap<Reason, u64>,
 }
@@ -88,7 +96,12 @@ fn is_overload(reason: Reason) -> bool {
 
 impl Counts {
     fn add(&mut self, at_us: Micros, outcome: &Outcome, end_us: Micros) {
+        if outcome.is_needless {
+            self.left_out += 1;
+            return;
+        }
         self.sent += 1;
+        self.unsent += u64::from(outcome.is_unsent);
         self.filled += u64::from(outcome.fills > 0);
         self.fills += u64::from(outcome.fills);
         self.unanswered += u64::from(outcome.answered_us.is_none());
@@ -96,7 +109,7 @@ impl Counts {
             *self.refusals.entry(reason).or_default() += 1;
         }
         let wait = |until: Option<Micros>| until.unwrap_or(end_us).saturating_sub(at_us);
-        let served = !outcome.refusal.is_some_and(is_overload);
+        let served = !outcome.is_unsent && !outcome.refusal.is_some_and(is_overload);
         self.waits.add(wait(outcome.answered_us));
         self.waits_with_misses.add(wait(outcome.answered_us.filter(|_| served)));
     }
@@ -105,6 +118,8 @@ impl Counts {
         self.sent += other.sent;
         self.filled += other.filled;
         self.unanswered += other.unanswered;
+        self.unsent += other.unsent;
+        self.left_out += other.left_out;
         self.fills += other.fills;
         add_counts(&mut self.refusals, other.refusals);
         self.waits.merge(other.waits);
@@ -123,6 +138,8 @@ impl Counts {
             p99_ms: self.waits.percentile(99),
             max_ms: self.waits.percentile(100),
             overloaded: overloads.map(|(_, count)| count).sum(),
+            unsent: self.unsent,
+            left_out: self.left_out,
             p99_with_overload_ms: self.waits_with_misses.percentile(99),
             refusals: self.refusals.clone(),
         }
@@ -144,7 +161,7 @@ impl Tally {
         let mut total = Counts::default();
         let [mut ops, mut tags] = <[BTreeMap<&str, Counts>; 2]>::default();
         let mut seconds = BTreeMap::new();
-        for (line, outcome) in actions.iter().zip(outcomes).filter(|(_, it)| !it.is_needless) {
+        for (line, outcome) in actions.iter().zip(outcomes) {
             let tag = line.tag.as_deref();
             let headline = tag.is_none_or(|tag| tag.starts_with(HEADLINE));
             let rows = [
@@ -201,6 +218,16 @@ mod tests {
         let row =
             tally("a", &[Outcome { refusal: Some(Reason::Overloaded), ..answered(7) }]).total.row();
         assert_eq!((row.refused, row.p99_ms, row.p99_with_overload_ms), (1, 0.007, 512.0));
+    }
+
+    #[test]
+    fn an_unsent_order_is_a_miss_for_any_reason_and_its_cancel_is_counted_apart() {
+        let refusal = Some(Reason::GroupUnreachable);
+        let unsent = Outcome { refusal, is_unsent: true, ..answered(7) };
+        let cancel = Outcome { is_needless: true, ..Outcome::default() };
+        let row = tally("a", &[unsent, cancel]).total.row();
+        assert_eq!((row.sent, row.refused, row.unsent, row.left_out), (1, 1, 1, 1));
+        assert_eq!((row.unanswered, row.p99_with_overload_ms), (0, 512.0));
     }
 
     #[test]
