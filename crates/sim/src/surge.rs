@@ -20,8 +20,9 @@ const SURGE: Range<Micros> = 3 * SECOND..9 * SECOND;
 const WATCHED: Micros = 2 * SECOND;
 /// In actions a second.
 const CALM_RATE: u64 = 100;
-const BEST_RATE: u64 = 600;
-const SURGE_RATE: u64 = 3_000;
+/// The peers carry all of the first, and do their most at the second, which is about 700.
+const CARRIED_RATE: u64 = 600;
+const BEST_RATE: u64 = 1_000;
 
 /// Of every ten actions two take, seven quote, and one cancels a quote of a second before.
 fn plan(rate: u64, ends: Micros) -> Plan {
@@ -77,6 +78,9 @@ struct Figures {
     filled: usize,
     refused_cancels: usize,
     refusal_p99_ms: u64,
+    /// Over the whole run. A refusal counts once it is certain.
+    cancel_p99_ms: u64,
+    longest_refusal_ms: u64,
     /// Once it should have recovered.
     undone_after: usize,
     longest_after_ms: u64,
@@ -109,7 +113,13 @@ fn run(rate: u64, recovery: Micros) -> Figures {
     let mut told: Vec<_> = told.collect();
     told.sort_unstable();
     let waits = after().filter_map(|sent| Some(done_at(sent)? - sent.at));
+    let took = |sent: &Sent| (sent.ended.as_ref().unwrap().0 - sent.at) / MILLISECOND;
+    let mut cancels = Vec::from_iter(world.sent.iter().filter(|it| is_cancel(it)).map(took));
+    cancels.sort_unstable();
+    let refusals = world.sent.iter().filter(|sent| sent.met_overload).map(took);
     Figures {
+        cancel_p99_ms: cancels[cancels.len() * 99 / 100],
+        longest_refusal_ms: refusals.max().unwrap_or(0),
         done: done().count(),
         filled: done().filter(|sent| is_taker(sent)).count(),
         refused_cancels: during().filter(|sent| is_cancel(sent) && sent.met_overload).count(),
@@ -121,42 +131,42 @@ fn run(rate: u64, recovery: Micros) -> Figures {
 
 #[test]
 fn a_surge_holds_no_lock_for_long_and_is_over_within_ten_seconds() {
-    let over = run(SURGE_RATE, 10 * SECOND);
+    let over = run(3 * BEST_RATE, 10 * SECOND);
     assert!(over.refusal_p99_ms > 0, "there was no overload");
     assert!(over.undone_after == 0 && over.longest_after_ms < 1_000, "{over:?}");
 }
 
 #[test]
-fn at_half_as_much_again_a_network_does_its_best_and_refuses_the_rest_for_certain() {
-    let [best, over] = [BEST_RATE, 3 * BEST_RATE / 2].map(|rate| run(rate, 2 * SECOND));
-    assert_eq!((best.refused_cancels, best.refusal_p99_ms), (0, 0));
-    assert!(10 * over.filled >= 9 * best.filled && 10 * over.done >= 9 * best.done, "{over:?}");
-    assert!(over.refused_cancels == 0 && (1..2_000).contains(&over.refusal_p99_ms), "{over:?}");
-    assert_eq!(over.undone_after, 0);
+fn at_half_as_much_again_a_network_does_its_best_refuses_for_certain_and_is_soon_back_to_normal() {
+    let [carried, over, best] =
+        [CARRIED_RATE, 3 * CARRIED_RATE / 2, BEST_RATE].map(|rate| run(rate, 2 * SECOND));
+    assert_eq!((carried.refused_cancels, carried.longest_refusal_ms), (0, 0));
+    assert!(over.filled >= carried.filled && best.done >= carried.done, "{over:?}, {best:?}");
+    assert!(10 * over.done >= 9 * best.done, "{over:?}");
+    assert!(over.refused_cancels == 0 && over.cancel_p99_ms < 1_000, "{over:?}");
+    assert!((1..2_000).contains(&over.longest_refusal_ms), "{over:?}");
+    assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
 }
 
-/// A window lets a surge in until it is sure that it is no failover (journal 310).
 #[test]
-#[should_panic(expected = "waits are still long")]
-fn known_issue_two_seconds_after_that_surge_waits_are_short_again() {
-    for rate in [3, 4, 6].map(|halves| halves * BEST_RATE / 2) {
-        assert!(run(rate, 2 * SECOND).longest_after_ms < 500, "waits are still long");
+fn two_seconds_after_a_greater_surge_waits_are_short_again() {
+    let best = run(BEST_RATE, 2 * SECOND);
+    for over in [2, 3].map(|times| run(times * CARRIED_RATE, 2 * SECOND)) {
+        assert!(10 * over.done >= 9 * best.done && 10 * over.filled >= 7 * best.filled, "{over:?}");
+        assert!(over.refused_cancels == 0 && (1..2_000).contains(&over.refusal_p99_ms), "{over:?}");
+        assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
     }
 }
 
-/// An order may wait 1.8 s for room, and the surge leaves a backlog (journal 310).
+/// An order may wait 1.8 s for room, so that a failover refuses nobody (journal 372).
 #[test]
 #[should_panic(expected = "in the surge")]
-fn at_five_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal() {
-    let [best, over] = [BEST_RATE, SURGE_RATE].map(|rate| run(rate, 2 * SECOND));
+fn at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal() {
+    let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run(rate, 2 * SECOND));
     println!("{best:?}\n{over:?}");
-    assert_eq!((best.refused_cancels, best.refusal_p99_ms), (0, 0));
-    assert!(
-        100 * over.filled >= 70 * best.filled && 100 * over.done >= 80 * best.done,
-        "too little is done in the surge"
-    );
+    assert_eq!((best.refused_cancels, over.refused_cancels), (0, 0));
+    assert!(100 * over.done >= 80 * best.done);
+    assert!(100 * over.filled >= 70 * best.filled, "too few takers fill in the surge");
     assert!((1..1_000).contains(&over.refusal_p99_ms), "refusals take over a second in the surge");
-    let cancels = SURGE_RATE * (SURGE.end - SURGE.start - 2 * SECOND) / SECOND / 10;
-    assert!(4 * (over.refused_cancels as u64) < cancels);
     assert!(over.undone_after == 0 && over.longest_after_ms < 500);
 }

@@ -3,8 +3,7 @@
 
 use super::Broker;
 use super::requests::{Answer, Outgoing};
-use super::way::{Lane, Way};
-use super::window::Allowance;
+use super::way::{Allowance, Lane, Way};
 use crate::Map;
 use crate::admission::quota::weight;
 use crate::context::Context;
@@ -81,8 +80,8 @@ impl Room {
         // A cancel's or a replacement's answer may be held back by its market's rule.
         let held = cx.genesis.longest_cancel_delay(group);
         let slack = cx.tuning.limits.overload_after_ms.saturating_add(held).saturating_mul(1000);
-        let allowed = Allowance { slack, distance: self.distance, ..Allowance::default() };
-        way.answered(now, (Lane::of(input), sent, answer), allowed);
+        let allowed = Allowance { slack, distance: self.distance };
+        way.answered((sent, now), (Lane::of(input), weight(input), answer), allowed);
         if way.waiting() > 0 {
             self.due.by(now);
         }
@@ -165,7 +164,7 @@ impl Broker {
     ) {
         let (now, room) = (cx.now.monotonic, &mut self.room);
         let way = room.ways.entry(group).or_default();
-        if way.is_open(lane) {
+        if way.is_open(now, lane) {
             way.occupy(now, lane, weight);
             return self.admit(cx, shared, whose, waiter);
         }
@@ -175,7 +174,8 @@ impl Broker {
         if is_full {
             return refuse(cx, shared, client, waiter, way.cause(now));
         }
-        way.line(lane).push(now, client, weight, waiter);
+        let is_firm = matches!(waiter, Waiter::Signed(_));
+        way.line(lane).push(now, client, (weight, is_firm), waiter);
         room.restless.insert(group);
         room.due.by(now + TICK);
     }

@@ -1,7 +1,7 @@
 //! A broker's way to one group: what is under way within the window, and what waits for room.
 
 use super::requests::Answer;
-use super::window::{Allowance, Window};
+use super::window::Window;
 use crate::admission::quota::is_protective;
 use harbourline_flow::Line;
 use harbourline_types::io::SessionId;
@@ -9,25 +9,46 @@ use harbourline_types::{Input, Micros, Reason};
 
 /// The longest wait for room. It outlasts a failover, and leaves time to be told within 2 s.
 const LONGEST_WAIT: Micros = 1_800_000;
+/// The same for a signed order while others are refused. It leaves time for a cancel to make a refusal certain.
+const SIGNED_WAIT: Micros = 1_000_000;
+/// What was signed before clients were told of a crowd may wait this long, since its refusal is dear.
+const UNWARNED_WAIT: Micros = 3_000_000;
 /// A line that stands gains nothing by being long, so while orders are refused theirs falls to this.
-const STANDING_WAIT: Micros = 200_000;
+/// Room comes in clumps, and an order must last from one to the next to have its turn.
+const STANDING_WAIT: Micros = 500_000;
+/// An answer may take longer by this share of its line's wait, up to the second, so the longest lines
+/// move first.
+const LINE_SHARE: f64 = 0.15;
+const LONG_LINE: Micros = 1_000_000;
+/// That holds for a window of this width. A narrow one gets more and a wide one less, so none starves.
+const USUAL_WIDTH: f64 = 32.0;
 /// Refusals with no longer gap than this are of one overload.
 const OVERLOAD_LASTS: Micros = 2_000_000;
-/// A group is pressed once every answer has been far too late for this long, and the last no less
-/// than the first. After a failover the waits fall.
-const PRESSED_AFTER: Micros = 250_000;
-/// It is crowded from when an order has waited the first of these, until none waits for the second.
+/// A group is crowded from when an order has waited the first of these, until none waits for the second.
 const CROWDED_AFTER: Micros = 60_000;
 const CROWDED_FOR: Micros = 500_000;
 /// A group that has answered nothing for this long is out of reach, and not overloaded.
 const SILENCE: Micros = 1_500_000;
+/// For this long after such a silence, a line is still put down to it.
+const AFTERMATH: Micros = 2_500_000;
 /// The bounds of the gap between probes.
 const PROBE_GAPS: (Micros, Micros) = (250_000, 500_000);
 const COMMITS_IN_A_FILL: u64 = 3;
-/// The mean wait is of about this long a time, or this many answers if that is more.
-const MEAN_OVER: (Micros, f64) = (200_000, 16.0);
-/// No answer counts for longer than this, since it may have waited for a group that was cut off.
-const LONGEST_COUNTED: Micros = 3_000_000;
+/// No more than this is taken for the wait of a calm group.
+const LONGEST_CALM_WAIT: Micros = 400_000;
+/// That estimate rises by one part in this many of the time for which nothing waits here.
+const CALM_RISES_BY: u64 = 500;
+/// The round trips between sites that a route and a commit take.
+const TRIPS: u64 = 4;
+
+/// How long an answer may take, besides the wait of a calm group.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    /// For queueing.
+    pub slack: Micros,
+    /// The round trip within the broker's own group, without its queueing.
+    pub distance: Micros,
+}
 
 /// Each kind of input has its own room, so none can shut another out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +68,16 @@ impl Lane {
         match self {
             Lane::Cancels => 256,
             Lane::SealedCancels | Lane::Questions => 16,
-            Lane::Orders => 4,
+            Lane::Orders => 2,
+        }
+    }
+
+    /// How many times as long as an order's its answers may take. So orders give way first.
+    fn patience(self) -> u64 {
+        match self {
+            Lane::Cancels => 4,
+            Lane::SealedCancels | Lane::Questions => 2,
+            Lane::Orders => 1,
         }
     }
 
@@ -60,63 +90,55 @@ impl Lane {
     }
 }
 
-/// The mean of recent waits.
-#[derive(Default)]
-struct Mean {
-    wait: f64,
-    answers: f64,
-    at: Micros,
-}
-
-impl Mean {
-    fn with(&mut self, now: Micros, wait: Micros) -> Micros {
-        let passed = now - std::mem::replace(&mut self.at, now);
-        let faded = self.answers * MEAN_OVER.0 as f64 / (MEAN_OVER.0 + passed) as f64;
-        self.answers = faded.max(self.answers.min(MEAN_OVER.1)) + 1.0;
-        self.wait += (wait.min(LONGEST_COUNTED) as f64 - self.wait) / self.answers;
-        self.wait as Micros
-    }
-}
-
 pub struct Way<T> {
-    /// Of all answers. Claims and cancels also queue inside the ledger, where later inputs pass them.
-    mean: Mean,
     lanes: [(Window, Line<SessionId, T>); Lane::ALL.len()],
+    /// What one commit takes when nothing queues.
+    calm_wait: Option<Micros>,
+    /// What it may take if the group is to show no queue, and what it may take at all.
+    prompt: Micros,
+    allowed: Micros,
+    /// How long the oldest order has waited here.
+    line_wait: Micros,
     /// When the group last answered, or was first asked after answering all.
     heard_at: Micros,
+    /// When an answer last ended a long silence.
+    back_at: Option<Micros>,
     probed_at: Micros,
-    /// When a run of answers that are far too late began, and the wait then.
-    late_since: Option<(Micros, Micros)>,
-    pressed_until: Option<Micros>,
     /// The first and the last refusal of an order in the present overload.
     refusing: Option<(Micros, Micros)>,
-    crowded_until: Option<Micros>,
+    /// Since when the group is crowded, and until when.
+    crowded: Option<(Micros, Micros)>,
 }
 
 impl<T> Default for Way<T> {
     fn default() -> Self {
-        let lanes = Lane::ALL.map(|lane| (Window::new(lane.narrowest()), Line::default()));
         Way {
-            mean: Mean::default(),
-            lanes,
+            lanes: Lane::ALL.map(|lane| (Window::new(lane.narrowest()), Line::default())),
+            calm_wait: None,
+            prompt: LONGEST_CALM_WAIT,
+            allowed: LONGEST_CALM_WAIT,
+            line_wait: 0,
             heard_at: 0,
+            back_at: None,
             probed_at: 0,
-            late_since: None,
-            pressed_until: None,
             refusing: None,
-            crowded_until: None,
+            crowded: None,
         }
     }
 }
 
 impl<T> Way<T> {
-    fn has_room(&self, lane: Lane) -> bool {
-        self.lanes[lane as usize].0.has_room(self.pressed_until.is_some())
+    fn has_room(&self, now: Micros, lane: Lane) -> bool {
+        let window = &self.lanes[lane as usize].0;
+        // A line that is kept short by refusals must not give way to the others.
+        let waited = if self.is_refusing() { LONG_LINE } else { self.line_wait.min(LONG_LINE) };
+        let more = waited as f64 * LINE_SHARE * (USUAL_WIDTH / window.width()).sqrt().sqrt();
+        window.has_room(1.0 + more / self.allowed.max(1) as f64, now.saturating_sub(self.prompt))
     }
 
     /// Whether one more input may go at once.
-    pub fn is_open(&self, lane: Lane) -> bool {
-        self.has_room(lane) && self.lanes[lane as usize].1.is_empty()
+    pub fn is_open(&self, now: Micros, lane: Lane) -> bool {
+        self.lanes[lane as usize].1.is_empty() && self.has_room(now, lane)
     }
 
     pub fn occupy(&mut self, now: Micros, lane: Lane, weight: u64) {
@@ -135,56 +157,46 @@ impl<T> Way<T> {
         self.lanes.iter().map(|(_, line)| line.weight() + 4 * line.len() as u64).sum()
     }
 
-    /// Notes the answer to an input of `lane` that was `sent`. A cancel may have passed orders.
+    /// Notes the answer to an input of `lane` and `weight` that was `sent`. A cancel may have passed orders.
     pub fn answered(
         &mut self,
-        now: Micros,
-        (lane, sent, answer): (Lane, Micros, Answer),
-        allowed: Allowance,
+        (sent, now): (Micros, Micros),
+        (lane, weight, answer): (Lane, u64, Answer),
+        Allowance { slack, distance }: Allowance,
     ) {
-        self.heard_at = now;
-        let wait = self.wait_for_a_commit(now, (now - sent, answer), allowed);
-        let allowed = Allowance { is_pressed: self.judge_pressure(now, wait, allowed), ..allowed };
-        let (is_crowded, is_refusing) = (self.is_crowded(), self.is_refusing());
-        let passed = if lane == Lane::Cancels { 1 } else { self.lanes.len() };
-        for (window, line) in &mut self.lanes[..passed] {
-            let is_crowded = is_crowded || !line.is_empty();
-            window.answered((sent, now), wait, Allowance { is_crowded, is_refusing, ..allowed });
-        }
-    }
-
-    /// Whether the group has too much, now that a commit takes `wait`.
-    fn judge_pressure(&mut self, now: Micros, wait: Micros, allowed: Allowance) -> bool {
-        let least = self.lanes[Lane::Orders as usize].0.least_wait(allowed);
-        let is_late = wait.saturating_sub(least * 3 / 2) / 2 > allowed.slack;
-        let (since, before) = self.late_since.unwrap_or((now, wait));
-        let has_lasted = now >= since + PRESSED_AFTER;
-        self.late_since = is_late.then_some(if has_lasted { (now, wait) } else { (since, before) });
-        let has_line = self.is_refusing() || self.is_crowded();
-        self.pressed_until = match has_line || is_late && has_lasted && wait >= before {
-            true => Some(now + OVERLOAD_LASTS),
-            false => self.pressed_until.filter(|until| now < *until),
-        };
-        self.pressed_until.is_some()
-    }
-
-    /// What one commit and its queues now take, given that one `answer` `took` that long.
-    fn wait_for_a_commit(
-        &mut self,
-        now: Micros,
-        (took, answer): (Micros, Answer),
-        allowed: Allowance,
-    ) -> Micros {
-        let least = self.lanes[Lane::Orders as usize].0.least_wait(allowed);
         let commits = if answer == Answer::Fill { COMMITS_IN_A_FILL } else { 1 };
-        let own = took.saturating_sub((commits - 1) * least).max(took / commits);
-        // In a busy market any action may wait a commit for another, with no overload.
-        self.mean.with(now, own).saturating_sub(least).max(took / commits)
+        let calm = self.learn_calm_wait(now, (now - sent) / commits).max(TRIPS * distance);
+        if now >= std::mem::replace(&mut self.heard_at, now) + SILENCE {
+            self.back_at = Some(now);
+        }
+        self.prompt = calm * 2 + slack / 5;
+        self.allowed = (calm * 3 / 2).saturating_add(slack / 3 * 2);
+        let allowed = |lane: Lane| self.allowed.saturating_mul(lane.patience());
+        let passed = if lane == Lane::Cancels { 1 } else { self.lanes.len() };
+        for passed in &Lane::ALL[..passed] {
+            self.lanes[*passed as usize].0.pass((sent, now), allowed(*passed));
+        }
+        let further = (commits - 1) * calm * 3 / 2;
+        let allowed = allowed(lane).saturating_add(further);
+        self.lanes[lane as usize].0.answered((sent, now), weight, (allowed, further));
+    }
+
+    /// One quick answer proves little, since another broker may have asked for it earlier.
+    fn learn_calm_wait(&mut self, now: Micros, wait: Micros) -> Micros {
+        let wait = wait.min(LONGEST_CALM_WAIT);
+        let calm = match self.calm_wait {
+            None => wait,
+            Some(calm) if wait < calm => calm - (calm - wait) / 64,
+            Some(calm) if self.is_crowded() => calm,
+            Some(calm) => wait.min(calm + (now - self.heard_at) / CALM_RISES_BY),
+        };
+        *self.calm_wait.insert(calm)
     }
 
     /// The next that waits and has room, which it takes.
     pub fn admit_next(&mut self, now: Micros) -> Option<(SessionId, T)> {
-        let may_go = |lane: &Lane| self.has_room(*lane) && !self.lanes[*lane as usize].1.is_empty();
+        let may_go =
+            |lane: &Lane| self.has_room(now, *lane) && !self.lanes[*lane as usize].1.is_empty();
         let lane = Lane::ALL.into_iter().find(may_go)?;
         // If some must be refused, those that are served should have fresh prices.
         let (session, weight, item) = match lane == Lane::Orders && self.is_refusing() {
@@ -195,24 +207,40 @@ impl<T> Way<T> {
         Some((session, item))
     }
 
+    /// How long a signed order may wait, and how long an unsigned one.
+    fn longest_waits(&self, now: Micros) -> (Micros, Micros) {
+        if self.cause(now + SILENCE / 2) != Reason::Overloaded {
+            return (LONGEST_WAIT, LONGEST_WAIT);
+        }
+        let refused_for = self.refusing.map_or(0, |(since, _)| now - since);
+        let unsigned = LONGEST_WAIT.saturating_sub(2 * refused_for).max(STANDING_WAIT);
+        let is_unwarned = self.crowded.is_some_and(|(since, _)| now < since + UNWARNED_WAIT);
+        (if is_unwarned { UNWARNED_WAIT } else { unsigned.max(SIGNED_WAIT) }, unsigned)
+    }
+
     /// Takes out those that have waited too long.
     pub fn expire(&mut self, now: Micros) -> Vec<(SessionId, T)> {
         self.refusing = self.refusing.filter(|(_, last)| now < last + OVERLOAD_LASTS);
         let since = self.refusing.map_or(now, |(first, _)| first);
-        let limit = LONGEST_WAIT.saturating_sub(now - since).max(STANDING_WAIT);
-        let mut expired = self.line(Lane::Orders).expire(now.saturating_sub(limit));
+        let (signed, unsigned) = self.longest_waits(now);
+        let mut expired = self
+            .line(Lane::Orders)
+            .expire(now.saturating_sub(signed), now.saturating_sub(unsigned));
         if !expired.is_empty() {
             self.refusing = Some((since, now)).filter(|_| self.cause(now) == Reason::Overloaded);
         }
+        self.lanes[Lane::Orders as usize].0.is_refusing = self.is_refusing();
         for (_, line) in &mut self.lanes[..Lane::Orders as usize] {
-            expired.extend(line.expire(now.saturating_sub(LONGEST_WAIT)));
+            expired.extend(line.expire(now.saturating_sub(LONGEST_WAIT), 0));
         }
         expired
     }
 
     /// Why there is no room.
     pub fn cause(&self, now: Micros) -> Reason {
-        if now < self.heard_at + SILENCE { Reason::Overloaded } else { Reason::GroupUnreachable }
+        let is_cut =
+            now >= self.heard_at + SILENCE || self.back_at.is_some_and(|at| now < at + AFTERMATH);
+        if is_cut { Reason::GroupUnreachable } else { Reason::Overloaded }
     }
 
     /// Whether orders are being refused for load.
@@ -222,15 +250,17 @@ impl<T> Way<T> {
 
     /// Whether clients should ask for room before they sign.
     pub fn is_crowded(&self) -> bool {
-        self.crowded_until.is_some()
+        self.crowded.is_some()
     }
 
     /// Returns whether that has changed.
     pub fn judge_crowding(&mut self, now: Micros) -> bool {
         let (was, oldest) = (self.is_crowded(), self.line(Lane::Orders).oldest());
-        self.crowded_until = match oldest {
-            Some(came) if was || now >= came + CROWDED_AFTER => Some(now + CROWDED_FOR),
-            _ => self.crowded_until.filter(|until| now < *until || self.is_refusing()),
+        self.line_wait = oldest.map_or(0, |came| now - came);
+        let since = self.crowded.map_or(now, |(since, _)| since);
+        self.crowded = match oldest {
+            Some(came) if was || now >= came + CROWDED_AFTER => Some((since, now + CROWDED_FOR)),
+            _ => self.crowded.filter(|(_, until)| now < *until || self.is_refusing()),
         };
         was != self.is_crowded()
     }
@@ -238,7 +268,7 @@ impl<T> Way<T> {
     /// Whether the broker should now put a question of its own. Only an answer makes room, and all
     /// that is under way may be lost, refused or junk.
     pub fn takes_probe(&mut self, now: Micros) -> bool {
-        let calm = self.lanes.iter().map(|(window, _)| window.calm_wait()).max().unwrap_or(0);
+        let calm = self.calm_wait.unwrap_or(0);
         let gap = (2 * calm).max(self.probed_at.saturating_sub(self.heard_at));
         let due = self.heard_at.max(self.probed_at) + gap.clamp(PROBE_GAPS.0, PROBE_GAPS.1);
         let is_due = self.waiting() > 0 && now >= due;
@@ -255,64 +285,4 @@ impl<T> Way<T> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MS: Micros = 1_000;
-    const ALLOWED: Allowance = Allowance {
-        slack: 300 * MS,
-        distance: 0,
-        is_pressed: false,
-        is_crowded: false,
-        is_refusing: false,
-    };
-
-    fn full() -> Way<Micros> {
-        let mut way = Way::default();
-        way.occupy(0, Lane::Orders, 1024);
-        way
-    }
-
-    #[test]
-    fn a_later_answer_frees_the_room_of_junk_but_a_cancels_does_not() {
-        let mut way = full();
-        way.line(Lane::Orders).push(MS, 1, 1, 7);
-        assert!(way.is_open(Lane::Cancels) && way.is_open(Lane::Questions));
-        way.answered(20 * MS, (Lane::Cancels, 2 * MS, Answer::Receipt), ALLOWED);
-        assert_eq!(way.admit_next(20 * MS), None);
-        assert!(!way.takes_probe(269 * MS) && way.takes_probe(270 * MS));
-        way.answered(290 * MS, (Lane::Questions, 270 * MS, Answer::Reading), ALLOWED);
-        assert_eq!(way.admit_next(290 * MS), Some((1, 7)));
-    }
-
-    #[test]
-    fn waits_that_rise_are_pressure_and_those_of_a_failover_are_not() {
-        let is_pressed_by = |wait: fn(Micros) -> Micros| {
-            let mut way = Way::<()>::default();
-            (0..1_000).any(|ms| way.judge_pressure(ms * MS, wait(ms) * MS, ALLOWED))
-        };
-        assert!(is_pressed_by(|ms| 500 + ms / 3));
-        assert!(!is_pressed_by(|ms| 1_500 - ms / 10) && !is_pressed_by(|ms| ms / 2));
-    }
-
-    /// How long the order that is refused last has waited, after 6 s with no room, and the cause.
-    fn last_refusal(is_answering: bool) -> (Micros, Reason) {
-        let (mut way, mut waited) = (full(), 0);
-        for now in (1..=600).map(|tick| tick * 10 * MS) {
-            way.line(Lane::Orders).push(now, 1, 1, now);
-            if is_answering {
-                way.answered(now, (Lane::Cancels, now - MS, Answer::Receipt), ALLOWED);
-            }
-            let expired = way.expire(now);
-            assert!(expired.is_empty() || now > LONGEST_WAIT);
-            waited = expired.last().map_or(waited, |(_, came)| now - came);
-        }
-        (waited, way.cause(6_000 * MS))
-    }
-
-    #[test]
-    fn only_an_overload_shortens_the_line_and_a_silent_group_is_not_called_overloaded() {
-        assert_eq!(last_refusal(true), (210 * MS, Reason::Overloaded));
-        assert_eq!(last_refusal(false), (1_810 * MS, Reason::GroupUnreachable));
-    }
-}
+mod tests;

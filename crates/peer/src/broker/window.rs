@@ -1,48 +1,21 @@
-//! How much a broker may have under way to one group. The group grants it by answering promptly.
+//! How much a broker may have under way to one group. The group grants it by answering.
 //!
-//! An input waits in many queues, and only the time of its answer shows them all. That needs nobody's
-//! word, and after a failover the window is as wide again as soon as answers are prompt.
+//! A window is what the group has lately answered in the time that an answer may take. So it follows
+//! the group's speed from below, whichever queue is the slow one, and needs nobody's word.
 
 use harbourline_types::Micros;
 use std::collections::VecDeque;
 
-/// In actions. A calm window is no narrower than the first, so that a burst does not wait.
-const FIRST: u64 = 128;
-/// When answers turn late, a window keeps this much and a quarter beyond what is under way.
-const SPARE: u64 = 16;
-const WIDEST: u64 = 32_768;
-/// Until its group is found to be pressed, a window is no narrower than what it carried in about this long.
-const AT_EASE: Micros = 2_000_000;
-/// One answer calls for no more than this many times what was under way, or this part of the width.
-const STEP: u64 = 4;
-/// While orders are refused it goes only this part of the way, since each burst sets the ledger back.
-const GENTLY: u64 = 4;
-/// The width at which the slack counts in full. A narrow window has more and a wide one less, so
-/// brokers that compete come to equal shares.
-const USUAL: u64 = 64;
-/// No more than this is taken for the wait of a calm group.
-const LONGEST_CALM_WAIT: Micros = 400_000;
-/// That estimate rises by one part in this many of the time for which nothing waits here.
-const CALM_RISES_BY: u64 = 500;
-/// The round trips between sites that a route and a commit take.
-const TRIPS: u64 = 4;
-/// The width is kept in so many parts of an action.
-const PARTS: u64 = 1 << 16;
-
-/// What a window goes by, besides the waits that it sees.
-#[derive(Clone, Copy, Default)]
-pub struct Allowance {
-    /// For queueing.
-    pub slack: Micros,
-    /// The round trip within the broker's own group, without its queueing.
-    pub distance: Micros,
-    /// Whether the group has been found to have too much. Until then no window narrows.
-    pub is_pressed: bool,
-    /// Whether inputs have lately had to wait for room.
-    pub is_crowded: bool,
-    /// Whether some have been refused.
-    pub is_refusing: bool,
-}
+/// In actions: what may go at once to a group that shows no queue.
+const BURST: u64 = 64;
+/// Answers count for about this long. A shorter memory follows each hitch, and lets orders in by bursts.
+const MEMORY: f64 = 3_000_000.0;
+/// A silence counts for no more than so many allowed waits, so most of a window outlasts a cut.
+const LONGEST_GAP: u64 = 3;
+/// A group is at ease while its answers take less than this share of what they may.
+const AT_EASE: f64 = 0.8;
+/// No answer counts as later than this, since it may have waited for a group that was cut off.
+const MOST_LATE: f64 = 2_000_000.0;
 
 /// What was sent in one turn.
 struct Sent {
@@ -52,213 +25,103 @@ struct Sent {
     among: u64,
 }
 
+#[derive(Default)]
 pub struct Window {
-    parts: u64,
+    /// Whether its line is refusing orders. A lull in an overload must not let bursts in.
+    pub is_refusing: bool,
     narrowest: u64,
-    calm_wait: Option<Micros>,
+    earned: f64,
+    earned_at: Micros,
+    /// The means of recent waits, and of what those were allowed.
+    wait: f64,
+    allowed: f64,
     /// All that was sent after the last input to be answered. What that one has passed takes no
-    /// more room: it waits for a fill, or was junk, which gets no answer.
+    /// more room: it waits in the ledger, or was junk, which gets no answer.
     sent: VecDeque<Sent>,
     under_way: u64,
-    /// The parts that it has lately carried, and as of when.
-    carried: (u64, Micros),
-}
-
-/// Moves `from` toward `to` by a `share` of the way.
-fn toward(from: u64, to: u64, share: (u64, u64)) -> u64 {
-    let step = from.abs_diff(to) * share.0 / share.1;
-    if to > from { from + step } else { from - step }
+    /// How much was under way with that input.
+    carried: u64,
+    /// When such inputs were sent, and when they were answered.
+    passes: VecDeque<(Micros, Micros)>,
 }
 
 impl Window {
     pub fn new(narrowest: u64) -> Window {
-        let (calm_wait, sent, under_way) = Default::default();
-        Window {
-            parts: FIRST.max(narrowest) * PARTS,
-            narrowest,
-            calm_wait,
-            sent,
-            under_way,
-            carried: (0, 0),
-        }
+        Window { narrowest, ..Window::default() }
     }
 
-    fn width(&self) -> u64 {
-        self.parts / PARTS
-    }
-
-    pub fn has_room(&self, is_pressed: bool) -> bool {
-        self.under_way < self.width().max(if is_pressed { 0 } else { self.carried.0 / PARTS })
+    pub fn width(&self) -> f64 {
+        self.narrowest as f64 + self.earned
     }
 
     pub fn is_idle(&self) -> bool {
         self.sent.is_empty()
     }
 
-    /// What one commit takes when nothing queues.
-    pub fn calm_wait(&self) -> Micros {
-        self.calm_wait.unwrap_or(0)
+    /// The width counts `stretch` times. A burst or a rise may go beyond that, unless answers are slow,
+    /// or the group has yet to get past what was sent before the time `due`.
+    pub fn has_room(&self, stretch: f64, due: Micros) -> bool {
+        let shows_no_queue = self.is_at_ease() && self.sent.front().is_none_or(|it| it.at >= due);
+        (self.under_way as f64) < self.width() * stretch
+            || shows_no_queue && self.under_way < BURST + self.carried * 3 / 2
+    }
+
+    fn is_at_ease(&self) -> bool {
+        self.wait <= if self.is_refusing { AT_EASE / 2.0 } else { AT_EASE } * self.allowed
+    }
+
+    fn fade(&mut self, now: Micros, longest_gap: Micros) {
+        let gap = (now - std::mem::replace(&mut self.earned_at, now)).min(longest_gap);
+        self.earned *= MEMORY / (MEMORY + gap as f64);
     }
 
     pub fn occupy(&mut self, now: Micros, weight: u64) {
+        if self.is_idle() {
+            // How late the group was says less, the longer it has had nothing to do.
+            self.wait *= MEMORY / (MEMORY + (now - self.earned_at) as f64);
+            self.fade(now, Micros::MAX);
+        }
         self.under_way += weight;
         let weight =
             weight + self.sent.pop_back_if(|last| last.at == now).map_or(0, |it| it.weight);
         self.sent.extend((weight > 0).then_some(Sent { at: now, weight, among: self.under_way }));
     }
 
-    /// Notes that the group has ordered what was `sent` then, and that answers now take `wait`.
-    /// All the answers of one such wait have one say between them, since it takes that long to show.
-    pub fn answered(&mut self, (sent, now): (Micros, Micros), wait: Micros, allowed: Allowance) {
-        let (mut freed, mut among) = (0, 0);
+    fn earn(&mut self, weight: u64, time: f64) {
+        self.earned = (self.earned + weight as f64 * time / MEMORY).max(0.0);
+    }
+
+    /// Notes that the group has got past all that was `sent` by then, which was `allowed` so long.
+    pub fn pass(&mut self, (sent, now): (Micros, Micros), allowed: Micros) {
+        if self.sent.front().is_none_or(|first| sent < first.at) {
+            return;
+        }
         while let Some(passed) = self.sent.pop_front_if(|it| it.at <= sent) {
-            (freed, among) = (freed + passed.weight, passed.among);
+            (self.under_way, self.carried) = (self.under_way - passed.weight, passed.among);
+            self.earn(passed.weight, allowed as f64);
         }
-        if freed == 0 {
-            return;
+        self.fade(now, LONGEST_GAP.saturating_mul(allowed));
+        if self.is_at_ease() && now - sent <= allowed {
+            self.earned = self.earned.max(self.carried.min(BURST) as f64);
         }
-        let is_late = wait > self.aim(allowed);
-        if is_late && allowed.is_pressed && !allowed.is_refusing {
-            // Room that is not in use would let a surge in for seconds more.
-            self.parts = self
-                .parts
-                .min((SPARE + self.under_way * 5 / 4) * PARTS)
-                .max(self.narrowest * PARTS);
-        }
-        self.under_way -= freed;
-        let (carried, then) = self.carried;
-        self.carried =
-            (carried.saturating_mul(AT_EASE) / (AT_EASE + now - then) + freed * PARTS, now);
-        self.learn_calm_wait(wait, (freed, among), allowed);
-        if is_late && !allowed.is_pressed {
-            return;
-        }
-        let fitting = self.fitting(among, wait.max(1), allowed);
-        let step = toward(self.parts, fitting, (freed, among));
-        self.parts = toward(self.parts, step, (wait.min(now - sent) + 1, wait + 1))
-            .clamp(self.narrowest * PARTS, WIDEST * PARTS);
+        self.passes.pop_back_if(|(_, at)| *at == now);
+        while self.passes.pop_front_if(|(_, at)| (now - *at) as f64 > MEMORY).is_some() {}
+        self.passes.push_back((sent, now));
     }
 
-    /// One quick answer proves little, since another broker may have asked for it earlier.
-    fn learn_calm_wait(&mut self, wait: Micros, (freed, among): (u64, u64), allowed: Allowance) {
-        let wait = wait.min(LONGEST_CALM_WAIT);
-        self.calm_wait = Some(match self.calm_wait {
-            None => wait,
-            Some(calm) if wait < calm => toward(calm, wait, (freed, 8 * among)),
-            Some(calm) if allowed.is_crowded => calm,
-            Some(calm) => wait.min(calm + wait * freed / among / CALM_RISES_BY),
-        });
-    }
-
-    /// The calm wait, but no less than distance explains.
-    pub fn least_wait(&self, allowed: Allowance) -> Micros {
-        self.calm_wait().max(TRIPS * allowed.distance)
-    }
-
-    fn aim(&self, allowed: Allowance) -> Micros {
-        // The fourth root of `USUAL / width`, in 256ths.
-        let share = ((USUAL << 32) / self.width()).isqrt().isqrt();
-        self.least_wait(allowed) * 3 / 2 + allowed.slack.saturating_mul(share) / 256
-    }
-
-    /// The parts at which the `wait` would have been the aim, had all of it been in queues.
-    fn fitting(&self, among: u64, wait: Micros, allowed: Allowance) -> u64 {
-        let aim = self.aim(allowed).min(STEP * wait);
-        if allowed.is_refusing {
-            let fitting = toward(self.parts, self.parts * aim.min(2 * wait) / wait, (1, GENTLY));
-            return fitting.min(self.parts.max(2 * among * PARTS));
-        }
-        let least = match wait <= aim {
-            false => self.parts / STEP,
-            true if allowed.is_crowded => self.parts,
-            true => (FIRST * PARTS).clamp(self.parts - self.parts / 64, STEP * self.parts),
-        };
-        (among * PARTS * aim / wait).max(least)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MS: Micros = 1_000;
-    const ALLOWED: Allowance = Allowance {
-        slack: 300 * MS,
-        distance: 0,
-        is_pressed: true,
-        is_crowded: false,
-        is_refusing: false,
-    };
-
-    /// Brokers before a group that serves in order, and whose answers then take `trip`.
-    struct Model {
-        now: Micros,
-        trip: Micros,
-        /// Each broker's window, and what waits there.
-        brokers: Vec<(Window, u64)>,
-        queue: VecDeque<(usize, Micros)>,
-        answers: VecDeque<(Micros, usize, Micros)>,
-    }
-
-    impl Model {
-        fn calm(brokers: usize, trip: Micros) -> Model {
-            let brokers = (0..brokers).map(|_| (Window::new(4), 0)).collect();
-            let (queue, answers) = Default::default();
-            let mut model = Model { now: 0, trip, brokers, queue, answers };
-            model.run(3_000, 7, 10);
-            model
-        }
-
-        /// Rates are for a millisecond. Gives the answers, and the longest wait past a broker.
-        fn run(&mut self, ms: u64, offered: usize, capacity: usize) -> (u64, Micros) {
-            let (mut count, mut longest) = (0, 0);
-            for _ in 0..ms {
-                self.now += MS;
-                let (now, brokers) = (self.now, self.brokers.len());
-                let first = (now / MS) as usize * offered;
-                (first..first + offered).for_each(|n| self.brokers[n % brokers].1 += 1);
-                for (at, (window, waiting)) in self.brokers.iter_mut().enumerate() {
-                    let sent = window.width().saturating_sub(window.under_way).min(*waiting);
-                    *waiting -= sent;
-                    window.occupy(now, sent);
-                    self.queue.extend((0..sent).map(|_| (at, now)));
-                }
-                let served = self.queue.drain(..capacity.min(self.queue.len()));
-                self.answers.extend(served.map(|(at, sent)| (now + self.trip, at, sent)));
-                while let Some((_, at, sent)) = self.answers.pop_front_if(|it| it.0 <= now) {
-                    let (window, waiting) = &mut self.brokers[at];
-                    window.answered(
-                        (sent, now),
-                        now - sent,
-                        Allowance { is_crowded: *waiting > 0, ..ALLOWED },
-                    );
-                    (count, longest) = (count + 1, longest.max(now - sent));
-                }
-            }
-            (count, longest)
-        }
-    }
-
-    #[test]
-    fn at_four_times_its_capacity_a_group_stays_busy_and_quick_behind_few_brokers_or_many() {
-        for (brokers, trip) in [(1, 20), (12, 20), (240, 20), (12, 300), (240, 300)] {
-            let mut model = Model::calm(brokers, trip * MS);
-            model.run(30_000, 40, 10);
-            let (answers, longest) = model.run(60_000, 40, 10);
-            assert!(answers > 590_000, "{answers} answers behind {brokers}");
-            assert!(longest < (3 * trip / 2 + 550) * MS, "{longest} behind {brokers}");
-        }
-    }
-
-    #[test]
-    fn a_failover_near_capacity_is_made_up_for_nearly_as_fast_as_the_group_can() {
-        for trip in [20, 300] {
-            let mut model = Model::calm(12, trip * MS);
-            model.run(3_000, 9, 10);
-            model.run(1_000, 9, 0);
-            model.run(9_500, 9, 10);
-            let waiting = model.brokers.iter().map(|it| it.1).sum::<u64>();
-            assert_eq!((waiting, model.queue.len()), (0, 0), "at {trip} ms");
-        }
+    /// Notes the answer to an input that has been passed, and was `allowed` to take so long. It pays for
+    /// its wait since then, beyond the `further` time that its commits may take.
+    pub fn answered(
+        &mut self,
+        (sent, now): (Micros, Micros),
+        weight: u64,
+        (allowed, further): (Micros, Micros),
+    ) {
+        let say = (2.0 * weight as f64 / self.carried.max(16) as f64).min(1.0);
+        self.wait += (((now - sent) as f64).min(allowed as f64 + MOST_LATE) - self.wait) * say;
+        self.allowed += (allowed as f64 - self.allowed) * say;
+        let pass = self.passes.get(self.passes.partition_point(|(upto, _)| *upto < sent));
+        let in_ledger = pass.map_or(0, |(_, at)| now - at);
+        self.earn(weight, (further as f64 - in_ledger as f64).max(-MOST_LATE));
     }
 }

@@ -2,12 +2,13 @@
 
 use crate::*;
 use harbourline_fuzz::Wire;
-use harbourline_peer::wire::PeerMessage;
+use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::{
     BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Feed, Fetch, Reason, Record, Request,
     Select, Topic, fixture, limits,
 };
 use harbourline_types::{Input, codec};
+use std::{cell::RefCell, rc::Rc};
 
 /// What the broker says to a new session that sends these frames, after its welcome.
 fn replies(net: &mut Net, frames: &[&[ClientMessage]]) -> Vec<BrokerMessage> {
@@ -110,4 +111,42 @@ fn a_peer_that_makes_up_reads_within_its_rate_is_found() {
         net.run(10);
     }
     assert!(counter(&net, MEMBER, "rejected") > 0, "every made-up read was ordered");
+}
+
+#[test]
+fn a_surge_that_slows_a_group_gets_only_a_few_copies_and_its_cancels_come_first() {
+    let (mut net, key) = (network(), fixture::trader_key(0));
+    rest(&mut net, 0, Side::Sell, 10, 1);
+    let submit = |(number, action)| {
+        let actions = vec![(number, action)];
+        let request = Request::new(key.public(), BASE, net.now().wall + 9_000, actions);
+        ClientMessage::Submit(fixture::stamped(request).sign(net.genesis.id(), &key).into())
+    };
+    let sells = vec![order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc); 4_999];
+    let surge = (0..).zip(sells.into_iter().chain([Action::CancelAll { market: None }]));
+    let surge = Vec::from_iter(surge.map(submit));
+    // The members answer pings, and no request reaches them. This counts orders and cancels.
+    let sent = Rc::new(RefCell::new([0; 2]));
+    let counts = sent.clone();
+    net.tap = Box::new(move |wire, frame| {
+        if !matches!(wire, Wire::Peers { from, to } if to.group() == BASE && from.group() != BASE) {
+            return vec![frame];
+        }
+        let mut kept = Vec::new();
+        for message in decode_frame(&frame).unwrap() {
+            match &message {
+                PeerMessage::Input(Input::Request { request, .. }) => {
+                    counts.borrow_mut()[usize::from(request.request.is_protective())] += 1
+                }
+                PeerMessage::Input(Input::Read(_)) => {}
+                _ => kept = codec::encode_onto(&message, kept),
+            }
+        }
+        vec![kept.into()]
+    });
+    replies(&mut net, &Vec::from_iter(surge.chunks(1_000)));
+    net.run(8_000);
+    let [orders, cancels] = sent.take();
+    assert!(orders < 256, "{orders} orders and copies");
+    assert_eq!(cancels, 3, "it tries every route");
 }

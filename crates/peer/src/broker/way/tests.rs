@@ -1,0 +1,159 @@
+use super::*;
+use std::collections::VecDeque;
+
+const MS: Micros = 1_000;
+const ALLOWED: Allowance = Allowance { slack: 300 * MS, distance: 0 };
+
+fn full() -> Way<Micros> {
+    let mut way = Way::default();
+    way.occupy(0, Lane::Orders, 1024);
+    way
+}
+
+#[test]
+fn a_later_answer_frees_the_room_of_junk_but_a_cancels_does_not() {
+    let mut way = full();
+    way.line(Lane::Orders).push(MS, 1, (1, true), 7);
+    assert!(way.is_open(MS, Lane::Cancels) && way.is_open(MS, Lane::Questions));
+    way.answered((2 * MS, 20 * MS), (Lane::Cancels, 1, Answer::Receipt), ALLOWED);
+    assert_eq!(way.admit_next(20 * MS), None);
+    assert!(!way.takes_probe(269 * MS) && way.takes_probe(270 * MS));
+    way.answered((270 * MS, 290 * MS), (Lane::Questions, 4, Answer::Reading), ALLOWED);
+    assert_eq!(way.admit_next(290 * MS), Some((1, 7)));
+}
+
+/// How long the order that is refused last has waited, after 6 s with no room, and the cause.
+fn last_refusal(is_answering: bool) -> (Micros, Reason) {
+    let (mut way, mut waited) = (full(), 0);
+    for now in (1..=600).map(|tick| tick * 10 * MS) {
+        way.line(Lane::Orders).push(now, 1, (1, false), now);
+        if is_answering {
+            way.answered((now - MS, now), (Lane::Cancels, 1, Answer::Receipt), ALLOWED);
+        }
+        let expired = way.expire(now);
+        assert!(expired.is_empty() || now > LONGEST_WAIT);
+        waited = expired.last().map_or(waited, |(_, came)| now - came);
+    }
+    (waited, way.cause(6_000 * MS))
+}
+
+#[test]
+fn only_an_overload_shortens_the_line_and_a_silent_group_is_not_called_overloaded() {
+    assert_eq!(last_refusal(true), (510 * MS, Reason::Overloaded));
+    assert_eq!(last_refusal(false), (1_810 * MS, Reason::GroupUnreachable));
+}
+
+/// An order past its broker: that broker, its session, and when it was sent.
+type Passing = (usize, SessionId, Micros);
+
+/// Brokers before a group that serves in order, and whose answers then take `trip`.
+#[derive(Default)]
+struct Model {
+    now: Micros,
+    trip: Micros,
+    brokers: Vec<Way<()>>,
+    queue: VecDeque<Passing>,
+    answers: VecDeque<(Micros, Passing)>,
+    /// The orders a millisecond of session 1, which signs without asking. Session 0 asks.
+    heedless: usize,
+    /// Whether those are junk, which gets no answer.
+    is_junk: bool,
+    served: [u64; 2],
+    refused: usize,
+}
+
+impl Model {
+    fn calm(brokers: usize, trip: Micros) -> Model {
+        let brokers = (0..brokers).map(|_| Way::default()).collect();
+        let mut model = Model { trip, brokers, ..Model::default() };
+        model.run(3_000, 7, 10);
+        model
+    }
+
+    /// Rates are for a millisecond. Gives the answers, and the longest wait past a broker.
+    fn run(&mut self, ms: u64, offered: usize, capacity: usize) -> (u64, Micros) {
+        let mut longest = 0;
+        self.served = [0; 2];
+        for _ in 0..ms {
+            self.now += MS;
+            self.offer(0, offered);
+            self.offer(1, self.heedless);
+            self.tend_brokers();
+            let (now, served) = (self.now, self.queue.drain(..capacity.min(self.queue.len())));
+            let served = served.filter(|(_, session, _)| *session == 0 || !self.is_junk);
+            self.answers.extend(served.map(|order| (now + self.trip, order)));
+            while let Some((_, (at, session, sent))) = self.answers.pop_front_if(|it| it.0 <= now) {
+                self.brokers[at].answered((sent, now), (Lane::Orders, 1, Answer::Receipt), ALLOWED);
+                self.served[session as usize] += 1;
+                longest = longest.max(now - sent);
+            }
+        }
+        (self.served.iter().sum(), longest)
+    }
+
+    fn offer(&mut self, session: SessionId, count: usize) {
+        let (first, brokers) = ((self.now / MS) as usize * count, self.brokers.len());
+        for number in first..first + count {
+            let line = self.brokers[number % brokers].line(Lane::Orders);
+            line.push(self.now, session, (1, session == 1), ());
+        }
+    }
+
+    fn tend_brokers(&mut self) {
+        let now = self.now;
+        for (at, way) in self.brokers.iter_mut().enumerate() {
+            while let Some((session, ())) = way.admit_next(now) {
+                self.queue.push_back((at, session, now));
+            }
+            if now.is_multiple_of(20 * MS) {
+                self.refused += way.expire(now).len();
+                way.judge_crowding(now);
+            }
+        }
+    }
+}
+
+#[test]
+fn at_four_times_its_capacity_a_group_stays_busy_and_quick_behind_few_brokers_or_many() {
+    for (brokers, trip) in [(1, 20), (12, 20), (240, 20), (12, 300), (240, 300)] {
+        let mut model = Model::calm(brokers, trip * MS);
+        model.run(30_000, 40, 10);
+        let (answers, longest) = model.run(60_000, 40, 10);
+        assert!(answers > 590_000, "{answers} answers behind {brokers}");
+        assert!(longest < (3 * trip / 2 + 550) * MS, "{longest} behind {brokers} at {trip} ms");
+    }
+}
+
+#[test]
+fn a_failover_near_capacity_refuses_nobody_and_is_made_up_for_nearly_as_fast_as_the_group_can() {
+    for (brokers, trip) in [(12, 20), (12, 300), (240, 20), (240, 300)] {
+        let mut model = Model::calm(brokers, trip * MS);
+        model.run(3_000, 9, 10);
+        model.run(1_000, 9, 0);
+        model.run(9_500, 9, 10);
+        let waiting = model.brokers.iter().map(Way::waiting).sum::<u64>();
+        assert_eq!(
+            (waiting, model.queue.len(), model.refused),
+            (0, 0, 0),
+            "{brokers} at {trip} ms"
+        );
+    }
+}
+
+#[test]
+fn a_session_that_signs_without_asking_gets_no_more_than_one_that_asks() {
+    let mut model = Model { heedless: 40, ..Model::calm(12, 20 * MS) };
+    model.run(5_000, 10, 10);
+    let (answers, longest) = model.run(10_000, 10, 10);
+    assert!(answers > 99_000 && longest < 580 * MS && model.served[0] > 49_000);
+    model.run(10_000, 4, 10);
+    assert!(model.served[0] >= 39_900, "{:?}", model.served);
+}
+
+#[test]
+fn ten_times_as_much_junk_costs_another_session_under_a_tenth_of_its_orders() {
+    let mut model = Model { heedless: 40, is_junk: true, ..Model::calm(12, 20 * MS) };
+    model.run(5_000, 4, 10);
+    let (answers, longest) = model.run(10_000, 4, 10);
+    assert!(answers >= 36_000 && longest < 580 * MS, "{answers} within {longest}");
+}
