@@ -60,23 +60,6 @@ fn send_by(
     }
 }
 
-/// The same, but an urgent input also takes a second route if that one has yet to prove itself.
-fn dispatch(
-    cx: &mut Context,
-    shared: &mut Shared,
-    (group, seat): (GroupId, Seat),
-    outgoing: Outgoing,
-    was_lost: bool,
-) {
-    let (now, routing) = (cx.now.monotonic, &mut shared.routing);
-    if outgoing.1
-        && let Some(third) = routing.table.hedge(now, group, (seat, was_lost), &routing.health)
-    {
-        send_by(cx, shared, (group, third), outgoing.clone());
-    }
-    send_by(cx, shared, (group, seat), outgoing);
-}
-
 impl Broker {
     pub fn grow(&mut self, groups: usize) {
         self.requests.grow(groups);
@@ -147,8 +130,14 @@ impl Broker {
         if let Some(first) = first {
             self.requests.sent(now, &shared.routing.table, *first, outgoing, seat);
         }
-        let was_lost = first.is_some_and(|first| self.requests.is_lost_seal(first));
-        dispatch(cx, shared, (group, seat), (sent, urgent), was_lost);
+        let routing = &mut shared.routing;
+        if urgent
+            && first.is_some_and(|first| self.requests.is_lost_seal(first))
+            && let Some(third) = routing.table.hedge(now, group, seat, &routing.health)
+        {
+            send_by(cx, shared, (group, third), (sent.clone(), urgent));
+        }
+        send_by(cx, shared, (group, seat), (sent, urgent));
     }
 
     /// Sends the requests that have waited for the locks of `group`.

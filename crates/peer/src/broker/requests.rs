@@ -377,9 +377,7 @@ mod tests {
         assert_eq!(waits, [LEAST; 29]);
         let Routing { table, health, .. } = &mut bench.routing;
         table.answered(120_000_000, (FAR, Seat(2)), 0, None);
-        let hedges = [false, true]
-            .map(|was_lost| table.hedge(120_000_000, FAR, (Seat(2), was_lost), health));
-        assert_eq!(hedges, [None, Some(Seat(0))]);
+        assert_eq!(table.hedge(120_000_000, FAR, Seat(2), health), Some(Seat(0)));
 
         let slow =
             (31..60).map(|n| seal_answered_late(&mut bench, n * 4_000_000, Seat(n as u8 % 3)));

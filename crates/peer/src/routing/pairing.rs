@@ -4,10 +4,7 @@
 //! there to the same seat of the other group. So two groups share one connection, and with one
 //! faulty member in each, one of any three routes is sound.
 
-use harbourline_types::{Genesis, GroupId, Micros, PeerId, SEATS, Seat};
-
-/// A detour that has carried something this lately is known to work.
-pub const PROVEN_FOR: Micros = 2_000_000;
+use harbourline_types::{Genesis, GroupId, PeerId, SEATS, Seat};
 
 /// The seats that serve as routes. The last seat of each group rests.
 pub const ROUTES: usize = SEATS - 1;

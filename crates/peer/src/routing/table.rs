@@ -1,6 +1,6 @@
 //! The one table of routes: this peer's way to each group, and how well each way has answered (G4).
 
-use super::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
+use super::pairing::{ROUTES, route_after, usual_seat};
 use super::route_health::RouteHealth;
 use harbourline_flow::{RateLimiter, TimeoutEstimator};
 use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
@@ -107,22 +107,17 @@ impl RouteTable {
         seats.find(|seat| !closed[seat.index()]).unwrap_or(route.seat)
     }
 
-    /// The route to use as well as `seat`, if that has yet to prove itself. A detour may end at the
-    /// other faulty member, and the third route is then sure to be sound. A usual route that has
-    /// just reopened is backed by its detour. Answers prove nothing for a seal that `was_lost`, since
-    /// a member may drop only seals.
+    /// The route by which a seal that was lost goes as well as by `seat`. A detour may end at the other
+    /// faulty member, which may drop only seals, and the third route is then sure to be sound.
     pub fn hedge(
         &mut self,
         now: Micros,
         group: GroupId,
-        (seat, was_lost): (Seat, bool),
+        seat: Seat,
         health: &RouteHealth,
     ) -> Option<Seat> {
         let route = &self.routes[group.index()];
         let heard = |seat: &Seat| route.heard[seat.index()];
-        if !was_lost && heard(&seat) > 0 && now < heard(&seat) + PROVEN_FOR {
-            return None;
-        }
         let mut others =
             (0..ROUTES).map(Seat::wrapping).filter(|s| ![seat, route.usual].contains(s));
         let third = match seat == route.usual {
