@@ -122,3 +122,12 @@ fn an_order_that_waits_for_room_cites_nothing_that_it_hears_meanwhile() {
     assert!(stopped.height < ran.height);
     assert!(world.brokers.cited.of(id.group) < stopped.height);
 }
+
+#[test]
+fn two_brokers_that_are_cut_off_together_cannot_have_an_order_refused() {
+    let cut_off = Manner::Crowded(Some(Reason::GroupUnreachable));
+    let mut world = world(&[0, 1, 4], |it| (0..4).for_each(|peer| it.set(peer, cut_off)));
+    let id = world.place(Ioc);
+    world.run(200);
+    assert!(has_run(&world, id), "{:?}", world.outcomes.get(&id));
+}

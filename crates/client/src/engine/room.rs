@@ -161,10 +161,16 @@ impl Core {
         self.wishes.put(token, wish);
     }
 
-    /// Whether two brokers of one group, and so an honest one, say that `group` is crowded.
-    fn is_surely_crowded(&self, group: GroupId) -> bool {
+    /// Whether two brokers of one group, and so an honest one, say that `group` is crowded. Those two
+    /// may be cut off together, so a broker of another group must agree, if there is one.
+    pub(super) fn is_surely_crowded(&self, group: GroupId) -> bool {
         let said = || self.pool.iter().filter(|(_, it)| it.is_crowded(group)).map(|(peer, _)| peer);
-        said().any(|one| said().any(|other| one < other && one.group() == other.group()))
+        let has_mate =
+            |one: PeerId| said().any(|other| one < other && one.group() == other.group());
+        said().find(|one| has_mate(*one)).is_some_and(|one| {
+            let is_outside = |other: PeerId| other.group() != one.group();
+            said().any(is_outside) || !self.sound_brokers().any(is_outside)
+        })
     }
 
     /// A broker gains nothing by only saying that it is crowded, since one that is not is then asked
@@ -209,7 +215,13 @@ impl Core {
         let witnesses = self.pool.iter().filter(bears_out).count();
         let said = wish.asked.iter().rev().find_map(|(_, refusal)| *refusal);
         let is_agreed = witnesses >= AGREE.min(self.pool.most_brokers());
-        self.end_wish(token, wish, is_agreed.then_some(said.unwrap_or(Reason::Overloaded)));
+        // An overloaded group still answers.
+        let heard_at = self.clocks[wish.group.index()].advanced_at();
+        let guess = match self.now.monotonic < heard_at + ROOM_WITHIN {
+            true => Reason::Overloaded,
+            false => Reason::GroupUnreachable,
+        };
+        self.end_wish(token, wish, is_agreed.then_some(said.unwrap_or(guess)));
     }
 
     fn end_wish(&mut self, token: u64, wish: Wish, refusal: Option<Reason>) {
