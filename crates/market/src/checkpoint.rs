@@ -185,9 +185,10 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
                 ledger.cx.engine.state().waiters().into_iter().map(Some),
             ))
             .chain(whole(Section::Salts, ledger.salts.0))
-            .chain(account_tables)
+            // These change quickest, and what changes before it is encoded is held twice.
+            .chain(action_tables)
             .chain(offer_tables)
-            .chain(action_tables),
+            .chain(account_tables),
     )
 }
 

@@ -183,10 +183,12 @@ impl Actions {
     }
 
     pub fn save(&self) -> (SavedActions, impl Iterator<Item = Bytes> + use<>) {
-        let tables = buckets(Section::Prompt, self.prompt.freeze())
+        let tables = self
+            .names
+            .save()
+            .chain(buckets(Section::Prompt, self.prompt.freeze()))
             .chain(buckets(Section::Late, self.late.freeze()))
             .chain(buckets(Section::Barred, self.barred.freeze()))
-            .chain(self.names.save())
             .chain(buckets(Section::Tries, self.tries.0.freeze()));
         (SavedActions(self.under_way.sorted(), self.horizon.clone()), tables)
     }

@@ -232,15 +232,15 @@ impl Names {
 
 impl Names {
     pub(super) fn save(&self) -> impl Iterator<Item = Bytes> + use<> {
-        self.open
+        self.traces
             .save()
+            .chain(self.open.save())
             .chain(buckets(Section::Lapsing, self.lapsing.freeze()))
             .chain(buckets(Section::OrderIds, self.orders.freeze()))
             .chain(buckets(Section::TransferIds, self.transfers.freeze()))
             .chain(whole(Section::CutShort, self.cut_short_at))
             .chain(buckets(Section::InheritedIds, self.inherited.freeze()))
             .chain(whole(Section::IdsKnownFrom, self.known_from))
-            .chain(self.traces.save())
             .chain(self.ranges.save())
     }
 
