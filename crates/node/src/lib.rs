@@ -104,8 +104,9 @@ impl Node {
             process::die_with_parent()?;
         }
         process::outlive_stray_signals()?;
-        memory::refuse_huge_pages();
+        memory::allow_huge_pages(false);
         let mut config = Config::load(&args.config)?;
+        memory::allow_huge_pages(config.tuning.memory.huge_pages);
         settings::check(&config)
             .with_context(|| format!("config file {}", args.config.display()))?;
         logging::start(&config.log_level)?;
