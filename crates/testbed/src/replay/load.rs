@@ -24,7 +24,7 @@ const ACTIONS_PER_TURN: usize = 4096;
 const LINGER_US: Micros = 500_000;
 /// A machine gets one sending thread for this many cores.
 const CORES_PER_SENDER: usize = 8;
-/// It gets up to one for every two cores, if each would have this many actions a second.
+/// It gets one for every core or more, if each would have this many actions a second.
 const SENDER_RATE: u64 = 10_000;
 /// How often the heights that orders cite are looked over.
 const REFRESH_EVERY: Duration = Duration::from_secs(30);
@@ -84,8 +84,8 @@ pub fn divide<'a>(plan: &'a Plan, brokers: &[PeerId]) -> Vec<Share<'a>> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let usual = brokers.len().div_ceil((cores / CORES_PER_SENDER).max(1)).max(CORES_PER_SENDER);
     let rate = plan.actions.len() as u64 * 1_000_000 / plan.end_us.max(1);
-    let needed = (cores / 2).min((rate / SENDER_RATE) as usize).max(1);
-    let chunks = brokers.chunks(brokers.len().div_ceil(needed).clamp(1, usual));
+    let needed = cores.min((rate / SENDER_RATE) as usize).max(1);
+    let chunks = brokers.chunks((brokers.len() / needed).clamp(1, usual));
     let mut shares: Vec<_> =
         chunks.map(|chunk| Share { brokers: chunk.to_vec(), actions: Vec::new() }).collect();
     for (line, trader) in plan.actions.iter().filter_map(|line| Some((line, plan.signer(line)?))) {
