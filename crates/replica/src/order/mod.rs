@@ -237,7 +237,8 @@ impl Order {
         let opens = |block: &Block| block.head().has_work();
         self.pacer.is_between_waves(next, now)
             && !self.overflows()
-            && !self.wants_split(cx)
+            && !self.is_spread(cx)
+            && self.wants_bare_votes(cx)
             && epoch.latest_work.iter().all(|round| *round < next)
             && !epoch.waiting.after(BlockRef::first(next, 0)).any(opens)
     }
