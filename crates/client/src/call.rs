@@ -179,8 +179,9 @@ pub enum Event {
     /// The end of an action's wait. Each action has exactly one.
     Outcome { id: ActionId, tag: u64, outcome: Outcome },
     /// Two brokers have said that they are overloaded, of this action or of one just before. That
-    /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] after
-    /// its admit-by time. A request with nothing but orders is not sent again; any other is.
+    /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] once a
+    /// cancel has barred it or its admit-by time has passed. The client itself cancels a taker that it
+    /// signed. A request with nothing but orders is not sent again; any other is.
     Overloaded { id: ActionId, tag: u64, reason: Reason },
     /// The end of a wait for room. A `refusal` is the word of two brokers.
     Room { ticket: Ticket, refusal: Option<Reason> },
@@ -202,8 +203,8 @@ pub enum Event {
 pub enum Outcome {
     /// Its group answered, maybe with a refusal. A repeat gets the first answer.
     Answered(Box<Answer>),
-    /// Its group certifies that it was never admitted, and now never can be. `hint` is the reason
-    /// that a broker gave for not passing it on.
+    /// Its group certifies that it has not run, and now never can. `hint` is the reason that a broker
+    /// gave for not passing it on.
     NeverRan { proof: Arc<Proven>, hint: Option<Reason> },
     /// It is too old for the ledger to know, and the owner's complete history has no answer to it.
     /// So it placed, filled and moved nothing. A cancel-all, a switch or a change of keys leaves no

@@ -2,8 +2,8 @@
 
 mod mock;
 
-use harbourline_client::{Options, Outcome};
-use harbourline_types::{Action, ActionId, Order, PeerId, Reason, TimeInForce::*};
+use harbourline_client::{Options, Outcome, Trader};
+use harbourline_types::{Action, ActionId, Order, PeerId, Reason, TimeInForce::*, fixture};
 use mock::*;
 
 const FULL: Manner = Manner::Crowded(Some(Reason::Overloaded));
@@ -121,6 +121,58 @@ fn an_order_that_waits_for_room_cites_nothing_that_it_hears_meanwhile() {
     let [ran, stopped] = [id, stop].map(|id| world.brokers.ledger.answers[&id]);
     assert!(stopped.height < ran.height);
     assert!(world.brokers.cited.of(id.group) < stopped.height);
+}
+
+fn shedding() -> World {
+    world(&[0, 1], |it| {
+        it.set_all(Manner::Shed);
+        it.brokers.ledger.answers_cancels = true;
+    })
+}
+
+#[test]
+fn a_taker_that_is_turned_away_once_signed_is_soon_certain_never_to_run() {
+    let mut world = shedding();
+    let (before, id) = (world.outcomes.len(), world.place(Ioc));
+    world.run(200);
+    let outcome = world.outcomes.get(&id);
+    assert!(matches!(outcome, Some(Outcome::NeverRan { hint: Some(Reason::Overloaded), .. })));
+    assert_eq!((world.outcomes.len(), world.core.pending()), (before + 1, 0));
+}
+
+#[test]
+fn one_that_ran_all_the_same_has_its_fill_long_before_its_admit_by_time() {
+    let mut world = shedding();
+    world.set(0, Manner::Swallow);
+    let id = world.place(Ioc);
+    world.run(8_000);
+    assert!(matches!(world.outcomes.get(&id), Some(Outcome::Answered(it)) if it.fills.len() == 1));
+}
+
+#[test]
+fn an_order_that_can_rest_is_barred_only_by_its_owners_own_cancel() {
+    let mut world = shedding();
+    let order = world.place(Gtc);
+    world.run(200);
+    for (trader, bars) in
+        [(Trader::new(fixture::trader_key(9)), false), (world.trader.clone(), true)]
+    {
+        world.send(&trader, Action::Cancel { order }, Options::default());
+        world.run(200);
+        assert_eq!(matches!(world.outcomes.get(&order), Some(Outcome::NeverRan { .. })), bars);
+    }
+}
+
+#[test]
+fn no_word_of_overload_makes_a_sealed_cancel_go_plain() {
+    let mut world = world(&[0, 1], |it| it.set_all(Manner::Reject(Reason::Overloaded)));
+    let (cancel, options) = (Action::Cancel { order: rival().order }, Options::default());
+    let id = world.send(&world.trader.clone(), cancel, Options { seal: true, ..options });
+    world.run(5_000);
+    world.set_all(Manner::Honest);
+    world.run(2_500);
+    assert!(has_run(&world, id) && copies(&world) > 2);
+    assert_eq!(world.brokers.plain, 0);
 }
 
 #[test]

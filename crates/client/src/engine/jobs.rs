@@ -169,6 +169,7 @@ pub struct Job {
     pub first_sent: Micros,
     /// Why brokers have turned the request away, once the caller has been told.
     pub turned_away: Option<Reason>,
+    pub author: Option<super::barring::Author>,
     pub wait: Wait,
     pub access: Option<Box<super::Access>>,
     /// The seal that was made as its request was signed, until the first copy takes it.
@@ -181,9 +182,9 @@ impl Job {
             && matches!(&self.work, Work::Request { body, .. } if body.is_protective())
     }
 
-    /// How many brokers have turned it away for want of room.
-    pub fn overloads(&self) -> usize {
-        self.attempts.iter().filter(|it| it.excuse.is_some_and(Excuse::is_overload)).count()
+    /// How many brokers have turned it away for `reason`.
+    pub fn refusals(&self, reason: Reason) -> usize {
+        self.attempts.iter().filter(|it| it.excuse == Some(Excuse::Rejected(reason))).count()
     }
 }
 
@@ -273,6 +274,7 @@ impl Jobs {
             turned_away,
             wait,
             access,
+            author: None,
             first_seal: None,
         };
         self.table.insert(number, job);

@@ -2,6 +2,7 @@
 //! calls, and gives its output from [`Core::poll`].
 
 mod access;
+mod barring;
 mod broker;
 mod citing;
 mod clock;

@@ -4,8 +4,8 @@ use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use crate::{Event, Proven, Reply, Ticket, Unserved, reply_to};
 use harbourline_types::{
-    ActionId, BrokerMessage, Extract, GroupId, PeerId, Query, Reading, Reason, Record, RecordRef,
-    Warrant, codec, io::Now,
+    ActionId, BrokerMessage, Extract, Fate, GroupId, PeerId, Query, Reading, Reason, Record,
+    RecordRef, Warrant, codec, io::Now,
 };
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -238,6 +238,14 @@ impl Core {
                     self.read_reading(peer, id, (query, reading), proven);
                 }
                 Record::Skipped { fate, .. } => self.learn_fate(peer, id, (fate, proven), at_hand),
+                Record::NothingToCancel { owner, order, fate, .. } if order.group == at.group => {
+                    if *fate == Fate::NotYet {
+                        self.learn_barred(*order, owner, proven);
+                    } else if self.actions.get(&id).is_some_and(|cancel| cancel.is_unasked) {
+                        self.learn_fate(peer, *order, (fate, proven), at_hand);
+                    }
+                    self.learn_answer(peer, id, *at, at_hand);
+                }
                 _ if record.is_answer() => self.learn_answer(peer, id, *at, at_hand),
                 _ => continue,
             }

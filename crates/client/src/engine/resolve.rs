@@ -50,6 +50,8 @@ pub struct Pending {
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
+    /// The client sent it for its own ends, so it has no event.
+    pub is_unasked: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
     /// The token under which it waits for room, or once did.
@@ -65,6 +67,7 @@ impl Pending {
             tag: options.tag,
             is_new,
             is_in_doubt: false,
+            is_unasked: false,
             request: None,
             reader: None,
             wish: None,
@@ -88,13 +91,13 @@ impl Pending {
 
 impl Core {
     pub(super) fn finish(&mut self, id: ActionId, outcome: Outcome) {
-        if let Some(pending) = self.actions.remove(&id) {
+        if let Some(pending) = self.actions.remove(&id).filter(|it| !it.is_unasked) {
             self.events.push(Event::Outcome { id, tag: pending.tag, outcome });
         }
     }
 
     pub(super) fn tell_overloaded(&mut self, id: ActionId, reason: Reason) {
-        let tag = self.actions.get(&id).map(|pending| pending.tag);
+        let tag = self.actions.get(&id).filter(|it| !it.is_unasked).map(|pending| pending.tag);
         self.events.extend(tag.map(|tag| Event::Overloaded { id, tag, reason }));
     }
 
@@ -128,7 +131,7 @@ impl Core {
     }
 
     /// Returns whether `id` was the job's last open action.
-    fn close_in_job(&mut self, number: u64, id: ActionId, was_claim: bool) -> bool {
+    pub(super) fn close_in_job(&mut self, number: u64, id: ActionId, was_claim: bool) -> bool {
         let work = self.jobs.table.get_mut(&number).map(|job| &mut job.work);
         let Some(Work::Request { open, claimed, .. }) = work else { return false };
         open.retain(|other| *other != id);

@@ -177,7 +177,8 @@ impl Core {
             // Members cannot see what a seal holds, so a full disk refuses it like an order.
             Work::Request { body: Body::ToSeal(signed), .. }
                 if signed.request.is_protective()
-                    && job.overloads() >= AGREE_ON_REJECTION.min(self.pool.most_brokers()) =>
+                    && job.refusals(Reason::DiskFull)
+                        >= AGREE_ON_REJECTION.min(self.pool.most_brokers()) =>
             {
                 ClientMessage::Submit(signed.clone())
             }
@@ -419,7 +420,9 @@ impl Core {
                 let overloads = excuses().filter(|excuse| excuse.is_overload()).count();
                 let is_agreed = agreed(AGREE_ON_REJECTION, overloads);
                 // Asking a second broker about each would double the load that is too much.
-                let is_known = overloads > 0 && self.was_overloaded(job, OVERLOAD_LASTS);
+                let is_known = overloads > 0
+                    && (self.was_overloaded(job, OVERLOAD_LASTS)
+                        || self.is_surely_crowded(job.group));
                 if is_under_way || !(is_agreed || is_known) {
                     return false;
                 }
@@ -438,6 +441,7 @@ impl Core {
                     false => open.into_iter().for_each(|id| self.tell_overloaded(id, reason)),
                 }
                 self.jobs.table.entry(number).and_modify(|job| job.turned_away = Some(reason));
+                self.bar_takers(number);
                 return self.awaits_admit_by(number);
             }
             (_, Excuse::Rejected(Reason::CatchingUp)) => return false,

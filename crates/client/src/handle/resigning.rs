@@ -28,6 +28,7 @@ impl Client {
             let result = sent.answer().await;
             tries += 1;
             let is_mended = match &result {
+                Err(Error::NeverRan { hint: Some(Reason::Overloaded), .. }) => false,
                 // Too late at once: a clock has jumped. The refusal has told us the time.
                 Err(Error::NeverRan { .. } | Error::Forgotten(_)) => {
                     tries == 1

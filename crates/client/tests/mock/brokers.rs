@@ -23,6 +23,8 @@ pub enum Manner {
     /// Sends answers without what they reference, and history with a record missing.
     Partial,
     Reject(Reason),
+    /// Turns away all requests but cancels, as overloaded.
+    Shed,
     /// Sends no feed.
     Stale,
     /// Sends a feed only from every third commit, and then twice.
@@ -63,6 +65,8 @@ pub struct Brokers {
     fetches: usize,
     /// Every copy of a request that each broker was sent.
     pub submitted: BTreeMap<PeerId, usize>,
+    /// How many of them had no seal.
+    pub plain: usize,
     /// What the last of them cited.
     pub cited: Seen,
     queue: VecDeque<(PeerId, ClientMessage)>,
@@ -84,6 +88,7 @@ impl Brokers {
             capacity: usize::MAX,
             fetch_room: usize::MAX,
             fetches: 0,
+            plain: 0,
             cited: Seen::default(),
             submitted,
             queue,
@@ -114,6 +119,7 @@ impl Brokers {
 
     pub fn hear(&mut self, peer: PeerId, frame: &[u8]) {
         for message in codec::decode::<Vec<ClientMessage>>(frame).unwrap() {
+            self.plain += usize::from(matches!(message, ClientMessage::Submit(_)));
             let message = match message {
                 ClientMessage::Sealed(it) => {
                     let group = &mut self.ledger.locksmiths[it.seal.group.index()];
@@ -134,6 +140,10 @@ impl Brokers {
                 (Manner::Paused | Manner::Censor | Manner::Dead, _) => {}
                 (Manner::Reject(reason), ClientMessage::Submit(signed)) => {
                     let ids = signed.request.identified().map(|(id, _)| id).collect();
+                    self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
+                }
+                (Manner::Shed, ClientMessage::Submit(it)) if !it.request.is_protective() => {
+                    let (ids, reason) = (it.ids().to_vec(), Reason::Overloaded);
                     self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
                 }
                 (manner, ClientMessage::WantRoom { token, .. }) => {

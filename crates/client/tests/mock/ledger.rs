@@ -18,6 +18,8 @@ pub struct Ledger {
     open: Vec<Vec<Record>>,
     pub answers: HashMap<ActionId, RecordRef>,
     pub late_fills: bool,
+    /// Whether a cancel is told its order's fate, and not refused.
+    pub answers_cancels: bool,
     /// The time of the next trades, and what a read of the watermark says.
     pub trade_time: Option<Millis>,
     pub watermark: Watermark,
@@ -53,6 +55,7 @@ impl Ledger {
             open: vec![Vec::new(); groups],
             answers: HashMap::new(),
             late_fills: false,
+            answers_cancels: false,
             trade_time: None,
             watermark: Watermark { before: Millis::MAX, leads: Vec::new() },
             refuses_next: None,
@@ -199,6 +202,9 @@ impl Ledger {
                         offer: Some(order.limit),
                         claiming: false,
                     })
+                }
+                &Action::Cancel { order } if self.answers_cancels => {
+                    Record::NothingToCancel { id, owner, order, fate: self.fate(order) }
                 }
                 &Action::Transfer { to, amount } => {
                     Record::Transferred { id, from: owner, to, amount, memo: None }

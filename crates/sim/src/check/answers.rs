@@ -58,6 +58,12 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
         let (id, recorded) = (sent.id, answers.get(&sent.id));
         let is_true = match sent.ended.as_ref().map(|(_, outcome)| outcome) {
             Some(Outcome::Answered(answer)) => recorded == Some(&(answer.at, &answer.record)),
+            // An order that a cancel has barred may still arrive (O5).
+            Some(Outcome::NeverRan { proof, .. }) if proof.header().time <= id.admit_by => recorded
+                .is_none_or(|(at, record)| {
+                    at.height >= proof.header().height
+                        && matches!(record, Record::Refused { .. } | Record::Duplicate(_))
+                }),
             Some(Outcome::NeverRan { .. } | Outcome::NotSent(_)) => recorded.is_none(),
             Some(Outcome::OfferGone(_)) => {
                 recorded.is_none_or(|(_, record)| matches!(record, Record::Refused { .. }))
