@@ -264,7 +264,10 @@ impl Sender<'_> {
                     }
                     client::Outcome::Forgotten if was_turned_away => Some(Reason::Overloaded),
                     // The client has no certified answer, so the action stays unanswered.
-                    client::Outcome::Forgotten | client::Outcome::Conflict => return,
+                    client::Outcome::Forgotten => {
+                        return self.outcomes[tag as usize].is_forgotten = true;
+                    }
+                    client::Outcome::Conflict => return,
                 };
                 let wait_us = now_us - self.actions[tag as usize].at_us;
                 self.mean_wait_us = (self.mean_wait_us * 63 + wait_us) / 64;

@@ -34,6 +34,7 @@ pub struct Report {
     machines: usize,
     actions: u64,
     unanswered: u64,
+    forgotten: u64,
     unsent: u64,
     left_out: u64,
     fills: u64,
@@ -131,6 +132,7 @@ impl Report {
             machines: hosts.len(),
             actions: total.sent,
             unanswered: total.unanswered,
+            forgotten: total.forgotten,
             unsent: total.unsent,
             left_out: total.left_out,
             fills: audit.fills,
@@ -197,6 +199,9 @@ impl fmt::Display for Report {
                 write!(f, "  (p99 {:.0} if overload is a miss)", row.p99_with_overload_ms)?;
             }
             writeln!(f)?;
+        }
+        if self.forgotten > 0 {
+            writeln!(f, "{} with no answer are proved to have changed nothing", self.forgotten)?;
         }
         if let Report { unsent: unsent @ 1.., left_out, .. } = self {
             writeln!(

@@ -19,6 +19,8 @@ pub struct Outcome {
     pub refusal: Option<Reason>,
     /// Its client refused it before signing.
     pub is_unsent: bool,
+    /// Its group no longer knows it, and its owner's history shows that it changed nothing.
+    pub is_forgotten: bool,
     /// It cancels an order that was never sent, so it was left out.
     pub is_needless: bool,
 }
@@ -59,6 +61,7 @@ pub struct Counts {
     sent: u64,
     filled: u64,
     unanswered: u64,
+    forgotten: u64,
     unsent: u64,
     left_out: u64,
     fills: u64,
@@ -81,6 +84,8 @@ pub struct Row {
     pub max_ms: f64,
     /// Refusals for overload or a rate limit.
     pub overloaded: u64,
+    /// Those of the unanswered that are proved to have changed nothing.
+    pub forgotten: u64,
     /// Refusals before signing, whatever their reason.
     pub unsent: u64,
     /// Cancels of unsent orders. No other figure includes them.
@@ -101,6 +106,7 @@ impl Counts {
             return;
         }
         self.sent += 1;
+        self.forgotten += u64::from(outcome.is_forgotten);
         self.unsent += u64::from(outcome.is_unsent);
         self.filled += u64::from(outcome.fills > 0);
         self.fills += u64::from(outcome.fills);
@@ -118,6 +124,7 @@ impl Counts {
         self.sent += other.sent;
         self.filled += other.filled;
         self.unanswered += other.unanswered;
+        self.forgotten += other.forgotten;
         self.unsent += other.unsent;
         self.left_out += other.left_out;
         self.fills += other.fills;
@@ -138,6 +145,7 @@ impl Counts {
             p99_ms: self.waits.percentile(99),
             max_ms: self.waits.percentile(100),
             overloaded: overloads.map(|(_, count)| count).sum(),
+            forgotten: self.forgotten,
             unsent: self.unsent,
             left_out: self.left_out,
             p99_with_overload_ms: self.waits_with_misses.percentile(99),
