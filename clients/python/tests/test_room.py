@@ -100,18 +100,21 @@ async def test_its_refused_retry_is_not_called_safe_to_sign_anew(
     assert (await release()).status == "open"
 
 
-async def test_one_brokers_word_does_not_make_a_sealed_cancel_go_plain(
-    dev: Dev, trader: NewTrader, liar: Liar
+@pytest.mark.parametrize(
+    ("code", "others"), [("overloaded", 1), ("overloaded", 0), ("disk_full", 1)]
+)
+async def test_neither_load_nor_one_brokers_word_makes_a_sealed_cancel_go_plain(
+    dev: Dev, trader: NewTrader, liar: Liar, code: str, others: int
 ) -> None:
     posted: list[tuple[bool, str | None]] = []
 
     async def refuse_twice(request: web.Request) -> web.Response:
         posted.append(("seal" in await request.json(), request.query.get("cancels")))
         if len(posted) <= 2:
-            return web.json_response({"error": {"code": "overloaded"}})
+            return web.json_response({"error": {"code": code}})
         return await liar.relay(request)
 
-    maker = await trader([liar.url, dev.urls[0] + "/nowhere"], seal=True)
+    maker = await trader([liar.url] + [dev.urls[0] + "/nowhere"] * others, seal=True)
     offer = await maker.create_order(MARKET, "limit", "sell", 1, 2000)
     liar.instead["/v1/requests"] = refuse_twice
     await maker.cancel_order(offer.id)

@@ -34,6 +34,7 @@ class Causes:
         self._brokers, self._began = brokers, time.monotonic()
         self._enough, self._last, self._ever = min(2, brokers), dict[str, str](), set[str]()
         self._refusers, self._slow_since = set[str](), dict[str, float]()
+        self._short_of_disk = set[str]()
 
     def answered(self, url: str, answer: Any) -> None:
         codes = []
@@ -60,6 +61,11 @@ class Causes:
         if code in _REFUSALS:
             self._ever.add(code)
             self._refusers.add(url)
+        if code == "disk_full":
+            self._short_of_disk.add(url)
+
+    def is_disk_full(self) -> bool:
+        return len(self._short_of_disk) >= self._enough
 
     def is_turned_away(self) -> bool:
         """Whether enough brokers have said so that it is not one broker's fault."""

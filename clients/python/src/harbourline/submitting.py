@@ -164,7 +164,7 @@ class Submission:
         if self._sealers and is_protective(self._signed.request):
             query = {**query, "cancels": "true"}
             # Members cannot see what a seal holds, so a full disk refuses it like an order.
-            if self._causes.is_turned_away():
+            if self._causes.is_disk_full():
                 self._sealers = None
         name, sealers = "seal" if self._sealers else "request", self._sealers
         if sealers:
