@@ -69,8 +69,8 @@ class Dev:
 
 
 @contextmanager
-def start_dev(folder: Path) -> Iterator[Dev]:
-    command = [BINARY, "dev", "--allow-faults", "--dir", str(folder)]
+def start_dev(folder: Path, *flags: str) -> Iterator[Dev]:
+    command = [BINARY, "dev", "--allow-faults", "--dir", str(folder), *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout

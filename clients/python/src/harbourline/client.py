@@ -31,6 +31,7 @@ from .errors import (
 )
 from .grants import granting
 from .keys import Key, parse_key
+from .lapsed_ids import old_order
 from .listings import every_asset, in_assets, learn_markets, learning, look_up
 from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
@@ -346,7 +347,9 @@ class Client(Reader):
             case DuplicateId():
                 return said.first
             case RetryTooOld():
-                raise Unavailable(f"the group may have let {client_id!r} lapse; see fetch_orders")
+                by = self._owner, parse_key(self._sender._key.public)
+                asset = self.network.assets[group]
+                return str(await old_order(self._brokers, asset, by, client_id))
             case Refused():
                 return None
             case NeverRan() | Forgotten():

@@ -187,3 +187,7 @@ def _in_view_of(others: Sequence[_Try], retry: _Try) -> Outcome | None:
         if not isinstance(outcome, _FAILED):
             return outcome
     return None
+
+
+def named_ids(request: wire.Request, client_id: str) -> list[wire.Id]:
+    return [action_ids(request)[at] for at, name in _names(request) if name.text == client_id]

@@ -8,6 +8,7 @@ mod export;
 mod follower;
 mod hub;
 mod listings;
+mod old_orders;
 mod old_transfers;
 mod own_offers;
 mod past;

@@ -296,7 +296,10 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        self.unless_paid_before(trader, action, options).await
+        match action.is_order() {
+            true => self.unless_placed_before(trader, action, options).await,
+            false => self.unless_paid_before(trader, action, options).await,
+        }
     }
 
     /// Places a limit order. The answer is its receipt, or its fills.
