@@ -63,8 +63,8 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
             *price = Some(rng.random_range(0..200))
         }
         Message::Place(place) => (place.lots, place.placed_at) = rng.random(),
-        Message::Ladder(ladder) => {
-            ladder.rungs.fill_with(|| (rng.random_range(0..200), rng.random()));
+        Message::Outlook(outlook) => {
+            outlook.price = Some(rng.random_range(0..200));
         }
         _ => {}
     }

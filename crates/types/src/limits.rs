@@ -16,8 +16,6 @@ pub const MAX_CLIENT_ID: usize = 64;
 pub const MAX_MEMO: usize = 64;
 /// Legs in a sweep.
 pub const MAX_LEGS: usize = 64;
-/// Prices in a [`crate::Ladder`].
-pub const MAX_RUNGS: usize = 8;
 /// Offers that one sweep may name, over all its legs.
 pub const MAX_NAMED_OFFERS: usize = 256;
 /// Trades in one fill.

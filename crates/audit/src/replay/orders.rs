@@ -330,7 +330,9 @@ impl Replay {
             require!(counted, TrueRecords, "{id} filled {}, not {filled}", order.filled());
             let left = order.arrival.map_or(0, |_| order.parts[0].limit.lots - filled);
             // A dead offer whose fill ends before it is closed has no Closing. Its Closed must follow.
-            if is_dead && order.open && resting == 0 && left > 0 {
+            let would_take =
+                order.tif == TimeInForce::PostOnly && completed.reason == Some(Reason::WouldTake);
+            if (is_dead || would_take) && order.open && resting == 0 && left > 0 {
                 (order.open, order.closing) = (false, true);
             }
             let stays = resting == left || (resting == 0 && !order.open);

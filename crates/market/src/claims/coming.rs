@@ -35,8 +35,10 @@ impl Desk<'_> {
         self.claims.coming.remove(&place_of(id, limit));
         self.claims.lines.stir(limit.market);
         let fill = self.offers.find(&id).and_then(|it| self.offers[it].activity().holders.front());
-        if let Some(own) = fill.and_then(|fill| self.claims.own.get_mut(&(limit.market, *fill))) {
-            (own.holds_offers, own.replaces_since) = (Some(Wait::Replacement), Some(since));
+        let at = fill.map(|fill| (limit.market, *fill));
+        if let Some(own) = at.and_then(|at| self.claims.own.get_mut(&at)) {
+            (own.bearing.wait, own.bearing.replaces_since) = (Some(Wait::Replacement), Some(since));
+            self.claims.barriers.extend(at);
         }
     }
 

@@ -29,7 +29,7 @@ pub struct Hold {
     pub in_the_way_since: Option<Millis>,
     /// When its claim on this group's offers came.
     pub came: Came,
-    /// Whether it is for offers, which rest with what they do not get, and their home has yet to tell that.
+    /// Whether it is for offers, which rest with what they do not get, and its end may yet leave them more.
     pub is_of_offers: bool,
     /// Whether it goes on from a claim that was cut short (C11).
     pub goes_on: bool,
@@ -39,6 +39,8 @@ pub struct Hold {
     pub awaited: Option<bool>,
     /// For each leg that is an offer's, how far its time is ahead of its receipt (M2).
     pub ahead_ms: Vec<u32>,
+    /// If it is a gtc's, its weight against one that it misses (M9).
+    pub weight: Lots,
 }
 
 /// A moment, by the order of claims, by the time, and by this group's records.

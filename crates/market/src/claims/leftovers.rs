@@ -6,7 +6,7 @@ use crate::claims::Desk;
 use crate::claims::line::{CutShort, Holder};
 use crate::feeds::unheard::{ANY_PRICE, Rest};
 use harbourline_types::{
-    ClaimNews, FillId, FillKind, Height, Ladder, Lots, MarketId, Millis, Output, Reason, Ticks,
+    ClaimNews, FillId, FillKind, Height, Lots, MarketId, Millis, Outlook, Output, Reason, Ticks,
     Trade, limits,
 };
 
@@ -44,6 +44,7 @@ impl Desk<'_> {
     pub fn take_top(&mut self, market: MarketId, price: Option<Ticks>) {
         let before = self.tops.their_rank(self.cx, market);
         self.tops.take_top(market, price);
+        self.cede(market, self.tops.their_rank(self.cx, market));
         if self.claims.lines.get(market).is_none() {
             self.tops.cross_mut(market).elders = Default::default();
         } else if self.tops.their_rank(self.cx, market) < before {
@@ -53,8 +54,7 @@ impl Desk<'_> {
         self.claims.lines.stir(market);
     }
 
-    pub fn take_ladder(&mut self, Ladder { market, rungs, news }: Ladder) {
-        self.tops.take_rungs(market, rungs);
+    pub fn take_outlook(&mut self, Outlook { market, news, .. }: Outlook) {
         news.into_iter().for_each(|(fill, news)| self.take_news(market, fill, news));
     }
 
@@ -63,9 +63,9 @@ impl Desk<'_> {
         let rank = |price| rank(side.opposite(), price);
         match (news, self.claims.holds.get_mut(&FillId { home, sequence: fill })) {
             // The claim takes this back as it comes. One that is given up on its way never does.
-            (ClaimNews::OfOffers { price, mut ahead_ms }, _) => {
+            (ClaimNews::OfOffers { price, mut ahead_ms, weight }, _) => {
                 ahead_ms.truncate(limits::MAX_TRADES);
-                self.tops.cross_mut(market).their_ahead_ms = ahead_ms;
+                self.tops.cross_mut(market).announced = (ahead_ms, weight);
                 self.tops.unheard(market).add(Rest { fill, rank: rank(price), after: 0 });
             }
             (ClaimNews::Ended, hold) => {
@@ -121,7 +121,8 @@ impl Desk<'_> {
                 self.tops.add_news(market, fill.sequence, ClaimNews::Ended);
             }
             self.offers.touch(market);
-        } else if is_lost {
+        } else if is_lost && hold.is_of_offers {
+            self.forget_answer(market, fill);
             self.note_rests(fill, &[]);
         }
         let turns = self.claims.lines.get_mut(market).map(|line| line.turns.iter_mut());
@@ -138,7 +139,7 @@ impl Desk<'_> {
     /// Tells the other group what it has yet to hear of this group's claims.
     pub fn tell_news(&mut self, market: MarketId, out: &mut Output) {
         if self.tops.cross(market).is_some_and(|cross| !cross.news.is_empty()) {
-            self.tell_ladder(market, out);
+            self.tell_outlook(market, out);
         }
     }
 

@@ -5,7 +5,6 @@ use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::line::{Turn, Wait};
 use crate::claims::plan::MAX_DEAD;
-use crate::feeds::ladder;
 use crate::feeds::tops::Cross;
 use crate::waits::Timer;
 use harbourline_types::{
@@ -103,34 +102,31 @@ impl Desk<'_> {
         for leg in &open.legs {
             if self.cx.payer_of(&leg.limit) == self.cx.group {
                 self.let_resting_go_first(leg.limit.market, out);
-                self.tell_ladder(leg.limit.market, out);
+                self.tell_outlook(leg.limit.market, out);
             }
         }
     }
 
-    /// Tells the other group what this half has on offer, ahead of what is sent next.
-    pub fn tell_ladder(&mut self, market: MarketId, out: &mut Output) {
+    /// Tells the other group this half's best price, ahead of what is sent next.
+    pub fn tell_outlook(&mut self, market: MarketId, out: &mut Output) {
         if self.is_held_off(market) && self.tops.cross_mut(market).news.is_empty() {
             return;
         }
-        let book = self.offers.book(market);
-        let levels = self.best_live(market).into_iter().flat_map(|best| book.open_levels(best));
-        let levels = levels.take(limits::MAX_RUNGS * 4).filter(|(_, lots)| *lots > 0);
-        let rungs = ladder::rungs(self.cx.half(market).0, levels);
-        self.tops.tell_ladder(self.cx, market, rungs, out);
+        let best = self.best_live(market);
+        self.tops.tell_outlook(self.cx, market, best, out);
         self.offers.touch(market);
     }
 
     fn open_match(&mut self, market: MarketId, out: &mut Output) -> bool {
         let slots: Vec<_> = self.crossing(market).collect();
-        let fill = self.claim_for(FillKind::Match, &slots, out).ok();
+        let fill = self.claim_for(FillKind::Match, (&slots, Default::default()), out).ok();
         self.tops.cross_mut(market).open = fill.filter(|_| slots.len() >= FIRST_LEGS);
         if fill.is_none() {
             self.tops.back_off(self.cx, market);
             self.match_if_due(market, out);
         } else {
             // Claims there wait for as long as the old price stands.
-            self.tell_ladder(market, out);
+            self.tell_outlook(market, out);
         }
         fill.is_some()
     }

@@ -1,6 +1,7 @@
 //! What this group holds for each fill, and the claims on its offers (C, M).
 
 mod allowance;
+mod border;
 pub mod coming;
 mod fitting;
 mod harm;
@@ -21,7 +22,7 @@ pub mod serving;
 mod sharing;
 pub mod shelter;
 mod sizes;
-mod yielding;
+pub mod yielding;
 
 use crate::accounts::Accounts;
 use crate::actions::Actions;
@@ -30,10 +31,10 @@ use crate::book::offers::Offers;
 use crate::claims::allowance::ClaimWork;
 use crate::claims::coming::Coming;
 use crate::claims::hold::Hold;
-use crate::claims::line::{Lines, Wait};
+use crate::claims::line::Lines;
 use crate::claims::rivals::Rivals;
 use crate::claims::shelter::Shelter;
-use crate::claims::yielding::OwnClaim;
+use crate::claims::yielding::{Bearing, OwnClaim};
 use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
@@ -41,7 +42,7 @@ use crate::purges::Purges;
 use crate::tables::{Key, Mark};
 use crate::takers::Takers;
 use harbourline_types::{
-    FillId, Filled, GroupId, Limit, MarketId, Note, Open, Output, Party, limits,
+    FillId, Filled, GroupId, Limit, Lots, MarketId, Note, Open, Output, Party, limits,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -53,6 +54,10 @@ pub struct Claims {
     pub lines: Lines,
     /// The claims that this group pays for, by market and in the order in which they were sent.
     own: BTreeMap<(MarketId, FillId), OwnClaim>,
+    /// Those of them that later claims may have to wait for (M7).
+    barriers: BTreeSet<(MarketId, FillId)>,
+    wanted: BTreeMap<MarketId, Wanted>,
+    borders: BTreeMap<MarketId, border::Border>,
     /// The other groups' claims for which their homes have said that they wait (M7).
     awaited: BTreeSet<(MarketId, FillId)>,
     /// The replacements that wait to be placed, by market and the rank of their price.
@@ -65,6 +70,14 @@ pub struct Claims {
     /// Queued claims that may now have an answer.
     #[serde(skip)]
     woken: VecDeque<FillId>,
+}
+
+/// The lots of this group's open claims in one market.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Wanted {
+    all: u128,
+    /// Those of gtcs that claim again, since they have missed another (M9).
+    again: u128,
 }
 
 /// The claims at work. They may reserve offers, but can move no funds and end no action.
@@ -100,21 +113,35 @@ impl Claims {
     /// Notes that this group has locked funds for `fill`.
     pub fn hold_funds(&mut self, cx: &Context, fill: FillId, open: Arc<Open>, out: &Output) {
         self.hold(fill, open).locked = true;
-        self.note_own(cx, fill, None, out);
+        self.note_own(cx, fill, Bearing::default(), out);
     }
 
-    fn note_own(&mut self, cx: &Context, fill: FillId, holds_offers: Option<Wait>, out: &Output) {
-        let limits = self.holds[&fill].open.legs.iter().map(|leg| leg.limit);
+    fn note_own(&mut self, cx: &Context, fill: FillId, bearing: Bearing, out: &Output) {
+        let open = self.holds[&fill].open.clone();
+        let limits = open.legs.iter().map(|leg| leg.limit);
         for limit in limits.filter(|limit| cx.payer_of(limit) == cx.group) {
-            let (none, since) = (Limit { lots: 0, ..limit }, Mark::next(out));
-            let leg = self.holds[&fill].first_leg();
+            let (none, since, leg) = (Limit { lots: 0, ..limit }, Mark::next(out), &open.legs[0]);
             let is_new = fill.home == cx.group && leg.escrowed_at == cx.now;
             let place = self.place_of(limit.market, leg.claimant.order).map(|place| place.since);
             let admitted = place.unwrap_or(if is_new { since } else { Mark::FIRST });
-            let new = OwnClaim { limit: none, since, admitted, holds_offers, replaces_since: None };
+            let new = OwnClaim { limit: none, since, admitted, bearing };
             let own = self.own.entry((limit.market, fill)).or_insert(new);
-            own.limit.lots = own.limit.lots.saturating_add(limit.lots);
+            let lots = limit.lots.min(Lots::MAX - own.limit.lots);
+            own.limit.lots += lots;
+            let wanted = self.wanted.entry(limit.market).or_default();
+            wanted.all += u128::from(lots);
+            wanted.again += u128::from(if bearing.misses > 0 { lots } else { 0 });
+            self.barriers.extend(bearing.wait.map(|_| (limit.market, fill)));
         }
+    }
+
+    fn wanted(&self, market: MarketId) -> Wanted {
+        self.wanted.get(&market).copied().unwrap_or_default()
+    }
+
+    /// The claim of `fill` in `market`, if this group pays for it.
+    pub fn own(&self, market: MarketId, fill: FillId) -> Option<OwnClaim> {
+        self.own.get(&(market, fill)).copied()
     }
 
     fn own_in(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
@@ -133,7 +160,11 @@ impl Claims {
         let hold = self.holds.remove(&fill)?;
         assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
         for at in hold.open.legs.iter().map(|leg| (leg.limit.market, fill)) {
-            self.own.remove(&at);
+            if let Some((own, wanted)) = self.own.remove(&at).zip(self.wanted.get_mut(&at.0)) {
+                wanted.all -= u128::from(own.limit.lots);
+                wanted.again -= u128::from(if own.bearing.misses > 0 { own.limit.lots } else { 0 });
+                self.barriers.remove(&at);
+            }
             self.awaited.remove(&at);
         }
         Some(hold)

@@ -88,7 +88,8 @@ impl<'a> Planner<'a> {
 
     pub(super) fn claimant(&self) -> Claimant<'a> {
         let owner = &self.hold.first_leg().claimant.owner;
-        (self.hold.open.kind != FillKind::Match).then_some((self.desk.accounts, owner))
+        let takes = self.hold.open.kind != FillKind::Match && !self.hold.first_leg().post_only;
+        takes.then_some((self.desk.accounts, owner))
     }
 
     fn what_there_is(&mut self) -> Decision {
@@ -392,8 +393,14 @@ impl Desk<'_> {
         }
         // Free size is usually enough, and then the claim need not walk past all that is reserved.
         let is_queued = hold.wait_until.is_some();
+        let may_queue = self.may_queue(hold);
         let (decision, plan) = match attempt(is_queued) {
-            (Decision::Queue | Decision::Refuse(_), _) if hold.is_all_or_none() && !is_queued => {
+            (Decision::Queue, plan) if !may_queue && !is_queued => {
+                (Decision::Refuse(Reason::NotEnoughOffered), plan)
+            }
+            (Decision::Queue | Decision::Refuse(_), _)
+                if hold.is_all_or_none() && may_queue && !is_queued =>
+            {
                 attempt(true)
             }
             answer => answer,
@@ -408,6 +415,12 @@ impl Desk<'_> {
             (Some(shared), searched) => (Decision::Grant, Plan { searched, ..shared }),
             (None, searched) => (decision, Plan { searched, ..plan }),
         }
+    }
+
+    /// A fok that queues hides the free offers from later claims, so it does that only for the sake of
+    /// tied ones, which are likely to come back (C4).
+    fn may_queue(&self, hold: &Hold) -> bool {
+        hold.open.kind != FillKind::Whole || self.claims.has_ties(hold.first_leg().limit.market)
     }
 
     /// The live offers that a leg names and could trade with, in order of priority.

@@ -3,6 +3,7 @@
 use crate::book::offer::Slot;
 use crate::claims::hold::Hold;
 use crate::claims::line::Wait;
+use crate::claims::yielding::Bearing;
 use crate::claims::{Claims, Desk};
 use harbourline_types::{
     ClaimNews, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason,
@@ -30,6 +31,7 @@ impl Claims {
                 is_last: false,
                 awaited: None,
                 ahead_ms: Vec::new(),
+                weight: 0,
             })
         })
     }
@@ -44,7 +46,7 @@ impl Desk<'_> {
     pub fn claim_for(
         &mut self,
         kind: FillKind,
-        slots: &[Slot],
+        (slots, last): (&[Slot], Bearing),
         out: &mut Output,
     ) -> Result<FillId, Reason> {
         self.cx.check_open(self.offers[slots[0]].market)?;
@@ -62,13 +64,17 @@ impl Desk<'_> {
         let (Limit { market, price, .. }, number) =
             (open.legs[0].limit, self.cx.engine.last_opened() + 1);
         let ahead_ms = slots.iter().map(|slot| self.offers[*slot].ahead_ms).collect();
-        self.tops.add_news(market, number, ClaimNews::OfOffers { price, ahead_ms });
-        self.tell_ladder(market, out);
+        let bearing = match open.kind {
+            FillKind::Match => Bearing { wait: Some(Wait::Match), ..last },
+            _ => self.bearing(&open.legs[0].limit, last),
+        };
+        let weight = bearing.weight;
+        self.tops.add_news(market, number, ClaimNews::OfOffers { price, ahead_ms, weight });
+        self.tell_outlook(market, out);
         let opened = self.cx.engine.open(open.clone(), out);
         let fill = opened.inspect_err(|_| self.tops.add_news(market, number, ClaimNews::Ended))?;
-        let wait = if open.kind == FillKind::Match { Wait::Match } else { Wait::Arrival };
         self.claims.hold(fill, open).is_of_offers = true;
-        self.claims.note_own(self.cx, fill, Some(wait), out);
+        self.claims.note_own(self.cx, fill, bearing, out);
         slots.iter().for_each(|slot| self.reserve(fill, *slot, self.offers[*slot].unreserved()));
         Ok(fill)
     }

@@ -30,7 +30,8 @@ impl Desk<'_> {
         let hold = self.claims.hold(fill, open);
         (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);
         if is_of_offers {
-            hold.ahead_ms = std::mem::take(&mut self.tops.cross_mut(market).their_ahead_ms);
+            (hold.ahead_ms, hold.weight) =
+                std::mem::take(&mut self.tops.cross_mut(market).announced);
         }
     }
 
@@ -158,6 +159,7 @@ impl Desk<'_> {
         self.give_up_places(fill, places, Reason::NotEnoughOffered, out);
         self.send_note(fill, Note { more: plan.is_cut, ..self.sizes_named(fill) }, out);
         self.note_rests(fill, &plan.trades);
+        self.note_answer(fill, &plan.trades, out);
         if plan.is_cut {
             self.keep_its_place(fill);
         }
@@ -176,7 +178,13 @@ impl Desk<'_> {
             }
         }
         self.withdraw(fill, reason, out);
-        self.note_rests(fill, &[]);
+        if reason != Reason::WouldTake || self.claims.holds[&fill].open.kind == FillKind::Match {
+            self.note_rests(fill, &[]);
+        }
+        if reason == Reason::NotEnoughOffered {
+            self.note_answer(fill, &[], out);
+        }
+        self.claims.hold_mut(fill).is_of_offers = false;
         self.send_note(fill, self.sizes_named(fill), out);
         self.cx.engine.refuse(fill, reason, out);
     }

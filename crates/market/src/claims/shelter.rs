@@ -73,6 +73,10 @@ impl Claims {
         self.shelters.entry(market).or_default()
     }
 
+    pub(super) fn has_ties(&self, market: MarketId) -> bool {
+        self.shelter(market).is_some_and(|shelter| !shelter.ties.is_empty())
+    }
+
     /// The turn of the market's oldest tie, or one after every turn.
     pub fn first_tie(&self, market: MarketId) -> u64 {
         let ties = self.shelter(market).into_iter().flat_map(|shelter| shelter.ties.values());

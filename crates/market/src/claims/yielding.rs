@@ -1,13 +1,13 @@
 //! A claim passes no older order: neither one of its own side that crosses what it would take (M6),
 //! nor a better offer that only its own claim holds (M7).
 
-use crate::book::offer::{Offer, Priority, Slot};
+use crate::book::offer::{Offer, Priority, Slot, rank};
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::line::{Holder, Wait};
 use crate::claims::plan::Plan;
 use crate::tables::Mark;
-use harbourline_types::{ClaimNews, FillId, Leg, Limit, Lots, MarketId, Output};
+use harbourline_types::{ClaimNews, FillId, Leg, Limit, Lots, MarketId, Millis, Output};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -20,17 +20,40 @@ pub struct OwnClaim {
     pub since: Mark,
     /// Its order has had its place no longer than since then.
     pub admitted: Mark,
-    /// Set if offers claim, which says what waiting for them is called.
-    pub holds_offers: Option<Wait>,
-    /// If it is a replacement's, when that was admitted.
-    pub replaces_since: Option<Mark>,
+    pub bearing: Bearing,
 }
 
-/// The own claims of a market that are weighed against the other half's sizes. Any later one is
-/// taken to leave a rest.
-const MAX_WEIGHED: usize = 1024;
+/// What the claim of an offer means for other orders.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Bearing {
+    /// Set if later claims wait for its offers (M7).
+    pub wait: Option<Wait>,
+    /// If it is a replacement's, when that was admitted.
+    pub replaces_since: Option<Mark>,
+    /// How often its gtc has missed another, and its weight if it does so again (M9).
+    pub misses: u8,
+    pub weight: Lots,
+}
+
+/// A claim waits for a large gtc rather than pay more by over this part of its price.
+const FAR_PART: u64 = 1000;
+/// The large gtcs of one half that are waited for at a time. Those of the two halves can each wait for the
+/// one before, a trip at a time, so more could have a whole line refused.
+const MAX_AWAITED: usize = 2;
 
 impl Desk<'_> {
+    /// That of the next claim of a gtc, for `limit`. The busier a market is, the more claims a wait holds
+    /// up, and the larger the gtc must be to be waited for.
+    pub(super) fn bearing(&self, limit: &Limit, last: Bearing) -> Bearing {
+        let (wanted, lots) = (self.claims.wanted(limit.market), u128::from(limit.lots));
+        let awaited =
+            self.barriers(limit.market).filter(|it| it.1.bearing.wait == Some(Wait::Arrival));
+        let is_large = lots > wanted.all && awaited.take(MAX_AWAITED).count() < MAX_AWAITED;
+        let wait = last.replaces_since.map(|_| Wait::Replacement);
+        let weight = (wanted.again + lots).try_into().unwrap_or(Lots::MAX);
+        Bearing { wait: wait.or(is_large.then_some(Wait::Arrival)), weight, ..last }
+    }
+
     /// The market in which the claim would take an offer that an older order of its side crosses.
     pub(super) fn cross_before(&self, hold: &Hold) -> Option<MarketId> {
         let would_pass = |leg: &&Leg| {
@@ -62,40 +85,37 @@ impl Desk<'_> {
     }
 
     fn offer_before_leg(&self, hold: &Hold, leg: &Leg, last: Option<Priority>) -> Option<Wait> {
+        let worst = last.map_or(rank(leg.limit.side.opposite(), leg.limit.price), |it| it.0);
+        let is_far = |offer: &Offer| worst.abs_diff(offer.priority().0) > offer.price / FAR_PART;
         let is_passed = |own: &OwnClaim, (slot, _): &(Slot, Lots)| {
             let offer = &self.offers[*slot];
             leg.limit.side.accepts(leg.limit.price, offer.price)
                 && last.is_none_or(|last| offer.priority() < last)
+                && (own.bearing.wait != Some(Wait::Arrival) || is_far(offer))
                 && self.is_older((own, offer), hold, leg)
                 && *self.accounts.key(offer.owner) != leg.claimant.owner
                 && self.is_live(offer)
         };
         let must_wait = |wait: &Wait| !self.lets_other_go_first(hold, leg.limit.market, *wait);
-        let passed = self.unsure_claims(leg.limit.market).filter(|(fill, own)| {
+        let passed = self.barriers(leg.limit.market).filter(|(fill, own)| {
             self.claims.holds[fill].reserved.iter().any(|it| is_passed(own, it))
-                && !self.is_stuck_behind_place(leg.limit.market, *fill, own.replaces_since)
-                && !self.ends_chain(hold, (*fill, own))
+                && !self.is_stuck_behind_place(leg.limit.market, *fill, own.bearing.replaces_since)
         });
         let coming = || self.passes_replacement(hold, leg, last).then_some(Wait::Replacement);
-        let waits = passed.filter_map(|(_, own)| own.holds_offers);
+        let waits = passed.filter_map(|(_, own)| own.bearing.wait);
         waits.chain(std::iter::once_with(coming).flatten()).find(must_wait)
     }
 
-    /// Whether a claim has waited long, and `fill` is a new gtc's that waits too. Arrivals on the two
-    /// sides can each wait for the one before, a trip at a time, until the whole line is refused.
-    fn ends_chain(&self, hold: &Hold, (fill, own): (FillId, &OwnClaim)) -> bool {
-        own.holds_offers == Some(Wait::Arrival)
-            && self.cx.now >= hold.came.time + self.cx.genesis.timings.longest_wait_ms() / 2
-            && self.cx.engine.has_waited(fill)
-    }
-
     /// Whether an offer that `own` holds was here before a claim. A new order and a claim that have
-    /// crossed on their way go by their groups' times, unless those are too far apart to be believed.
+    /// crossed on their way go by their groups' times and then by weight, unless the times are too
+    /// far apart to be believed.
     fn is_older(&self, (own, offer): (&OwnClaim, &Offer), hold: &Hold, leg: &Leg) -> bool {
-        let is_new = own.holds_offers == Some(Wait::Arrival);
+        let is_new = own.bearing.wait == Some(Wait::Arrival);
         let earliest = hold.came.time.saturating_sub(self.cx.genesis.timings.claim_wait_ms);
-        own.replaces_since.unwrap_or(offer.receipt) < hold.came.mark
-            && !(is_new && (earliest..offer.escrowed_at).contains(&leg.escrowed_at))
+        let received = offer.escrowed_at - Millis::from(offer.ahead_ms);
+        let goes_first = (leg.escrowed_at, own.bearing.weight) < (received, hold.weight);
+        own.bearing.replaces_since.unwrap_or(offer.receipt) < hold.came.mark
+            && !(is_new && goes_first && earliest <= leg.escrowed_at)
     }
 
     /// The place of the worst offer that a leg takes, if it gets all that it wants.
@@ -106,20 +126,9 @@ impl Desk<'_> {
         Some(self.offers[self.offers.slot_of(&last.offer.order)?].priority())
     }
 
-    /// This group's claims that may leave offers with a rest: its match, and the arriving orders
-    /// that the other half, by its last word, cannot fill after the claims ahead of them. That word
-    /// may count the owner's other quote, so no replacement is sure: its old offer is gone.
-    fn unsure_claims(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
-        let (ladder, side) = (self.tops.their_ladder(market), self.cx.half(market).0);
-        let mut taken: Lots = 0;
-        self.claims.own_in(market).enumerate().filter_map(move |(count, (fill, own))| {
-            let within =
-                ladder.iter().take_while(|(price, _)| side.accepts(own.limit.price, *price));
-            let left = within.last().map_or(0, |(_, lots)| lots.saturating_sub(taken));
-            taken += left.min(own.limit.lots);
-            let is_sure = left >= own.limit.lots && count < MAX_WEIGHED;
-            own.holds_offers.filter(|it| *it != Wait::Arrival || !is_sure).map(|_| (fill, own))
-        })
+    fn barriers(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
+        let all = self.claims.barriers.range((market, FillId::FIRST)..);
+        all.take_while(move |at| at.0 == market).map(|at| (at.1, &self.claims.own[at]))
     }
 
     /// Two arriving orders may each stand behind a claim that waits for the other. So each group names
@@ -193,11 +202,11 @@ impl Desk<'_> {
         // To name a later order would have the other line give way where there is no ring.
         let is_awaited = |(fill, own): &(FillId, &OwnClaim)| {
             let mut offers = self.claims.holds[fill].reserved.iter().map(|it| &self.offers[it.0]);
-            own.holds_offers.is_some_and(|it| self.insists(market, it))
+            own.bearing.wait.is_some_and(|it| self.insists(market, it))
                 && offers.any(|offer| self.is_older((own, offer), first, first.first_leg()))
         };
-        let unsure =
-            self.unsure_claims(market).filter(is_awaited).map(|it| (it.0, it.1.replaces_since));
+        let awaited =
+            self.barriers(market).filter(is_awaited).map(|it| (it.0, it.1.bearing.replaces_since));
         // A replacement may wait for its old offer's claim, however sure that is.
         let old = self
             .coming_in(market)
@@ -205,7 +214,7 @@ impl Desk<'_> {
         let holders = old.flat_map(|(slot, since)| {
             self.offers[slot].activity().holders.iter().map(move |fill| (*fill, Some(since)))
         });
-        let all = unsure.chain(holders.filter(|(fill, _)| fill.home == self.cx.group));
+        let all = awaited.chain(holders.filter(|(fill, _)| fill.home == self.cx.group));
         let all = all.filter(|(fill, _)| !self.is_behind_delay(market, *fill));
         for (fill, since) in all.collect::<Vec<_>>() {
             let goes_first = self.goes_first(market, fill, since);

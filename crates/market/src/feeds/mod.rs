@@ -5,7 +5,6 @@ pub mod charts;
 mod depth;
 mod elders;
 mod gone;
-pub mod ladder;
 mod leads;
 mod rows;
 pub mod tape;

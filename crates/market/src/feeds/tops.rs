@@ -5,12 +5,10 @@ use crate::bounds::LAZY_TOP_MS;
 use crate::claims::hold::Hold;
 use crate::context::Context;
 use crate::feeds::elders::Elders;
-use crate::feeds::ladder::{self, Rungs};
 use crate::feeds::unheard::{ANY_PRICE, Unheard};
 use crate::waits::Timer;
-use harbourline_types::limits::MAX_RUNGS;
 use harbourline_types::{
-    ClaimNews, FillId, Height, Ladder, Limit, Lots, MarketId, Millis, Output, Side, Ticks,
+    ClaimNews, FillId, Height, Limit, Lots, MarketId, Millis, Outlook, Output, Side, Ticks,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,15 +30,13 @@ pub struct TopQuestion {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cross {
     their_top: Option<Ticks>,
-    their_ladder: Rungs,
     unheard: Unheard,
     pub elders: Elders,
     told: Option<Ticks>,
-    told_ladder: Rungs,
-    /// What the next ladder is to say of this group's claims.
+    /// What the next outlook is to say of this group's claims.
     pub news: Vec<(u64, ClaimNews)>,
-    /// How far the times of the legs that were last announced are ahead of their receipts.
-    pub their_ahead_ms: Vec<u32>,
+    /// The claim that was last announced: how far its legs' times are ahead of their receipts, and its weight.
+    pub announced: (Vec<u32>, Lots),
     /// When a worse price than `told` must go out.
     tell_by: Option<Millis>,
     /// The open match that may have left out offers which cross. No other opens until it has ended.
@@ -132,10 +128,6 @@ impl Tops {
         (best != NONE).then(|| rank(theirs, best))
     }
 
-    pub fn their_ladder(&self, market: MarketId) -> &[(Ticks, Lots)] {
-        self.cross(market).map_or(&[], |cross| &cross.their_ladder)
-    }
-
     pub fn unheard(&mut self, market: MarketId) -> &mut Unheard {
         &mut self.cross_mut(market).unheard
     }
@@ -149,11 +141,6 @@ impl Tops {
 
     pub fn add_news(&mut self, market: MarketId, fill: u64, news: ClaimNews) {
         self.cross_mut(market).news.push((fill, news));
-    }
-
-    pub fn take_rungs(&mut self, market: MarketId, mut rungs: Rungs) {
-        rungs.truncate(MAX_RUNGS);
-        self.cross_mut(market).their_ladder = rungs;
     }
 
     /// Asks for the other half's best price, once in a commit.
@@ -191,23 +178,20 @@ impl Tops {
         }
     }
 
-    /// Sends this half's `rungs` now, unless what it last told will do for the claim that follows.
-    pub fn tell_ladder(
+    /// Sends this half's `best` price and its news now, unless the other group has had both.
+    pub fn tell_outlook(
         &mut self,
         cx: &mut Context,
         market: MarketId,
-        mut rungs: Rungs,
+        best: Option<u64>,
         out: &mut Output,
     ) {
         let ((side, other), cross) = (cx.half(market), self.cross_mut(market));
-        let price = rungs.first().map(|(price, _)| *price);
-        let is_told = price == cross.told && !cx.engine.holds_top(other, market);
-        let has_news = !cross.news.is_empty();
-        if has_news || !is_told || !ladder::still_holds(side, &cross.told_ladder, &rungs) {
-            ladder::understate(&mut rungs);
-            (cross.told, cross.tell_by, cross.told_ladder) = (price, None, rungs.clone());
+        let price = best.map(|best| rank(side, best));
+        if !cross.news.is_empty() || price != cross.told || cx.engine.holds_top(other, market) {
+            (cross.told, cross.tell_by) = (price, None);
             let news = std::mem::take(&mut cross.news);
-            cx.engine.send_ladder(other, Ladder { market, rungs, news }, out);
+            cx.engine.send_outlook(other, Outlook { market, price, news }, out);
         }
     }
 

@@ -71,7 +71,7 @@ impl Exchange {
         } else {
             self.serve(fill, out);
         }
-        self.desk().tell_ladder(market, out);
+        self.desk().tell_outlook(market, out);
     }
 
     /// Gives a claim its answer, if it has none and there is one to give.

@@ -37,7 +37,7 @@ impl Exchange {
             Event::Note { from, fill, note } => self.desk().take_note(from, fill, note, out),
             Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
             Event::Top { market, price, .. } => self.desk().take_top(market, price),
-            Event::Ladder(ladder) => self.desk().take_ladder(*ladder),
+            Event::Outlook(outlook) => self.desk().take_outlook(*outlook),
             Event::Place(place) => self.desk().take_place(place),
             Event::TopWanted { market, height } => {
                 self.tops.want(market, height);
@@ -152,6 +152,7 @@ impl Exchange {
     ) {
         let (taker, arrival) = (self.taker_in(fill), self.arrival_in(fill));
         self.claims.credit_closed_offers(&mut self.takers, fill);
+        let arrival = arrival.map(|it| (it, self.claims.own(self.offers[it].market, fill)));
         let Some(hold) = self.claims.end(fill) else { return };
         if aborted.is_some() && hold.locked {
             out.push(Record::Aborted { fill, held_ms });
@@ -161,7 +162,7 @@ impl Exchange {
                 self.after_attempt(order, &hold, (aborted, held_ms), out);
             }
             (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
-            (None, Some(slot)) => self.continue_arrival(slot, hold.brimming, out),
+            (None, Some(arrival)) => self.after_claim(arrival, aborted, hold.brimming, out),
             (None, None) if fill.home == self.cx.group => {
                 self.desk().after_match(fill, &hold, aborted)
             }

@@ -96,7 +96,7 @@ impl Context {
             Event::Top { market, .. }
             | Event::TopWanted { market, .. }
             | Event::TopAnswered { market, .. } => !self.serves(*market),
-            Event::Ladder(ladder) => !self.serves(ladder.market),
+            Event::Outlook(outlook) => !self.serves(outlook.market),
             Event::Place(place) => !self.serves(place.market),
             _ => false,
         }

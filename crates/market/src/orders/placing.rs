@@ -4,12 +4,13 @@ use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
 use crate::actions::Verdict;
 use crate::book::offer::{Flags, NEVER, Offer, Slot};
+use crate::claims::yielding::{Bearing, OwnClaim};
 use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, Atoms, Completed, Escrowed, Fee, FillKind, Limit, Lots, Open, Order, Output, Party,
-    PublicKey, Reason, Record, Replaced, TimeInForce,
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Limit, Lots, Open, Order,
+    Output, Party, PublicKey, Reason, Record, Replaced, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,15 +125,18 @@ impl Exchange {
         out: &mut Output,
     ) {
         let Limit { market, side, price, lots } = order.limit;
-        let crosses = order.tif == TimeInForce::Gtc && self.tops.will_cross(&order.limit);
         let now = self.cx.now;
         // M2: it is newer than all that has been heard from the other group, even if that clock is
         // ahead. It may cross an offer there that is reserved, and so in no best price.
         let escrowed_at = self.cx.clocks.after(self.cx.half(market).1, now);
-        let takes =
-            crosses && order.tif == TimeInForce::Gtc && self.cx.can_claim(&order.limit).is_ok();
+        let crosses = order.tif == TimeInForce::Gtc && self.tops.will_cross(&order.limit);
+        // Claims would wait for a replacement that asked (M7).
+        let may_cross = crosses || old.is_none() && self.desk().is_beyond_border(&order.limit);
+        let takes = may_cross && self.cx.can_claim(&order.limit).is_ok();
         if takes {
             self.desk().let_resting_go_first(market, out);
+        } else {
+            self.desk().advance(&order.limit);
         }
         // A receipt cannot say what the replaced order had filled, so a Completed record follows.
         let claiming = takes || old.is_some_and(|old| !old.was_untouched());
@@ -167,19 +171,45 @@ impl Exchange {
         self.actions.rest(&id);
         let slot = self.offers.insert(offer);
         if claiming {
-            self.continue_arrival(slot, takes, out);
+            self.continue_arrival(slot, takes.then(Bearing::default), out);
         }
+    }
+
+    /// Goes on with an arriving offer whose claim `own` has ended. An upgrade carries none of that over.
+    pub(crate) fn after_claim(
+        &mut self,
+        (slot, own): (Slot, Option<OwnClaim>),
+        aborted: Option<Reason>,
+        was_cut_short: bool,
+        out: &mut Output,
+    ) {
+        if aborted == Some(Reason::WouldTake) && self.offers[slot].flags.is_post_only() {
+            return self.close(slot, CloseCause::WouldTake, out);
+        }
+        let was_served = matches!(aborted, None | Some(Reason::NotEnoughOffered));
+        let has_missed = was_served
+            && !was_cut_short
+            && own.is_some_and(|own| !self.desk().may_rest(slot, &own));
+        let last = own.map(|own| own.bearing).unwrap_or_default();
+        let next = Bearing { misses: last.misses + u8::from(has_missed), ..last };
+        self.continue_arrival(slot, (was_cut_short || has_missed).then_some(next), out);
     }
 
     /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.
     /// One that is cancelled, stopped or expired does not rest, so it is answered when it ends.
-    pub(crate) fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
+    pub(crate) fn continue_arrival(&mut self, slot: Slot, more: Option<Bearing>, out: &mut Output) {
         let offer = &self.offers[slot];
         if !self.is_live(offer) {
             return self.offers.stir(slot);
         }
-        let wants = more && offer.unreserved() > 0;
-        if !(wants && self.desk().claim_for(FillKind::Partial, &[slot], out).is_ok()) {
+        let (limit, more) =
+            (offer.limit(offer.unreserved()), more.filter(|_| offer.unreserved() > 0));
+        if more
+            .is_none_or(|it| self.desk().claim_for(FillKind::Partial, (&[slot], it), out).is_err())
+        {
+            if limit.lots > 0 {
+                self.desk().advance(&limit);
+            }
             self.complete_arrival(slot, self.offers[slot].remaining(), None, out);
             self.offers.stir(slot);
         }

@@ -131,7 +131,7 @@ fn a_gtc_that_is_ended_during_a_fill_is_not_said_to_rest() {
         let order = s.place(1, buy(100, 5), Gtc);
         s.run_for(2);
         if is_hit {
-            s.place(2, sell(100, 2), Ioc);
+            s.place(2, sell(90, 2), Ioc);
         }
         s.run_for(6);
         let action =

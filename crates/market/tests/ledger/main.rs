@@ -5,6 +5,7 @@ mod admission;
 mod allowance;
 mod answers;
 mod audited;
+mod border;
 mod candles;
 mod carried;
 mod claims;
@@ -23,6 +24,7 @@ mod gone;
 
 mod fences;
 mod harness;
+mod instant;
 mod listings;
 mod matching;
 mod members;

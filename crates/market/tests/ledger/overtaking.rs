@@ -1,7 +1,7 @@
 //! The limits of priority: which orders can still go before an earlier one, and what a wait costs others.
 
 use crate::harness::{Conditions, Player};
-use crate::passing::count_passes_of_known_offers;
+use crate::passing::assert_none_passed;
 use crate::priority::{BOTH_WAYS, Sides, prices_paid, quiet};
 use crate::script::*;
 use harbourline_trace::generate::Generator;
@@ -11,15 +11,8 @@ fn replace(s: &mut Script, trader: u64, old: ActionId, limit: Limit) -> ActionId
     s.order(trader, Order { replaces: Some(old), ..Order::new(limit, Gtc) })
 }
 
-fn received_at(s: &Script, order: ActionId) -> Millis {
-    let group = &s.groups[order.group.index()];
-    let is_receipt = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == order);
-    let (at, _) = group.records.iter().find(|it| is_receipt(&it.1)).expect("it has a receipt");
-    group.history[at.height as usize - 1].header.header.time
-}
-
 /// Whether an ioc that is sent `after` a gtc passes it, if the bid that could fill the gtc is its
-/// owner's or is cancelled meanwhile. If so, the gtc must have been on its way still.
+/// owner's or is cancelled meanwhile.
 fn passes_a_gtc(it: Sides, is_own: bool, after: Millis) -> bool {
     let mut s = Script::new(2, 4);
     s.rest(0, it.offer(50, 10));
@@ -33,17 +26,14 @@ fn passes_a_gtc(it: Sides, is_own: bool, after: Millis) -> bool {
     let ioc = s.place(3, it.bid(60, 1), Ioc);
     s.finish();
     assert_eq!(s.outcome(gtc), Ok(0));
-    let has_passed = prices_paid(&s, ioc) != [it.price(0)];
-    let trip = s.conditions.delay_ms.0;
-    assert!(!has_passed || received_at(&s, ioc) <= received_at(&s, gtc) + trip, "{after} ms");
-    has_passed
+    prices_paid(&s, ioc) != [it.price(0)]
 }
 
 #[test]
-fn an_ioc_goes_before_a_gtc_only_if_it_was_placed_before_that_reached_its_group() {
+fn no_ioc_goes_far_past_a_gtc_that_the_book_seemed_able_to_fill() {
     for (it, is_own) in BOTH_WAYS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        let passes = (0..16).filter(|after| passes_a_gtc(it, is_own, *after)).count();
-        assert!(passes > 0, "{it:?}, {is_own}: the race was not run");
+        let passes = (0..16).find(|after| passes_a_gtc(it, is_own, *after));
+        assert_eq!(passes, None, "{it:?}, {is_own}");
     }
 }
 
@@ -334,9 +324,8 @@ fn a_busy_market_on_slow_links_refuses_no_line() {
     }
 }
 
-/// An answer needs one trip to reach a trader, and its order another.
 #[test]
-fn in_a_busy_market_between_sites_no_claim_passes_an_offer_that_its_trader_could_know() {
+fn in_a_busy_market_between_sites_few_claims_wait_and_none_passes_an_older_order() {
     for_each_seed("1..2", |seed| {
         let spec = format!("assets=12,rate=8000,seconds=5,seed={seed}").parse().unwrap();
         let generator = Generator::new(&spec).unwrap();
@@ -345,7 +334,8 @@ fn in_a_busy_market_between_sites_no_claim_passes_an_offer_that_its_trader_could
         let mut player = Player::new(generator.setup(), sites, 1);
         generator.for_each(|line| _ = player.play(&line));
         player.net.finish();
-        let (legs, passes) = count_passes_of_known_offers(&player.net, 2 * sites.delay_ms.0);
-        assert!(legs > 5_000 && passes == 0, "{passes} of {legs} passed");
+        assert!(assert_none_passed(&player.net) > 5_000);
+        let (waited, claims) = (player.net.waits.len() as u64, player.net.claims);
+        assert!(waited * 50 < claims, "{waited} of {claims} claims waited");
     });
 }

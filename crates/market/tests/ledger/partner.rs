@@ -81,12 +81,16 @@ impl Liar {
         self.say(to, Message::Top { market, price });
     }
 
-    /// Trades for all of each leg that it makes, at prices as good as can be.
+    /// Trades for each leg that it makes, at prices as good as can be.
     fn grant(&mut self, open: &Open) -> Vec<Trade> {
         let mut trades = Vec::new();
         for (leg, Leg { claimant, limit, .. }) in (0..).zip(&open.legs) {
             let Limit { market, side, .. } = *limit;
             let mut left = if market.0 > 0 && side == Side::Sell { limit.lots } else { 0 };
+            // Or no order would come to rest, and be claimed in turn.
+            if open.kind == FillKind::Partial && self.rng.random() {
+                left /= 2;
+            }
             while left > 0 {
                 let lots = self.rng.random_range(1..=left);
                 let price = self.number(limit.price).clamp(limit.price, u64::MAX / lots);

@@ -10,6 +10,8 @@ struct Offer {
     party: Party,
     limit: Limit,
     receipt: RecordRef,
+    /// Where it was answered, and so joined the book.
+    answer: Option<RecordRef>,
     /// Where it began to close.
     closed: Option<RecordRef>,
     claims: Vec<(RecordRef, ClaimResult)>,
@@ -48,8 +50,6 @@ struct Story<'a> {
     net: &'a Net,
     offers: BTreeMap<ActionId, Offer>,
     fills: BTreeMap<FillId, Fill>,
-    /// The claims for which their own home has said that it waits (M7).
-    awaited: BTreeSet<FillId>,
     /// Where each order's place was kept, and where it was given up (J9).
     places: BTreeMap<ActionId, (MarketId, Vec<RecordRef>)>,
 }
@@ -71,8 +71,8 @@ fn priority(offer: &Offer) -> (u64, RecordRef) {
 
 impl<'a> Story<'a> {
     fn of(net: &'a Net) -> Story<'a> {
-        let (offers, fills, awaited, places) = Default::default();
-        let mut story = Story { net, offers, fills, awaited, places };
+        let (offers, fills, places) = Default::default();
+        let mut story = Story { net, offers, fills, places };
         let records = net.groups.iter().flat_map(|group| &group.records);
         records.for_each(|(at, record)| story.read(*at, record));
         story
@@ -80,7 +80,7 @@ impl<'a> Story<'a> {
 
     fn read(&mut self, at: RecordRef, record: &Record) {
         match record {
-            &Record::Escrowed(Escrowed { id, owner, offer: Some(limit), .. }) => {
+            &Record::Escrowed(Escrowed { id, owner, offer: Some(limit), claiming, .. }) => {
                 let (party, claims) = (Party { order: id, owner }, Vec::new());
                 self.offers.insert(
                     id,
@@ -88,12 +88,16 @@ impl<'a> Story<'a> {
                         party,
                         limit,
                         receipt: at,
+                        answer: (!claiming).then_some(at),
                         closed: None,
                         claims,
                         reductions: Vec::new(),
                         own: BTreeSet::new(),
                     },
                 );
+            }
+            Record::Completed(it) => {
+                self.offers.entry(it.id).and_modify(|offer| offer.answer = Some(at));
             }
             Record::Closing { order, .. } | Record::Closed(Closed { order, .. }) => {
                 self.offers.entry(*order).and_modify(|it| _ = it.closed.get_or_insert(at));
@@ -133,11 +137,6 @@ impl<'a> Story<'a> {
             }
             Record::Sent(Envelope { message: Message::Place(it), .. }) => {
                 self.places.entry(it.order).or_insert((it.market, Vec::new())).1.push(at);
-            }
-            Record::Sent(Envelope { message: Message::Ladder(ladder), .. }) => {
-                let awaited =
-                    ladder.news.iter().filter(|it| matches!(it.1, ClaimNews::Awaited { .. }));
-                self.awaited.extend(awaited.map(|it| FillId { home: at.group, sequence: it.0 }));
             }
             _ => {}
         }
@@ -211,7 +210,16 @@ impl<'a> Story<'a> {
                 true => offer.receipt < it.opened && self.time(offer.receipt) <= it.leg.escrowed_at,
                 false => self.time(offer.receipt) < self.time(it.opened),
             };
+            // A gtc that has missed another counts from its last claim (M9).
+            let claims_later = |(_, fill, _): (_, &Fill, _)| {
+                fill.open.iter().any(|(at, open)| {
+                    open.kind == FillKind::Partial
+                        && self.time(*at) >= self.time(it.opened)
+                        && at.height > offer.receipt.height
+                })
+            };
             is_older
+                && !self.own_claims(offer.party.order).any(claims_later)
                 && offer.party != it.leg.claimant
                 && !offer.gives_way(settled)
                 && firm().any(|trade| side.accepts(offer.limit.price, trade.price))
@@ -233,6 +241,8 @@ impl<'a> Story<'a> {
                 let is_partial =
                     || it.fill.open.as_ref().is_some_and(|it| it.1.kind == FillKind::Partial);
                 self.time(offer.receipt) < self.time(it.opened)
+                    && !(it.leg.post_only && offer.gives_way(it.answered))
+                    && offer.answer.is_some_and(|answer| answer < it.answered)
                     && side.accepts(price, offer.limit.price)
                     && offer.party.owner != it.leg.claimant.owner
                     && (if is_short {
@@ -245,55 +255,13 @@ impl<'a> Story<'a> {
             },
         )
     }
-
-    /// What an offer's own group had settled of it before `time`.
-    fn sold_before(&self, offer: &Offer, time: Millis) -> Lots {
-        let has_settled = |fill: &&Fill| {
-            fill.settled.get(&offer.receipt.group).is_some_and(|at| self.time(*at) < time)
-        };
-        let answers = self.fills.values().filter(has_settled).flat_map(|it| it.answers.values());
-        let trades = answers.flat_map(|(_, trades)| trades.iter());
-        trades.filter(|it| [it.offer, it.claimant].contains(&offer.party)).map(|it| it.lots).sum()
-    }
-
-    /// An order that was still arriving may be passed if the other half had enough to fill it, or if
-    /// the market's home was waiting for an order of its own, or its claim may stand behind a kept place.
-    fn is_excused(&self, offer: &Offer, it: &Served) -> bool {
-        let Limit { market, side, price, lots } = offer.limit;
-        let answer = self.net.answers.get(&offer.party.order);
-        if answer.is_some_and(|(time, _)| *time < self.time(it.answered)) {
-            return false;
-        }
-        let (from, to) = (self.time(it.opened), self.time(it.answered));
-        let was_there = |other: &&Offer| {
-            side.accepts(price, other.limit.price)
-                && self.time(other.receipt) <= to
-                && other.closed.is_none_or(|closed| self.time(closed) >= from)
-                && self.sold_before(other, from) < other.limit.lots
-        };
-        let there = self.half(market, side.opposite()).filter(was_there);
-        let is_open = |fill: &FillId| {
-            let answer = self.fills[fill].answers.get(&it.answered.group);
-            fill.home == it.id.home
-                && fill >= &it.id
-                && answer.is_none_or(|(at, _)| *at >= it.answered)
-        };
-        let is_kept = |(of, said): &(MarketId, Vec<RecordRef>)| {
-            (*of, said[0].group) == (market, it.answered.group)
-                && said[0] < it.answered
-                && said.get(1).is_none_or(|left| *left > it.answered)
-        };
-        there.map(|other| other.limit.lots).sum::<Lots>() >= lots
-            || self.awaited.iter().any(is_open)
-            || self.places.values().any(is_kept)
-    }
 }
 
 /// Gives the number of legs that it has judged.
 pub fn assert_none_passed(net: &Net) -> usize {
     let story = Story::of(net);
     let judge = |it: &Served| {
-        let better = story.better_offers(it).find(|offer| !story.is_excused(offer, it));
+        let better = story.better_offers(it).next();
         for (side, offer) in [("own", story.older_rival(it)), ("other", better)] {
             let passed = offer.map(|offer| (offer.receipt, offer.limit));
             let (id, at, limit) = (it.id, it.answered, it.leg.limit);
@@ -301,15 +269,4 @@ pub fn assert_none_passed(net: &Net) -> usize {
         }
     };
     story.served().inspect(judge).count()
-}
-
-/// Counts the legs served, and those that passed an offer whose answer was over `known_after` older
-/// than they were. Unlike [`assert_none_passed`], it excuses nothing.
-pub fn count_passes_of_known_offers(net: &Net, known_after: Millis) -> (usize, usize) {
-    let story = Story::of(net);
-    let passes = |it: &Served| {
-        let answered = |offer: &Offer| net.answers[&offer.party.order].0;
-        story.better_offers(it).any(|offer| answered(offer) + known_after < story.time(it.opened))
-    };
-    (story.served().count(), story.served().filter(passes).count())
 }

@@ -108,14 +108,29 @@ fn a_claim_from_a_group_whose_clock_is_behind_passes_no_arriving_order() {
 }
 
 #[test]
-fn nobody_waits_for_an_arriving_order_that_the_book_will_fill() {
+fn nobody_waits_for_an_arriving_order_that_is_small_beside_the_claims_under_way() {
     for it in BOTH_WAYS {
-        let mut s = Script::new(2, 4);
+        let mut s = Script::new(2, 5);
         s.rest(0, it.offer(5, 10));
         s.rest(1, it.bid(0, 100));
+        s.place(4, it.offer(0, 10), Ioc);
         let [gtc, ioc] = [s.place(2, it.offer(0, 10), Gtc), s.place(3, it.bid(5, 1), Ioc)];
         assert_eq!([gtc, ioc].map(|order| s.outcome(order)), [Ok(10), Ok(1)]);
         assert!(s.waits.is_empty(), "{it:?}");
+    }
+}
+
+#[test]
+fn a_fok_that_a_rival_has_left_short_hides_no_offer_from_later_orders() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        s.rest(0, it.offer(0, 10));
+        s.rest(0, it.offer(1, 10));
+        let orders = [(1, it.bid(0, 1), Ioc), (2, it.bid(0, 10), Fok), (3, it.bid(1, 1), Ioc)];
+        let [_, fok, later] = orders.map(|(by, limit, tif)| s.place(by, limit, tif));
+        assert_eq!(s.outcome(fok), Err(Reason::NotEnoughOffered));
+        s.finish();
+        assert_eq!(prices_paid(&s, later), [it.price(0)], "{it:?}");
     }
 }
 

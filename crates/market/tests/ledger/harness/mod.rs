@@ -267,7 +267,7 @@ impl Net {
                     self.messages += 1;
                     self.tops += u64::from(matches!(
                         envelope.message,
-                        Message::Top { .. } | Message::Ladder(_)
+                        Message::Top { .. } | Message::Outlook(_)
                     ));
                     if let Message::Fill(fill, Step::Open(open)) = &envelope.message {
                         let own = self.claims_of.entry(open.legs[0].claimant.order).or_default();

@@ -1,0 +1,110 @@
+//! Keeps the offers of a busy market from coming to rest across each other (M9).
+//!
+//! A *border* parts the prices at which each half rests its orders unasked. A gtc beyond it claims first.
+//! Its rest then moves the border: in the other group as that answers, and in its own with the answer.
+//! No rule of priority depends on this. It only saves the waits that a cross would cost (M6).
+
+use crate::book::offer::{Slot, rank};
+use crate::claims::Desk;
+use crate::claims::yielding::OwnClaim;
+use crate::tables::Mark;
+use harbourline_types::{FillId, FillKind, Limit, Lots, MarketId, Output, Trade};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// A gtc that has missed others this often rests all the same, and is matched.
+const MAX_MISSES: u8 = 4;
+/// Past this many, the oldest rest that a gtc may have missed is forgotten.
+const MAX_MISSED: usize = 1024;
+
+/// The rest of one of the other half's gtcs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Answered {
+    at: Mark,
+    fill: u64,
+    rank: u64,
+    weight: Lots,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Border {
+    /// An order that would cross this rank of the other half is beyond the border.
+    theirs: u64,
+    /// Oldest first, from when this group's oldest open claim was sent.
+    answered: VecDeque<Answered>,
+}
+
+/// The worst rank in the other half that `limit` crosses.
+fn reach(limit: &Limit) -> u64 {
+    rank(limit.side.opposite(), limit.price)
+}
+
+impl Desk<'_> {
+    fn border(&mut self, market: MarketId) -> &mut Border {
+        self.claims.borders.entry(market).or_default()
+    }
+
+    /// Whether a new order must ask the other half before it rests. Where nothing else is under way, a
+    /// cross is unlikely and would hold up few.
+    pub fn is_beyond_border(&self, limit: &Limit) -> bool {
+        let theirs = self.claims.borders.get(&limit.market).map_or(0, |border| border.theirs);
+        theirs <= reach(limit)
+            && (self.claims.wanted(limit.market).all > 0
+                || self.offers.touched().contains(&limit.market))
+    }
+
+    /// The other half has an offer of this `rank`.
+    pub(super) fn cede(&mut self, market: MarketId, rank: u64) {
+        let theirs = &mut self.border(market).theirs;
+        *theirs = rank.min(*theirs);
+    }
+
+    /// An order of this half has come to rest.
+    pub fn advance(&mut self, limit: &Limit) {
+        let theirs = &mut self.border(limit.market).theirs;
+        *theirs = reach(limit).saturating_add(1).max(*theirs);
+    }
+
+    /// This group has served a claim. If that leaves a gtc with a rest, the border makes way for it.
+    pub(super) fn note_answer(&mut self, fill: FillId, trades: &[Trade], out: &Output) {
+        let hold = &self.claims.holds[&fill];
+        let is_short =
+            || trades.iter().map(|it| it.lots).sum::<Lots>() < hold.first_leg().limit.lots;
+        if !(hold.is_of_offers && hold.open.kind == FillKind::Partial && is_short()) {
+            return;
+        }
+        let (Limit { market, side, price, .. }, weight) = (hold.first_leg().limit, hold.weight);
+        let (at, rank) = (Mark::next(out), rank(side, price));
+        let oldest = self.claims.own_in(market).find(|it| it.0.home == self.cx.group);
+        let oldest = oldest.map_or(at, |(_, own)| own.since);
+        self.cede(market, rank);
+        let answered = &mut self.border(market).answered;
+        while answered.front().is_some_and(|it| it.at < oldest || answered.len() >= MAX_MISSED) {
+            answered.pop_front();
+        }
+        answered.push_back(Answered { at, fill: fill.sequence, rank, weight });
+    }
+
+    /// A gtc whose fill is aborted rests, whatever it has missed.
+    pub(super) fn forget_answer(&mut self, market: MarketId, fill: FillId) {
+        self.border(market).answered.retain(|it| it.fill != fill.sequence);
+    }
+
+    /// Whether the rest of a gtc may join the book, now that its claim `own` has been answered. Two gtcs
+    /// that cross have *missed* each other if each was on its way when the other was served. Both groups
+    /// know that. The one with more weight rests, and the other claims again.
+    pub fn may_rest(&mut self, slot: Slot, own: &OwnClaim) -> bool {
+        if self.offers[slot].unreserved() == 0 || own.bearing.misses >= MAX_MISSES {
+            return true;
+        }
+        let (market, is_home) = (own.limit.market, self.is_home(own.limit.market));
+        let answered = self.border(market).answered.iter().rev();
+        let missed = answered.take_while(|it| it.at >= own.since);
+        let missed: Vec<_> = missed.filter(|it| it.rank <= reach(&own.limit)).copied().collect();
+        let rests = missed.iter().all(|it| (it.weight, !is_home) < (own.bearing.weight, is_home));
+        for other in missed.iter().filter(|_| rests) {
+            self.tops.unheard(market).take(other.fill);
+        }
+        rests
+    }
+}
