@@ -211,7 +211,7 @@ impl Whole<'_> {
         Ok(())
     }
 
-    /// C2: only a claim that names an offer may pass a better one. M2: a match may pass a newer one.
+    /// C2: only a claim that names an offer may pass a better one. M2: a match leaves some out.
     fn jumps(&self, group: &Group) -> Option<Violation> {
         group.summary.evidence.jumps.iter().find_map(|jump| {
             let home = self.groups.get(&jump.fill.home)?;

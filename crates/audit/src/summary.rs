@@ -145,6 +145,6 @@ pub(crate) struct Jump {
     pub fill: FillId,
     pub offer: ActionId,
     pub passed: ActionId,
-    /// Whether a match may do so too, since only newer offers were passed (M2).
+    /// Whether a match may do so too, since it must leave out the offers that were passed (M2, O6).
     pub is_open_to_matches: bool,
 }

@@ -19,7 +19,7 @@ pub(super) struct Claims {
     places: u32,
     last: Option<RecordRef>,
     queue: BTreeMap<u32, FillId>,
-    /// Whether it has met an order of its owner's, so that this order and matches may pass it (O6).
+    /// Whether it has met an order of its owner's, so that its owner's orders and matches may pass it (O6).
     pub gives_way: bool,
 }
 
@@ -73,8 +73,14 @@ impl Replay {
         self.check_markets_open(offer)?;
         // A claim that queued chose its offers when it arrived.
         if !waited && let Some(passed) = self.ahead_of(&offer) {
-            let is_open_to_matches = self.rules >= LINES_SINCE && self.is_behind_only_newer(&offer);
+            let is_open_to_matches = self.rules >= LINES_SINCE && self.is_open_to_matches(&offer);
             self.evidence.jumps.push(Jump { at, fill, offer, passed, is_open_to_matches });
+        }
+        if !waited && self.rules >= LINES_SINCE {
+            for (passed, owner) in self.giving_way_ahead_of(&offer) {
+                let jump = Jump { at, fill, offer, passed, is_open_to_matches: true };
+                self.fill(fill).unless_its_own.push((owner, jump));
+            }
         }
         self.reserve(fill, offer, 0, lots)
     }

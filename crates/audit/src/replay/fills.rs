@@ -3,12 +3,13 @@
 use super::Replay;
 use crate::{
     Hold, Map,
+    summary::Jump,
     violation::{Check, fault, require},
     votes::Vote,
 };
 use harbourline_types::{
-    ActionId, Envelope, FillId, FillKind, GroupId, Limit, Lots, Message, Millis, Open, RecordRef,
-    Step, Terms, TimeInForce,
+    Account, ActionId, Envelope, FillId, FillKind, GroupId, Limit, Lots, MarketId, Message, Millis,
+    Open, RecordRef, Step, Terms, TimeInForce,
 };
 use smallvec::SmallVec;
 
@@ -32,6 +33,10 @@ pub(super) struct Fill {
     /// A sweep's terms, once they are certified.
     pub certified: Option<Terms>,
     opened: bool,
+    /// The offers that it has passed and that give way, each with the one claimant who may do so.
+    pub unless_its_own: Vec<(Account, Jump)>,
+    /// The markets in which this group pays for it, each with the count of orders by then.
+    claimed_in: SmallVec<[(MarketId, u64); 1]>,
 }
 
 impl Fill {
@@ -50,6 +55,8 @@ pub(super) struct Fills {
     open: Map<FillId, Fill>,
     /// A sweep of another home that has just been escrowed here.
     to_fund: Option<ActionId>,
+    /// The places that this group keeps in other groups' lines, each with the count of orders by then (J9).
+    places: Map<(MarketId, ActionId), u64>,
 }
 
 impl Fills {
@@ -59,6 +66,13 @@ impl Fills {
 
     pub fn get(&self, id: FillId) -> Option<&Fill> {
         self.open.get(&id)
+    }
+
+    /// The count of orders when this group sent its oldest open claim in `market`, or kept its oldest place.
+    pub fn first_wait_in(&self, market: MarketId) -> u64 {
+        let claims = self.open.values().flat_map(|fill| &fill.claimed_in).copied();
+        let all = claims.chain(self.places.iter().map(|((market, _), count)| (*market, *count)));
+        all.filter(|it| it.0 == market).map(|(_, count)| count).min().unwrap_or(u64::MAX)
     }
 
     /// Takes an open fill out, until [`Replay::keep_or_end`].
@@ -83,17 +97,41 @@ impl Replay {
         match &envelope.message {
             Message::Fill(fill, Step::Open(open)) if is_new => self.opened(*fill, open),
             Message::Fill(fill, Step::Funded(_)) if is_new => self.funded(*fill),
+            Message::Fill(fill, Step::Granted(trades)) if is_new => {
+                let passed = self.fills.open.get_mut(fill).map(|it| it.unless_its_own.drain(..));
+                let claimant = trades.first().map(|trade| trade.claimant.owner);
+                let others = passed.into_iter().flatten().filter(|it| Some(it.0) != claimant);
+                self.evidence.jumps.extend(others.map(|(_, jump)| jump));
+                Ok(())
+            }
+            Message::Place(place) if is_new => {
+                let key = (place.market, place.order);
+                match place.lots {
+                    0 => self.fills.places.remove(&key),
+                    _ => self.fills.places.insert(key, self.orders.arrivals),
+                };
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
 
-    fn fill(&mut self, id: FillId) -> &mut Fill {
+    /// Locks lots of an order of this group that claims in `fill`.
+    fn stake(&mut self, fill: FillId, id: ActionId, part: usize, limit: Limit) -> Check {
+        let claimed = (limit.market, self.orders.arrivals);
+        self.fill(fill).claimed_in.push(claimed);
+        self.reserve(fill, id, part, limit.lots)
+    }
+
+    pub(super) fn fill(&mut self, id: FillId) -> &mut Fill {
         self.fills.open.entry(id).or_insert_with(|| Fill {
             since: self.time,
             reservations: SmallVec::new(),
             readies: SmallVec::new(),
             certified: None,
             opened: false,
+            unless_its_own: Vec::new(),
+            claimed_in: SmallVec::new(),
         })
     }
 
@@ -125,7 +163,7 @@ impl Replay {
                 part.ok_or_else(|| fault!(Signed, "{id} did not sign for leg {position}"))?;
             self.evidence.named.extend(leg.offers.iter().map(|offer| (fill.sequence, offer.tag)));
             if part.paid_here {
-                self.reserve(fill, id, index, leg.limit.lots)?;
+                self.stake(fill, id, index, leg.limit)?;
             }
         }
         Ok(())
@@ -136,8 +174,8 @@ impl Replay {
         let Some(id) = self.fills.to_fund.take() else { return Ok(()) };
         let parts = self.orders.get(&id).into_iter().flat_map(|order| &order.parts).enumerate();
         let ours = parts.filter(|(_, part)| part.paid_here);
-        for (index, lots) in ours.map(|(i, part)| (i, part.limit.lots)).collect::<Vec<_>>() {
-            self.reserve(fill, id, index, lots)?;
+        for (index, limit) in ours.map(|(i, part)| (i, part.limit)).collect::<Vec<_>>() {
+            self.stake(fill, id, index, limit)?;
         }
         Ok(())
     }

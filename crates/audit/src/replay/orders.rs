@@ -60,6 +60,9 @@ pub(super) struct Order {
     pub claims: Claims,
 }
 
+/// An order may pass thousands of its owner's offers, and each of its trades is held against this many.
+const MAX_GIVING_WAY: usize = 16;
+
 /// Sorts a half of the book, best first.
 type Rank = (MarketId, Ticks, u64);
 
@@ -68,6 +71,8 @@ pub(super) struct Orders {
     open: Map<ActionId, Box<Order>>,
     /// The offers that a new book claim could be served from.
     servable: BTreeMap<Rank, ActionId>,
+    /// Those that have given way, and so only some claims must be served from (O6).
+    giving_way: BTreeMap<Rank, ActionId>,
     /// The orders so far, which numbers each as it arrives.
     pub arrivals: u64,
     /// Orders that this commit has ended. Its later records may still name them.
@@ -173,9 +178,10 @@ impl Order {
         Some((market, if side == Side::Buy { !price } else { price }, self.arrival?))
     }
 
-    fn servable_rank(&self) -> Option<Rank> {
+    /// Its rank and whether it has given way, if it is free.
+    fn standing(&self) -> Option<(Rank, bool)> {
         let free = self.parts[0].unreserved() > 0 && !self.claims.has_queue();
-        self.rank().filter(|_| self.open && !self.claiming && !self.claims.gives_way && free)
+        Some((self.rank().filter(|_| self.open && !self.claiming && free)?, self.claims.gives_way))
     }
 
     pub fn is_over(&self) -> bool {
@@ -215,13 +221,25 @@ impl Replay {
         }
     }
 
-    /// Whether each live offer that is ahead of `id` came after it.
-    pub(super) fn is_behind_only_newer(&self, id: &ActionId) -> bool {
+    /// M2: whether a match may take `id`, since each live offer ahead of it came after it, and after an
+    /// order of this half that still waits.
+    pub(super) fn is_open_to_matches(&self, id: &ActionId) -> bool {
         let Some(rank) = self.orders.get(id).and_then(Order::rank) else { return false };
+        let last_heeded = self.fills.first_wait_in(rank.0).max(rank.2);
         self.orders.servable.range((rank.0, 0, 0)..rank).all(|(ahead, other)| {
             let order = &self.orders.open[other];
-            ahead.2 > rank.2 || self.is_dead(order) || self.switch_may_be_overdue(&order.owner)
+            ahead.2 > last_heeded || self.is_dead(order) || self.switch_may_be_overdue(&order.owner)
         })
+    }
+
+    /// The first few live offers ahead of `id` that have given way, each with its owner.
+    pub(super) fn giving_way_ahead_of(&self, id: &ActionId) -> Vec<(ActionId, Account)> {
+        let Some(rank) = self.orders.get(id).and_then(Order::rank) else { return Vec::new() };
+        let ahead = self.orders.giving_way.range((rank.0, 0, 0)..rank).take(MAX_GIVING_WAY);
+        let orders = ahead.map(|(_, other)| (*other, &self.orders.open[other]));
+        let live =
+            orders.filter(|(_, it)| !self.is_dead(it) && !self.switch_may_be_overdue(&it.owner));
+        live.map(|(other, order)| (other, order.owner)).collect()
     }
 
     /// Whether the order has expired or been stopped. It may be some commits until it is closed.
@@ -244,15 +262,15 @@ impl Replay {
         id: ActionId,
         change: impl FnOnce(&mut Order) -> Check<T>,
     ) -> Check<T> {
-        let Orders { open, servable, over, .. } = &mut self.orders;
+        let Orders { open, servable, giving_way, over, .. } = &mut self.orders;
         let order = open.get_mut(&id).ok_or_else(|| fault!(CancelIsFinal, "{id} is not open"))?;
-        let (held, rank) = (order.escrow(&self.genesis)?, order.servable_rank());
+        let (held, before) = (order.escrow(&self.genesis)?, order.standing());
         let result = change(order)?;
         self.accounts.hold(&order.owner, held, order.escrow(&self.genesis)?)?;
-        match (rank, order.servable_rank()) {
-            (Some(rank), None) => _ = servable.remove(&rank),
-            (None, Some(rank)) => _ = servable.insert(rank, id),
-            _ => {}
+        let (books, after) = ([servable, giving_way], order.standing());
+        if before != after {
+            before.map(|(rank, gives_way)| books[usize::from(gives_way)].remove(&rank));
+            after.map(|(rank, gives_way)| books[usize::from(gives_way)].insert(rank, id));
         }
         if order.is_over() {
             over.push(id);
@@ -311,7 +329,7 @@ impl Replay {
         } else {
             self.fills.expect_funded(id);
         }
-        self.orders.servable.extend(order.servable_rank().map(|rank| (rank, id)));
+        self.orders.servable.extend(order.standing().map(|(rank, _)| (rank, id)));
         let earlier = self.orders.open.insert(id, Box::new(order));
         require!(earlier.is_none_or(|order| order.is_over()), AtMostOnce, "{id} is already open");
         Ok(())

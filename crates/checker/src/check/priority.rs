@@ -59,6 +59,18 @@ impl<'a> Rung<'a> {
         self.results().any(|(at, _, result)| at < claim && result == own)
     }
 
+    /// Whether an order of its side that was sent before its answer may have had none by `at` (M2).
+    fn may_have_elder(&self, view: &View, at: Ref) -> bool {
+        let answered_us = self.act.answers(self.id).map(|(call, _)| call.back_us).min();
+        let is_rival = |it: Limit| (it.market, it.side) == (self.limit.market, self.limit.side);
+        let waits = |(id, act): (&Id, &Act)| {
+            answered_us.is_none_or(|answered_us| act.sent_us() < answered_us)
+                && !act.answers(*id).any(|(_, it)| it.at.group == at.group && it.at < at)
+                && act.legs().iter().any(|(limit, _)| is_rival(*limit))
+        };
+        !view.alone || view.acts.iter().any(waits)
+    }
+
     /// Whether someone else's claim could have had some of it, all the way to the end of the commit at `height`.
     fn is_free_for(&self, owner: Key, height: u64) -> bool {
         let took = self.act.trades.iter().filter(|paid| paid.trade.offer.order != self.id);
@@ -120,10 +132,13 @@ pub fn best_first(view: &View, tally: &mut Tally) {
                 let Some(at) = taken.served(fill).filter(|_| by_book) else { continue };
                 let is_free = |rung: &&Rung| {
                     // A match leaves out a newer offer that a waiting claim comes before (M2).
-                    let is_in_no_match = rung.gave_way_before(at) || rung.receipt > taken.receipt;
+                    let is_in_no_match = || {
+                        rung.gave_way_before(at)
+                            || rung.receipt > taken.receipt && rung.may_have_elder(view, at)
+                    };
                     rung.passive_from.is_some_and(|from| from.height < at.height)
                         && rung.is_free_for(act.request.owner, at.height)
-                        && !(is_in_no_match && is_match(id, act, fill))
+                        && !(is_match(id, act, fill) && is_in_no_match())
                 };
                 let passed = book[..place].iter().find(is_free).map(|rung| rung.id);
                 // It counts only if the claim had a choice.

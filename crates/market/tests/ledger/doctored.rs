@@ -12,6 +12,10 @@ fn audit_with(edit: fn(&mut Record)) -> Vec<Violation> {
     s.answer(reduction);
     s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(12) });
     s.place(1, buy(100, 1), Ioc);
+    audit_of(s, edit)
+}
+
+fn audit_of(mut s: Script, edit: fn(&mut Record)) -> Vec<Violation> {
     s.finish();
     let (genesis, mut previous) = (s.genesis.clone(), Digest::ZERO);
     for commit in &mut s.groups[BASE.index()].history {
@@ -101,4 +105,20 @@ fn a_request_that_is_admitted_in_part_is_forged() {
             *record = Record::PartlyAdmitted { request: forged.into(), skipped: Vec::new() };
         }
     });
+}
+
+#[test]
+fn anothers_order_passes_an_offer_that_gives_way() {
+    let mut s = Script::new(2, 3);
+    s.rest(0, sell(100, 1));
+    s.rest(1, sell(101, 1));
+    s.place(0, buy(101, 1), Ioc);
+    let found = audit_of(s, |record| {
+        if let Record::Sent(Envelope { message: Message::Fill(_, Step::Granted(trades)), .. }) =
+            record
+        {
+            std::sync::Arc::make_mut(trades)[0].claimant.owner = account(2);
+        }
+    });
+    assert!(format!("{found:?}").contains("ahead of"), "{found:?}");
 }
