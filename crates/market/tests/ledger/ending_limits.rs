@@ -8,11 +8,12 @@ const DELAY: Millis = 200;
 const ALL: Lots = FUNDS / 10;
 
 /// What an ioc gets of an offer that is cancelled after it, if `count` of its owner's stand before that.
-fn behind_own_offers(count: usize) -> Result<Lots, Reason> {
+fn behind_own_offers(count: usize, commit_ms: Millis) -> Result<Lots, Reason> {
     let mut s = Script::delaying((2, 2), DELAY);
+    s.conditions.restores *= f64::from(count < 10_000);
     s.flood(0, Order::new(sell(100, 1), Gtc), count);
     let offer = s.rest(1, sell(101, 1));
-    s.conditions.delay_ms = (150, 150);
+    (s.conditions.delay_ms, s.conditions.commit_ms) = ((150, 150), commit_ms);
     let ioc = s.place(0, buy(101, 1), Ioc);
     s.run_for(20);
     s.cancel(1, offer);
@@ -21,8 +22,16 @@ fn behind_own_offers(count: usize) -> Result<Lots, Reason> {
 
 #[test]
 fn no_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links() {
-    assert_eq!(behind_own_offers(600), Ok(1));
-    assert_eq!(behind_own_offers(4_000), Ok(1), "the cancel passed it");
+    assert_eq!(behind_own_offers(600, 1), Ok(1));
+    assert_eq!(behind_own_offers(4_000, 1), Ok(1), "the cancel passed it");
+}
+
+/// A commit goes past about 8,000 of them, and an end is held for 3.5 s.
+#[test]
+#[should_panic(expected = "the cancel passed it")]
+fn known_issue_a_cancel_passes_an_order_whose_own_offers_outlast_the_hold() {
+    assert_eq!(behind_own_offers(4_000, 500), Ok(1));
+    assert_eq!(behind_own_offers(66_000, 500), Ok(1), "the cancel passed it");
 }
 
 /// How long an ioc takes behind a replacement at `price`, which its owner stops before it can trade.

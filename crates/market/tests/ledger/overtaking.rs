@@ -187,32 +187,50 @@ fn no_ring_lets_a_later_replacement_go_before_an_order() {
 
 /// An ioc waits for a gtc that takes on arrival. A later order of the ioc's side comes to rest
 /// meanwhile, across an offer that its group has yet to hear of.
-#[test]
-fn no_match_goes_before_a_claim_that_waits() {
+fn wait_beside_a_match(replaces: bool, trip: Millis) {
     let mut s = Script::new(2, 6);
     s.rest(0, sell(150, 10));
     s.rest(1, buy(95, 1));
+    let replaces = replaces.then(|| s.rest(5, buy(90, 1)));
+    s.conditions.delay_ms = (trip, trip);
     let offer = s.place(3, sell(100, 1), Gtc);
     s.place(2, sell(95, 10), Gtc);
     s.run_for(1);
     let ioc = s.place(4, buy(160, 10), Ioc);
     s.run_for(1);
-    let later = s.place(5, buy(100, 1), Gtc);
+    let later = s.order(5, Order { replaces, ..Order::new(buy(100, 1), Gtc) });
     s.finish();
     let is_matched = |it: &Trade| (it.claimant.order, it.offer.order) == (offer, later);
     assert!(!s.settled(BASE).iter().any(is_matched), "a later order had the offer");
     assert!(prices_paid(&s, ioc).contains(&100));
 }
 
+#[test]
+fn no_match_goes_before_a_claim_that_waits() {
+    [false, true].into_iter().for_each(|replaces| wait_beside_a_match(replaces, 5));
+    wait_beside_a_match(false, 600);
+}
+
+/// A new order would claim, and so stand behind the ioc (M9).
+#[test]
+#[should_panic(expected = "a later order had the offer")]
+fn known_issue_a_replacement_is_matched_before_a_claim_that_has_waited_a_second() {
+    wait_beside_a_match(true, 600);
+}
+
 /// An ioc waits for an older order's match. The later order has the best price, and is in that match too.
 #[test]
 fn a_match_leaves_out_an_order_that_is_later_than_a_claim_which_waits_for_it() {
-    for it in BOTH_WAYS {
+    for (it, replaces) in BOTH_WAYS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut s = Script::new(2, 4);
+        let old = replaces.then(|| s.rest(3, it.bid(-9, 1)));
         s.place(0, it.offer(0, 2), Gtc);
         let [_, ioc, _] = [(1, 0, Gtc), (2, 0, Ioc), (3, 1, Gtc)].map(|(by, away, tif)| {
             s.run_for(1);
-            s.place(by, it.bid(away, 1), tif)
+            s.order(
+                by,
+                Order { replaces: old.filter(|_| by == 3), ..Order::new(it.bid(away, 1), tif) },
+            )
         });
         assert_eq!(s.outcome(ioc), Ok(1), "{it:?}");
         s.finish();
