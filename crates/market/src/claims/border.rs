@@ -8,7 +8,7 @@ use crate::book::offer::{Slot, rank};
 use crate::claims::Desk;
 use crate::claims::yielding::OwnClaim;
 use crate::tables::Mark;
-use harbourline_types::{FillId, FillKind, Limit, Lots, MarketId, Output, Trade};
+use harbourline_types::{FillId, FillKind, Height, Limit, Lots, MarketId, Output, Trade};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -30,6 +30,7 @@ struct Answered {
 pub struct Border {
     /// An order that would cross this rank of the other half is beyond the border.
     theirs: u64,
+    last_order_at: Height,
     /// Oldest first, from when this group's oldest open claim was sent.
     answered: VecDeque<Answered>,
 }
@@ -44,13 +45,13 @@ impl Desk<'_> {
         self.claims.borders.entry(market).or_default()
     }
 
-    /// Whether a new order must ask the other half before it rests. Where nothing else is under way, a
-    /// cross is unlikely and would hold up few.
-    pub fn is_beyond_border(&self, limit: &Limit) -> bool {
-        let theirs = self.claims.borders.get(&limit.market).map_or(0, |border| border.theirs);
-        theirs <= reach(limit)
-            && (self.claims.wanted(limit.market).all > 0
-                || self.offers.touched().contains(&limit.market))
+    /// Notes a new order, and says whether it must ask the other half before it rests. Where it is the
+    /// only one under way, a cross is unlikely and would hold up few.
+    pub fn must_ask(&mut self, limit: &Limit, out: &Output) -> bool {
+        let has_claims = self.claims.wanted(limit.market).all > 0;
+        let border = self.border(limit.market);
+        let is_first = std::mem::replace(&mut border.last_order_at, out.height()) < out.height();
+        border.theirs <= reach(limit) && (has_claims || !is_first)
     }
 
     /// The other half has an offer of this `rank`.

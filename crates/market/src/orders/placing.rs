@@ -131,7 +131,7 @@ impl Exchange {
         let escrowed_at = self.cx.clocks.after(self.cx.half(market).1, now);
         let crosses = order.tif == TimeInForce::Gtc && self.tops.will_cross(&order.limit);
         // Claims would wait for a replacement that asked (M7).
-        let may_cross = crosses || old.is_none() && self.desk().is_beyond_border(&order.limit);
+        let may_cross = crosses || old.is_none() && self.desk().must_ask(&order.limit, out);
         let takes = may_cross && self.cx.can_claim(&order.limit).is_ok();
         if takes {
             self.desk().let_resting_go_first(market, out);
