@@ -12,8 +12,8 @@ use harbourline_types::{FillId, FillKind, Height, Limit, Lots, MarketId, Output,
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-/// A gtc that has missed others this often rests all the same, and is matched.
-const MAX_MISSES: u8 = 4;
+/// A gtc that has missed others this often has the greatest weight, and rests whatever it misses.
+pub const MAX_MISSES: u8 = 4;
 /// Past this many, the oldest rest that a gtc may have missed is forgotten.
 const MAX_MISSED: usize = 1024;
 
@@ -95,15 +95,16 @@ impl Desk<'_> {
     /// that cross have *missed* each other if each was on its way when the other was served. Both groups
     /// know that. The one with more weight rests, and the other claims again.
     pub fn may_rest(&mut self, slot: Slot, own: &OwnClaim) -> bool {
-        if self.offers[slot].unreserved() == 0 || own.bearing.misses >= MAX_MISSES {
+        if self.offers[slot].unreserved() == 0 {
             return true;
         }
         let (market, is_home) = (own.limit.market, self.is_home(own.limit.market));
         let answered = self.border(market).answered.iter().rev();
         let missed = answered.take_while(|it| it.at >= own.since);
         let missed: Vec<_> = missed.filter(|it| it.rank <= reach(&own.limit)).copied().collect();
-        let rests = missed.iter().all(|it| (it.weight, !is_home) < (own.bearing.weight, is_home));
-        for other in missed.iter().filter(|_| rests) {
+        let outweighs = |it: &Answered| (it.weight, !is_home) < (own.bearing.weight, is_home);
+        let rests = own.bearing.weight == Lots::MAX || missed.iter().all(outweighs);
+        for other in missed.iter().filter(|it| rests && it.weight < Lots::MAX) {
             self.tops.unheard(market).take(other.fill);
         }
         rests

@@ -3,6 +3,7 @@
 
 use crate::book::offer::{Offer, Priority, Slot, rank};
 use crate::claims::Desk;
+use crate::claims::border::MAX_MISSES;
 use crate::claims::hold::Hold;
 use crate::claims::line::{Holder, Wait};
 use crate::claims::plan::Plan;
@@ -50,7 +51,8 @@ impl Desk<'_> {
             self.barriers(limit.market).filter(|it| it.1.bearing.wait == Some(Wait::Arrival));
         let is_large = lots > wanted.all && awaited.take(MAX_AWAITED).count() < MAX_AWAITED;
         let wait = last.replaces_since.map(|_| Wait::Replacement);
-        let weight = (wanted.again + lots).try_into().unwrap_or(Lots::MAX);
+        let weight = Lots::try_from(wanted.again + lots).ok().filter(|_| last.misses < MAX_MISSES);
+        let weight = weight.unwrap_or(Lots::MAX);
         Bearing { wait: wait.or(is_large.then_some(Wait::Arrival)), weight, ..last }
     }
 
@@ -91,7 +93,8 @@ impl Desk<'_> {
             let offer = &self.offers[*slot];
             leg.limit.side.accepts(leg.limit.price, offer.price)
                 && last.is_none_or(|last| offer.priority() < last)
-                && (own.bearing.wait != Some(Wait::Arrival) || is_far(offer))
+                && (own.bearing.wait != Some(Wait::Arrival)
+                    || is_far(offer) && !self.is_crossed(offer.market))
                 && self.is_older((own, offer), hold, leg)
                 && *self.accounts.key(offer.owner) != leg.claimant.owner
                 && self.is_live(offer)
@@ -104,6 +107,13 @@ impl Desk<'_> {
         let coming = || self.passes_replacement(hold, leg, last).then_some(Wait::Replacement);
         let waits = passed.filter_map(|(_, own)| own.bearing.wait);
         waits.chain(std::iter::once_with(coming).flatten()).find(must_wait)
+    }
+
+    /// If so, a gtc's claim may wait for a match, which leaves offers to the claims that wait here (M2).
+    fn is_crossed(&self, market: MarketId) -> bool {
+        self.on_offer(market)
+            .next()
+            .is_some_and(|best| self.tops.will_cross(&self.offers[best].limit(0)))
     }
 
     /// Whether an offer that `own` holds was here before a claim. A new order and a claim that have
