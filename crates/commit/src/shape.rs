@@ -87,6 +87,7 @@ pub(crate) fn is_grant(world: &impl World, open: &Open, maker: GroupId, trades: 
         ends.maker != maker || taken.map(|trade| trade.lots).sum::<u64>() == leg.limit.lots
     };
     trades.len() <= MAX_TRADES
+        && !open.only_asks()
         && trades.iter().all(sound)
         && open.covers(trades)
         && (matches!(open.kind, FillKind::Partial | FillKind::Match)

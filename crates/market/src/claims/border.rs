@@ -14,6 +14,8 @@ use std::collections::VecDeque;
 
 /// A gtc that has missed others this often has the greatest weight, and rests whatever it misses.
 pub const MAX_MISSES: u8 = 4;
+/// With this many of its group's claims open in the market, no order asks. Takers keep the rest of the window (F6).
+const MAX_CLAIMS: u32 = 4096;
 /// Past this many, the oldest rest that a gtc may have missed is forgotten.
 const MAX_MISSED: usize = 1024;
 
@@ -48,10 +50,10 @@ impl Desk<'_> {
     /// Notes a new order, and says whether it must ask the other half before it rests. Where it is the
     /// only one under way, a cross is unlikely and would hold up few.
     pub fn must_ask(&mut self, limit: &Limit, out: &Output) -> bool {
-        let has_claims = self.claims.wanted(limit.market).all > 0;
+        let claims = self.claims.wanted(limit.market).claims;
         let border = self.border(limit.market);
         let is_first = std::mem::replace(&mut border.last_order_at, out.height()) < out.height();
-        border.theirs <= reach(limit) && (has_claims || !is_first)
+        border.theirs <= reach(limit) && (claims > 0 || !is_first) && claims < MAX_CLAIMS
     }
 
     /// The other half has an offer of this `rank`.

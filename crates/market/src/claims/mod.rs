@@ -72,9 +72,10 @@ pub struct Claims {
     woken: VecDeque<FillId>,
 }
 
-/// The lots of this group's open claims in one market.
+/// This group's open claims in one market, and their lots.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Wanted {
+    claims: u32,
     all: u128,
     /// Those of gtcs that claim again, since they have missed another (M9).
     again: u128,
@@ -127,8 +128,9 @@ impl Claims {
             let new = OwnClaim { limit: none, since, admitted, bearing };
             let own = self.own.entry((limit.market, fill)).or_insert(new);
             let lots = limit.lots.min(Lots::MAX - own.limit.lots);
-            own.limit.lots += lots;
             let wanted = self.wanted.entry(limit.market).or_default();
+            wanted.claims += u32::from(own.limit.lots == 0);
+            own.limit.lots += lots;
             wanted.all += u128::from(lots);
             wanted.again += u128::from(if bearing.misses > 0 { lots } else { 0 });
             self.barriers.extend(bearing.wait.map(|_| (limit.market, fill)));
@@ -161,6 +163,7 @@ impl Claims {
         assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
         for at in hold.open.legs.iter().map(|leg| (leg.limit.market, fill)) {
             if let Some((own, wanted)) = self.own.remove(&at).zip(self.wanted.get_mut(&at.0)) {
+                wanted.claims -= 1;
                 wanted.all -= u128::from(own.limit.lots);
                 wanted.again -= u128::from(if own.bearing.misses > 0 { own.limit.lots } else { 0 });
                 self.barriers.remove(&at);

@@ -112,7 +112,11 @@ impl Exchange {
     pub(crate) fn close(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
         if self.offers[slot].activity().closing.is_none() {
             self.desk().dismiss_queue(slot, out);
+            let claim = self.offers[slot].activity().holders.front().copied();
             self.wind_down(slot, cause, out);
+            if let Some(fill) = claim.filter(|it| self.claims.holds()[it].open.only_asks()) {
+                self.cx.engine.give_up(fill, out);
+            }
         }
     }
 

@@ -63,3 +63,17 @@ fn a_post_only_order_that_meets_an_unheard_offer_never_rests() {
         assert_eq!((s.matches, s.holds(3, order.group).1), (0, 0));
     }
 }
+
+#[test]
+fn a_post_only_order_that_asks_is_never_in_doubt() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 1);
+        s.cut = [s.payer(&it.bid(0, 1))].into();
+        let [_, cancelled, kept] = [3, 2, 1].map(|away| s.place(0, it.offer(away, 1), PostOnly));
+        let (began, cancel) = (s.now, s.cancel(0, cancelled));
+        assert!(matches!(s.answer(cancel), Record::Closed(_)) && s.now - began < 50);
+        let Record::Completed(done) = s.answer(kept) else { panic!("it did not ask") };
+        assert!(done.resting == 1 && s.now - began < 2_100, "{done:?}");
+        s.finish();
+    }
+}
