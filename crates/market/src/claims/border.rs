@@ -97,7 +97,7 @@ impl Desk<'_> {
     /// that cross have *missed* each other if each was on its way when the other was served. Both groups
     /// know that. The one with more weight rests, and the other claims again.
     pub fn may_rest(&mut self, slot: Slot, own: &OwnClaim) -> bool {
-        if self.offers[slot].unreserved() == 0 {
+        if self.offers[slot].unreserved() == 0 || !self.is_live(&self.offers[slot]) {
             return true;
         }
         let (market, is_home) = (own.limit.market, self.is_home(own.limit.market));

@@ -187,14 +187,15 @@ fn no_ring_lets_a_later_replacement_go_before_an_order() {
 
 /// An ioc waits for a gtc that takes on arrival. A later order of the ioc's side comes to rest
 /// meanwhile, across an offer that its group has yet to hear of.
-fn wait_beside_a_match(replaces: bool, trip: Millis) {
+fn wait_beside_a_match(replacements: u8, trip: Millis) {
     let mut s = Script::new(2, 6);
     s.rest(0, sell(150, 10));
     s.rest(1, buy(95, 1));
-    let replaces = replaces.then(|| s.rest(5, buy(90, 1)));
+    let replaces = (replacements > 0).then(|| s.rest(5, buy(90, 1)));
+    let old = (replacements > 1).then(|| s.rest(2, sell(140, 10)));
     s.conditions.delay_ms = (trip, trip);
     let offer = s.place(3, sell(100, 1), Gtc);
-    s.place(2, sell(95, 10), Gtc);
+    s.order(2, Order { replaces: old, ..Order::new(sell(95, 10), Gtc) });
     s.run_for(1);
     let ioc = s.place(4, buy(160, 10), Ioc);
     s.run_for(1);
@@ -207,15 +208,17 @@ fn wait_beside_a_match(replaces: bool, trip: Millis) {
 
 #[test]
 fn no_match_goes_before_a_claim_that_waits() {
-    [false, true].into_iter().for_each(|replaces| wait_beside_a_match(replaces, 5));
-    wait_beside_a_match(false, 600);
+    for trip in [5, 600] {
+        wait_beside_a_match(0, trip);
+        wait_beside_a_match(1, trip);
+    }
 }
 
 /// A new order would claim, and so stand behind the ioc (M9).
 #[test]
 #[should_panic(expected = "a later order had the offer")]
 fn known_issue_a_replacement_is_matched_before_a_claim_that_has_waited_a_second() {
-    wait_beside_a_match(true, 600);
+    wait_beside_a_match(2, 600);
 }
 
 /// An ioc waits for an older order's match. The later order has the best price, and is in that match too.

@@ -29,6 +29,7 @@ struct Fill {
     settled: BTreeMap<GroupId, RecordRef>,
     aborted: BTreeMap<GroupId, RecordRef>,
     has_queued: bool,
+    would_take: bool,
 }
 
 impl Offer {
@@ -96,7 +97,7 @@ impl<'a> Story<'a> {
                     },
                 );
             }
-            Record::Completed(it) => {
+            Record::Completed(it) if it.resting > 0 => {
                 self.offers.entry(it.id).and_modify(|offer| offer.answer = Some(at));
             }
             Record::Closing { order, .. } | Record::Closed(Closed { order, .. }) => {
@@ -131,6 +132,7 @@ impl<'a> Story<'a> {
                     }
                     Step::Granted(trades) => trades.clone(),
                     Step::Refused(Reason::NotEnoughOffered) => Arc::from([]),
+                    Step::Refused(Reason::WouldTake) => return fill.would_take = true,
                     _ => return,
                 };
                 fill.answers.entry(at.group).or_insert((at, trades));
@@ -195,6 +197,26 @@ impl<'a> Story<'a> {
         self.offers.values().filter(move |it| (it.limit.market, it.limit.side) == (market, side))
     }
 
+    /// Whether the last claim of `offer` that was served before `at` left it no right to rest: it is
+    /// post-only and met an offer, claims again, or missed an order that has since come to rest (M9).
+    fn was_turned_back(&self, offer: &Offer, at: RecordRef) -> bool {
+        let is_alone = |fill: &&Fill| fill.open.iter().any(|it| it.1.kind == FillKind::Partial);
+        let claims =
+            |offer: &Offer| self.own_claims(offer.party.order).map(|it| it.1).filter(is_alone);
+        let served = claims(offer).filter_map(|fill| Some(fill.answers.get(&at.group)?.0));
+        let Limit { market, side, price, .. } = offer.limit;
+        let has_missed = |served: RecordRef| {
+            self.half(market, side.opposite()).any(|other| {
+                side.accepts(price, other.limit.price)
+                    && other.receipt < served
+                    && other.answer.is_some_and(|answer| (served..at).contains(&answer))
+            })
+        };
+        let is_to_come = |fill: &Fill| fill.answers.get(&at.group).is_none_or(|it| it.0 > at);
+        claims(offer).any(|fill| fill.would_take) || claims(offer).skip(1).any(is_to_come)
+            || served.filter(|it| *it < at).max().is_some_and(has_missed)
+    }
+
     /// M6: an older order of the claim's side, which could have had an offer that the claim took.
     fn older_rival(&self, it: &Served) -> Option<&Offer> {
         let Limit { market, side, .. } = it.leg.limit;
@@ -210,20 +232,13 @@ impl<'a> Story<'a> {
                 true => offer.receipt < it.opened && self.time(offer.receipt) <= it.leg.escrowed_at,
                 false => self.time(offer.receipt) < self.time(it.opened),
             };
-            // A gtc that has missed another counts from its last claim (M9).
-            let claims_later = |(_, fill, _): (_, &Fill, _)| {
-                fill.open.iter().any(|(at, open)| {
-                    open.kind == FillKind::Partial
-                        && self.time(*at) >= self.time(it.opened)
-                        && at.height > offer.receipt.height
-                })
-            };
+            let is_unanswered = offer.answer.is_none_or(|at| self.time(at) >= self.time(it.opened));
             is_older
-                && !self.own_claims(offer.party.order).any(claims_later)
                 && offer.party != it.leg.claimant
                 && !offer.gives_way(settled)
                 && firm().any(|trade| side.accepts(offer.limit.price, trade.price))
                 && self.has_rest(offer, settled, is_earlier)
+                && !(is_unanswered && self.was_turned_back(offer, it.answered))
         })
     }
 
