@@ -47,13 +47,15 @@ pub struct Hold {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Came {
     pub number: u64,
+    /// The claim's own number, though it takes a place that has an earlier one.
+    pub arrival: u64,
     pub time: Millis,
     pub mark: Mark,
 }
 
 impl Default for Came {
     fn default() -> Came {
-        Came { number: 0, time: 0, mark: Mark::FIRST }
+        Came { number: 0, arrival: 0, time: 0, mark: Mark::FIRST }
     }
 }
 

@@ -82,7 +82,7 @@ impl Desk<'_> {
             }
             (ClaimNews::Elders(price), Some(hold)) => {
                 let elders = &mut self.tops.cross_mut(market).elders;
-                elders.tell(hold.came.number, price.map_or(u64::MAX, rank));
+                elders.tell(hold.came.arrival, price.map_or(u64::MAX, rank));
             }
             _ => {}
         }

@@ -26,7 +26,7 @@ impl Desk<'_> {
         let is_of_offers = open.kind.sweep().is_none()
             && !self.tops.unheard(market).take(fill.sequence).is_empty();
         let (number, time) = (self.claims.lines.next_number(), self.cx.now);
-        let came = Came { number, time, mark: Mark::next(out) };
+        let came = Came { number, arrival: number, time, mark: Mark::next(out) };
         let hold = self.claims.hold(fill, open);
         (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);
         if is_of_offers {

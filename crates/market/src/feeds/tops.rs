@@ -121,7 +121,7 @@ impl Tops {
     /// The best price that the other half's offers from before the claim of `hold` can have now.
     pub fn best_before(&self, cx: &Context, market: MarketId, hold: &Hold) -> Option<Ticks> {
         let (cross, theirs) = (self.cross(market)?, cx.half(market).0.opposite());
-        let told = cross.their_rank(theirs).max(cross.elders.of(hold.came.number));
+        let told = cross.their_rank(theirs).max(cross.elders.of(hold.came.arrival));
         let rest = cross.unheard.best_before(hold.came.number);
         let unknown = cross.unheard.has_any_price().then_some(ANY_PRICE);
         let best = rest.into_iter().chain(unknown).fold(told, u64::min);

@@ -213,7 +213,8 @@ impl<'a> Story<'a> {
             })
         };
         let is_to_come = |fill: &Fill| fill.answers.get(&at.group).is_none_or(|it| it.0 > at);
-        claims(offer).any(|fill| fill.would_take) || claims(offer).skip(1).any(is_to_come)
+        claims(offer).any(|fill| fill.would_take)
+            || claims(offer).skip(1).any(is_to_come)
             || served.filter(|it| *it < at).max().is_some_and(has_missed)
     }
 

@@ -178,6 +178,20 @@ fn the_rest_of_an_arriving_order_gets_a_new_offer_before_a_later_order_does() {
 }
 
 #[test]
+fn a_replacement_that_kept_a_place_passes_no_offer_that_was_told_behind_that() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        s.rest(0, it.bid(-5, 1));
+        let old = s.rest(1, it.offer(40, 1));
+        s.place(2, it.offer(0, 1), Gtc);
+        let new = s.order(1, Order { replaces: Some(old), ..Order::new(it.offer(-5, 1), Gtc) });
+        s.place(3, it.bid(0, 1), Gtc);
+        s.finish();
+        assert_eq!((prices_paid(&s, new), s.trades), (vec![it.price(-5)], 2), "{it:?}");
+    }
+}
+
+#[test]
 fn an_order_keeps_its_place_between_its_fills() {
     for (it, tif) in BOTH_WAYS.into_iter().flat_map(|it| [(it, Gtc), (it, Ioc)]) {
         let mut s = quiet(2, 3);
