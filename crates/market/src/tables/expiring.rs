@@ -4,6 +4,7 @@ use super::{Index, Paged};
 use harbourline_types::Millis;
 use std::collections::BTreeMap;
 use std::hash::Hash;
+use triomphe::Arc;
 
 /// An entry that holds its own key.
 pub trait Keyed: Clone {
@@ -32,8 +33,8 @@ impl<T: Keyed> Bucket<T> {
 /// without visiting its entries, and the bucket being filled is small enough to stay in cache.
 #[derive(Clone, Debug)]
 pub struct Expiring<T, const SPAN: Millis> {
-    /// By the start of their span.
-    buckets: BTreeMap<Millis, Box<Bucket<T>>>,
+    /// By the start of their span. A fork shares those that no commit writes to.
+    buckets: BTreeMap<Millis, Arc<Bucket<T>>>,
 }
 
 impl<T, const SPAN: Millis> Default for Expiring<T, SPAN> {
@@ -52,9 +53,9 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
     /// Files an entry unless its bucket has its key, and says whether it did.
     #[must_use]
     pub fn insert_new(&mut self, time: Millis, entry: T) -> bool {
-        let empty = || Box::new(Bucket { entries: Paged::default(), index: Index::default() });
+        let empty = || Arc::new(Bucket { entries: Paged::default(), index: Index::default() });
         let Bucket { entries, index } =
-            &mut **self.buckets.entry(time - time % SPAN).or_insert_with(empty);
+            Arc::make_mut(self.buckets.entry(time - time % SPAN).or_insert_with(empty));
         let holds_key = |at| entries.get(at).is_some_and(|old| old.key() == entry.key());
         let is_new = index.insert_new(entry.key(), entries.len(), holds_key);
         if is_new {
@@ -68,7 +69,7 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
     pub fn put(&mut self, time: Millis, entry: T) {
         let bucket = self.buckets.get_mut(&(time - time % SPAN));
         match bucket.and_then(|bucket| Some((bucket.position(entry.key())?, bucket))) {
-            Some((at, bucket)) => *bucket.entries.cell(at) = Some(entry),
+            Some((at, bucket)) => *Arc::make_mut(bucket).entries.cell(at) = Some(entry),
             None => self.insert(time, entry),
         }
     }
@@ -126,7 +127,7 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
     pub fn pop_before(&mut self, time: Millis) -> Option<T> {
         self.next_end().filter(|end| *end <= time)?;
         let mut oldest = self.buckets.first_entry()?;
-        let Bucket { entries, index } = &mut **oldest.get_mut();
+        let Bucket { entries, index } = Arc::make_mut(oldest.get_mut());
         let entry = entries.pop()?;
         index.remove(entry.key(), entries.len());
         if entries.len() == 0 {

@@ -6,6 +6,10 @@ const HOP: Micros = 40 * MILLISECOND;
 
 type Layout = fn(PeerId, PeerId) -> Micros;
 
+fn room(_: PeerId, _: PeerId) -> Micros {
+    MILLISECOND
+}
+
 /// Equal seats share a site, and the spares take the sites in turn.
 fn by_seat(peer: PeerId) -> usize {
     (if peer.seat() == Seat(3) { peer.group().index() } else { peer.seat().index() }) % 3
@@ -56,6 +60,13 @@ fn at_uneven_distances_each_group_works_with_its_three_nearest_members() {
     assert!(median < 3 * 80 && p99 < 7 * 80, "{median} and {p99} ms");
 }
 
+/// A taker's p99 with no liar, and with each of `lies` from a member of the busiest group.
+fn tails_beside(lies: &[Lie], layout: Layout) -> Vec<u64> {
+    let liars = lies.iter().map(|lie| vec![Fault::Lie(PeerId(1), *lie)]);
+    let all = Vec::from_iter([Vec::new()].into_iter().chain(liars));
+    all.par_iter().map(|faults| waits_in(layout, faults, 1)[1]).collect()
+}
+
 /// `cargo test -p harbourline-sim --lib -- --ignored --nocapture sites::figures`
 #[test]
 #[ignore = "prints the tables in the journal"]
@@ -76,4 +87,13 @@ fn figures_by_fault() {
     {
         println!("{name}: {:?}", waits_in(even, &faults, 4));
     }
+}
+
+#[test]
+#[ignore = "prints the tables in the journal"]
+fn figures_by_lie() {
+    use Lie::*;
+    let lies = [Equivocate, Censor, Delay, Forge, Replay, Flood, NoParts, FalseParts, DropSeals];
+    println!("{lies:?}");
+    [room, even].into_iter().for_each(|layout| println!("{:?}", tails_beside(&lies, layout)));
 }
