@@ -4,6 +4,7 @@
 pub mod fetches;
 mod held;
 
+mod openings;
 pub mod private;
 mod refusals;
 mod requests;
@@ -21,7 +22,7 @@ use crate::shared::Shared;
 use fetches::Fetches;
 use harbourline_replica::Timer;
 use harbourline_types::io::SessionId;
-use harbourline_types::{ActionId, GroupId, Input, Micros, PeerId, Record, Seat};
+use harbourline_types::{ActionId, GroupId, Input, Micros, PeerId, Record, Seat, SignedRequest};
 use requests::{Answer, Outgoing, Requests};
 
 /// From a broker taking an input to its holding the answer.
@@ -201,6 +202,21 @@ impl Broker {
         timer.record(sent, now);
         if answer == Answer::Fill {
             cx.sampler.brokered(now, &id, Point::Answered);
+        }
+    }
+
+    /// Takes the word of `by` that a seal held `signed`.
+    pub fn opened(
+        &mut self,
+        cx: &Context,
+        table: &mut RouteTable,
+        by: PeerId,
+        signed: &SignedRequest,
+    ) {
+        if signed.request.within_limits()
+            && [signed.request.group, cx.group()].contains(&by.group())
+        {
+            self.requests.opened(cx.now.monotonic, table, &signed.ids()[0], by.seat());
         }
     }
 

@@ -1,6 +1,8 @@
 //! Clients' inputs that have had no answer, kept to be sent again by another route (G4).
 
+use super::openings::Openings;
 use crate::Map;
+use crate::priority::may_overtake;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
@@ -46,6 +48,7 @@ pub struct Requests {
     takers_served: Vec<[Micros; SEATS]>,
     /// For each group, the route that last passed on the answer to a seal that it may have dropped.
     late: Vec<Option<Seat>>,
+    openings: Vec<Openings>,
     due: Due,
 }
 
@@ -63,6 +66,7 @@ impl Requests {
     pub fn grow(&mut self, groups: usize) {
         self.queues.resize_with(groups, Default::default);
         self.takers_served.resize_with(groups, Default::default);
+        self.openings.resize_with(groups, Default::default);
         self.late.resize_with(groups, Default::default);
     }
 
@@ -74,6 +78,7 @@ impl Requests {
             queues,
             takers_served,
             late: vec![None; groups],
+            openings: vec![Openings::default(); groups],
             due: Due::default(),
         }
     }
@@ -134,6 +139,9 @@ impl Requests {
             let served = &mut self.takers_served[id.group.index()][by.index()];
             *served = sent.max(*served);
         }
+        if !is_taker && !may_overtake(&entry.outgoing.0) {
+            self.openings[id.group.index()].plain_wait = now - sent;
+        }
         // A broker cannot tell which orders will fill, so it allows each the time of a fill.
         let as_a_fill = if answer == Answer::Fill { now - sent } else { 2 * (now - sent) };
         // One route could so raise the timeout step by step. If the group is slow, the next is too.
@@ -141,6 +149,17 @@ impl Requests {
             || self.late[id.group.index()].replace(by).is_some_and(|last| last != by);
         table.answered(now, (id.group, by), sent, is_timed.then_some(as_a_fill));
         Some((entry.first_sent, entry.outgoing.0))
+    }
+
+    /// Notes that the seal whose first action is `id` has been opened, and leaves a route that drops seals.
+    pub fn opened(&mut self, now: Micros, table: &mut RouteTable, id: &ActionId, by: Seat) {
+        if let Some(entry) =
+            self.outstanding.get(id).filter(|it| it.attempts == 1 && it.route == by)
+            && let Some(fill) = table.usual_wait()
+            && self.openings[id.group.index()].note(now, (entry.route, entry.sent), fill)
+        {
+            table.fail(now, id.group, entry.route);
+        }
     }
 
     /// Notes that the input was turned away. Gives it back if it has been sent fewer than `tries`

@@ -32,6 +32,11 @@ fn staggered<const SITES: usize>(a: PeerId, b: PeerId) -> Micros {
 
 /// The waits of the takers that are sent in the first 6 s of `faults`, over several seeds.
 fn waits_in(distance: Layout, faults: &[Fault], seeds: u64) -> [u64; 3] {
+    waits_from(distance, faults, seeds, 0)
+}
+
+/// The same, without those that are sent in the `first` part of that time.
+fn waits_from(distance: Layout, faults: &[Fault], seeds: u64, first: Micros) -> [u64; 3] {
     const LASTING: Micros = 6 * SECOND;
     let conditions =
         Conditions { latency: 300, jitter: 1_000, sync_time: 1_000, checkpoint_bytes: 16 << 20 };
@@ -42,7 +47,14 @@ fn waits_in(distance: Layout, faults: &[Fault], seeds: u64) -> [u64; 3] {
     // With these seeds, peers judge for themselves whether they are spread.
     let takers: Vec<_> = (4..4 + seeds).into_par_iter().flat_map(run).collect();
     assert!(takers.iter().all(|taker| taker.filled));
-    waits(sent_in(&takers, BEGINS..BEGINS + LASTING))
+    waits(sent_in(&takers, BEGINS + first..BEGINS + LASTING))
+}
+
+#[test]
+fn brokers_leave_a_member_that_drops_only_seals() {
+    let tail = |faults: &[Fault]| waits_from(room, faults, 2, 4 * SECOND)[1];
+    let (sound, lying) = (tail(&[]), tail(&[Fault::Lie(PeerId(1), Lie::DropSeals)]));
+    assert!(2 * lying < 3 * sound, "{lying} ms, against {sound}");
 }
 
 #[test]
