@@ -77,8 +77,6 @@ pub enum PeerMessage {
     /// Answered with that group's locks, if the receiver has them (J2).
     WantLocks(GroupId),
     Locks(Box<harbourline_types::SignedLocks>),
-    /// The sender's group finds that this member of the receiver's does not answer.
-    Suspect(harbourline_types::Seat),
     /// From a broker straight to a member, so that no gateway sees the pass or the answer (A2).
     ReadAs(Box<PrivateRead>),
     /// The fetch is of records that its credentials do not open.

@@ -123,23 +123,7 @@ impl Routing {
             cx.counters.malformed += 1;
             return;
         }
-        let member = PeerId::new(group, by.seat());
-        // Its own group may see nothing wrong, if it goes on with the order and drops the rest.
-        if self.mark(cx.now.monotonic, member, down) && down && self.me.seat().index() < ROUTES {
-            cx.send(
-                PeerId::new(group, self.me.seat()),
-                Priority::Now,
-                &PeerMessage::Suspect(member.seat()),
-            );
-        }
-    }
-
-    /// Handles another group's word that the member in `seat` of this one does not answer.
-    pub fn suspicion_arrived(&mut self, cx: &Context, by: PeerId, seat: Seat) {
-        let mate = Seat::ALL.contains(&seat).then(|| PeerId::new(cx.group(), seat));
-        if let Some(mate) = mate.filter(|mate| self.depends_on(by) && self.depends_on(*mate)) {
-            self.detector.suspect(cx.now.monotonic, mate);
-        }
+        self.mark(cx.now.monotonic, PeerId::new(group, by.seat()), down);
     }
 
     pub(super) fn alert(&mut self, now: Micros) {
