@@ -26,3 +26,5 @@ So the gain is the two hops that were expected, 0.83 of the median. Each run had
 - Those are the mechanisms that format 5 has just removed, with the bug that they caused.
 
 It was not timed at the peak, or together with words. It remains the largest known gain between sites.
+
+[Entry 350](350-signing-with-the-vote-again.md) has since built it.

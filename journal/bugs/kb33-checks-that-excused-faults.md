@@ -14,7 +14,7 @@
 | Own offers could be left out of any answer after any disturbance, or if a crossing order ever rested | Only if the home gave up that fill in a partition, which is a known issue, or the other order had rested first |
 | Answers, retries and later reads went unchecked beside an over-faulted group | They are checked for all that does not touch it. |
 | A former liar need never catch up | It must. |
-| `--fairness` passed `tip-off` with no delay at any score | Every liar that wins fails it. That race is `known_issue_with_no_delay_a_member_cannot_cancel_on_seeing_an_order_open`, which is expected to fail. |
+| `--fairness` passed `tip-off` with no delay at any score | Every liar that wins fails it. That race is `known_issue_with_no_delay_a_member_cannot_cancel_on_seeing_an_order_open`, which is expected to fail. It now uses a third group's sweep, since its first race is no longer won in 800 seeds. |
 | Nothing checked the early refusal of a race's losers | `check/losers.rs`, latecomers to each race, and the planted bug `C9-presume-a-late-winner`, which that check finds |
 | `K2-send-an-unacknowledged-block` was not found in some thousands of seeds | It is found at seed 0. The block must be unheard, its round signed again, and a third member must still need that round. Half of the `copies` faults now arrange that. |
 | No appeal lasted through two handovers | A third of the successions hold appeals back. |

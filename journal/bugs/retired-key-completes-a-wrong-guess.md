@@ -12,4 +12,6 @@ The group never has two faults at once. The forger cannot choose the records: th
 
 **Cost.** A third exchange in each commit without seals.
 
-**Test.** `replica` `r1_a_sound_member_signs_only_decided_headers_whatever_twins_a_liar_sends` runs the seeds and the lie that gave the wrong guess. `types` `a_header_loses_its_warrant_once_one_of_its_signers_is_replaced` covers old guesses.
+**Test.** `replica` `r1_in_one_room_a_sound_member_signs_only_decided_headers_whatever_twins_a_liar_sends` runs the seeds and the lie that gave the wrong guess. `types` `a_header_loses_its_warrant_once_one_of_its_signers_is_replaced` covers old guesses.
+
+Spread groups have since [guessed again](../350-signing-with-the-vote-again.md), and rest on the second part of that fix.
