@@ -11,6 +11,9 @@ use crate::wire::{PeerMessage, PrivateRead};
 use harbourline_types::{ActionId, Asked, Extract, Input, Membership, PeerId, Reason, limits};
 use smallvec::SmallVec;
 
+/// A turn this soon before a wave checks what is held for it, so that the block need not wait.
+const CHECK_AHEAD: harbourline_types::Micros = 2_000;
+
 impl Peer {
     /// Takes an input, to be checked with the others of this turn.
     pub(crate) fn receive(&mut self, from: Asker, input: Input) {
@@ -116,8 +119,13 @@ impl Peer {
         }
         let (now, replica) = (self.cx.now.monotonic, &self.member.replica);
         let only_relays = self.only_relays();
-        let can_wait =
-            || replica.backlog().is_urgent && (only_relays || replica.is_between_waves(now));
+        let can_wait = || {
+            replica.backlog().is_urgent
+                && match replica.is_between_waves(now) {
+                    true => replica.is_between_waves(now + CHECK_AHEAD),
+                    false => only_relays,
+                }
+        };
         let batch = self.shared.admission.for_next_wave.take_unless(now, can_wait);
         self.check_and_admit(batch);
         self.shared.admission.refusable.clear();
