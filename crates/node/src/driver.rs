@@ -27,7 +27,7 @@ const WAKER: Token = Token(0);
 const ALARM: Token = Token(1);
 const SIGNALS: Token = Token(2);
 /// A turn may write for this long, or for as long as its other work took.
-const LEAST_FOR_WRITING: Duration = Duration::from_micros(500);
+const LEAST_FOR_WRITING: Duration = Duration::from_millis(2);
 
 /// How a peer is told to lie. A program that never makes one holds no liar.
 pub type SetLie = fn(&mut Peer, Option<Lie>) -> Result<()>;
