@@ -30,6 +30,4 @@ One 32-core machine, one run each, before the last row above. The floor for a li
 The rest are four witnesses for each member, and each market's other two routes. So a small network has more than twice the need: 2.5 times with 15 assets.
 240 peers on four busy cores had 2.2 times, since their first witnesses took over a second.
 
-SCALE
-
 With 1.2 million accounts a start costs a replay's peer 0.2 s, nearly half of it in reading every asset's opening balances. That is about a tenth of the processor time that a 20 s replay at the peak reports.

@@ -8,7 +8,8 @@
 | Check inside the replica, as the block is made | The replica would hold unchecked inputs, and have to report forgers. Not built. |
 | **Hold inputs only while that cannot delay them** | Chosen. |
 
-An urgent input in the queue has already called for the earliest block. Later ones wait unchecked until a tick that might make it, or until there are 24. So a block waits for at most 24 checks more.
+An urgent input in the queue has already called for the earliest block. Later ones wait unchecked until 2 ms before it is due, or a tick that might make it, or until there are 24.
+At first they waited until the block itself. But partners follow a group's commit time, so a millisecond there costs a taker over four. The figures are of that first form.
 
 **By itself**, as processor time over the control's, side by side on shared cores:
 
@@ -23,5 +24,3 @@ A hub at the peak has three times as many inputs in a wave as the second row.
 Such a group now holds nothing across a tick, and debug builds assert that no block leaves a held input behind without saying so (J7).
 
 **Side effect.** `replay`'s table of stages counts the held time under *route*, not *queue*.
-
-CREW

@@ -13,13 +13,18 @@ A commit is three exchanges, and each waits for the slowest of three such loops.
 | A burst of requests | A limit on checks in a turn; on bytes read | Bytes. The rest stays in the sockets, and not in a second queue that the rules for overload cannot see. |
 | The ledger's lock, which duties took each second and private reads every 250 ms | Copy out what they need; have the ledger pause | A pause between two commits. It costs the ledger one turn of the loop. |
 
-A slice is as long as the turn's other work, so a full loop still gives half of its time to writes.
+A slice is at least as long as the turn's other work, so a full loop still gives half of its time to writes.
 
 ## Result
 
 60 assets at 16,000 actions a second on one machine. The hottest three had one core each, and 120 µs added to each send.
 
-WIDE
+| Three alternating rounds | Taker's p50/p99, ms | The hottest three, s |
+|---|---|---|
+| Before | 171/971, 114/637, 106/693 | 24.7, 25.0, 24.8 |
+| Slices of 0.5 ms, with entries 365 and 366 | 115/1006, 109/1126, 99/822 | 23.1, 23.5, 23.3 |
+
+The median fell and the p99 rose. With few links, such slices by themselves gave 88/191 against 85/176, in ten noisy pairs: a claim that waits behind a turn is no better than a vote that waits behind writes. So a slice is now 2 ms.
 
 The last two choices were not timed. In the replica's simulation a caller now waits for two jobs at most, and without the pause over twice as long.
 
