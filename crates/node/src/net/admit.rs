@@ -13,6 +13,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 const ACCEPTS_PER_TURN: usize = 64;
+/// A client's address is remembered until at least this many newer ones have come.
+const REGULARS: usize = 16_384;
 const BACKLOG: i32 = 4096;
 /// The wait after a failure to accept, such as running out of files.
 const RETRY: Duration = Duration::from_millis(100);
@@ -35,8 +37,13 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// The stranger that makes room: the oldest of the busiest address in the busiest range. An address
-/// comes last while it has no more of them than there are `peers` that last linked from it.
-fn first_to_go(strangers: &[(Id, IpAddr)], peers: impl Iterator<Item = IpAddr>) -> Option<Id> {
+/// comes last while it has no more of them than there are `peers` that last linked from it, and a regular
+/// client's comes just before those.
+fn first_to_go(
+    strangers: &[(Id, IpAddr)],
+    peers: impl Iterator<Item = IpAddr>,
+    is_regular: impl Fn(&IpAddr) -> bool,
+) -> Option<Id> {
     fn tally(addresses: impl Iterator<Item = IpAddr>) -> HashMap<IpAddr, usize> {
         let mut counts = HashMap::new();
         addresses.for_each(|address| *counts.entry(address).or_default() += 1);
@@ -45,7 +52,8 @@ fn first_to_go(strangers: &[(Id, IpAddr)], peers: impl Iterator<Item = IpAddr>) 
     let sources = || strangers.iter().map(|(_, source)| *source);
     let (peers, counts, ranges) = (tally(peers), tally(sources()), tally(sources().map(range)));
     let rank = |from: &IpAddr| {
-        (Some(&counts[from]) > peers.get(from), ranges[&range(*from)], counts[from])
+        let is_unknown = counts[from] > 1 || !is_regular(from);
+        (Some(&counts[from]) > peers.get(from), is_unknown, ranges[&range(*from)], counts[from])
     };
     strangers.iter().rev().max_by_key(|(_, from)| rank(from)).map(|(id, _)| *id)
 }
@@ -82,9 +90,17 @@ impl Network {
             return;
         }
         let peers = self.links.iter().filter_map(|link| link.source);
-        if let Some(id) = first_to_go(&self.strangers, peers) {
+        let is_regular = |from: &IpAddr| self.regulars.iter().any(|all| all.contains(from));
+        if let Some(id) = first_to_go(&self.strangers, peers, is_regular) {
             self.counters.over_limit += 1;
             self.close(id, &"too many handshakes at once");
+        }
+    }
+
+    /// Remembers a client's address. Those of a flood would push the others out.
+    pub(super) fn note_regular(&mut self, source: IpAddr) {
+        if 2 * self.strangers.len() < self.settings.max_strangers {
+            self.regulars.with_room(|all| all.len() >= REGULARS).insert(source);
         }
     }
 

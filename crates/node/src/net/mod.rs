@@ -99,6 +99,8 @@ pub struct Network {
     resolver: Resolver,
     /// Connections that are neither a peer's nor a session, oldest first.
     strangers: Vec<(Id, IpAddr)>,
+    /// The addresses from which clients have lately connected, while there was no flood.
+    regulars: harbourline_flow::Generations<hashbrown::HashSet<IpAddr>>,
     sessions: sessions::Census,
     filter: Filter,
     timers: BTreeSet<(Instant, Timer)>,
@@ -138,6 +140,7 @@ impl Network {
                 .collect(),
             resolver: Resolver::new(waker),
             strangers: Vec::new(),
+            regulars: Default::default(),
             sessions: sessions::Census::default(),
             filter: Filter::default(),
             timers: BTreeSet::new(),

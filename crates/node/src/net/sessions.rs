@@ -76,6 +76,7 @@ impl Network {
         *total += 1;
         by_source.insert(source, from_source + 1);
         self.set_role(id, Role::Session);
+        self.note_regular(source);
         self.keep_alive(id);
         self.events.push(Event::SessionOpened(id));
     }

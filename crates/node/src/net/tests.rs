@@ -461,6 +461,13 @@ fn a_handshake_from_a_peers_address_outlasts_a_flood_from_many_ranges() {
 }
 
 #[test]
+fn so_does_one_of_a_client_that_has_been_here_before() {
+    let mut host = Host::new(0);
+    drop(host.session());
+    assert!(outlasts(&mut host, |n| [127, n, 0, 1]));
+}
+
+#[test]
 #[should_panic(expected = "strangers pushed it out")]
 fn a_clients_handshake_outlasts_a_flood_from_many_ranges() {
     assert!(outlasts(&mut Host::new(0), |n| [127, n, 0, 1]), "strangers pushed it out");
