@@ -1,5 +1,7 @@
 # A window before signing
 
+**[Entry 372](372-a-window-that-answers-earn.md) has since changed how wide a window is.**
+
 ## Problem
 
 At 1.5 to 4 times its capacity a network made 26 to 40% of its best fills ([KB13](bugs/kb13-overload.md)). An order was refused only once it was signed, and then cost copies, a cancel and a read of its fate.

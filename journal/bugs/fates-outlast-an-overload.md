@@ -10,5 +10,14 @@ That run had the old peers and the old follow-ups. The replayer counts `Forgotte
 
 **Test.** `crates/client/tests/crowds.rs`, and `the_fates_of_a_surge_are_asked_no_faster_than_the_group_answers`.
 
-**Still open.** A fate that is asked over 20 s late is still slow. The fills that takers never saw were not traced one by one.
-By reading, they are those of resting orders that later proved to be takers, which a broker passes on only for some seconds and by the route that the order took. The account's history has them.
+**Run again,** with [the present window](../372-a-window-that-answers-earn.md). 32 peers shared three cores of a full machine for 50 s. Seven quiet groups each had a liar, and a member of the hottest told seven lies in turn. Every audit passed.
+
+| Actions a second | The client | Last outcome after the load | `Forgotten` | Fills unseen |
+|---|---|---|---|---|
+| 16,000 | Starved, and 17 s late | 25 s | 6,083 at most | 14 of 66,194 |
+| 12,000 | Also stopped for 38 s | Over 60 s | 106,236, with those still awaited | 27 |
+| 12,000 | The same | 46 s | 25,733 | 14 |
+
+In the last run, each of the 403,764 actions that the client called unsent, never run or forgotten was looked for in history. None had a receipt or a close. Each unseen fill was that of an order which had been answered as resting.
+
+**Still open.** A client that is far behind takes a minute to catch up. A broker passes on a resting order's later fill only for some seconds, and by the route that the order took. The account's history has them all.

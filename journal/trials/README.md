@@ -164,3 +164,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `marks-by-parity.patch` turns marks back into their first form, in which rivals leapfrog ([300](../300-appeals-by-marks.md)).
 
 `setting-aside.patch`, `setting-aside-by-age.patch` and `divide.patch` let fewer claims wait. [291](../291-setting-aside.md) has their state, and the wrong answers that kept the first two out.
+
+`window-by-demand.patch` applies to `d8d9d922`. It has the windows that [372](../372-a-window-that-answers-earn.md) left out, behind environment variables. `overload-in-the-simulator.patch` plays a trace's numbers on slow simulated processors.
