@@ -229,8 +229,7 @@ impl<'a> Story<'a> {
             || it.trades.iter().filter(|t| !self.offers[&t.offer.order].gives_way(it.answered));
         self.half(market, side).find(|offer| {
             let is_older = match offer.receipt.group == it.opened.group {
-                // An order keeps its age through its retries (C5).
-                true => offer.receipt < it.opened && self.time(offer.receipt) <= it.leg.escrowed_at,
+                true => offer.receipt < it.opened,
                 false => self.time(offer.receipt) < self.time(it.opened),
             };
             let is_unanswered = offer.answer.is_none_or(|at| self.time(at) >= self.time(it.opened));
