@@ -11,6 +11,7 @@ A trace of each block showed these waits. [Entry 272](272-the-rounds-after-a-fau
 | A waking spare voted at most three rounds ahead of its ledger. | While it has no slot, it votes at once. |
 | Fills between sites counted as slow, so a group warned the others only after 500 ms. | Three round trips are left out. By itself that took the p99 under a pause from 754 ms to 677. |
 | A member that dropped only seals was [never left](bugs/seal-dropper-is-never-left.md). | Brokers time the openings. |
+| A member that gave no parts lost its slot and kept its routes, where every input waited a wave longer. | Its routes close. On real peers in one room, beside a control on the same busy cores, its p99 went from 1.54 and 1.57 times to 1.53 and 1.21. The table below is from before that. |
 
 ## Where it stands
 
@@ -30,7 +31,9 @@ A taker's p99 in simulated ms, over the first 6 s of the fault. `crates/sim/src/
 
 The aim was 1.5 times the first row. One liar meets it, unless it drops seals: each broker still loses its takers of the first second or two, and again each minute. A fault in every group at once misses it, at 1.5 to 1.8.
 
-On real peers at three sites, with one member of every group paused, a taker's p99 was 0.73 of `e491091`'s at `cef5ab49` on a quiet machine, in one run. It was 0.61 with that day's new window, and 0.55 and 0.61 in two light runs.
+In single light runs on real peers at three sites, five lies in the busiest group gave a p99 of 545 to 719 ms, against about 445. One that trades and voids its own blocks gave 1,023, which was not traced. No taker was refused for a fault.
+
+With one member of every group paused, a taker's p99 was 0.73 of `e491091`'s at `cef5ab49` on a quiet machine, in one run. It was 0.61 with that day's new window, and 0.55 and 0.61 in two light runs.
 
 ## One owner for finding faults
 

@@ -2,6 +2,8 @@
 
 **The aborted fills are fixed. The limits that refused takers have since been [deleted](../310-a-window-before-signing.md), with their expected failure.**
 
+Since then the script's five pauses have been tried once, at a fixed 3,000 actions a second on four shared cores. None of 15,847 takers failed, and the longest waited 1.2 s.
+
 **Found by** running `stress-kb14-pause-refuses` again, and its drill with other seeds.
 
 **How it showed.** In seven runs, 0, 0, 0, 0, 1, 217 and 394 of about 97,000 takers failed. On a busier machine 552 and 991 did, all as `fill_aborted`. The drill aborted one to seven fills with 8 of 24 seeds.

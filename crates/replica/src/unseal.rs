@@ -24,6 +24,8 @@ use crate::order::{Batch, BlockRef, Commit, Draft, Order, Round, Sealed};
 
 /// Commits whose parts go in one block.
 const MOST_COMMITS: usize = 256;
+/// A member that has voted for so many judged commits in a row, and given no true parts, has lied.
+const WITHHELD_COMMITS: u8 = 4;
 
 pub struct Unsealer<M> {
     /// Where the machine keeps its seals, if it has any.
@@ -36,6 +38,8 @@ pub struct Unsealer<M> {
     pending: Option<(Commit, Option<Hearing>)>,
     /// A commit that has been opened, until all its parts are due (J5).
     opened: Option<Hearing>,
+    /// For each member, for how many of those in a row it has withheld its parts.
+    withheld: [u8; SEATS],
 }
 
 /// This member's parts of the keys.
@@ -104,6 +108,12 @@ impl Hearing {
         }
         is_due
     }
+
+    /// Whether `seat` has voted on this commit, and its parts are missing or false.
+    fn is_withheld_by(&self, cx: &Context, order: &Order, seat: Seat) -> bool {
+        (self.opening.is_silent(seat) || self.opening.differ(cx.me, seat))
+            && order.blocks_of(self.sealed.round + 1).any(|vote| vote.head().author == seat)
+    }
 }
 
 fn has_regulars(opening: &Opening) -> bool {
@@ -112,8 +122,8 @@ fn has_regulars(opening: &Opening) -> bool {
 
 impl<M: Machine> Unsealer<M> {
     pub fn new(sealing: Option<fn(&M) -> &Sealing>) -> Self {
-        let (giver, seen, dealt, pending, opened) = Default::default();
-        Unsealer { sealing, giver, seen, dealt, pending, opened }
+        let (giver, seen, dealt, pending, opened, withheld) = Default::default();
+        Unsealer { sealing, giver, seen, dealt, pending, opened, withheld }
     }
 
     /// Starts afresh, in a new epoch or at a checkpoint. The ledger must say again what is owed.
@@ -225,7 +235,9 @@ impl<M: Machine> Unsealer<M> {
         if !order.is_at_work(cx) || self.has_locks(order, executor) != Some(true) {
             return;
         }
-        self.opened.take_if(|opened| opened.judge(cx, order));
+        if let Some(judged) = self.opened.take_if(|opened| opened.judge(cx, order)) {
+            self.count_withheld(cx, order, &judged);
+        }
         if let Some((_, Some(hearing))) = &mut self.pending {
             hearing.judge(cx, order);
             // The votes that decided it should have opened it.
@@ -236,6 +248,18 @@ impl<M: Machine> Unsealer<M> {
         }
         if self.epoch_goes_on(executor) {
             order.look_ahead(cx).iter().for_each(|sealed| self.giver.owe(sealed));
+        }
+    }
+
+    /// Inputs wait longer at a member that has lost its slot, so a liar's routes must be closed too.
+    fn count_withheld(&mut self, cx: &Context, order: &mut Order, judged: &Hearing) {
+        for seat in Seat::ALL.into_iter().take(QUORUM).filter(|seat| *seat != cx.me) {
+            let count = &mut self.withheld[seat.index()];
+            let is_withheld = judged.is_withheld_by(cx, order, seat);
+            *count = if is_withheld { count.saturating_add(1) } else { 0 };
+            if *count >= WITHHELD_COMMITS {
+                order.catch(cx, seat);
+            }
         }
     }
 

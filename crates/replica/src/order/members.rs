@@ -66,6 +66,11 @@ impl Order {
         self.members.get(seat.index())?.last_heard
     }
 
+    /// Notes that `seat` has broken a rule, though no proof of that can be kept.
+    pub fn catch(&mut self, cx: &Context, seat: Seat) {
+        self.members[seat.index()].last_caught = Some(cx.now.monotonic);
+    }
+
     pub fn last_caught(&self, seat: Seat) -> Option<Micros> {
         self.members.get(seat.index())?.last_caught
     }

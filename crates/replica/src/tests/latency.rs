@@ -174,6 +174,18 @@ fn j5_withheld_parts_cost_no_timeout() {
 }
 
 #[test]
+fn j5_a_member_that_votes_and_gives_no_true_parts_is_caught_and_a_paused_one_is_not() {
+    let is_caught = |fault| {
+        let mut world = super::sealing::sealing(1, Conditions::default());
+        inflict(&mut world, 2, fault);
+        world.load(&SOUND, 100, 3 * SECOND);
+        SOUND.map(|p| world.replica(p).last_caught(harbourline_types::Seat(2)).is_some())
+    };
+    assert_eq!([Lie::NoParts, Lie::FalseParts].map(Fault::Lie).map(is_caught), [[true; 2]; 2]);
+    assert_eq!([Fault::Pause, Fault::Slow(200 * MS)].map(is_caught), [[false; 2]; 2]);
+}
+
+#[test]
 fn g2_between_sites_a_member_that_is_steadily_late_gives_way_to_the_spare() {
     let median = |fault| {
         let waits = sealed_waits(1, 40 * MS, fault);

@@ -154,6 +154,11 @@ fn run(seed: u64, traffic: Traffic) -> World {
         "a sound member signed twice"
     );
     for p in sound {
+        let is_caught = |seat: &Seat| world.replica(p).last_caught(*seat).is_some();
+        assert!(
+            !Seat::ALL.into_iter().filter(is_caught).any(blameless),
+            "a sound member is shunned"
+        );
         assert!(
             !world
                 .replica(p)
