@@ -2,7 +2,7 @@
 
 ## The problem
 
-Quiet peers use nine tenths of a network's processor time. The aim was 0.6 of `e491091`'s, from 0.94, by removing whole kinds of work. **It was missed.** This entry and the next four took off about 5%.
+Quiet peers use nine tenths of a network's processor time. The aim was 0.6 of `e491091`'s, from 0.94, by removing whole kinds of work. **It was missed.** This entry and the next four took off about 4%.
 
 ## The account
 
@@ -50,7 +50,7 @@ Arms ran at the same time on the same four cores, as in [330](330-what-a-round-a
 | No address randomisation | 0.92, 0.91 | Not kept. It gives up a defence, and probably helps only peers that share a core's predictors. |
 | A profile-guided build | | rustc 1.95 crashed in LLVM with thin LTO. |
 | A time slice of 0.3 ms for the loop | 0.92 to 1.08 | On two cores each. A taker's median was longer in all four pairs. |
-| The scheduler's batch class | 0.89 to 0.97 | The same cores, which were full. |
+| The scheduler's batch class | 0.89 to 0.97 | The same cores, which were full. It gave [0.97 to 1.00](367-a-hubs-turn.md) on a quiet machine, and would need another library. |
 
 The first and the seventh row suggest that the processor mostly waits for instructions and mispredicts. So a profile-guided build is the trial to repeat with a later compiler.
 

@@ -30,4 +30,17 @@ One 32-core machine, one run each, before the last row above. The floor for a li
 The rest are four witnesses for each member, and each market's other two routes. So a small network has more than twice the need: 2.5 times with 15 assets.
 240 peers on four busy cores had 2.2 times, since their first witnesses took over a second.
 
+## What grows with the groups
+
+| Assets and peers | Actions a second | Taker, ms | A peer's processor time, ms a second: median; mean; most |
+|---|---|---|---|
+| 60 and 240 | 480 | 23 / 41 | 10; 17; 183 |
+| 250 and 1,000 | 480 | 22 / 40 | 3; 6; 275 |
+| 60 and 240 | 2,000 | 25 / 46 | 28; 41; 396 |
+| 250 and 1,000 | 2,000 | 32 / 71 | 10; 17; 488 |
+
+At the lower load the wait is the same. At the higher it grew by a third, and its p99 by half. Those 1,000 peers kept 17 of the machine's cores busy, and the 240 kept 10; we did not show that this is the cause.
+With the same load for each group, as in the first and last rows, a peer costs the same. A hub's member costs 1.2 to 1.5 times as much at one load, since its frames are spread over more links.
+In the last row peers were found down 223 times with no fault, against none in the first. That was not traced.
+
 With 1.2 million accounts a start costs a replay's peer 0.2 s, nearly half of it in reading every asset's opening balances. That is about a tenth of the processor time that a 20 s replay at the peak reports.

@@ -24,3 +24,5 @@ A hub at the peak has three times as many inputs in a wave as the second row.
 Such a group now holds nothing across a tick, and debug builds assert that no block leaves a held input behind without saying so (J7).
 
 **Side effect.** `replay`'s table of stages counts the held time under *route*, not *queue*.
+
+**Spare cores.** A batch of 24 is too small to share out, so it stays on the loop. `trials/checks-for-every-core.patch` gathers 24 for each thread. On four busy cores the loops took 0.95, 1.03 and 0.97 as long, and the p99 was worse in two of three. It is not in.

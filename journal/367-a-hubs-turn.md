@@ -24,7 +24,16 @@ A slice is at least as long as the turn's other work, so a full loop still gives
 | Before | 171/971, 114/637, 106/693 | 24.7, 25.0, 24.8 |
 | Slices of 0.5 ms, with entries 365 and 366 | 115/1006, 109/1126, 99/822 | 23.1, 23.5, 23.3 |
 
-The median fell and the p99 rose. With few links, such slices by themselves gave 88/191 against 85/176, in ten noisy pairs: a claim that waits behind a turn is no better than a vote that waits behind writes. So a slice is now 2 ms.
+The median fell and the p99 rose. With few links, such slices by themselves gave 88/191 against 85/176, in ten noisy pairs: a claim that waits behind a turn is no better than a vote that waits behind writes. So a slice is now 2 ms, which was not timed.
+
+| Three more rounds, of one build with switches | Taker's p50/p99, ms | All peers, s |
+|---|---|---|
+| No slices, light turns, held checks or [rests](368-orders-share-frames.md) | 88/493, 95/323, 104/990 | 237, 237, 239 |
+| All four | 96/651, 93/313, 98/607 | 229, 229, 232 |
+| And the scheduler's batch class | 89/394, 82/416, 99/521 | 222, 224, 231 |
+
+So they save 3% of the processor time, and **no gain in the wait was shown**. In every run the p99 was that of the first second, after which it was about 200 ms.
+The trace steps from silence to its full load there. By a profile of a smaller network, handshakes are 3% of that second and first touches of memory 1.4%, so cold links are not the cause.
 
 The last two choices were not timed. In the replica's simulation a caller now waits for two jobs at most, and without the pause over twice as long.
 

@@ -166,3 +166,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `setting-aside.patch`, `setting-aside-by-age.patch` and `divide.patch` let fewer claims wait. [291](../291-setting-aside.md) has their state, and the wrong answers that kept the first two out.
 
 `window-by-demand.patch` applies to `d8d9d922`. It has the windows that [372](../372-a-window-that-answers-earn.md) left out, behind environment variables. `overload-in-the-simulator.patch` plays a trace's numbers on slow simulated processors.
+
+`checks-for-every-core.patch` applies to `0c9b6269`. It gathers a larger batch of checks where there are spare cores ([366](../366-one-batch-of-checks-for-a-wave.md)).

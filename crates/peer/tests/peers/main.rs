@@ -5,6 +5,7 @@ mod disks;
 mod floods;
 mod history;
 mod leases;
+mod locks;
 mod losses;
 mod matchers;
 mod omissions;
