@@ -8,6 +8,13 @@ use super::share::{Fared, Share};
 use crate::block::{MAX_INPUTS, MAX_PAYLOAD, MAX_SEALS};
 use crate::{Backlog, Settings, SubmitError, Urgency};
 
+/// A block takes no further request once its requests have this much work, which a commit can run at once (B1).
+const MOST_WORK: usize = 7_800;
+
+fn work_of(input: &Input) -> usize {
+    if let Input::Request { request, .. } = input { 2 + request.request.actions.len() } else { 0 }
+}
+
 /// The inputs of one future block, encoded as they arrive.
 #[derive(Debug, Default)]
 pub struct Batch {
@@ -18,6 +25,7 @@ pub struct Batch {
     /// The positions of the inputs that may pass a backlog, ascending.
     foremost: Vec<usize>,
     seals: usize,
+    work: usize,
 }
 
 impl Batch {
@@ -83,12 +91,13 @@ impl InputQueue {
                 && batch.payload.len() + size <= MAX_PAYLOAD
                 && batch.inputs.len() < MAX_INPUTS
                 && batch.seals + input.seal_slots() <= MAX_SEALS
+                && (work_of(&input) == 0 || batch.work < MOST_WORK)
         };
         let share = self.share.of(settings.block_bytes);
         let first_with_room = |limit| self.batches.iter().position(|batch| fits(batch, limit));
         let place = match urgency {
             // A fill has waited its turn once, as an order, and holds others' funds until it ends.
-            _ if input.is_of_a_stream() => first_with_room(2 * settings.block_bytes),
+            _ if input.is_of_a_stream() => first_with_room(2 * share.max(settings.block_bytes)),
             Urgency::Foremost => first_with_room(2 * share),
             _ => {
                 (self.batches.len().checked_sub(1)).filter(|last| fits(&self.batches[*last], share))
@@ -99,6 +108,7 @@ impl InputQueue {
             None => self.batches.push_back_mut(Batch { since, ..Batch::default() }),
         };
         batch.seals += input.seal_slots();
+        batch.work += work_of(&input);
         batch.foremost.extend((urgency == Urgency::Foremost).then_some(batch.inputs.len()));
         batch.inputs.push(input);
         batch.payload.extend_from_slice(&self.scratch);
@@ -132,6 +142,7 @@ impl InputQueue {
             self.bytes += payload.len();
             self.batches.push_front(Batch {
                 seals: inputs.iter().map(Input::seal_slots).sum(),
+                work: inputs.iter().map(work_of).sum(),
                 inputs,
                 payload: payload.to_vec(),
                 since: now,

@@ -11,6 +11,10 @@ const AIM: Micros = 500_000;
 const ROUND_TRIPS: u64 = 4;
 /// Smaller blocks would leave nearly all of a starved member's time to the rounds themselves.
 const MOST_HALVINGS: u32 = 3;
+/// While blocks are ordered this quickly they may be this many times as large, so that their size does
+/// not limit a group that has cores to spare.
+const QUICK: Micros = 60_000;
+const QUICK_FACTOR: usize = 4;
 
 /// How long an own block has waited.
 pub struct Fared {
@@ -24,18 +28,26 @@ pub struct Fared {
 #[derive(Debug, Default)]
 pub struct Share {
     halvings: u32,
+    is_quick: bool,
     /// Blocks that were made before this say nothing of the present share.
     changed_at: Micros,
 }
 
 impl Share {
     pub fn of(&self, block_bytes: usize) -> usize {
-        block_bytes >> self.halvings
+        if self.is_quick { block_bytes * QUICK_FACTOR } else { block_bytes >> self.halvings }
     }
 
     /// Returns whether the share has changed.
     pub fn judge(&mut self, Fared { made, now, is_ordered, distance }: Fared) -> bool {
         let took = now.saturating_sub(made + ROUND_TRIPS * distance);
+        let is_quick = took < QUICK && self.halvings == 0 && (is_ordered || self.is_quick);
+        let has_changed = is_quick != std::mem::replace(&mut self.is_quick, is_quick);
+        self.halve(made, took, is_ordered, now) || has_changed
+    }
+
+    /// Returns whether the halvings have changed.
+    fn halve(&mut self, made: Micros, took: Micros, is_ordered: bool, now: Micros) -> bool {
         let halvings = match took {
             _ if made < self.changed_at => return false,
             _ if took > AIM => (self.halvings + 2 + (took / AIM).ilog2()).min(MOST_HALVINGS),
@@ -65,6 +77,8 @@ mod tests {
         assert_eq!(after(0, 800, 80), 128, "distance is not load");
         assert_eq!([after(1000, 1800, 0), after(1790, 1810, 0)], [32, 32]);
         assert_eq!([after(2000, 4000, 0), after(4000, 4400, 0)], [16, 16]);
-        assert_eq!([5000, 6000, 7000, 8000].map(|at| after(at, at + 50, 0)), [32, 64, 128, 128]);
+        assert_eq!([5000, 6000, 7000, 8000].map(|at| after(at, at + 50, 0)), [32, 64, 128, 512]);
+        assert_eq!([after(9000, 9100, 0), after(9100, 9110, 0)], [128, 512]);
+        assert_eq!(after(10_000, 10_800, 0), 32, "a slow block cuts it as far as ever");
     }
 }
