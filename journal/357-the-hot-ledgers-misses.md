@@ -50,10 +50,16 @@ Those three now look only at their own fills. A read of a balance or a book stil
 
 Expiry closed at most 1,024 offers in a commit, which could place more than that. At 36,000 quotes a second, a member grew to 1,540 MB in place of 910. A commit now closes one more for each of its actions.
 
+## Larger blocks while commits are quick
+
+At 80,000 a second on two assets, takers waited in queues while the cores were idle. Three blocks of 128 KiB a round carry about 15 MB a second, which is just that load. [Small blocks](18-ten-times-the-load.md) are for a group that is short of time, so a block may now be four times as large while commits take under 60 ms.
+Under `hub` that gave 78 / 134 and 75 / 123, against 78 / 144 and 76 / 131, which is within the noise. At 120,000 a second both builds collapsed, with 64,000 refusals against 148,000, in one run each.
+
 ## Not built
 
 - **Markets in parallel.** With two assets at 80,000 a second on 32 cores, the ledger's thread was busy for a quarter of the time, and the loop for 0.63. The serial ledger is not the limit, and a maker's one balance ties all its markets together.
 - **One entry and one receipt for a whole batch.** Remembering actions is 2% of a member, and every client would have to follow.
 - **Requests that keep their bytes.** Encoding them again is about 1% of a member.
 
-The target of 200,000 a second is not shown. That run had a taker's wait of 374 / 915 ms, with none refused. At 160,000, which gives a hub its share of the target, the replayer fell 7 s behind and the run collapsed.
+The target of 200,000 a second is not shown. The run at 80,000 had a taker's wait of 374 / 915 ms, with none refused. At 160,000, which gives a hub its share of the target, the replayer fell 7 s behind and the run collapsed.
+At 120,000 it was 3 s behind, while the hub's loop was busy for 0.57 of the time and its ledger for 0.24. In these runs each member is also broker for an eighth of the load.

@@ -38,9 +38,10 @@ Eight makers placed 36,000 expiring quotes a second with dated ids, until there 
 | `e491091` | 400 | 1,170 | 32 | Over 49 |
 | Hashes and ranges | 439 | 1,543 | 25.5 | 38.2 |
 | Also [expiry that keeps up](357-the-hot-ledgers-misses.md), and checkpoints that count a batch's actions | 381 | 909 | 7.0 | 17.9 |
+| Also the tables that change quickest first in a checkpoint | 387 | 788 | 5.8 | 16.5 |
 
-No order needed a bond. The restart meets its aim of 10 s. **Memory grew 2.4 times, and the aim was 1.5.**
+No order needed a bond. The restart meets its aim of 10 s. **Memory grew 2.04 times, and the aim was 1.5.**
 
-By the tables' sizes, the minute of answers is 220 MB at that rate and 60 at the peak, the day's answers 90, and the hashes 65. Much of the rest is pages that are held twice during a checkpoint, so the tables that change quickest are now encoded first.
+By the tables' sizes, the minute of answers is 220 MB at that rate and 60 at the peak, the day's answers 90, and the hashes 65. The last row saves pages that were held twice during a checkpoint.
 
 The next step is to keep only a hash and the place of the answer, 16 bytes, and have the client fetch that answer and compare the actions. That would replace three tables, but changes a record and every client.

@@ -28,5 +28,5 @@ A member that lags still decodes each block as it joins the DAG, however far its
 
 ## Huge pages
 
-On a quiet machine they took `room-bench`'s `hub` load from 73 / 144 and 86 / 194 ms to 54 / 109 and 71 / 141. But they cost memory, and [on 40 small machines](193-small-gains-each-by-itself.md) they lost three pairs of three.
+On a quiet machine they took `room-bench`'s `hub` load from 73 / 144 and 86 / 194 ms to 54 / 109 and 71 / 141. That did not repeat: two later pairs gave 74 / 124 and 76 / 127, against 78 / 144 and 76 / 131. They cost memory, and [on 40 small machines](193-small-gains-each-by-itself.md) they lost three pairs of three.
 So they are a setting, `memory.huge_pages`, which is off.
