@@ -15,13 +15,16 @@ use tokio::time::Instant;
 
 /// Frames that may wait for one broker to read them. Past this it is hung up on.
 const UNSENT_FRAMES: usize = 8192;
-/// Frames that may wait for the next turn. Past this the sockets are not read.
-const UNREAD_FRAMES: usize = 256;
+/// Frames that may wait for the next turn. Past this the sockets are not read. A busy client's turns are
+/// long, and each must take all that has come, or it would send again for answers that it has yet to read.
+const UNREAD_FRAMES: usize = 65_536;
 
 /// The bytes of one broker's frames that a turn takes, or else one larger frame. So a broker that
 /// floods the client lengthens each turn only by so much, and the others are still heard.
 const BYTES_IN_A_TURN: usize = 1 << 20;
 
+/// No frame counts for fewer of those bytes.
+const LEAST_FRAME: usize = 512;
 /// How long a seed has to answer, and how soon it is tried again.
 const SEED_TIME: Duration = Duration::from_secs(4);
 const SEED_GAP: Duration = Duration::from_secs(1);
@@ -203,11 +206,15 @@ impl Driver {
         let task = tokio::spawn(async move {
             let deliver = |frame| sender.send(Incoming::Frame { peer, connection, frame });
             let room = Arc::new(Semaphore::new(BYTES_IN_A_TURN));
-            let pass_on = |frame: Bytes| async {
-                let share =
-                    room.clone().acquire_many_owned(frame.len().min(BYTES_IN_A_TURN) as u32);
-                let share = share.await.ok();
-                drop(deliver(Some((frame, share))).await)
+            // Its share bounds it. The runtime's own budget would end it after 64 frames a turn.
+            let pass_on = |frame: Bytes| {
+                tokio::task::unconstrained(async {
+                    let share = room
+                        .clone()
+                        .acquire_many_owned(frame.len().clamp(LEAST_FRAME, BYTES_IN_A_TURN) as u32);
+                    let share = share.await.ok();
+                    drop(deliver(Some((frame, share))).await)
+                })
             };
             let talk = async {
                 match dial(&network, &member.address, Some(member.key)).await? {
