@@ -215,13 +215,17 @@ impl Core {
         let witnesses = self.pool.iter().filter(bears_out).count();
         let said = wish.asked.iter().rev().find_map(|(_, refusal)| *refusal);
         let is_agreed = witnesses >= AGREE.min(self.pool.most_brokers());
-        // An overloaded group still answers.
-        let heard_at = self.clocks[wish.group.index()].advanced_at();
-        let guess = match self.now.monotonic < heard_at + ROOM_WITHIN {
+        let cause = said.unwrap_or(self.cause_of_crowd(wish.group));
+        self.end_wish(token, wish, is_agreed.then_some(cause));
+    }
+
+    /// Why orders for `group` wait, where no broker has said. An overloaded group still answers.
+    pub fn cause_of_crowd(&self, group: GroupId) -> Reason {
+        let heard_at = self.clocks.get(group.index()).map_or(0, |clock| clock.advanced_at());
+        match self.now.monotonic < heard_at + ROOM_WITHIN {
             true => Reason::Overloaded,
             false => Reason::GroupUnreachable,
-        };
-        self.end_wish(token, wish, is_agreed.then_some(said.unwrap_or(guess)));
+        }
     }
 
     fn end_wish(&mut self, token: u64, wish: Wish, refusal: Option<Reason>) {
@@ -293,7 +297,7 @@ impl Core {
         if wish.and_then(|it| it.batch.as_ref()).is_some_and(|it| it.request.owner == *owner)
             && let Some(tag) = self.withdraw(order)
         {
-            let outcome = Outcome::NotSent(Reason::Overloaded);
+            let outcome = Outcome::NotSent(self.cause_of_crowd(order.group));
             self.events.push(Event::Outcome { id: order, tag, outcome });
         }
     }

@@ -211,7 +211,8 @@ impl Sender<'_> {
         };
         if let Action::Cancel { order } = action {
             if let Some(tag) = self.driver.core().withdraw(order) {
-                self.not_sent(order, tag, Reason::Overloaded, now_us);
+                let cause = self.driver.core().cause_of_crowd(order.group);
+                self.not_sent(order, tag, cause, now_us);
             }
             if self.unsent.remove(&order) {
                 return Outcome { is_needless: true, ..Outcome::default() };
