@@ -1,9 +1,11 @@
-//! Orders that wait unsigned for room. All times here are on a made-up clock.
+//! Orders that wait unsigned for room. All times but the last test's are on a made-up clock.
 
 mod mock;
 
-use harbourline_client::{Options, Outcome, Trader};
-use harbourline_types::{Action, ActionId, Order, PeerId, Reason, TimeInForce::*, fixture};
+use harbourline_client::{Config, Driver, Options, Outcome, Trader};
+use harbourline_types::{
+    Action, ActionId, GroupId, Order, PeerId, Query, Reason, TimeInForce::*, fixture,
+};
 use mock::*;
 
 const FULL: Manner = Manner::Crowded(Some(Reason::Overloaded));
@@ -182,4 +184,26 @@ fn two_brokers_that_are_cut_off_together_cannot_have_an_order_refused() {
     let id = world.place(Ioc);
     world.run(200);
     assert!(has_run(&world, id), "{:?}", world.outcomes.get(&id));
+}
+
+#[tokio::test]
+async fn a_client_whose_turns_are_long_reads_in_each_all_that_has_come() {
+    // It answers each read with a frame of its own.
+    let served = Served::start(Manner::Deny).await;
+    let config = Config { brokers: vec![PeerId(0)], roam: false, ..Config::default() };
+    let mut driver = Driver::new(served.brokers().ledger.genesis.clone(), config).unwrap();
+    for _ in 0..1_500 {
+        let now = driver.now();
+        driver.core().read(now, GroupId(0), Query::Health, Options::default()).unwrap();
+    }
+    let (mut events, mut most) = (Vec::new(), 0);
+    while events.len() < 1_500 {
+        let before = events.len();
+        driver.step(&mut events);
+        most = most.max(events.len() - before);
+        for _ in 0..100 {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    }
+    assert!(most > 500, "{most}");
 }
