@@ -64,7 +64,12 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
                     at.height >= proof.header().height
                         && matches!(record, Record::Refused { .. } | Record::Duplicate(_))
                 }),
-            Some(Outcome::NeverRan { .. } | Outcome::NotSent(_)) => recorded.is_none(),
+            Some(Outcome::NeverRan { .. }) => recorded.is_none(),
+            // That speaks only of its own try, and a plan may call for one id twice.
+            Some(Outcome::NotSent(_)) => {
+                let was_sent = |it: &Sent| !matches!(it.ended, Some((_, Outcome::NotSent(_))));
+                recorded.is_none() || world.sent.iter().any(|it| it.id == id && was_sent(it))
+            }
             Some(Outcome::OfferGone(_)) => {
                 recorded.is_none_or(|(_, record)| matches!(record, Record::Refused { .. }))
             }
