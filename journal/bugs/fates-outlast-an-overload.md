@@ -15,9 +15,16 @@ That run had the old peers and the old follow-ups. The replayer counts `Forgotte
 | Actions a second | The client | Last outcome after the load | `Forgotten` | Fills unseen |
 |---|---|---|---|---|
 | 16,000 | Starved, and 17 s late | 25 s | 6,083 at most | 14 of 66,194 |
+| 16,000 | The same | Over 60 s, with 102,000 still awaited | 33,571 | 1,278 |
 | 12,000 | Also stopped for 38 s | Over 60 s | 106,236, with those still awaited | 27 |
 | 12,000 | The same | 46 s | 25,733 | 14 |
 
 In the last run, each of the 403,764 actions that the client called unsent, never run or forgotten was looked for in history. None had a receipt or a close. Each unseen fill was that of an order which had been answered as resting.
 
-**Still open.** A client that is far behind takes a minute to catch up. A broker passes on a resting order's later fill only for some seconds, and by the route that the order took. The account's history has them all.
+**The second cause.** The client had a fifth of a core, so a turn took 600 ms. In each it signed 4,096 actions, and read only 256 frames. Answers lay unread in its sockets, with brokers' word of the crowd.
+It took them for lost and sent again, and each repeat's answer needed a fetch. Our wrong guess had been that searches of history were the slow part.
+
+**Fix.** A turn reads up to 1 MiB or 2,048 frames from each broker. One run at 16,000, with the client as starved, then left no action unanswered or forgotten, and no fill unseen. It sent 4,345 copies in place of 297,868.
+The test is `a_client_whose_turns_are_long_reads_in_each_all_that_has_come`.
+
+**Still open.** A broker passes on a resting order's later fill only for some seconds, and by the route that the order took. After a split of 12 s, 117 such fills went unseen. The account's history has them all.

@@ -10,6 +10,7 @@ use harbourline_types::{
     Action, GroupId, Limit, MarketId, Micros, PeerId, Side, TimeInForce, remembering_signatures,
 };
 use rand::{Rng as _, SeedableRng};
+use rayon::prelude::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -148,13 +149,26 @@ fn at_half_as_much_again_a_network_does_its_best_refuses_for_certain_and_is_soon
     assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
 }
 
+/// Answers come in clumps of a tenth of what a run counts, so each load is the sum of three runs.
 #[test]
 fn two_seconds_after_a_greater_surge_waits_are_short_again() {
-    let best = run(BEST_RATE, 2 * SECOND);
-    for over in [2, 3].map(|times| run(times * CARRIED_RATE, 2 * SECOND)) {
-        assert!(10 * over.done >= 9 * best.done && 10 * over.filled >= 7 * best.filled, "{over:?}");
-        assert!(over.refused_cancels == 0 && (1..2_000).contains(&over.refusal_p99_ms), "{over:?}");
-        assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
+    let around = |rate: u64| -> Vec<Figures> {
+        [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run(rate, 2 * SECOND)).collect()
+    };
+    let sums = |runs: &[Figures]| {
+        runs.iter().fold((0, 0), |(done, filled), it| (done + it.done, filled + it.filled))
+    };
+    let (best_done, best_filled) = sums(&around(BEST_RATE));
+    for runs in [2, 3].map(|times| around(times * CARRIED_RATE)) {
+        let (done, filled) = sums(&runs);
+        assert!(10 * done >= 9 * best_done && 10 * filled >= 7 * best_filled, "{runs:?}");
+        for over in runs {
+            assert!(
+                over.refused_cancels == 0 && (1..2_000).contains(&over.refusal_p99_ms),
+                "{over:?}"
+            );
+            assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
+        }
     }
 }
 
