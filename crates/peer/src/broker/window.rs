@@ -14,6 +14,13 @@ const MEMORY: f64 = 3_000_000.0;
 const LONGEST_GAP: u64 = 3;
 /// A group is at ease while its answers take less than this share of what they may.
 const AT_EASE: f64 = 0.8;
+/// What a group has carried at ease may go on until it takes this much longer than is allowed. So a
+/// hitch, a failover or a slow spell makes no order wait here, and a surge gains little by it.
+const SLOW_SPELL: f64 = 1_000_000.0;
+/// That rate is forgotten in about this time, unless orders are being refused.
+const EASE_LASTS: f64 = 30_000_000.0;
+/// In actions: what chance may add to a small rate meanwhile.
+const CHANCE: f64 = 8.0;
 /// No answer counts as later than this, since it may have waited for a group that was cut off.
 const MOST_LATE: f64 = 2_000_000.0;
 
@@ -32,6 +39,8 @@ pub struct Window {
     narrowest: u64,
     earned: f64,
     earned_at: Micros,
+    /// The actions a microsecond that the group carried when it was last at ease.
+    usual: f64,
     /// The means of recent waits, and of what those were allowed.
     wait: f64,
     allowed: f64,
@@ -61,8 +70,10 @@ impl Window {
     /// The width counts `stretch` times. A burst or a rise may go beyond that, unless answers are slow,
     /// or the group has yet to get past what was sent before the time `due`.
     pub fn has_room(&self, stretch: f64, due: Micros) -> bool {
+        let chance = if self.is_refusing { 0.0 } else { CHANCE };
+        let usual = self.usual * (self.allowed + SLOW_SPELL) + chance;
         let shows_no_queue = self.is_at_ease() && self.sent.front().is_none_or(|it| it.at >= due);
-        (self.under_way as f64) < self.width() * stretch
+        (self.under_way as f64) < (self.width() * stretch).max(usual)
             || shows_no_queue && self.under_way < BURST + self.carried * 3 / 2
     }
 
@@ -70,16 +81,23 @@ impl Window {
         self.wait <= if self.is_refusing { AT_EASE / 2.0 } else { AT_EASE } * self.allowed
     }
 
-    fn fade(&mut self, now: Micros, longest_gap: Micros) {
-        let gap = (now - std::mem::replace(&mut self.earned_at, now)).min(longest_gap);
-        self.earned *= MEMORY / (MEMORY + gap as f64);
+    /// Ends a gap in which the group has got past so much `weight`.
+    fn fade(&mut self, now: Micros, longest_gap: Micros, weight: u64) {
+        let gap = (now - std::mem::replace(&mut self.earned_at, now)).min(longest_gap) as f64;
+        self.earned *= MEMORY / (MEMORY + gap);
+        let (span, weight) = match self.is_refusing {
+            true => (MEMORY, 0),
+            false if self.is_at_ease() => (MEMORY, weight),
+            false => (EASE_LASTS, 0),
+        };
+        self.usual = (self.usual * span + weight as f64) / (span + gap);
     }
 
     pub fn occupy(&mut self, now: Micros, weight: u64) {
         if self.is_idle() {
             // How late the group was says less, the longer it has had nothing to do.
             self.wait *= MEMORY / (MEMORY + (now - self.earned_at) as f64);
-            self.fade(now, Micros::MAX);
+            self.fade(now, Micros::MAX, 0);
         }
         self.under_way += weight;
         let weight =
@@ -96,11 +114,12 @@ impl Window {
         if self.sent.front().is_none_or(|first| sent < first.at) {
             return;
         }
+        let before = self.under_way;
         while let Some(passed) = self.sent.pop_front_if(|it| it.at <= sent) {
             (self.under_way, self.carried) = (self.under_way - passed.weight, passed.among);
             self.earn(passed.weight, allowed as f64);
         }
-        self.fade(now, LONGEST_GAP.saturating_mul(allowed));
+        self.fade(now, LONGEST_GAP.saturating_mul(allowed), before - self.under_way);
         if self.is_at_ease() && now - sent <= allowed {
             self.earned = self.earned.max(self.carried.min(BURST) as f64);
         }

@@ -141,6 +141,21 @@ fn a_failover_near_capacity_refuses_nobody_and_is_made_up_for_nearly_as_fast_as_
 }
 
 #[test]
+fn a_hitch_or_a_slow_spell_makes_no_order_of_the_usual_load_wait_for_room() {
+    for brokers in [12, 240] {
+        let mut model = Model::calm(brokers, 50 * MS);
+        model.run(7_000, 7, 10);
+        for (tenths, trip, capacity) in [(8, 50, 0), (40, 50, 10), (80, 700, 10)] {
+            model.trip = trip * MS;
+            for _ in 0..tenths {
+                model.run(100, 7, capacity);
+                assert!(model.brokers.iter().all(|it| it.waiting() == 0), "{brokers}, {trip} ms");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_session_that_signs_without_asking_gets_no_more_than_one_that_asks() {
     let mut model = Model { heedless: 40, ..Model::calm(12, 20 * MS) };
     model.run(5_000, 10, 10);
