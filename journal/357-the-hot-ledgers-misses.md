@@ -54,6 +54,7 @@ Expiry closed at most 1,024 offers in a commit, which could place more than that
 
 At 80,000 a second on two assets, takers waited in queues while the cores were idle. Three blocks of 128 KiB a round carry about 15 MB a second, which is just that load. [Small blocks](18-ten-times-the-load.md) are for a group that is short of time, so a block may now be four times as large while commits take under 60 ms.
 Under `hub` that gave 78 / 134 and 75 / 123, against 78 / 144 and 76 / 131, which is within the noise. At 120,000 a second both builds collapsed, with 64,000 refusals against 148,000, in one run each.
+On 40 overloaded machines between sites, fixed blocks of 128 KiB, 512 KiB and 1 MiB had 18,700, 3,500 and 11,900 takers refused, also in one run each.
 
 ## Not built
 

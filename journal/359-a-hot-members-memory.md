@@ -22,11 +22,13 @@ Three seats of the hot group each ran another allocator in the same run, and too
 We had expected an allocator that is built for freeing across threads to gain, since a tenth of the time is in `malloc`. None did. That time is the first miss on a cold block, which its user would take otherwise.
 
 Smaller pages need no new library, only a line in `.cargo/config.toml`. Streams are now kept for 3.75 s, and for 10 s only after an appeal.
-With both, a hot member had 104 to 110 MB where it had 119 to 128. Both savings together should be about 40 MB at the peak, which was not measured on 40 machines.
+With both, a hot member had 104 to 110 MB where it had 119 to 128.
+On 40 machines in one room, the largest peer then had 249 and 254 MB, against 299 and 297 for `e491091`. `bc3b83e`'s figures above are from slower machines, an hour earlier.
+**Between sites it had 413 and 389, against 321.** We did not trace that. A spread group keeps a copy of its ledger, to undo a wrong guess.
 
 A member that lags still decodes each block as it joins the DAG, however far its ledger is behind. We take that for the 477 MB, and left it.
 
 ## Huge pages
 
 On a quiet machine they took `room-bench`'s `hub` load from 73 / 144 and 86 / 194 ms to 54 / 109 and 71 / 141. That did not repeat: two later pairs gave 74 / 124 and 76 / 127, against 78 / 144 and 76 / 131. They cost memory, and [on 40 small machines](193-small-gains-each-by-itself.md) they lost three pairs of three.
-So they are a setting, `memory.huge_pages`, which is off.
+One more run there, with no reserve, was within the noise. So they are a setting, `memory.huge_pages`, which is off.
