@@ -2,7 +2,7 @@
 
 **Problem.** Between sites a third to a half of all claims wait for a cross, a match or an arriving gtc (M6, M7). To halve a taker's p99, under about 0.5% may.
 
-**Outcome.** Setting crossed lots aside removes most of that tail, but every form of it gave a wrong answer that waiting does not. So the rules stay as [290](290-who-may-go-before-a-claim-that-waits.md) left them.
+**Outcome.** Setting crossed lots aside removes most of that tail, but every form of it gave a wrong answer that waiting does not. So the rules stay as [290](290-who-may-go-before-a-claim-that-waits.md) left them. [345](345-the-border.md) later removed the waits in another way.
 
 ## Figures
 

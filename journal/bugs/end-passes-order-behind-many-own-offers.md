@@ -8,4 +8,4 @@
 
 **Fix.** The maker group goes on past own offers within one fill, about 8,000 in a commit (O6). [290](../290-who-may-go-before-a-claim-that-waits.md) has the bound that is left.
 
-**Test.** `market` `ending_limits::no_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links`.
+**Test.** `market` `ending_limits::no_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links`. Expected to fail, with 66,000 offers and two commits a second: `known_issue_a_cancel_passes_an_order_whose_own_offers_outlast_the_hold`.

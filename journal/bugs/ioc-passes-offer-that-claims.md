@@ -7,5 +7,6 @@
 **Cause.** An offer that claims, on arrival or in a match, is wholly reserved, and a book claim saw only free offers.
 
 **Fix.** M7: the claim waits for such an offer, and for a replacement that has yet to be placed. [241](../241-offers-that-claim.md) has the choices and the cost.
+Since [345](../345-the-border.md), a claim waits for a new gtc that has no answer yet only if that is large, and the claim would go over 0.1% past it.
 
 **Test.** `market` `priority::an_offer_that_takes_one_lot_on_arrival_is_not_passed_meanwhile`, `an_offer_that_a_match_holds_for_one_lot_is_not_passed_meanwhile` and `no_order_falls_between_an_offer_and_its_replacement`.

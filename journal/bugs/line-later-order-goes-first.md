@@ -8,4 +8,4 @@
 | A sweep that several groups grant, in a sheltered market | It holds offers elsewhere, so it did not wait. | It waits if a waiter could take its offers (C7). | `no_sweep_of_several_groups_goes_before_a_claim_that_waits_for_ties` |
 | A claim in another market of a sweep that waits | A sweep stood in one line. | It stands in all (C1). | `no_claim_goes_before_a_sweep_that_waits_in_another_line` |
 
-[290](../290-who-may-go-before-a-claim-that-waits.md) says why a match heeds a claim for only 1 s.
+[290](../290-who-may-go-before-a-claim-that-waits.md) says why a match heeds a claim for only 1 s. A new order now claims behind the waiter (M9), so as a rule only a replacement gets past. Expected to fail: `known_issue_a_replacement_is_matched_before_a_claim_that_has_waited_a_second`.

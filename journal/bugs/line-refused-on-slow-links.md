@@ -6,4 +6,6 @@
 Two commoner causes are fixed: [orders that expire in line](line-held-by-orders-that-expire.md), and chains of arriving orders (`overtaking::a_chain_of_arriving_orders_gets_no_other_claim_refused`).
 [242](../242-limits-of-priority.md) has the figures, and a design with no such waits.
 
-**Test.** `market` `overtaking::a_busy_market_on_slow_links_refuses_no_line`. Its seeds pass since [290](../290-who-may-go-before-a-claim-that-waits.md), which does not remove the cause.
+**Fix.** A busy market lets no cross form ([345](../345-the-border.md)).
+
+**Test.** `market` `overtaking::a_busy_market_on_slow_links_refuses_no_line`.

@@ -20,6 +20,7 @@ More messages do not help, since some message is the last before a certificate e
 ## Fix
 
 None is possible. A side that holds a quorum of the groups ends its fills within 10 s, and the rest show theirs as in doubt until they reach a partner or a quorum. A network of two or three assets needs witness groups.
+A gtc that claims only because it is beyond the border (M9) is in such a fill too.
 
 ## Cost
 

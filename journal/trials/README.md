@@ -168,3 +168,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `window-by-demand.patch` applies to `d8d9d922`. It has the windows that [372](../372-a-window-that-answers-earn.md) left out, behind environment variables. `overload-in-the-simulator.patch` plays a trace's numbers on slow simulated processors.
 
 `checks-for-every-core.patch` applies to `0c9b6269`. It gathers a larger batch of checks where there are spare cores ([366](../366-one-batch-of-checks-for-a-wave.md)).
+
+`border-variants.patch` applies to `d8d9d922`. It holds the variants that [345](../345-the-border.md) rejects, behind the numbers in the environment variable `K`.
