@@ -234,7 +234,8 @@ fn rest_bids(api: &Api, count: usize) {
     for actions in bids.chunks(256) {
         let signed = api.sign(1, json!({ "owner": account(1), "actions": actions }));
         let answers = api.call(1, "/v1/requests?evidence=false", Some(&signed))["answers"].take();
-        assert_eq!(answers[actions.len() - 1]["record"]["type"], "escrowed");
+        let last = &answers[actions.len() - 1]["record"];
+        assert!(last["type"] == "escrowed" || last["resting_lots"] == "1", "{last}");
     }
 }
 

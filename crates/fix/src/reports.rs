@@ -30,6 +30,9 @@ impl Trading {
                 let OwnTrade { id, order, price, lots, is_taker, .. } = trade;
                 let time = trade.time.unwrap_or(time);
                 let fill = Execution::Fill { id: id.to_string(), price, lots, is_taker, time };
+                if self.arriving.remove(&order) {
+                    self.report_new(wire, order, time);
+                }
                 self.take_execution(wire, order, fill);
             }
         }
@@ -68,7 +71,11 @@ impl Trading {
             Record::Closing { order, cause: CloseCause::Replaced, .. } => {
                 return self.note_vacated(wire, *order);
             }
-            Record::Completed(completed) => (completed.id, completed.reason),
+            Record::Completed(completed) => {
+                self.arriving.remove(&completed.id);
+                self.report_new(wire, completed.id, time);
+                (completed.id, completed.reason)
+            }
             Record::Released { order, .. } => (*order, None),
             _ => return,
         };
@@ -93,7 +100,11 @@ impl Trading {
         let is_old_open = !order.parts.is_empty();
         let Some(replacement) = order.replacement_by(receipt.id) else {
             order.is_escrowed = true;
-            wire.report(order.report(&self.genesis, '0', &format!("N-{}", receipt.id), time));
+            if receipt.claiming && receipt.offer.is_some() {
+                self.arriving.insert(receipt.id);
+            } else {
+                wire.report(order.report(&self.genesis, '0', &format!("N-{}", receipt.id), time));
+            }
             return wire.change(Change::Order(order.into()));
         };
         if receipt.amount == 0 && receipt.offer.is_none() {
@@ -107,6 +118,14 @@ impl Trading {
             self.announce(wire, &name);
         } else {
             self.replace(wire, order, time);
+        }
+    }
+
+    /// An order that claims first is on offer only from its answer (O3). So it is new then, or at its first fill.
+    fn report_new(&self, wire: &mut Wire, id: ActionId, time: Millis) {
+        let is_due = |it: &Order| it.id == Some(id) && it.filled == 0 && !it.terms.is_immediate();
+        if let Some(order) = wire.state.holding(id).filter(is_due) {
+            wire.report(order.report(&self.genesis, '0', &format!("N-{id}"), time));
         }
     }
 
@@ -286,7 +305,9 @@ impl Trading {
     /// Tells the client, once, that the request with this ClOrdID is pending, if it is.
     pub fn announce(&self, wire: &mut Wire, name: &str) {
         let Some(mut order) = wire.state.named(name).cloned() else { return };
-        if order.terms.name == name && order.end.is_none() && !order.is_escrowed {
+        let is_new = order.is_escrowed && order.id.is_none_or(|id| !self.arriving.contains(&id));
+        if order.terms.name == name && order.end.is_none() && !is_new {
+            order.is_escrowed = false;
             let report = order.report(&self.genesis, PENDING_NEW, &wire.exec_id(), wall_clock());
             return wire.report(report);
         }

@@ -59,6 +59,8 @@ pub struct Trading {
     pub genesis: Arc<Genesis>,
     pub role: Role,
     pub funds: Funds,
+    /// The orders that claim before they rest, and have yet to be reported as new.
+    pub arriving: std::collections::BTreeSet<ActionId>,
     /// ClOrdIDs, each with the time at which it is reported as pending if it still is.
     pub to_announce: VecDeque<(Millis, String)>,
     account: Account,
@@ -111,6 +113,7 @@ impl Trading {
             genesis,
             role,
             funds,
+            arriving: Default::default(),
             to_announce,
             account,
             key,

@@ -90,6 +90,7 @@ impl Exchange {
                 Some(successor) if successor.has_vacated() => return self.awaits_fills(successor),
                 successor => successor.map(|it| it.old),
             },
+            End::Reduction { order, .. } if self.is_about_to_rest(order) => return true,
             End::Cancel { order, .. } | End::Reduction { order, .. } | End::SelfTrade(order) => {
                 Some(*order)
             }

@@ -7,7 +7,7 @@ use crate::book::offer::{Flags, NEVER, Offer, Slot};
 use crate::claims::yielding::{Bearing, OwnClaim};
 use crate::exchange::Exchange;
 use crate::money;
-use crate::tables::Mark;
+use crate::tables::{Key, Mark};
 use harbourline_types::{
     ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Limit, Lots, Open, Order,
     Output, Party, PublicKey, Reason, Record, Replaced, TimeInForce,
@@ -173,6 +173,13 @@ impl Exchange {
         if claiming {
             self.continue_arrival(slot, takes.then(Bearing::default), out);
         }
+    }
+
+    /// Whether `order` is an offer that still claims, in a fill that is not in doubt.
+    pub(crate) fn is_about_to_rest(&self, order: &Key) -> bool {
+        let arrives = |offer: &Offer| offer.activity().arriving.is_some() && self.is_live(offer);
+        self.offers.find(order).is_some_and(|slot| arrives(&self.offers[slot]))
+            && !self.in_doubt(&order.id(self.cx.group))
     }
 
     /// Goes on with an arriving offer whose claim `own` has ended. An upgrade carries none of that over.

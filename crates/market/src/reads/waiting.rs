@@ -90,7 +90,10 @@ impl Exchange {
             if !can_answer {
                 self.cx.waits.wake_by(self.cx.now);
             }
+            let is_early = can_answer && self.lists_arrivals(&read.query, arrival.height);
+            allowance.spend(seat, if is_early { work } else { 0 }, 0);
             let waits = awaited.is_some()
+                || is_early
                 || !can_answer
                 || self.awaits_self_trades(&read.query, arrival.height);
             if waits && *held + size(&read.query) <= MAX_WAITING_READS {
@@ -109,6 +112,22 @@ impl Exchange {
                 self.read(&read, left_out, out);
             }
         }
+    }
+
+    /// Whether the answer would list an order from `height` or before that is not yet on offer (O3).
+    fn lists_arrivals(&self, query: &Query, height: Height) -> bool {
+        let listed = match *query {
+            Query::OpenOrders { owner, after, limit } => {
+                self.orders(&owner, &Which::Page { after, limit })
+            }
+            Query::Orders { owner, ref which } => self.orders(&owner, which),
+            _ => return false,
+        };
+        listed.into_iter().map(|slot| &self.offers[slot]).any(|offer| {
+            offer.activity().arriving.is_some()
+                && offer.receipt.height() <= height
+                && self.is_about_to_rest(&offer.key)
+        })
     }
 
     /// Whether the answer would show offers that an order's answer may have listed as cancelled (O6).
