@@ -46,9 +46,25 @@ Also tried:
 - **Refusing an unsigned order after 200 ms.** Room comes about every 400 ms, so a session that signed without asking got 76% of it. At 500 ms it gets half.
 - **No window,** in an optimised build: about 120 fills a second, and cancels took 26 to 30 s.
 
+## Too tight for the peak
+
+On 40 machines at the peak, that window left 43 to 552 quotes unsent in one room. Between sites it left 8,000 to 10,000, and 58 to 183 takers. Format 4 refused none.
+Nearly all those quotes were cancelled while they stood in line, so even a short line costs a maker.
+
+So the rate that a group last carried at ease may now go on until answers are 1 s late. A surge from a low rate gains little by that, and one from a high rate gains seconds.
+With 12 real peers in three sites, at 9,000 a second with pauses, unsent quotes fell from 505 to 72, and no taker was refused either way.
+
+| Real, from a calm 4,000, one run for each figure | Fills a second | Cancels' p99, s | Refused after signing |
+|---|---|---|---|
+| 12,000 | 2,642; 2,617 | 0.6; 1.3 | 0 |
+| 18,000 | 1,484; 2,187 | 3.5; 2.7 | 169; 48 |
+| 27,000 | 1,733 | 1.4 | 0 |
+
+**That is 56 to 84% of the best, and misses the aim of 90%.** Takers' p99 was 0.3 s or less from 2 s after each surge. Only after those runs was that rate made to fade quickly under longer waits. One more run at 18,000 then gave 2,643 fills and 1.2 s, with no run beside it to show the best.
+
 ## The tests of a surge
 
-The simulator's slow peers carry 700 actions a second, so no rule can serve 1,000 with no refusal and short waits. The tests again take their best from a run at 1,000, and ask for no refusal at 600.
+The simulator's slow peers carry 700 actions a second, so no rule can serve 1,000 with no refusal and short waits. The tests again take their best from a run at 1,000, and ask for no refusal at 600. These figures are from before the last change, which added about 0.1 s to cancels near 900.
 
 | Offered | Done, of 2,800 | Takers filled | Cancels' p99, s | Longest refusal, s | Longest wait 2 s after, s |
 |---|---|---|---|---|---|
@@ -61,7 +77,8 @@ At 3,000 the cancels, which are all served, are 40% of what is done.
 
 ## What is left
 
-- From about twice its capacity, a surge's first second still makes cancels take over 1 s. Each broker may send a burst before any answer shows a queue.
-- Close to capacity, a fault still has up to 2% of orders refused.
+- Real peers do less in an overload than just below it, though simulated ones do not. That was not traced.
+- A surge's first seconds still make cancels take over 1 s. Each broker may send a burst before any answer shows a queue.
+- Close to capacity, a fault had up to 2% of orders refused. That was not run again with the looser window.
 - The first refusals of a surge take 1.9 s. The test at 3,000 asks for 1 s, and is expected to fail.
 - Each broker may have two orders under way to each group. Takers that come through many quiet groups are therefore hardly held back for a busy maker group.

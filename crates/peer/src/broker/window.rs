@@ -17,7 +17,7 @@ const AT_EASE: f64 = 0.8;
 /// What a group has carried at ease may go on until it takes this much longer than is allowed. So a
 /// hitch, a failover or a slow spell makes no order wait here, and a surge gains little by it.
 const SLOW_SPELL: f64 = 1_000_000.0;
-/// That rate is forgotten in about this time, unless orders are being refused.
+/// That rate is forgotten in about this time, unless waits are longer still or orders are refused.
 const EASE_LASTS: f64 = 30_000_000.0;
 /// In actions: what chance may add to a small rate meanwhile.
 const CHANCE: f64 = 8.0;
@@ -86,6 +86,7 @@ impl Window {
         let gap = (now - std::mem::replace(&mut self.earned_at, now)).min(longest_gap) as f64;
         self.earned *= MEMORY / (MEMORY + gap);
         let (span, weight) = match self.is_refusing {
+            _ if self.wait > self.allowed + SLOW_SPELL => (SLOW_SPELL, 0),
             true => (MEMORY, 0),
             false if self.is_at_ease() => (MEMORY, weight),
             false => (EASE_LASTS, 0),
