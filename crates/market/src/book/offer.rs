@@ -99,6 +99,8 @@ pub struct Activity {
     pub queue: VecDeque<FillId>,
     /// The holders and queued claims that may themselves wait on another group (C5).
     pub obstacles: Vec<FillId>,
+    /// Whether a sweep has tied it while that was in another claim's way (C6).
+    pub is_contested: bool,
     /// Places given to claims so far (C1).
     pub places: u32,
     pub last_claim: Option<Mark>,
@@ -124,6 +126,7 @@ const UNTOUCHED: Activity = Activity {
     holders: VecDeque::new(),
     queue: VecDeque::new(),
     obstacles: Vec::new(),
+    is_contested: false,
     places: 0,
     last_claim: None,
     arriving: None,

@@ -2,6 +2,7 @@
 //!
 //! A stale sweep and one that is built to fail look alike, so neither pays for failing. A sweep
 //! pays for the time in which it stood in another claim's way, in the group where it did.
+//! Honest firms run up debts too, so a debt bars a trader only from offers that are contested.
 
 use crate::book::offer::{Slot, rank};
 use crate::claims::hold::Hold;
@@ -51,6 +52,15 @@ impl Claims {
 }
 
 impl Desk<'_> {
+    /// Whether `fill` is a debtor's sweep that has a rival for these offers.
+    pub(super) fn is_over_budget(&self, fill: FillId, decision: Decision, plan: &Plan) -> bool {
+        let hold = &self.claims.holds[&fill];
+        let is_contested = |(slot, _): &(Slot, _)| self.offers[*slot].activity().is_contested;
+        self.cx.is_spanning(&hold.open)
+            && self.claims.is_in_debt(self.cx, fill.home, hold.first_leg().claimant.owner)
+            && (decision == Decision::Queue || plan.offers.iter().any(is_contested))
+    }
+
     /// Charges a sweep whose legs here have been released, if it was in anyone's way.
     pub fn charge_hold(&mut self, fill: FillId, reason: Reason) {
         let hold = self.claims.hold_mut(fill);
@@ -77,8 +87,17 @@ impl Desk<'_> {
             let is_new =
                 |hold: &Hold| hold.in_the_way_since.is_none() && self.cx.is_spanning(&hold.open);
             if self.claims.holds.get(&other).is_some_and(|hold| is_new(hold)) {
-                self.claims.hold_mut(other).in_the_way_since = Some(self.cx.now);
+                self.note_in_the_way(other);
             }
+        }
+    }
+
+    /// Starts a sweep's charge. No debtor can tie its offers again.
+    fn note_in_the_way(&mut self, fill: FillId) {
+        let hold = self.claims.hold_mut(fill);
+        hold.in_the_way_since = Some(self.cx.now);
+        for slot in hold.reserved.iter().map(|it| it.0).chain(hold.places.iter().map(|it| it.0)) {
+            self.offers.update(slot, |offer| offer.activity_mut().is_contested = true);
         }
     }
 

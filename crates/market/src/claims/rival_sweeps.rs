@@ -20,6 +20,11 @@ impl Claims {
         let least = |leg: &Leg| if open.kind == FillKind::Partial { 1 } else { leg.limit.lots };
         self.rivals.sizes.doom(&open.legs, least)
     }
+
+    /// Whether a sweep is in line for an offer that `open` names, or was lately kept waiting for one.
+    pub fn has_rival(&self, open: &Open) -> bool {
+        open.legs.iter().flat_map(|leg| &leg.offers).any(|it| self.rivals.is_contested(it))
+    }
 }
 
 impl Desk<'_> {
@@ -29,10 +34,13 @@ impl Desk<'_> {
         if !self.cx.is_spanning(open) {
             return true;
         }
+        let owes = self.claims.is_in_debt(self.cx, self.cx.group, open.legs[0].claimant.owner);
         let (now, rivals) = (self.cx.now, &mut self.claims.rivals);
         match rivals.turns.get(&order) {
             Some(Turn::Claims { .. }) => return true,
             Some(Turn::Waits { .. }) => {}
+            // It was admitted since its lines are empty, and may keep nobody waiting there (C6).
+            None if owes => {}
             None => rivals.join(order, &open.legs),
         }
         let until = open.legs[0].escrowed_at.saturating_add(self.cx.genesis.timings.claim_wait_ms);
@@ -50,12 +58,13 @@ impl Desk<'_> {
     pub fn leave_line(&mut self, order: &ActionId, open: &Open) -> Millis {
         let Some(turn) = self.claims.rivals.turns.remove(order) else { return 0 };
         let mut kept = 0;
-        for next in self.claims.rivals.leave(order, &open.legs) {
+        for (offer, next) in self.claims.rivals.leave(order, &open.legs) {
             if self.wake_sweep(next)
                 && let (Turn::Claims { since }, theirs) = (turn, &self.takers[&next].open)
                 && self.claims.doom(theirs).is_none()
             {
                 kept = kept.max(self.cx.now - since.max(theirs.legs[0].escrowed_at));
+                self.claims.rivals.sizes.note_contest(&offer);
             }
         }
         kept

@@ -25,8 +25,15 @@ pub struct Rivals {
 /// The most that offers can still give, on their own groups' word. The newer generation is first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sizes {
-    generations: [BTreeMap<ActionId, Lots>; 2],
+    generations: [BTreeMap<ActionId, Known>; 2],
     started: Millis,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Known {
+    lots: Lots,
+    /// Whether a sweep has been kept waiting for it (C6).
+    is_contested: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,8 +56,18 @@ pub enum Turn {
 }
 
 impl Sizes {
+    fn known(&self, offer: &ActionId) -> Option<&Known> {
+        self.generations.iter().find_map(|sizes| sizes.get(offer))
+    }
+
     pub fn of(&self, offer: &ActionId) -> Option<Lots> {
-        self.generations.iter().find_map(|sizes| sizes.get(offer)).copied()
+        self.known(offer).map(|known| known.lots)
+    }
+
+    pub fn note_contest(&mut self, offer: &ActionId) {
+        if let Some(known) = self.generations.iter_mut().find_map(|sizes| sizes.get_mut(offer)) {
+            known.is_contested = true;
+        }
     }
 
     /// Gives the least size that the offer is now known to have.
@@ -59,9 +76,10 @@ impl Sizes {
         if now >= self.started + GENERATION_MS || newer.len() >= GENERATION_OFFERS {
             (*older, self.started) = (std::mem::take(newer), now);
         }
-        let lots = self.of(&offer).map_or(lots, |known| known.min(lots));
-        self.generations[0].insert(offer, lots);
-        lots
+        let mut known = *self.known(&offer).unwrap_or(&Known { lots, is_contested: false });
+        known.lots = known.lots.min(lots);
+        self.generations[0].insert(offer, known);
+        known.lots
     }
 
     /// Why one of `legs` can never get the `least` lots that it needs, if that is known.
@@ -81,6 +99,10 @@ fn named(legs: &[Leg]) -> impl Iterator<Item = (&ActionId, Lots)> {
 }
 
 impl Rivals {
+    pub fn is_contested(&self, offer: &ActionId) -> bool {
+        self.lines.contains_key(offer) || self.sizes.known(offer).is_some_and(|it| it.is_contested)
+    }
+
     /// Puts a sweep last in line for each offer that it names, where there is room.
     pub fn join(&mut self, sweep: ActionId, legs: &[Leg]) {
         for (offer, lots) in named(legs) {
@@ -113,8 +135,8 @@ impl Rivals {
         line.filter(|place| place.waits).map(|place| place.sweep).collect()
     }
 
-    /// Takes a sweep out of its lines, and gives those that must look again.
-    pub fn leave(&mut self, sweep: &ActionId, legs: &[Leg]) -> Vec<ActionId> {
+    /// Takes a sweep out of its lines, and gives those that must look again, each after its offer.
+    pub fn leave(&mut self, sweep: &ActionId, legs: &[Leg]) -> Vec<(ActionId, ActionId)> {
         let mut stirred = Vec::new();
         for (offer, _) in named(legs) {
             let Some(line) = self.lines.get_mut(offer) else { continue };
@@ -122,7 +144,7 @@ impl Rivals {
             if line.is_empty() {
                 self.lines.remove(offer);
             }
-            stirred.extend(self.waiting_for(offer));
+            stirred.extend(self.waiting_for(offer).into_iter().map(|next| (*offer, next)));
         }
         stirred
     }

@@ -44,15 +44,8 @@ impl Desk<'_> {
             self.turn_down(fill, reason, out);
             return Judged::Out;
         }
-        let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
+        let is_queued = hold.wait_until.is_some();
         let may_wait = may_wait && hold.open.kind != FillKind::Match && !hold.goes_on;
-        if !is_queued
-            && self.cx.is_spanning(&hold.open)
-            && self.claims.is_in_debt(self.cx, fill.home, owner)
-        {
-            self.turn_down(fill, Reason::AbortBudget, out);
-            return Judged::Out;
-        }
         let mut planned = self.plan_past_own_offers(fill, out);
         if let Err((market, Wait::Cross)) = planned {
             self.match_now(market, out);
@@ -62,6 +55,9 @@ impl Desk<'_> {
             Ok(planned) => planned,
             Err((_, wait)) => return Judged::Waits(wait),
         };
+        if !is_queued && self.is_over_budget(fill, decision, &plan) {
+            decision = Decision::Refuse(Reason::AbortBudget);
+        }
         self.survey_waiters(&plan);
         self.note_harm(fill, decision, &plan);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {

@@ -31,6 +31,7 @@ impl Exchange {
         // Only a sweep that one group can fail while another has granted costs others anything.
         if self.cx.is_spanning(&open)
             && self.claims.is_in_debt(&self.cx, self.cx.group, party.owner)
+            && self.claims.has_rival(&open)
         {
             return Err(Reason::AbortBudget);
         }

@@ -81,3 +81,16 @@ fn firms_that_lose_contests_on_slow_links_still_fill_their_lone_sweeps() {
         assert_eq!(tagged[tag].iter().filter(won).count() * entrants, tagged[tag].len(), "{tag}");
     }
 }
+
+/// Stale sweeps wait in line for each other here, so every firm is soon over its budget (C6).
+#[test]
+fn firms_whose_stale_sweeps_share_offers_still_fill_their_lone_sweeps() {
+    let spec = "seed=5,assets=12,rate=100,traders=500,seconds=6,\
+        sweep-rate=80,sweep-firms=4,sweep-mix=20+20+60,sweep-reuse-ms=0";
+    let slow = Conditions { commit_ms: 80, delay_ms: (20, 100), ..Conditions::CALM };
+    let (player, _, tagged) = play(spec, slow);
+    for (tag, entrants) in [("sweep-alone", 1), ("sweep-rival", 4)] {
+        let won = |id: &&ActionId| matches!(player.net.answers[*id].1, Record::Completed(_));
+        assert_eq!(tagged[tag].iter().filter(won).count() * entrants, tagged[tag].len(), "{tag}");
+    }
+}
