@@ -7,6 +7,7 @@ use crate::bounds::{
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Reach};
+use crate::claims::shelter::Wanted;
 use crate::tables::Lookup;
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{Account, FillKind, MarketId, Reason};
@@ -18,8 +19,8 @@ pub struct ClaimWork {
     /// Those past each claim's first few.
     pub long: usize,
     pub by_owner: Lookup<Account, usize>,
-    /// In a market with many waiters, the rank of the worst price that any accepts (C7).
-    pub waiters_limit: Lookup<MarketId, u64>,
+    /// In a market with many waiters, what they could take (C7).
+    pub wanted: Lookup<MarketId, Wanted>,
 }
 
 impl Desk<'_> {

@@ -12,16 +12,16 @@ use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use crate::tables::Key;
 use crate::waits::{ForTies, Timer};
-use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Trade};
+use harbourline_types::{ActionId, FillId, GroupId, Leg, Lots, MarketId, Millis, Trade};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A market owes this many times what was tied in vain, and the debt drains in real time. So it
 /// can be tied for a tenth of the time before it is sheltered.
 const COST: Millis = 10;
 const ALLOWANCE_MS: Millis = 2_000;
 const MOST_DEBT_MS: Millis = 12_000;
-/// More waiters than this are taken to want every offer within the widest of their limits.
+/// More waiters than this are surveyed once in a commit, and not compared with each offer.
 const WAITERS_COMPARED: usize = 64;
 /// Past so many pairs of its offers and waiters, a sweep is taken to be in a waiter's way.
 const PAIRS_COMPARED: usize = 4096;
@@ -55,6 +55,15 @@ pub struct Sheltered {
     pub turn: u64,
     pub fill: FillId,
     pub until: Millis,
+}
+
+/// What the many waiters of a market could take.
+#[derive(Clone, Debug, Default)]
+pub struct Wanted {
+    /// The offers of those that name just one.
+    named: BTreeSet<ActionId>,
+    /// The rank of the worst price that any other accepts.
+    limit: Option<u64>,
 }
 
 impl Shelter {
@@ -157,9 +166,9 @@ impl Desk<'_> {
             (None, None) => return false,
         };
         self.cx.waits.push(ForTies(market), waiter);
-        if let Some(limit) = self.claims.work.waiters_limit.get(&market) {
-            let limit = self.limit_of(fill, market).max(*limit);
-            self.claims.work.waiters_limit.insert(market, limit);
+        if let Some(wanted) = self.claims.work.wanted.remove(&market) {
+            let wanted = self.add_wants(wanted, fill, market);
+            self.claims.work.wanted.insert(market, wanted);
         }
         true
     }
@@ -192,12 +201,17 @@ impl Desk<'_> {
         (cx.now < until && !is_passed).then_some(until)
     }
 
-    /// The rank of the worst price that a claim accepts in `market`.
-    fn limit_of(&self, fill: FillId, market: MarketId) -> u64 {
+    fn add_wants(&self, mut wanted: Wanted, fill: FillId, market: MarketId) -> Wanted {
         let legs =
             self.claims.holds.get(&fill).into_iter().flat_map(|it| self.cx.made_here(&it.open));
-        let limits = legs.map(|leg| leg.limit).filter(|limit| limit.market == market);
-        limits.map(|limit| rank(limit.side.opposite(), limit.price)).max().unwrap_or(0)
+        for Leg { limit, offers, .. } in legs.filter(|leg| leg.limit.market == market) {
+            if let [offer] = offers[..] {
+                wanted.named.insert(offer);
+            } else {
+                wanted.limit = wanted.limit.max(Some(rank(limit.side.opposite(), limit.price)));
+            }
+        }
+        wanted
     }
 
     /// Goes through a long line of waiters once in a commit, and not for each claim.
@@ -207,11 +221,12 @@ impl Desk<'_> {
         }
         for market in plan.offers.iter().map(|(slot, _)| self.offers[*slot].market) {
             if self.cx.waits.count(ForTies(market)) > WAITERS_COMPARED
-                && self.claims.work.waiters_limit.get(&market).is_none()
+                && self.claims.work.wanted.get(&market).is_none()
             {
                 let waiters = self.cx.waits.waiters(ForTies(market));
-                let limit = waiters.map(|it| self.limit_of(it.fill, market)).max().unwrap_or(0);
-                self.claims.work.waiters_limit.insert(market, limit);
+                let wanted =
+                    waiters.fold(Wanted::default(), |all, it| self.add_wants(all, it.fill, market));
+                self.claims.work.wanted.insert(market, wanted);
             }
         }
     }
@@ -254,8 +269,8 @@ impl Desk<'_> {
         };
         let line = ForTies(offer.market);
         if self.cx.waits.count(line) > WAITERS_COMPARED {
-            let limit = self.claims.work.waiters_limit.get(&offer.market);
-            return limit.is_none_or(|limit| offer.priority().0 <= *limit);
+            let has = |it: &Wanted| Some(offer.priority().0) <= it.limit || it.named.contains(&id);
+            return self.claims.work.wanted.get(&offer.market).is_none_or(has);
         }
         let mut holds =
             self.cx.waits.waiters(line).filter_map(|it| self.claims.holds.get(&it.fill));

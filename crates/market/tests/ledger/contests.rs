@@ -49,6 +49,16 @@ fn contest(
 
 /// The contest's markets are under siege, and `waiters` takes of a cheaper offer come with each doomed sweep.
 fn besieged(s: &mut Script, rivals: (u64, Millis), (waiters, limit): (usize, Ticks)) -> usize {
+    besieged_beside(s, rivals, |market, offer| {
+        vec![Action::Take { limit: on(market, buy(limit, 1)), offer, fee: None }; waiters]
+    })
+}
+
+fn besieged_beside(
+    s: &mut Script,
+    rivals: (u64, Millis),
+    waiters: impl Fn(u16, ActionId) -> Vec<Action>,
+) -> usize {
     let mut key = 10;
     let tied =
         [0, 5].map(|market| [100, 150].map(|price| s.rest(0, on(market, sell(price, 100_000)))));
@@ -56,9 +66,7 @@ fn besieged(s: &mut Script, rivals: (u64, Millis), (waiters, limit): (usize, Tic
         for (market, tied) in [0, 5].into_iter().zip(&tied) {
             key = 10 + (key + 1) % 390;
             s.sweep(key, &[(on(market, buy(150, 100_000)), tied), (on(3, buy(1, 1)), &[])]);
-            let limit = on(market, buy(limit, 1));
-            let takes = vec![Action::Take { limit, offer: tied[0], fee: None }; waiters];
-            let request = s.request(key, s.payer(&limit), takes);
+            let request = s.request(key, s.payer(&on(market, buy(1, 1))), waiters(market, tied[0]));
             s.submit(key, &request);
         }
     })
@@ -103,14 +111,19 @@ fn known_issue_many_rivals_can_all_lose_on_the_slowest_links() {
 }
 
 #[test]
+fn one_rival_wins_beside_any_number_of_waiters_that_name_other_offers() {
+    for_each_seed("0..12", |seed| {
+        assert_eq!(besieged(&mut network(seed, 400, 530..=600), (5, 500), (12, 200)), 1);
+    });
+}
+
+#[test]
 #[should_panic(expected = "no winner")]
 fn known_issue_rivals_can_all_lose_on_slow_links_beside_waiters_that_could_take_their_offers() {
+    let iocs = |market, _| vec![Action::Place(Order::new(on(market, buy(200, 1)), Ioc)); 12];
     for seed in 0..100 {
-        assert_eq!(
-            besieged(&mut network(seed, 400, 530..=600), (5, 500), (12, 200)),
-            1,
-            "no winner"
-        );
+        let winners = besieged_beside(&mut network(seed, 400, 530..=600), (5, 500), iocs);
+        assert_eq!(winners, 1, "no winner");
     }
 }
 
