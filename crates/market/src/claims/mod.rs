@@ -13,6 +13,7 @@ mod notes;
 mod own_offers;
 pub mod places;
 mod plan;
+pub mod precedence;
 mod queue;
 mod reserving;
 mod rival_sweeps;

@@ -1,5 +1,6 @@
 //! What a paying group knows of the offers that its traders name, and who is after them (C6, C8).
 
+use crate::claims::precedence::Precedence;
 use harbourline_types::{Account, ActionId, GroupId, Leg, Lots, Millis, Reason};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ pub struct Rivals {
     /// name on a sweep, so each home's word is counted apart.
     pub debts: BTreeMap<(GroupId, Account), Millis>,
     pub debts_pruned_at: Millis,
+    pub precedence: Precedence,
 }
 
 /// The most that offers can still give, on their own groups' word. The newer generation is first.

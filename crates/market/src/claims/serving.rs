@@ -57,6 +57,8 @@ impl Desk<'_> {
         };
         if !is_queued && self.is_over_budget(fill, decision, &plan) {
             decision = Decision::Refuse(Reason::AbortBudget);
+        } else if !is_queued && self.cedes(fill, decision, &plan) {
+            decision = Decision::Refuse(Reason::Contended);
         }
         self.survey_waiters(&plan);
         self.note_harm(fill, decision, &plan);
@@ -65,7 +67,8 @@ impl Desk<'_> {
             self.tell_rank(fill, out);
             return Judged::Out;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
-            if decision == Decision::Queue && self.may_wait(fill, &plan).is_some() {
+            let is_held_up = decision == Decision::Queue || self.claims.is_expected_back(fill);
+            if is_held_up && self.may_wait(fill, &plan).is_some() {
                 self.tell_rank(fill, out);
             }
             decision = Decision::Refuse(Reason::Contended);

@@ -154,6 +154,7 @@ impl Exchange {
         self.claims.credit_closed_offers(&mut self.takers, fill);
         let arrival = arrival.map(|it| (it, self.claims.own(self.offers[it].market, fill)));
         let Some(hold) = self.claims.end(fill) else { return };
+        self.claims.end_precedence(&hold, aborted);
         if aborted.is_some() && hold.locked {
             out.push(Record::Aborted { fill, held_ms });
         }

@@ -1,5 +1,6 @@
 //! When a fok or sweep that has died or timed out tries again (C5).
 
+use crate::claims::precedence::ceding_ages;
 use crate::context::Context;
 use crate::takers::Taker;
 use harbourline_types::{Millis, Reason, Timings};
@@ -25,21 +26,25 @@ pub fn retry_at(
     let after = |ms| leg.escrowed_at.saturating_add(ms).min(leg.claimant.order.admit_by).max(until);
     let soonest = now + STEP_MS * taker.attempts;
     let is_sweep = taker.open.kind.sweep().is_some();
+    let is_slow = held_ms >= fill_deadline_ms * 2 / 5;
+    let ceding = ceding_ages(&cx.genesis.timings);
     let (again, until) = if is_sweep && has_outranked {
         // Its other payers need over a hop to let the last attempt go. Besides its wait, that took
         // two hops or more, or all of a deadline that has room for three.
         let travelled = held_ms.min(fill_deadline_ms).saturating_sub(claim_wait_ms);
         let again = now + travelled * 3 / 4;
         // It outlasts those that it has beaten, since the last to try meets no rival.
-        let is_slow = travelled >= fill_deadline_ms / 5;
-        (again, if is_slow { after(fill_deadline_ms * 17 / 4) } else { until })
+        let is_slow = travelled >= fill_deadline_ms / 5 || is_slow && taker.attempts > 1;
+        (again, if is_slow { after(ceding.end) } else { until })
     } else if is_sweep && aborted == Some(Reason::Contended) && cx.is_spanning(&taker.open) {
         // It stays away until what it held has been released, and the oldest has had time for that.
-        let is_slow = held_ms >= fill_deadline_ms * 2 / 5;
         if now < until && (is_slow || until < now + 2 * held_ms) {
             // It is owed another attempt, which comes once the oldest's second has its offers.
             let last = after(fill_deadline_ms * 9 / 4);
             (last, last)
+        } else if ceding.contains(&now.saturating_sub(leg.escrowed_at)) {
+            // It may have ceded to one that never comes back.
+            (after(ceding.end), after(ceding.end))
         } else {
             (now + 2 * held_ms, until)
         }
