@@ -103,8 +103,7 @@ fn the_oldest_rival_wins_though_waiters_keep_it_from_queueing() {
 }
 
 #[test]
-#[should_panic(expected = "no winner")]
-fn known_issue_many_rivals_can_all_lose_on_the_slowest_links() {
+fn one_of_many_rivals_wins_on_the_slowest_links() {
     for seed in 0..400 {
         assert_eq!(contest(&mut network(seed, 9, 630..=640), (8, 1_500), |_| {}), 1, "no winner");
     }
