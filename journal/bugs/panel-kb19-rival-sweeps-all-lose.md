@@ -15,11 +15,14 @@ In a sheltered market the oldest died like the rest where it would queue, and ov
 
 **Test.** `market` `contests`, and `sweeps::one_of_several_rival_sweeps_wins_on_any_link_that_a_lone_one_can_use`.
 
-**Still open.** Pauses only make it likely that the oldest has an attempt to itself. Of 6,000 contests of 2 to 5 rivals on links of 200 to 640 ms, 5 had no winner. All had three or more rivals, on links of about 600 ms. Under a siege whose waiters could take the offers, 3 of 150 contests had none, all on links of over 500 ms.
-`contests::known_issue_many_rivals_can_all_lose_on_the_slowest_links` and `known_issue_rivals_can_all_lose_on_slow_links_beside_waiters_that_could_take_their_offers` are expected to fail.
+**A second fix.** Pauses only made it likely that the oldest had an attempt to itself. Of 6,000 contests of 2 to 5 rivals on links of 200 to 640 ms, 5 had no winner.
+Late retries now cede to an older sweep ([406](../406-the-oldest-rival-gets-an-attempt-to-itself.md)). The tests are `one_of_many_rivals_wins_on_the_slowest_links` and `one_rival_wins_beside_any_number_of_waiters_that_name_other_offers`.
+
+**Still open.** Under a siege whose waiters could take the very offers, rivals can all lose on links of over 500 ms.
+`known_issue_rivals_can_all_lose_on_slow_links_beside_waiters_that_could_take_their_offers` is expected to fail.
 
 | Way | Why not |
 |---|---|
 | A home's line waits 3 s and not 1 s (built, and undone) | 8 of 12,000 contests had no winner, which is no better |
-| Makers keep a sweep's precedence between its attempts | One whose group is cut off would keep its offers from rivals past their 3 s |
+| Makers keep a sweep's precedence from its first attempt on | One whose group is cut off would keep its offers from rivals past their 3 s |
 | The oldest may queue in a sheltered market | A besieger's sweeps would age by their retries, and pass the waiters |
