@@ -170,3 +170,7 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `checks-for-every-core.patch` applies to `0c9b6269`. It gathers a larger batch of checks where there are spare cores ([366](../366-one-batch-of-checks-for-a-wave.md)).
 
 `border-variants.patch` applies to `d8d9d922`. It holds the variants that [345](../345-the-border.md) rejects, behind the numbers in the environment variable `K`.
+
+`shorter-beat.patch` applies to `438bc733`. Quiet groups begin their rounds sooner ([355](../355-a-shorter-beat.md)).
+
+`far-tcp/` puts a round trip of 80 ms under real TCP ([354](../354-tcp-between-sites.md)). Start `wire.py` in a network namespace of its own. Beside it run `rounds.py LABEL MB_A_SECOND`, or a replay with `far.c` preloaded.
