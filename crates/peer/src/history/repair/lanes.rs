@@ -8,9 +8,10 @@ use std::ops::Range;
 const STRIPE_BYTES: u64 = 4 << 20;
 const FIRST_STRIPE: u64 = 64;
 const LONGEST_STRIPE: u64 = 1 << 16;
-const MAX_LANES: usize = 24;
+const MAX_LANES: usize = 16;
 /// Nothing more is asked for below the top while this much waits to be taken, or so many pages to be checked.
-const MAX_HELD: u64 = 48 << 20;
+/// With less than all lanes hold, each would stop half done, and be finished alone.
+const MAX_HELD: u64 = 80 << 20;
 const MAX_CHECKING: usize = 3;
 
 #[derive(Clone, Copy)]
