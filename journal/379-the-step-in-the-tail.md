@@ -11,7 +11,7 @@ All runs had four cores of a machine with a load average of 50 to 60. So waits s
 | Guess | What was seen | Verdict |
 |---|---|---|
 | A timer of two minutes | Every counter of 64 peers of `e491091`, each 10 s for 170 s, at 2,500 actions a second. None has a step. | No |
-| The allocator, which first gives memory back after 120 s | It does, 20 to 40 MB of a hot member, and again at 240 s. Page faults then rise by 150 to 300 a second for 20 s. | The time fits, but it is small here. Faults are dearer on the 40. |
+| The allocator, which first gives memory back after 120 s | It does, on all peers at once: 20 to 73 MB of a hot member, which faults it all in again within 30 s. Peers start 6 s before the trace. | The time fits exactly. It ends, so it can only be the push. |
 | The scrubber, whose passes start at times that grow about fourfold | On those 64 peers it came to read as much as they wrote. It is under 0.01 of a hot member's core. | Not ruled out on a disk that is slow to read |
 | Pruning the log, or reusing its files | No change in the log's thread when the log levels off | No |
 | A checkpoint | It costs 0.3 s of encoding, and the executor a third more for some seconds. At the peak one comes every 30 to 40 s. | It ends, so it cannot be the whole cause |
@@ -36,4 +36,9 @@ The same actions cost the executor three or four times as much while the group w
 So a group that is near its limit is tipped over by any push, and stays so. Here the pushes were a checkpoint and the machine's other work. `e491091` showed the same at 24,000 a second:
 0.14 of a core before its third checkpoint, and 0.17 to 0.20 from then on.
 
-The cure is in the ledger, whose cost for an event must not grow with what waits. Nothing in the store was changed for this.
+## Afterwards
+
+The ledger's scans were removed, and nothing in the store was changed for this. One run of 245 s at the same load then kept the executor at 0.03 to 0.07 of a core, through four checkpoints, pruning and packing.
+The median second's p99 in each minute was 194, 247, 195 and 137 ms. The machine's other work was not the same as before, so that proves little, and ten minutes at the peak were not run.
+
+That run's worst ten seconds, at 761 ms, came just after the allocator gave back 73 MB. The tail came down again, and the next time, with 34 MB, it did not rise. Giving memory back only while a peer is idle was not tried.
