@@ -251,3 +251,20 @@ async def test_the_short_way_to_show_an_order_agrees_with_ccxts(exchange: Any) -
     orders, show = await maker._calls._client.fetch_open_orders(), Structures(maker)
     for maker.number in (float, D):
         assert [*map(show.order, orders)] == [show._any_order(it, "limit") for it in orders]
+
+
+async def test_a_watched_ticker_catches_up_with_a_burst_of_trades(exchange: Any) -> None:
+    maker, taker = await exchange(), await exchange()
+    prices = [700_000, 710_000, 720_000]
+    for price in prices:
+        await maker.create_order(MARKET, "limit", "sell", 0.001, price)
+    await maker.watch_ticker(MARKET)
+    async with asyncio.timeout(30):
+        for price in prices:
+            await taker.create_order(MARKET, "limit", "buy", 0.001, price)
+            while (ticker := await maker.watch_ticker(MARKET))["last"] != price:
+                pass
+            assert ticker["high"] == price
+        volume = (await taker.fetch_ticker(MARKET))["baseVolume"]
+        while ticker["baseVolume"] != volume:
+            ticker = await maker.watch_ticker(MARKET)

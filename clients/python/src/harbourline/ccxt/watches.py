@@ -60,21 +60,28 @@ class Watches(Calls):
         self._exchange.tickers[name] = ticker
         return ticker
 
-    async def _after_trades(self, symbol: str, began: Instant) -> AsyncGenerator[Ticker, None]:
-        """The price follows each trade, and the day's sums are read once a second at most."""
-        daily, read = None, began
-        async with aclosing(self._client.watch_trades(symbol, began=began)) as batches:
+    async def _after_trades(self, daily: Ticker, began: Instant) -> AsyncGenerator[Ticker, None]:
+        """The prices follow each trade, and the day's sums are read once a second at most.
+
+        With no trades they are read each minute, since old ones leave the day.
+        """
+        read, is_behind = began, False
+        streams = [self._client.watch_trades(daily.symbol, began=began), _no_trades()]
+        async with aclosing(merged(streams)) as batches:
             async for trades in batches:
-                if not (daily and read.is_within(1000)):
-                    daily, read = await self._client.fetch_ticker(symbol), Instant.now()
-                yield replace(daily, last=trades[-1].price)
+                before, is_behind = daily, is_behind or bool(trades)
+                if not read.is_within(1000 if is_behind else 60_000):
+                    daily, read, is_behind = await self._daily(daily.symbol), Instant.now(), False
+                daily = _with_prices(daily, trades) if trades else daily
+                if trades or replace(before, timestamp=daily.timestamp) != daily:
+                    yield daily
 
     async def _tickers(self, symbol: str) -> AsyncGenerator[Any, None]:
         began = Instant.now()
         book, daily = None, await self._daily(symbol)
         streams: list[AsyncGenerator[Any, None]] = [
             self._client.watch_order_book(symbol, 1),
-            self._after_trades(symbol, began),
+            self._after_trades(daily, began),
         ]
         async with aclosing(merged(streams)) as updates:
             async for update in updates:
@@ -155,6 +162,20 @@ class Watches(Calls):
             async for change in changes:
                 if change.balance.sequence > shown[change.balance.asset].sequence:
                     yield (shown := await self._reader.fetch_balance(assets))
+
+
+async def _no_trades() -> AsyncGenerator[list[PublicTrade], None]:
+    """Wakes a reader of trades while none come."""
+    while True:
+        await asyncio.sleep(0.25)
+        yield []
+
+
+def _with_prices(daily: Ticker, trades: list[PublicTrade]) -> Ticker:
+    prices = [trade.price for trade in trades]
+    if day := daily.day:
+        day = day._replace(high=max(day.high, *prices), low=min(day.low, *prices))
+    return replace(daily, last=prices[-1], day=day)
 
 
 def _moves(feed: Feed[Trade], before: _Start, now: _Start) -> bool:

@@ -1,0 +1,11 @@
+# CCXT's watched ticker kept old sums
+
+**Found by** a tester, on real peers. It needs no fault.
+
+**How it showed.** Two trades came within a second. Until the next trade, every ticker had a last price of 61,000 above its high of 60,000, and a volume of 1 in place of 51.
+
+**Cause.** The sums are read once a second at most. A read that this limit skipped was never made up for.
+
+**Fix.** It is made once the second is over. Meanwhile the high and low follow the trades, as the last price does. A quiet market is read each minute, since old trades leave the 24 hours.
+
+**Test.** Python's `test_a_watched_ticker_catches_up_with_a_burst_of_trades`. No test waits for the read of a quiet market.
