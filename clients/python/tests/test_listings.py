@@ -116,6 +116,8 @@ async def test_a_name_passes_to_its_successor(dev: Dev, trader: NewTrader) -> No
     await (await trader()).create_order("BTC/EUR", "limit", "buy", 1, 60_000)
     async with hl.Reader(hl.Network.load(dev.genesis), dev.urls, account=seller.account) as reader:
         assert [trade.amount for trade in await reader.fetch_my_trades("BTC/EUR")] == [1]
+    async with hl.Reader(hl.Network.load(dev.genesis), dev.urls) as reader:
+        assert (await reader.fetch_ticker("BTC/EUR")).last == 60_000
 
 
 async def test_retries_cursors_and_streams_outlast_a_change_of_steps(

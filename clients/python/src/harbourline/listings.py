@@ -22,14 +22,8 @@ _WITHIN = 3.0
 # The same for a name that it knows, and the milliseconds for which that answer serves.
 _CONFIRM_WITHIN, _CONFIRMED_MS = 0.5, 2_000
 _NEWCOMERS_EVERY_MS = 10_000
-# The calls whose answers would not show that their market is delisted.
-_OF_THE_PAST = {
-    "fetch_orders",
-    "fetch_my_trades",
-    "fetch_trades",
-    "fetch_last_trade",
-    "fetch_ohlcv",
-}
+# These look a name up themselves, and only when its book is empty.
+_OF_THE_BOOK = {"fetch_order_book", "fetch_best_price"}
 
 
 class _Succeeded(HarbourlineError):
@@ -153,12 +147,21 @@ async def _confirming(brokers: Brokers, symbol: object) -> AsyncIterator[None]:
         looking.cancel()
 
 
+def _reads_one_market(method: Callable[..., Any]) -> bool:
+    """Then its answer would not show that the market is delisted, as an action's does."""
+    symbol, name = inspect.signature(method).parameters.get("symbol"), method.__name__
+    is_read = name.startswith(("fetch", "sequence")) and name not in _OF_THE_BOOK
+    return is_read and symbol is not None and symbol.default is symbol.empty
+
+
 def _call_again(method: Callable[..., Any]) -> Callable[..., Any]:
+    confirms = _reads_one_market(method)
+
     @wraps(method)
     async def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
         while True:
             try:
-                if method.__name__ not in _OF_THE_PAST:
+                if not confirms:
                     return await method(self, *arguments, **keywords)
                 async with _confirming(self._brokers, keywords.get("symbol", *arguments[:1])):
                     return await method(self, *arguments, **keywords)
