@@ -237,7 +237,7 @@ class Bench:
             "reduce": Call(
                 *self.both("reduce_order", own, MARKET, LOT),
                 ["reduce", own, LOT],
-                (EUR, wire.Reduce(id, 1)),
+                (EUR, wire.Reduce(id, 0, 1)),
                 fix=(f"35=G|41=old{name}|{terms(name, LOT, 20)}", f"11={name}|150=5"),
             ),
             "cancel": Call(

@@ -104,6 +104,8 @@ async def test_a_name_passes_to_its_successor(dev: Dev, trader: NewTrader) -> No
     decide("market open BTC/EUR --size-step 0.5 --price-step 100", configs(dev, BTC, EUR))
     async with restarted(dev, seller) as batching:
         (placed,) = await batching.create_orders([hl.OrderRequest("BTC/EUR", "sell", 1, 60_000)])
+        async with restarted(dev, seller) as reducing:
+            assert (await reducing.reduce_order(placed.id, "BTC/EUR", "0.5")).amount == 0.5
         await batching.cancel_order(placed.id)
     await seller.create_order("BTC/EUR", "limit", "sell", 1, 60_000)
     assert seller.markets["BTC/EUR"].size.step == Decimal("0.5")

@@ -6,7 +6,7 @@ from decimal import Decimal as D
 from typing import Any
 
 import pytest
-from conftest import NewTrader
+from conftest import Dev, NewTrader
 from test_ccxt_orders import MARKET, sizes
 
 import harbourline as hl
@@ -46,3 +46,13 @@ async def test_ccxt_shows_the_new_size_or_the_cancel(exchange: Any) -> None:
         done = await maker.reduce_order(id, MARKET, amount)
         assert (done["id"], done["status"]) == (id, status)
         assert sizes(done) == sizes(await maker.fetch_order(id)) == wanted
+
+
+async def test_ccxt_cancels_with_the_size_that_another_program_left(
+    dev: Dev, exchange: Any
+) -> None:
+    maker = await exchange()
+    id = (await maker.create_order(MARKET, "limit", "sell", 1, 900))["id"]
+    async with hl.Client(dev.network, dev.urls, hl.Key(bytes.fromhex(maker.secret))) as other:
+        await other.reduce_order(id, MARKET, "0.4")
+    assert sizes(await maker.cancel_order(id, MARKET)) == [0.4, 0, 0.4]

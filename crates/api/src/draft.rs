@@ -208,8 +208,9 @@ impl DraftAction {
             }
             Self::Cancel { order } => Action::Cancel { order: parse("order", order)? },
             Self::Reduce { order, market, size } => {
-                let lots = genesis.scales(genesis.find_market(market)?.1).size.parse(size)?;
-                Action::Reduce { order: parse("order", order)?, lots }
+                let (market, terms) = genesis.find_market(market)?;
+                let lots = genesis.scales(terms).size.parse(size)?;
+                Action::Reduce { order: parse("order", order)?, market, lots }
             }
             Self::Take { market, side, price, size, offer, fee } => {
                 let limit = genesis.parse_limit(market, *side, size, price)?;

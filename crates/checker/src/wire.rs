@@ -86,7 +86,7 @@ formats! {
         RevokeKey { key: Key },
         GrantViewingKey { key: Key },
         GrantRights { key: Key, rights: Rights },
-        Reduce { order: Id, lots: u64 },
+        Reduce { order: Id, market: u64, lots: u64 },
     }
     pub struct Rights {
         pub trade: bool, pub name_offers: bool, pub fee: Option<Fee>, pub withdraw: bool, pub daily_limit: u64,
@@ -194,7 +194,7 @@ formats! {
         Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
         Private, BadPass, KeyMayTrade,
         OffersNotGranted, FeeNotGranted, OverDailyLimit, TooSmall, StaleCitation, RefusedMeanwhile,
-        MarketHalted, MarketDelisted,
+        MarketHalted, MarketDelisted, WrongMarket,
     }
 
     #[derive(Copy)] pub enum Flag { No, Yes, NoAt(u64), YesAt(u64) }

@@ -226,7 +226,7 @@ fn reduction_and_candles() -> Vec<Record> {
     let query = CandlesQuery { market, interval: 60_000, since: Some(1), before: None, limit: 5 };
     let ticker = Ticker { last: Some(9), day: Some(candle), is_whole: true };
     vec![
-        Record::Noted { id, owner, action: Action::Reduce { order, lots: 6 }.into() },
+        Record::Noted { id, owner, action: Action::Reduce { order, market, lots: 6 }.into() },
         Record::Reduced(
             Reduced { id, owner, order, size: 6, counted: 1, filled: 2, released: 4 }.into(),
         ),

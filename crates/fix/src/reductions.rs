@@ -13,12 +13,15 @@ impl Order {
     pub fn reduction(&self) -> Option<Action> {
         let (old, new) = (&self.terms, &self.replacement.as_ref()?.terms);
         let [(order, _)] = self.parts[..] else { return None };
-        let lots = new.limit.lots;
+        let Limit { market, lots, .. } = new.limit;
         let is_same = (Limit { lots, ..old.limit }, old.tif, old.expires_at)
             == (new.limit, new.tif, new.expires_at);
         let is_smaller = self.filled < lots && lots < old.limit.lots;
-        (is_same && is_smaller && !old.is_immediate())
-            .then(|| Action::Reduce { order, lots: lots.saturating_add(self.aborted) })
+        (is_same && is_smaller && !old.is_immediate()).then(|| Action::Reduce {
+            order,
+            market,
+            lots: lots.saturating_add(self.aborted),
+        })
     }
 }
 

@@ -36,7 +36,7 @@ pub fn story(net: &mut Net) {
         (1, Action::Take { limit: limit(0, Buy, 10, 1), offer, fee }),
         (1, Action::Sweep { legs, fee }),
         (0, Action::Place(Order { expires_at, replaces: Some(other), ..replacement })),
-        (2, Action::Reduce { order: bid, lots: 40 }),
+        (2, Action::Reduce { order: bid, market: MarketId(2), lots: 40 }),
         (2, Action::Cancel { order: bid }),
         (0, Action::Transfer { to: key, amount: 5 }),
         (0, Action::GrantKey { key }),

@@ -63,7 +63,7 @@ union! { wire: Action {
     RevokeKey { key } => RevokeKey,
     GrantViewingKey { key } => GrantViewingKey,
     GrantRights { key, rights } => GrantRights,
-    Reduce { order, lots } => Reduce,
+    Reduce { order, market, lots } => Reduce,
 } {
     Place as wire.Place,
 }}

@@ -126,4 +126,6 @@ pub enum Reason {
     MarketHalted,
     #[error("the market is delisted; if it has a successor, look its name up again")]
     MarketDelisted,
+    #[error("the order to reduce is in another market")]
+    WrongMarket,
 }

@@ -150,6 +150,8 @@ pub enum Action {
     /// Lowers an offer's size to `lots`, which as a replacement's includes what has filled (O17).
     Reduce {
         order: ActionId,
+        /// It must be the offer's, since a lot has another size in another market.
+        market: MarketId,
         lots: Lots,
     },
 }

@@ -362,12 +362,13 @@ class Client(Reader):
         The order is cancelled instead if fills have used that much up. A repeat changes nothing.
         """
         order, market = self._action_id(id), self.network.market(symbol)
-        # Only the order's own market gives a lot its meaning.
-        if (
-            self._resting.get(id) or await self._to_edit(order, None, symbol)
-        ).symbol != market.symbol:
+        action = wire.Reduce(order, market.number, market.size.count(amount))
+        (said,) = await self.batch([(order.group, action)])
+        if isinstance(said, Refused) and said.reason is wire.Reason.WRONG_MARKET:
+            await look_up(self._brokers, market.symbol)
+            if self.network.market(symbol).number != market.number:
+                return await self.reduce_order(id, symbol, amount)
             raise BadRequest(f"{id} is no order in {symbol}")
-        (said,) = await self.batch([(order.group, wire.Reduce(order, market.size.count(amount)))])
         if isinstance(said, Refused) and said.reason is wire.Reason.NOTHING_TO_REPLACE:
             raise OrderNotFound(f"{id} is not an open order of this account")
         answer = _raising(said)

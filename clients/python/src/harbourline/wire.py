@@ -79,6 +79,7 @@ class Reason(StrEnum):
     REFUSED_MEANWHILE = auto()
     MARKET_HALTED = auto()
     MARKET_DELISTED = auto()
+    WRONG_MARKET = auto()
 
 
 @struct
@@ -212,6 +213,7 @@ class Cancel:
 class Reduce(Cancel):
     """Cancels all but `lots`, which include what has filled (O17)."""
 
+    market: int
     lots: int
 
 

@@ -224,8 +224,9 @@ impl Render {
                 merge(order("sweep", fee), json!({ "legs": legs.collect::<Value>() }))
             }
             Action::Cancel { order } => json!({ "type": "cancel", "order": text(order) }),
-            Action::Reduce { order, lots } => {
-                json!({ "type": "reduce", "order": text(order), "size_lots": text(lots) })
+            Action::Reduce { order, market, lots } => {
+                let (order, market, lots) = (text(order), self.market(*market), text(lots));
+                json!({ "type": "reduce", "order": order, "market": market, "size_lots": lots })
             }
             Action::Transfer { to, amount } => {
                 json!({ "type": "transfer", "to": to, "amount": self.amount(group, *amount) })

@@ -437,7 +437,7 @@ impl Replay {
     /// O17.
     pub(super) fn reduced(&mut self, said: &Reduced) -> Check {
         let Reduced { id, owner, .. } = *said;
-        let Action::Reduce { order: offer, lots: asked } =
+        let Action::Reduce { order: offer, market, lots: asked } =
             self.actions.run(id, &owner, self.time)?.action
         else {
             return Err(fault!(Signed, "{id} is no reduction"));
@@ -446,6 +446,7 @@ impl Replay {
             require!(order.owner == owner && order.rests(), TrueRecords, "{offer} is not open");
             require!(order.can_shrink_to(asked), NoOverfill, "{offer} is smaller than its fills");
             let (counted, Part { limit, filled, .. }) = (order.counted(), &mut order.parts[0]);
+            require!(limit.market == market, Signed, "{id} names another market than {offer}'s");
             let lots = limit.lots.min(asked - counted);
             let (size, released) =
                 (counted + lots, std::mem::replace(&mut limit.lots, lots) - lots);

@@ -60,7 +60,7 @@ fn reductions_were_asked(view: &View, offer: &Act) -> bool {
             return true;
         };
         let by_owner = view.acts.get(&id).filter(|it| it.request.owner == offer.request.owner);
-        let Some(&Action::Reduce { order: named, lots: size }) = by_owner.map(|it| it.action)
+        let Some(&Action::Reduce { order: named, lots: size, .. }) = by_owner.map(|it| it.action)
         else {
             return false;
         };

@@ -54,7 +54,7 @@ impl<'a> Scene<'a> {
         let _ = self.brokers.read(offer.id.group, Query::Fate(offer.id));
         if self.rng.random_bool(0.3) {
             let lots = self.rng.random_range(0..=limit.lots);
-            self.act(maker, Action::Reduce { order: offer.id, lots });
+            self.act(maker, Action::Reduce { order: offer.id, market: limit.market, lots });
         }
         if self.rng.random_bool(0.7) {
             self.nap(3000);
@@ -84,7 +84,12 @@ impl<'a> Scene<'a> {
         }
         if self.rng.random() {
             let lots = self.rng.random_range(1..=offer.limit.lots);
-            actions.push(self.sign(maker, Action::Reduce { order: offer.id, lots }));
+            actions.push(
+                self.sign(
+                    maker,
+                    Action::Reduce { order: offer.id, market: offer.limit.market, lots },
+                ),
+            );
         }
         let (brokers, lag) = (self.brokers, Duration::from_millis(self.rng.random_range(0..80)));
         together(&actions, actions.len(), |signed| {

@@ -242,6 +242,22 @@ pub struct EditOrder {
 }
 
 impl EditOrder {
+    /// The order as it is, or as a first try found it, which may be after a reduction.
+    async fn unchanged(&self, client: &Client) -> Result<Option<Order>> {
+        let (id, owner) = (self.order, self.acting.online.signer.account()?);
+        if let Some(open) = client.order_detail(owner, id).await? {
+            return Ok(Some(Edit::default().of(&open)));
+        }
+        let Some(old) = self.acting.ended_order(client, id).await else { return Ok(None) };
+        if self.size.is_some() {
+            return Ok(Some(old));
+        }
+        let Ok(lots) = client.lots_at_close(id).await else { return Ok(None) };
+        // A replacement's size also counts earlier fills, which its close leaves out.
+        let is_whole = old.replaces.is_none() || lots.is_none_or(|lots| lots == old.limit.lots);
+        Ok(is_whole.then(|| Edit { price: None, lots }.to(id, old)))
+    }
+
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.acting.online.connect().await?;
         let change = |same: Order| {
@@ -254,7 +270,7 @@ impl EditOrder {
             Action::Place(first) => change(first.clone()).ok(),
             _ => None,
         };
-        let intent = match self.acting.replacement(&client, self.order).await? {
+        let intent = match self.unchanged(&client).await? {
             Some(same) => Intent::Sign(change(same)?, None),
             None => Intent::Recall {
                 groups: [self.order.group].into(),
@@ -422,10 +438,11 @@ pub struct Reduce {
 impl Reduce {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), order) = (self.acting.online.connect().await?, self.order);
-        let market = client.market_of(order).await?.and_then(|id| genesis.market(id));
+        let market = client.market_of(order).await?;
         let market = market.with_context(|| format!("order {order} is not open"))?;
-        let lots = genesis.scales(market).size.parse(&self.size)?;
-        self.acting.act(&client, Action::Reduce { order, lots }, Options::default()).await
+        let scales = genesis.scales(genesis.market(market).ok_or(Error::Nonsense)?);
+        let lots = scales.size.parse(&self.size)?;
+        self.acting.act(&client, Action::Reduce { order, market, lots }, Options::default()).await
     }
 }
 

@@ -207,7 +207,7 @@ impl<'a> Names<'a> {
                 signed.limits().map(|limit| words(self.limit(limit))).collect::<Vec<_>>().join(", ")
             }
             Action::Cancel { order } => format!("cancel {order}"),
-            Action::Reduce { order, lots } => format!("reduce {order} to {lots} lots"),
+            Action::Reduce { order, lots, .. } => format!("reduce {order} to {lots} lots"),
             Action::Transfer { to, amount } => {
                 let (amount, symbol) = self.amount(signed.id.group, amount);
                 format!("transfer {amount} {symbol} to {}", to.checksummed())

@@ -19,3 +19,22 @@ fn a_take_that_used_up_its_offer_is_repeated_without_reading_the_makers_order() 
     // Asking about an id does not use it up.
     network.ok("buy BTC/EUR 0.01 100 --client-id b --key buyer");
 }
+
+#[test]
+fn an_edit_of_a_reduced_order_is_repeated() {
+    let mut network = Network::found(17523);
+    network.start_all();
+    let run = |command: &str| network.json(&format!("{command} --key seller --json"));
+    let mut order = run("sell BTC/EUR 0.1 60000");
+    // The second order is itself a replacement.
+    for (size, price) in [("0.04", 61_000), ("0.02", 62_000)] {
+        let id = order["id"].as_str().unwrap();
+        run(&format!("reduce {id} {size}"));
+        let edit = format!("edit {id} --price {price} --client-id {price}");
+        order = run(&edit);
+        let again = run(&edit);
+        assert_eq!([&again["id"], &again["repeat"]], [&order["id"], &json!(true)]);
+        let other = network.run(&format!("{edit} --size 0.1 --key seller --json"));
+        assert!(other.unwrap_err().contains("client_id_used"));
+    }
+}

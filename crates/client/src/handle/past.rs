@@ -9,7 +9,7 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Claimed, Extract, Fetch, FillId, FillStage, Filled, GroupId, Header,
-    Height, Mention, Order, PeerId, Record, RecordRef, Seat, Select, Tag, Verifier,
+    Height, Lots, Mention, Order, PeerId, Record, RecordRef, Seat, Select, Tag, Verifier,
     limits::MAX_PAGE,
 };
 use std::sync::Arc;
@@ -214,6 +214,18 @@ impl Client {
             Some(Action::Place(order)) => Some(order),
             _ => None,
         })
+    }
+
+    /// What an offer had filled and what it released when it was closed, if history shows that.
+    pub async fn lots_at_close(&self, id: ActionId) -> Result<Option<Lots>, Error> {
+        let lots = |record: &Record| match record {
+            Record::Closed(it) if it.order == id => it.filled.checked_add(it.released),
+            _ => None,
+        };
+        let Some(at) = self.find_mention(id, |it| lots(it).is_some()).await? else {
+            return Ok(None);
+        };
+        Ok(lots(&self.record(at).await?.value))
     }
 
     /// Whether history says what a file with a countersigned answer does (T4). `None` if the

@@ -318,9 +318,10 @@ impl Client {
         &self,
         trader: &Trader,
         order: ActionId,
-        lots: harbourline_types::Lots,
+        market: harbourline_types::MarketId,
+        lots: Lots,
     ) -> Result<Answer, Error> {
-        self.act(trader, Action::Reduce { order, lots }, Options::default()).await
+        self.act(trader, Action::Reduce { order, market, lots }, Options::default()).await
     }
 
     /// Claims one named offer (C3).

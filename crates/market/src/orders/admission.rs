@@ -107,7 +107,9 @@ impl Exchange {
                 )
             }
             Action::Cancel { order } => self.cancel(party, order, out),
-            Action::Reduce { order, lots } => self.reduce(party, (order, *lots), out),
+            Action::Reduce { order, market, lots } => {
+                self.reduce(party, (order, *market, *lots), out)
+            }
             Action::Take { limit, offer, fee } => {
                 self.take(party, (limit, offer, fee), serial, out)
             }

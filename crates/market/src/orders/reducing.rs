@@ -5,19 +5,22 @@ use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
 use crate::endings::End;
 use crate::exchange::Exchange;
-use harbourline_types::{ActionId, Lots, Output, Party, Reason, Record, Reduced};
+use harbourline_types::{ActionId, Lots, MarketId, Output, Party, Reason, Record, Reduced};
 
 impl Exchange {
     pub(super) fn reduce(
         &mut self,
         party: Party,
-        (order, lots): (&ActionId, Lots),
+        (order, market, lots): (&ActionId, MarketId, Lots),
         out: &mut Output,
     ) -> Verdict {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
         }
         let old = self.replaceable(party, order)?;
+        if old.market != market {
+            return Err(Reason::WrongMarket);
+        }
         let end = End::Reduction { id: (&party.order).into(), order: order.into(), lots };
         self.endings.begin(old.owner, end, self.guard(old.market), out);
         self.actions.go_on(&party.order, Stage::Ending);

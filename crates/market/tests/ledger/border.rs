@@ -83,7 +83,7 @@ fn a_read_or_reduction_of_an_order_that_asks_waits_until_it_rests() {
     let mut s = Script::new(2, 1);
     let [_, order] = [103, 102].map(|price| s.place(0, sell(price, 5), Gtc));
     s.run_for(1);
-    let reduction = s.act(0, BASE, Action::Reduce { order, lots: 2 });
+    let reduction = s.act(0, BASE, Action::Reduce { order, market: MarketId(0), lots: 2 });
     let read = s.read(BASE, Query::OpenOrders { owner: account(0), after: None, limit: 9 });
     assert!(
         matches!(&read, Reading::OpenOrders(all) if all.len() == 2 && all.iter().all(|it| it.reserved == 0)),

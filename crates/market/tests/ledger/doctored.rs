@@ -8,7 +8,7 @@ use harbourline_types::*;
 fn audit_with(edit: fn(&mut Record)) -> Vec<Violation> {
     let mut s = Script::new(2, 2);
     let order = s.rest(0, sell(100, 3));
-    let reduction = s.act(0, BASE, Action::Reduce { order, lots: 2 });
+    let reduction = s.act(0, BASE, Action::Reduce { order, market: MarketId(0), lots: 2 });
     s.answer(reduction);
     s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(12) });
     s.place(1, buy(100, 1), Ioc);

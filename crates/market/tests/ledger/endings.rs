@@ -19,7 +19,7 @@ fn ways_back(order: ActionId) -> [Action; 6] {
         Action::CancelAll { market: None },
         Action::CancelAll { market: Some(MarketId(0)) },
         Action::CancelAllAfter { after_ms: Some(0) },
-        Action::Reduce { order, lots: 1 },
+        Action::Reduce { order, market: MarketId(0), lots: 1 },
     ]
 }
 

@@ -73,7 +73,11 @@ impl Dice<'_> {
                 replaces: self.rng.random_bool(0.3).then(|| self.id(self.group)),
                 fee,
             }),
-            9 => Action::Reduce { order: self.id(self.group), lots: limit.lots },
+            9 => Action::Reduce {
+                order: self.id(self.group),
+                market: limit.market,
+                lots: limit.lots,
+            },
             10..12 => Action::Cancel { order: self.id(self.group) },
             12 => {
                 let offer = self.id(self.payer(&limit, limit.side.opposite()));

@@ -49,9 +49,11 @@ impl Run {
         let tif = *[Gtc, Gtc, Gtc, Gtc, PostOnly, Ioc, Fok].choose(&mut self.s.rng).unwrap();
         let order = Order { limit, tif, expires_at, replaces: None, fee };
         let (trader, limit, action) = match (self.s.rng.random_range(0..100), self.recent()) {
-            (0..3, Some((order, owner, limit))) => {
-                (owner, limit, Action::Reduce { order, lots: limit.lots * 2 / 3 })
-            }
+            (0..3, Some((order, owner, limit))) => (
+                owner,
+                limit,
+                Action::Reduce { order, market: limit.market, lots: limit.lots * 2 / 3 },
+            ),
             (3..12, Some((order, owner, limit))) => (owner, limit, Action::Cancel { order }),
             (12..17, Some((old, owner, limit))) => {
                 (owner, limit, Action::Place(Order { limit, replaces: Some(old), ..order }))

@@ -5,7 +5,7 @@ use crate::script::*;
 use harbourline_types::*;
 
 fn reduce(s: &mut Script, order: ActionId, lots: Lots) -> ActionId {
-    s.act(0, order.group, Action::Reduce { order, lots })
+    s.act(0, order.group, Action::Reduce { order, market: MarketId(0), lots })
 }
 
 /// The order's size, and what was taken off it.
@@ -25,13 +25,26 @@ fn it_keeps_its_place_and_frees_its_escrow_and_nothing_makes_it_larger_or_reduce
         let id = reduce(&mut s, order, lots);
         assert_eq!((reduced(&mut s, id), s.holds(0, BASE).1), (after, 40));
     }
-    let strangers = s.act(1, BASE, Action::Reduce { order, lots: 1 });
+    let strangers = s.act(1, BASE, Action::Reduce { order, market: MarketId(0), lots: 1 });
     assert!(s.outcome(strangers).is_err());
     s.place(2, buy(100, 5), Ioc);
     s.finish();
     let trades: Vec<_> = s.settled(BASE).iter().map(|it| (it.offer.owner, it.lots)).collect();
     assert_eq!(trades, [(account(0), 4), (account(1), 1)]);
     assert_eq!(s.holds(0, BASE), (-40, 0));
+}
+
+#[test]
+fn one_that_counts_in_the_lots_of_another_market_is_refused() {
+    let mut s = Script::new(3, 1);
+    let order = s.rest(0, sell(100, 10));
+    for (market, lots) in [(MarketId(1), 8), (MarketId(1), 0), (MarketId(999), 8)] {
+        let id = s.act(0, BASE, Action::Reduce { order, market, lots });
+        s.answer(id);
+        assert_eq!(s.holds(0, BASE).1, 100);
+        assert_eq!(s.outcome(id), Err(Reason::WrongMarket));
+    }
+    s.finish();
 }
 
 #[test]

@@ -17,7 +17,8 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng) {
         for _ in 0..pick(rng, &[0, 1, 2]) * u8::from(may_rest) {
             let near = times[position..].choose(rng).expect("its own time is among them");
             let at = near + pick(rng, &[0, 2, 10, 60]) * MILLISECOND;
-            let reduce = Action::Reduce { order: id, lots: rng.random_range(0..=order.limit.lots) };
+            let lots = rng.random_range(0..=order.limit.lots);
+            let reduce = Action::Reduce { order: id, market: order.limit.market, lots };
             let act = Act::new(plan, at, (owner, None), reduce, id.group);
             plan.calls.push((at, Call::Act(Act { client, broker, ..act })));
         }

@@ -181,7 +181,8 @@ class Structures:
         counted = market.size.count(known.counted) if known.counted else 0
         filled, left = map(market.size.show, (counted + done.filled_lots, done.released_lots))
         ended = replace(known, filled=filled, remaining=left, status=status, as_of=done.timestamp)
-        shown = self.order(ended)
+        # Another program may have reduced it since.
+        shown = self.order(replace(ended, amount=min(known.amount, filled + left)))
         return shown | {"info": shown["info"] | exact(done) | {"timestamp": known.timestamp}}
 
     def rejection(self, error: Exception, is_certain: bool) -> Any:
