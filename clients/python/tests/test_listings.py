@@ -36,8 +36,9 @@ def add_tin(
     dev: Dev, folder: Path, reserve: str, stack: ExitStack, founders: list[Path]
 ) -> list[Path]:
     members, file = [folder / str(firm) for firm in range(4)], folder / "tin.json"
-    for member in members:
-        with socket.create_server(("127.0.57.1", 0)) as free:
+    # All are bound at once, so that no two get the same port.
+    for member, free in [(it, socket.create_server(("127.0.57.1", 0))) for it in members]:
+        with free:
             address = "{}:{}".format(*free.getsockname())
         run("member", "new", member, "--firm", member.name, "--asset", "TIN", "--address", address)
     terms = f"TIN --decimals 2 --supply 100 --reserve {reserve} --genesis {dev.genesis}".split()
