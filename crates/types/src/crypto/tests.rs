@@ -35,7 +35,11 @@ fn together(items: &[Item]) -> bool {
     for (key, message, signature) in items {
         batch.push(*key, message, *signature);
     }
-    batch.verify()
+    // Members on different processors use different libraries.
+    let of_each = [batch.verify_by_zebra(), batch.verify_in_lanes()];
+    let verdict = batch.verify();
+    assert!(!of_each.contains(&Some(!verdict)), "{of_each:?} for {items:?}");
+    verdict
 }
 
 fn bare_zip215((key, message, signature): &Item) -> bool {
@@ -47,7 +51,7 @@ fn bare_zip215((key, message, signature): &Item) -> bool {
 fn assert_verdict(item: &Item, valid: bool) {
     assert_eq!(item.0.verify(&item.1, &item.2), valid, "alone: {item:?}");
     assert_eq!(together(&vec![item.clone(); 8]), valid, "repeated: {item:?}");
-    for others in [0, SMALLEST_BATCH - 2, SMALLEST_BATCH - 1, 17] {
+    for others in [0, 1, SMALLEST_BATCH - 2, SMALLEST_BATCH - 1, 17] {
         let mut items = HONEST[..others].to_vec();
         items.insert(others / 2, item.clone());
         assert_eq!(together(&items), valid, "among {others}: {item:?}");
