@@ -154,6 +154,7 @@ impl Trading {
     fn status_of(&self, mut order: Order) -> Message {
         order.cancel.iter_mut().for_each(|it| it.is_announced = true);
         order.replacement.iter_mut().for_each(|it| it.is_announced = true);
+        order.is_escrowed &= order.id.is_none_or(|id| !self.arriving.contains(&id));
         order.report(&self.genesis, 'I', "0", wall_clock())
     }
 }

@@ -38,6 +38,7 @@ class _Life:
     placed_at: int = 0
     changed_at: int = 0
     is_answered_for_good: bool = False
+    is_arriving: bool = False
     has_release: bool = False
     reduced_to: int = 2**64
     reason: Reason | None = None
@@ -131,6 +132,9 @@ class OrderHistory:
                 touched = self._note(await self._with_requests(link), is_later=True)
                 kept, closed, bare = set(touched), dict[Id, r.Closed](), list[BareOrder]()
                 for id in touched:
+                    # An order that claims first is on offer only from its answer (O3).
+                    if self._lives[id].is_arriving and not self._lives[id].trades:
+                        continue
                     if (orders := await self._changed(id, earlier, kept)) is None:
                         closed = closed or closings(link)
                         old.note_reductions(link)
@@ -230,10 +234,12 @@ class OrderHistory:
                     life = self._lives[id]
                     life.receipt, life.placed_at = record, link.timestamp
                     life.signed = life.signed or signed.get(id)
+                    life.is_arriving = is_later and record.claiming and record.offer is not None
                     # A group that pays for another's sweep escrows anew for each attempt.
                     life.has_release &= not is_later
                 case r.Completed(id=id, resting=resting):
                     self._lives[id].is_answered_for_good |= not resting
+                    self._lives[id].is_arriving = False
                     self._lives[id].reason, self._lives[id].listed = record.reason, record.fills
                 case r.Closed(order=id):
                     self._lives[id].is_answered_for_good = True
