@@ -90,7 +90,7 @@ def test_records(vector: dict[str, Any]) -> None:
     record = decode_as(Record, unhex(vector["encoded"]))
     (kind,) = vector["value"]
     assert type(record) is getattr(records, kind, wire.Opaque)
-    if not isinstance(record, wire.Opaque | records.Sent):
+    if "Opaque(" not in repr(record):
         assert_same(record, vector["value"])
     assert encode(record, Record).hex() == vector["encoded"]
 
@@ -108,8 +108,9 @@ def test_extracts(network: Network, vector: dict[str, Any]) -> None:
     with verdict(vector):
         verifier.verify(verifier.signatures.decode([encoded]))
     with verdict(vector):
-        verifier.verify([extract := decode(Extract, encoded)])
+        extract = decode(Extract, encoded)
         assert network.digest(Domain.HEADER, extract.header).hex() == vector["digest"]
+        verifier.verify([extract])
 
 
 @pytest.mark.parametrize("vector", VECTORS["certificates"], ids=lambda vector: vector["about"])

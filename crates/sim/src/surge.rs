@@ -145,6 +145,7 @@ fn at_half_as_much_again_a_network_does_its_best_refuses_for_certain_and_is_soon
     assert!(over.filled >= carried.filled && best.done >= carried.done, "{over:?}, {best:?}");
     assert!(10 * over.done >= 9 * best.done, "{over:?}");
     assert!(over.refused_cancels == 0 && over.cancel_p99_ms < 1_000, "{over:?}");
+    assert!((1..2_000).contains(&over.refusal_p99_ms), "{over:?}");
     assert!((1..2_000).contains(&over.longest_refusal_ms), "{over:?}");
     assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
 }
@@ -174,7 +175,7 @@ fn two_seconds_after_a_greater_surge_waits_are_short_again() {
 
 /// An order may wait 1.8 s for room, so that a failover refuses nobody (journal 372).
 #[test]
-#[should_panic(expected = "in the surge")]
+#[should_panic(expected = "refusals take over a second")]
 fn at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal() {
     let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run(rate, 2 * SECOND));
     println!("{best:?}\n{over:?}");
