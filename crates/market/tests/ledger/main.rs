@@ -51,6 +51,7 @@ mod switches;
 mod tape;
 mod times;
 mod traces;
+mod transfer_ids;
 mod upgrades;
 mod waiting;
 mod words;
