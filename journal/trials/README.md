@@ -174,3 +174,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `shorter-beat.patch` applies to `438bc733`. Quiet groups begin their rounds sooner ([355](../355-a-shorter-beat.md)).
 
 `far-tcp/` puts a round trip of 80 ms under real TCP ([354](../354-tcp-between-sites.md)). Start `wire.py` in a network namespace of its own. Beside it run `rounds.py LABEL MB_A_SECOND`, or a replay with `far.c` preloaded.
+
+`transfer-ids-by-account.patch` applies to `1d5decea`. It gives a transfer's client id to the paying account ([the bug](../bugs/transfer-id-ends-with-its-key.md)).
