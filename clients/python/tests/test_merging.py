@@ -12,7 +12,7 @@ from liar import Json, Liar, extracts, holding
 from test_brokers import Scripted
 
 import harbourline as hl
-from harbourline import brokers, streams
+from harbourline import brokers, sending, streams, wire
 
 MARKET = "BTC/EUR"
 
@@ -130,3 +130,25 @@ async def test_a_stream_leaves_a_frozen_broker_before_its_next_read_of_the_head(
             assert (await asyncio.wait_for(anext(changes), 60)).balance.total == 100_001
         finally:
             dev.signal(8, signal.SIGCONT)
+
+
+async def test_a_stop_that_is_signed_late_ends_only_the_orders_before_it(
+    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, prepare = await trader(), sending.Sender._prepare
+    called, quoted = asyncio.Event(), asyncio.Event()
+
+    async def slow_for_stops(sender: sending.Sender, items: list[sending.Item]) -> None:
+        if isinstance(items[0][1], wire.CancelAll):
+            called.set()
+            await quoted.wait()
+        await prepare(sender, items)
+
+    monkeypatch.setattr(sending.Sender, "_prepare", slow_for_stops)
+    await ask(client)
+    stop = asyncio.ensure_future(client.cancel_all_orders(MARKET))
+    await called.wait()
+    later = await ask(client)
+    quoted.set()
+    await stop
+    assert [order.id for order in await client.fetch_open_orders(MARKET)] == [later.id]

@@ -153,6 +153,38 @@ fn a_stop_does_not_run_after_an_order_that_was_called_for_later() {
     assert_eq!(world.brokers.submitted[&PeerId(0)], 2, "one request would run in its own order");
 }
 
+#[test]
+fn a_stop_that_is_signed_late_cites_the_orders_before_it_and_none_after() {
+    // A stop that is 300 behind may cite less, and ends the earlier order by its number alone.
+    for later_stops in [0, 300] {
+        let mut world = World::new(&[0], 10 * MS);
+        let (trader, stop) = (world.trader.clone(), Action::CancelAll { market: None });
+        let rest = |world: &mut World| {
+            let id = world.place(PostOnly);
+            world.run(50);
+            let Outcome::Answered(answer) = &world.outcomes[&id] else { panic!("no answer") };
+            (id.group, answer.at.height)
+        };
+        let (group, before) = rest(&mut world);
+        let sequence = Some(world.core.sequence(&stop));
+        let (_, after) = rest(&mut world);
+        for _ in 0..later_stops {
+            world.core.sequence(&stop);
+            rest(&mut world);
+        }
+        for _try in 0..2 {
+            world.send(&trader, stop.clone(), Options { sequence, ..Options::in_group(group) });
+            world.run(50);
+            let request = world.brokers.ledger.requests.last().unwrap();
+            assert_eq!(request.actions[0].1, stop);
+            let cited = request.seen.of(group);
+            assert!(cited < after, "it would end the later quote");
+            assert!(cited >= before || later_stops > 0);
+            assert_eq!(request.stamp.map(|it| it.sequence), sequence);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_cancel_all_has_its_place_before_a_quote_that_is_called_for_after_it() {
     let served = Served::start(Manner::Honest).await;

@@ -30,6 +30,7 @@ from .keys import Key
 from .merging import MOST_MERGED, Call, Merged, Merger, lane_of
 from .merging import Item as Item
 from .network import Asset, Domain
+from .overtaking import Overtaking
 from .postcard import encode
 from .room import wait_for_room
 from .sealing import Sealers
@@ -74,6 +75,7 @@ class Sender:
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._sequences = itertools.count(1)
+        self._overtaking = Overtaking()
         self._merger = Merger(self._sequences, self._run_merged)
         self._tries = Tries(lambda signed: Submission(brokers, signed, self.sealers).run())
 
@@ -305,6 +307,11 @@ class Sender:
             clocks.forget(group)
         await self._prepare(items)
         now = await self._time_for(group, actions)
+        stops = any(isinstance(action, wire.CancelAll) for action in actions)
+        seen = tuple(
+            (payer, self._overtaking.cite(payer, clocks.heights[payer], sequence, stops))
+            for payer in sorted({group, *others})
+        )
         request = wire.Request(
             self._owner,
             self.signer,
@@ -313,7 +320,7 @@ class Sender:
             tuple(zip(numbers, actions, strict=True)),
             wire.Stamp(now, self._session, sequence),
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
-            tuple((payer, clocks.heights[payer]) for payer in sorted({group, *others})),
+            seen,
         )
         if covered := self.sealers.cover(request, self._key):
             return covered

@@ -14,6 +14,7 @@ mod late;
 mod members;
 mod merging;
 mod newcomers;
+mod overtaking;
 mod pace;
 mod pool;
 mod random;
@@ -91,7 +92,7 @@ impl Core {
             now: Now::default(),
             clocks: vec![Default::default(); genesis.most_groups()],
             pool: pool::Pool::new(&genesis, &config, random.number() as u16),
-            session: session::Session { id: random.number() as u32, sequence: 0, stopped_at: 0 },
+            session: session::Session { id: random.number() as u32, ..Default::default() },
             jobs: Jobs::default(),
             unsigned: Default::default(),
             wishes: Default::default(),

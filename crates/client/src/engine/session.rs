@@ -1,16 +1,18 @@
 //! Stamps a client's requests, so that its stops and its orders need no clock to be ordered (O8).
 
-use super::Core;
+use super::{Core, overtaking::Overtaking};
 use crate::Proven;
 use harbourline_types::{
     Action, GroupId, Height, Micros, Reason, Record, Request, Seen, Stamp, io::Now,
 };
 
+#[derive(Default)]
 pub struct Session {
     pub id: u32,
     pub sequence: u64,
     /// When one of its orders was last refused as stopped.
     pub stopped_at: Micros,
+    pub overtaking: Overtaking,
 }
 
 /// Whether a group must know of other requests if they were signed before `action` or after.
