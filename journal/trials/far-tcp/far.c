@@ -17,4 +17,4 @@ static int call(int number, int fd, const struct sockaddr *to, socklen_t size, c
     return syscall(number, fd, &moved, size);
 }
 int bind(int fd, __CONST_SOCKADDR_ARG to, socklen_t size) { return call(SYS_bind, fd, to.__sockaddr__, size, "0.0.0.0"); }
-int connect(int fd, __CONST_SOCKADDR_ARG to, socklen_t size) { return call(SYS_connect, fd, to.__sockaddr__, size, "10.77.0.2"); }
+int connect(int fd, __CONST_SOCKADDR_ARG to, socklen_t size) { return call(SYS_connect, fd, to.__sockaddr__, size, "192.0.2.2"); }

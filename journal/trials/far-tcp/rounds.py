@@ -1,8 +1,8 @@
 # Two ends trade blocks in rounds, as mates do. A block holds what came since the last, at RATE bytes a second.
 import socket,sys,time,threading,struct,os
 label,rate=sys.argv[1],float(sys.argv[2])*1e6
-l=socket.create_server(('10.77.0.1',0)); kid=os.fork()==0
-s=socket.create_connection(('10.77.0.2',l.getsockname()[1])) if kid else l.accept()[0]
+l=socket.create_server(('192.0.2.1',0)); kid=os.fork()==0
+s=socket.create_connection(('192.0.2.2',l.getsockname()[1])) if kid else l.accept()[0]
 s.setsockopt(6,socket.TCP_NODELAY,1)
 f=s.makefile('rb'); t0=last=time.time(); q=0; R=[];Q=[]
 import queue; out=queue.Queue()

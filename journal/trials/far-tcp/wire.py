@@ -1,7 +1,7 @@
-# Packets to 10.77.0.2 come back from it 40 ms later.
+# Packets to 192.0.2.2 come back from it 40 ms later.
 import os,fcntl,struct,select,time,collections
 t=os.open('/dev/net/tun',os.O_RDWR); fcntl.ioctl(t,0x400454ca,struct.pack('16sH',b'far',0x1001))
-os.system('ip addr add 10.77.0.1/24 dev far; ip link set far up mtu 60000 txqueuelen 10000')
+os.system('ip addr add 192.0.2.1/24 dev far; ip link set far up mtu 60000 txqueuelen 10000')
 q=collections.deque(); end=time.time()+900
 while time.time()<end:
     if select.select([t],[],[],max(0,q[0][0]-time.time()) if q else 1)[0]:
