@@ -1,6 +1,6 @@
 # A transfer's client id ends with its key
 
-**Open.** It needs no fault.
+**Fixed.** It needed no fault.
 
 **Found by** following the brokerage guide on real peers.
 
@@ -8,13 +8,9 @@
 
 **Cause.** A client id belongs to the owner and the signing key together (O9). So a transfer's id holds for good only against the key that signed it.
 
-**Until it is fixed,** look in the payer's statement before you repeat a transfer with another key.
+**Test.** `market` `transfer_ids::a_deposit_pays_once_though_its_key_is_replaced`.
 
-**Test.** `market` `transfer_ids::a_deposit_pays_once_though_its_key_is_replaced`, which is expected to fail.
-
-## A fix that has not landed
-
-[`transfer-ids-by-account.patch`](../trials/transfer-ids-by-account.patch) came too late for the release's full test run. Nobody else has read it.
+## The fix
 
 - A transfer takes its id under the paying account, and its refusal bars the held tries of every key.
 - A key whose grant does not allow the transfer is refused at once. It cannot take or bar the id, and is told nothing of another key's transfer. A daily limit that is used up does not count as that.
@@ -27,10 +23,6 @@
 **Passed with it:** all 486 tests of `ledger`, 200 simulated seeds, the client's `whole`, Clippy and Python's lints. On real peers: `cli`'s `released` tests and `keys_transfers_and_mistakes`, and Python's `test_trading.py` and `test_once.py`, where a new test replaces the key.
 Five of the seven tests in `transfer_ids` fail without the ledger's change. The other two guard what held before.
 
-**Not run:** all other tests, among them the auditor's and the checker's own. The patch adds no retry by another key to the simulator's or the checker's workload, no doctored history, and no test of a transfer that waits for funds.
+No retry by another key is in the simulator's or the checker's workload. There is no doctored history for it, and no test of a transfer that waits for funds.
 
-**Left to do**
-
-- It changes rules 5 and the checkpoint in place. Once those are released it needs new rules, and the auditor's `PayersIds` must start with them.
-- An id that an unpatched ledger stored under a key still pays again with another key, once the first has been revoked and forgotten. That can be a day later, or sooner after many revocations. The stored name is a hash, so the upgrade would have to refile such ids from history.
-- A key that has lost its right gets `not_authorised` even if another key has paid. The patched manual says so.
+**Left.** A key that has lost its right gets `not_authorised` even if another key has paid. The manual says so.

@@ -273,6 +273,22 @@ async def test_a_key_has_only_the_rights_of_its_grant(dev: Dev, trader: NewTrade
         await owner.grant_key(key.public, ["BTC"], daily_limits={"EUR": 5})
 
 
+async def test_a_transfer_pays_once_whichever_key_repeats_it(dev: Dev, trader: NewTrader) -> None:
+    owner, payee = await trader(), await trader()
+    paid = set[str]()
+    for key in hl.Key.generate(), hl.Key.generate():
+        async with hl.Client(dev.network, dev.urls, key, account=owner.account) as teller:
+            await owner.grant_key(key.public, ["EUR"])
+            with pytest.raises(hl.Refused, match="not_authorised"):
+                await teller.transfer("EUR", 5, payee.account, client_id="sepa")
+            await owner.grant_key(key.public, ["EUR"], daily_limits={"EUR": 5})
+            paid.add(await teller.transfer("EUR", 5, payee.account, client_id="sepa"))
+            with pytest.raises(hl.DuplicateId):
+                await teller.transfer("EUR", 4, payee.account, client_id="sepa")
+        await owner.revoke_key(key.public)
+    assert paid == {await owner.transfer("EUR", 5, payee.account, client_id="sepa")}
+
+
 async def test_a_watched_book_reaches_past_its_snapshot(trader: NewTrader) -> None:
     client = await trader()
     bids = [hl.OrderRequest(MARKET, "buy", "0.001", 1000 - 10 * n) for n in range(40)]

@@ -234,7 +234,9 @@ fn keys_transfers_and_mistakes() {
     let rights = "--no-trading --daily-limit EUR=10 --expires-in 90d";
     dev.fails("alice", &format!("key grant {dave} {rights} --asset BTC"), "not in --asset");
     dev.text("alice", &format!("key grant {dave} {rights} --asset EUR"));
-    dev.text("dave", &pay("7.50"));
+    let paid = dev.json("dave", &format!("{} --client-id sepa", pay("7.50")));
+    let again = dev.json("alice", &format!("transfer EUR 7.50 {dave} --client-id sepa"));
+    assert!(again["repeat"] == true && again["id"] == paid["id"], "{again}");
     dev.fails("dave", &pay("2.51"), "past the daily limit");
     let listed = dev.json("alice", "key list --asset EUR")[0].take();
     assert_eq!([&listed["may"], &listed["transferred_today"]], ["transfer 10.00 a day", "7.50"]);

@@ -125,7 +125,10 @@ class Tries:
 
     def unsent(self, name: Name, error: Unavailable) -> Unavailable | CutOff:
         """What it means that a try under `name` could not be signed."""
-        for first in (*self._unknown.get(name, ()), *self._held.get(name, ())):
+        # A transfer's is filed under the account.
+        names = name, name._replace(signer=None)
+        lines = (tries.get(it, ()) for it in names for tries in (self._unknown, self._held))
+        for first in (first for line in lines for first in line):
             first.is_given_out = True
             return CutOff(str(first.id), first.signed, f"its retry was not sent: {error}")
         return error
@@ -173,7 +176,10 @@ class Tries:
 def _names(request: wire.Request) -> Iterator[tuple[int, Name]]:
     for position, extra in request.extras:
         if isinstance(extra, wire.ClientId) and position < len(request.actions):
-            yield position, Name(request.owner, request.signer, request.group, extra.text)
+            # A transfer's client id is the account's.
+            is_transfer = isinstance(request.actions[position][1], wire.Transfer)
+            signer = None if is_transfer else request.signer
+            yield position, Name(request.owner, signer, request.group, extra.text)
 
 
 def _in_view_of(others: Sequence[_Try], retry: _Try) -> Outcome | None:

@@ -47,6 +47,15 @@ pub(super) struct Signed {
     pub term: Option<client_ids::Terms>,
 }
 
+impl Signed {
+    /// Its client id as the account's, if it is a transfer.
+    fn payers_name(&self) -> Option<Name> {
+        let is_shared =
+            matches!(self.action, Action::Transfer { .. }) && self.rules.has(Rule::PayersIds);
+        self.name.as_deref().filter(|_| is_shared).map(|(_, text)| (self.owner, *text))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Actions {
     pub client_ids: ClientIds,
@@ -79,10 +88,12 @@ impl Actions {
         }
         self.ended.insert(id, End::Ran);
         if let Some((name, term)) = signed.name.as_deref().zip(signed.term) {
+            let held = signed.payers_name().unwrap_or(*name);
             if signed.form == Form::Fifth && !signed.action.is_protective() {
                 self.client_ids.check_try(name, id, signed.seen)?;
+                self.client_ids.check_try(&held, id, signed.seen)?;
             }
-            self.client_ids.take(*name, id, (time, term))?;
+            self.client_ids.take(held, id, (time, term))?;
         }
         Ok(signed)
     }
@@ -285,7 +296,12 @@ impl Replay {
         let only_asks = |it: &&Signed| matches!(&it.action, Action::Place(order) if order.expires_at.is_some_and(|at| at <= self.time));
         let tried = self.actions.admitted.get(&id).filter(|it| !only_asks(it));
         let name = tried.and_then(|it| it.name.as_deref()).copied();
-        self.actions.client_ids.refused(&id, name, (self.at.height, self.time));
+        // A key that may not transfer bars only its own tries.
+        let payers =
+            tried.and_then(Signed::payers_name).filter(|_| reason != Reason::NotAuthorised);
+        for name in [name, payers] {
+            self.actions.client_ids.refused(&id, name, (self.at.height, self.time));
+        }
         self.end_bond(&id);
         if self.orders.get(&id).is_some() {
             self.actions.ended.remove(&id);

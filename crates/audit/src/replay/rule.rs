@@ -33,6 +33,8 @@ pub(super) enum Rule {
     HeardClocks,
     /// In a crowded group, an order's client id bars only undated orders after its first minute (O9).
     AbridgedIds,
+    /// A transfer's client id is the paying account's, whichever key signs (O9).
+    PayersIds,
 }
 
 pub(super) trait Has {
@@ -46,7 +48,7 @@ impl Has for Rules {
             Stops | WholeAnswers | UsableAccounts | Countersigning | PaidRoom => 2,
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
-            AbridgedIds => 5,
+            AbridgedIds | PayersIds => 5,
         };
         self >= Rules(since)
     }

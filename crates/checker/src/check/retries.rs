@@ -2,7 +2,7 @@
 
 use super::view::{Act, View};
 use super::{Tally, require};
-use crate::wire::{Id, Record};
+use crate::wire::{Action, Id, Record};
 use std::collections::BTreeMap;
 
 /// No two of them run, since an order's id holds for a day and a transfer's for good. A retry is told the first one's answer, and another action that the id is used.
@@ -10,7 +10,10 @@ pub fn run_once(view: &View, tally: &mut Tally) {
     let mut named = BTreeMap::<_, Vec<(Id, &Act)>>::new();
     for (id, act) in &view.acts {
         if let Some(name) = act.request.client_id() {
-            let key = (act.request.owner, act.request.signer, id.group, name);
+            // A transfer's client id is the account's.
+            let signer =
+                act.request.signer.filter(|_| !matches!(act.action, Action::Transfer { .. }));
+            let key = (act.request.owner, signer, id.group, name);
             named.entry(key).or_default().push((*id, act));
         }
     }

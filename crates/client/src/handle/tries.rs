@@ -38,7 +38,9 @@ impl Tries {
         (client_id, action): (ClientId, Asked),
     ) -> Option<Earlier> {
         self.end(id);
-        let name = (Request::namer_of(&trader.owner, trader.signer.as_ref()), id.group, client_id);
+        // A transfer's client id is the account's.
+        let signer = trader.signer.filter(|_| !matches!(action.0, Action::Transfer { .. }));
+        let name = (Request::namer_of(&trader.owner, signer.as_ref()), id.group, client_id);
         let line = self.by_name.entry(name).or_default();
         let earlier = Vec::from_iter(line.iter().map(|(other, its)| (*other, *its == action)));
         line.push((id, action));

@@ -97,6 +97,8 @@ fn shortened<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Named {
     pub name: Name,
+    /// The signing key's name for a transfer, whose `name` is the account's.
+    pub alias: Option<Name>,
     pub key: Key,
     pub action: Fingerprint,
     pub text: Box<str>,
@@ -105,6 +107,12 @@ pub struct Named {
     pub bonded_until: Option<Millis>,
     /// Set if a range is to stand for it, from a minute after its end.
     pub in_range: Option<Numbered>,
+}
+
+impl Named {
+    pub fn names(&self) -> impl Iterator<Item = Name> {
+        [self.name].into_iter().chain(self.alias)
+    }
 }
 
 /// No bond is filed at this time. It marks an order that must post one before it runs.
@@ -217,7 +225,9 @@ impl Names {
         let over =
             Lapsing { name: named.name, action: named.action, ended: ended.clone(), at: now };
         match named.term {
-            Term::Ever => self.transfers.put(now, over),
+            Term::Ever => named
+                .names()
+                .for_each(|name| self.transfers.put(now, Lapsing { name, ..over.clone() })),
             Term::Day if !self.abridge(&named, now) => self.orders.put(now, over),
             Term::Day | Term::Minute => self.lapsing.put(now, over),
         }

@@ -2,7 +2,7 @@
 //! that cites it may run. It is remembered for as long as a try could cite less.
 
 use crate::actions::Verdict;
-use crate::actions::names::Name;
+use crate::actions::names::{Name, Named};
 use crate::context::Context;
 use crate::tables::{Expiring, Keyed};
 use harbourline_types::{Height, Millis, Reason, Request};
@@ -41,8 +41,10 @@ impl Tries {
     }
 
     /// A try that was refused for missing another counts too, since its signer is told the same.
-    pub fn note_refusal(&mut self, cx: &Context, name: Name, height: Height) {
-        self.0.put(cx.citations.uptime(), Refusal { name, time: cx.now, height });
+    pub fn note_refusal(&mut self, cx: &Context, named: &Named, height: Height) {
+        for name in named.names() {
+            self.0.put(cx.citations.uptime(), Refusal { name, time: cx.now, height });
+        }
     }
 
     pub fn forget(&mut self, cx: &Context) {

@@ -137,7 +137,7 @@ impl Exchange {
         let named = self.actions.names.open.remove(&(&id).into());
         self.actions.answer(&id, Record::Refused { id, owner, reason }, 0, out);
         let Some(named) = named else { return };
-        self.actions.tries.note_refusal(&self.cx, named.name, out.height());
+        self.actions.tries.note_refusal(&self.cx, &named, out.height());
         if let Some(until) = named.bonded_until {
             self.accounts.return_bond_early(&self.cx, &id, until, out);
         }

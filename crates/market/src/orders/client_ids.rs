@@ -34,7 +34,7 @@ impl Exchange {
     pub(super) fn check_try(&self, party: Party, request: &Request) -> Verdict {
         let (Actions { names, tries, .. }, key) = (&self.actions, (&party.order).into());
         let named = (!request.extras.is_empty()).then(|| names.open.of(&key)).flatten();
-        named.map_or(Ok(()), |named| tries.check(&named.name, request))
+        named.map_or(Ok(()), |named| named.names().try_for_each(|name| tries.check(&name, request)))
     }
 
     /// An order that has expired is how a client asks who holds an id, so it is no try.
@@ -47,7 +47,7 @@ impl Exchange {
     fn take_client_id(
         &mut self,
         party: Party,
-        (name, text): (Name, &ClientId),
+        (own, text): (Name, &ClientId),
         (request, position): (&Request, usize),
         out: &mut Output,
     ) -> bool {
@@ -55,6 +55,11 @@ impl Exchange {
         let (asked, extras) = (&request.actions[position].1, request.extras_of(position));
         let (term, names) = (Term::of(asked), &self.actions.names);
         let action = Fingerprint::of(asked, extras);
+        let is_forbidden = term == Term::Ever && !self.may_transfer(request, asked);
+        let name = match term {
+            Term::Ever => self.name_of_transfer(request, (own, text), (asked, action)),
+            Term::Day | Term::Minute => own,
+        };
         let (first, held, fate) = if let Some(open) = names.open.called(&name) {
             let first = open.key.id(self.cx.group);
             (first, open.action, self.fate(&first))
@@ -71,14 +76,17 @@ impl Exchange {
                 return false;
             }
             let (key, text) = ((&id).into(), text.as_str().into());
+            let alias = (own != name).then_some(own);
             let mut named =
-                Named { name, key, action, text, term, bonded_until: None, in_range: None };
+                Named { name, alias, key, action, text, term, bonded_until: None, in_range: None };
             let verdict = match is_unsure {
+                // At once, since the key could gain the right during a wait, and pay under its own name.
+                _ if is_forbidden => Err(Reason::NotAuthorised),
                 true => Err(Reason::RetryTooOld),
                 false => self.find_room(party, &mut named, (request, position), out),
             };
             if let Err(reason) = verdict {
-                self.actions.tries.note_refusal(&self.cx, name, out.height());
+                self.actions.tries.note_refusal(&self.cx, &named, out.height());
                 self.refuse(party, reason, out);
                 return false;
             }
@@ -92,6 +100,26 @@ impl Exchange {
         let duplicate = Duplicate { id, owner, first, same, fate, first_action };
         self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
         false
+    }
+
+    /// The name under which a transfer's client id is held, or else the one to take. `own` is its key's.
+    fn name_of_transfer(
+        &self,
+        request: &Request,
+        (own, text): (Name, &ClientId),
+        asked: (&Action, Fingerprint),
+    ) -> Name {
+        let (names, shared) = (&self.actions.names, Name::new(&request.owner, text));
+        if !self.may_transfer(request, asked.0) {
+            let signed_it = names.open.called(&shared).is_some_and(|it| it.alias == Some(own));
+            return if signed_it { shared } else { own };
+        }
+        let is_held = |name: &Name| {
+            names.open.called(name).is_some() || names.lapsing(name, asked, self.cx.now).is_some()
+        };
+        self.paid_under(&request.owner, own, text)
+            .or_else(|| [shared, own].into_iter().find(is_held))
+            .unwrap_or(shared)
     }
 
     /// Whether an order may have had this id within a day, though its answer is no longer held.

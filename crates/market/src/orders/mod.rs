@@ -15,4 +15,5 @@ mod stopping;
 mod sweep;
 mod switches;
 mod taker;
+mod transfer_ids;
 mod turns;

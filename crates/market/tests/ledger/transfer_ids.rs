@@ -1,6 +1,7 @@
-//! O9: a transfer's client id should hold whichever of the account's keys signs.
+//! O9: a transfer's client id holds whichever of the account's keys signs.
 
 use crate::script::*;
+use harbourline_market::rows::Row;
 use harbourline_types::*;
 
 const OWNER: u64 = 0;
@@ -17,16 +18,29 @@ fn grant(s: &mut Script, key: u64, daily_limit: Atoms) {
     by_owner(s, Action::grant(account(key), Rights { daily_limit, ..Rights::default() }));
 }
 
-fn named(s: &mut Script, key: u64, action: Action) -> Record {
+fn new_try(s: &mut Script, key: u64, action: Action) -> Request {
     let mut request = s.request(OWNER, QUOTE, vec![action]);
     request.signer = (key != OWNER).then(|| account(key));
     request.extras.push((0, Extra::ClientId("sepa-4711".parse().unwrap())));
+    request
+}
+
+fn named(s: &mut Script, key: u64, action: Action) -> Record {
+    let request = new_try(s, key, action);
     let id = s.submit(key, &request);
     s.answer(id)
 }
 
+fn pay(amount: Atoms) -> Action {
+    Action::Transfer { to: account(PAYEE), amount }
+}
+
+fn is_forbidden(answer: Record) -> bool {
+    matches!(answer, Record::Refused { reason: Reason::NotAuthorised, .. })
+}
+
 fn deposit(s: &mut Script, key: u64) -> Record {
-    named(s, key, Action::Transfer { to: account(PAYEE), amount: 100 })
+    named(s, key, pay(100))
 }
 
 fn is_repeat(answer: Record) -> bool {
@@ -34,7 +48,6 @@ fn is_repeat(answer: Record) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it paid twice")]
 fn a_deposit_pays_once_though_its_key_is_replaced() {
     let mut s = Script::new(2, 4);
     grant(&mut s, TELLER, 100);
@@ -46,4 +59,98 @@ fn a_deposit_pays_once_though_its_key_is_replaced() {
     assert!(!matches!(retry, Record::Transferred { .. }), "it paid twice");
     assert!(is_repeat(retry));
     s.finish();
+}
+
+#[test]
+fn the_owner_and_its_keys_share_the_id_even_past_their_limits() {
+    for first in [OWNER, TELLER] {
+        let mut s = Script::new(2, 4);
+        grant(&mut s, TELLER, 100);
+        grant(&mut s, NEXT_TELLER, 1);
+        deposit(&mut s, first);
+        for key in [OWNER, TELLER, NEXT_TELLER] {
+            assert!(is_repeat(deposit(&mut s, key)));
+            assert!(matches!(named(&mut s, key, pay(1)), Record::Duplicate(it) if !it.same));
+        }
+        s.finish();
+        assert_eq!(s.holds(OWNER, QUOTE), (-100, 0));
+    }
+}
+
+#[test]
+fn a_key_that_may_not_transfer_cannot_take_bar_or_read_the_id() {
+    let mut s = Script::new(2, 4);
+    let (trader, stranger) = (NEXT_TELLER, PAYEE);
+    grant(&mut s, TELLER, 100);
+    grant(&mut s, trader, 0);
+    let held = new_try(&mut s, TELLER, pay(100));
+    assert!(is_forbidden(deposit(&mut s, trader)) && is_forbidden(deposit(&mut s, stranger)));
+    let id = s.submit(TELLER, &held);
+    assert!(matches!(s.answer(id), Record::Transferred { .. }));
+    assert!(is_forbidden(deposit(&mut s, trader)) && is_forbidden(deposit(&mut s, stranger)));
+    let order = Action::Place(Order::new(buy(1, 1), Gtc));
+    assert!(matches!(named(&mut s, trader, order), Record::Escrowed { .. }));
+    assert!(is_repeat(deposit(&mut s, OWNER)));
+    s.finish();
+}
+
+#[test]
+fn a_revoked_key_is_still_told_what_it_paid_itself() {
+    let mut s = Script::new(2, 4);
+    [TELLER, NEXT_TELLER].into_iter().for_each(|key| grant(&mut s, key, 100));
+    deposit(&mut s, TELLER);
+    for key in [TELLER, NEXT_TELLER] {
+        by_owner(&mut s, Action::RevokeKey { key: account(key) });
+    }
+    assert!(is_repeat(deposit(&mut s, TELLER)));
+    assert!(is_forbidden(deposit(&mut s, NEXT_TELLER)));
+    s.finish();
+}
+
+#[test]
+fn a_refusal_bars_the_held_try_of_another_key() {
+    let mut s = Script::new(2, 4);
+    grant(&mut s, TELLER, 100);
+    grant(&mut s, NEXT_TELLER, 1);
+    let held = new_try(&mut s, TELLER, pay(100));
+    let retry = deposit(&mut s, NEXT_TELLER);
+    assert!(matches!(retry, Record::Refused { reason: Reason::OverDailyLimit, .. }));
+    let id = s.submit(TELLER, &held);
+    assert_eq!(s.outcome(id), Err(Reason::RefusedMeanwhile));
+    s.finish();
+}
+
+#[test]
+fn a_refusal_for_want_of_the_right_bars_that_keys_held_try() {
+    let mut s = Script::new(2, 4);
+    grant(&mut s, TELLER, 0);
+    let held = new_try(&mut s, TELLER, pay(100));
+    assert!(is_forbidden(deposit(&mut s, TELLER)));
+    grant(&mut s, TELLER, 100);
+    let id = s.submit(TELLER, &held);
+    assert_eq!(s.outcome(id), Err(Reason::RefusedMeanwhile));
+    s.finish();
+}
+
+#[test]
+fn an_id_that_was_stored_only_under_its_key_holds_for_the_account() {
+    let mut s = Script::new(2, 4);
+    [TELLER, NEXT_TELLER].into_iter().for_each(|key| grant(&mut s, key, 1_000));
+    deposit(&mut s, TELLER);
+    s.run_for(100);
+    let shared = Digest::of(&[&account(OWNER).0[..], b"sepa-4711"].concat());
+    s.groups[QUOTE.index()].import(|mut row| {
+        if let Row::EndedId { name, .. } = &mut row
+            && shared.0.starts_with(name)
+        {
+            *name = [0; 16];
+        }
+        row
+    });
+    assert!(is_repeat(deposit(&mut s, NEXT_TELLER)));
+    by_owner(&mut s, Action::RevokeKey { key: account(TELLER) });
+    for key in [OWNER, TELLER, NEXT_TELLER] {
+        assert!(is_repeat(deposit(&mut s, key)));
+    }
+    assert_eq!(s.holds(OWNER, QUOTE), (-100, 0));
 }

@@ -47,6 +47,7 @@ impl Names {
                 let (name, action, key) = (Name(name), Fingerprint(action), (&id).into());
                 self.open.insert(Named {
                     name,
+                    alias: None,
                     key,
                     action,
                     text,

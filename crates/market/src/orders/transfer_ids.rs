@@ -1,0 +1,28 @@
+//! A transfer's client id is the paying account's, whichever key signs (O9).
+//!
+//! It is filed under the signing key too. That key may lose its rights, and its retry must not then
+//! be refused as if nothing had been paid.
+
+use crate::actions::names::Name;
+use crate::exchange::Exchange;
+use harbourline_types::{Account, Action, ClientId, Reason, Request};
+
+impl Exchange {
+    /// A retry finds the day's limit used up by its own first try, so that limit does not count.
+    pub(super) fn may_transfer(&self, request: &Request, transfer: &Action) -> bool {
+        let verdict = self.accounts.authorise(&self.cx, request, transfer);
+        matches!(verdict, Ok(()) | Err(Reason::OverDailyLimit))
+    }
+
+    /// The name under which `owner` has paid with the client id `text`. Earlier ledgers filed that
+    /// only under a hash with the signing key, so each key that is still known is tried.
+    pub(super) fn paid_under(&self, owner: &Account, own: Name, text: &ClientId) -> Option<Name> {
+        let keys = self.accounts.settings_of(owner).into_iter().flat_map(|settings| {
+            settings.keys.iter().chain(settings.revoked.keys.iter().map(|(key, _)| key))
+        });
+        let signers = [None, Some(owner)].into_iter().chain(keys.map(|it| Some(&it.key)));
+        let names = signers.map(|signer| Name::new(&Request::namer_of(owner, signer), text));
+        let is_paid = |name: &Name| self.actions.names.transfers.search(name).is_some();
+        [own].into_iter().chain(names).find(is_paid)
+    }
+}
