@@ -173,7 +173,8 @@ export class Streams {
     if (message.error) {
       if (message.error.code === "resume_too_old") delete subscription.after;
       setTimeout(() => this.#ask(message.id), RETRY_MS);
-      return this.#mark(subscription, message.error.code === "timeout" ? "its group is out of reach" : message.error.message);
+      const isAway = ["timeout", "group_unreachable"].includes(message.error.code);
+      return this.#mark(subscription, isAway ? "its group is out of reach" : message.error.message);
     }
     Object.assign(subscription, { after: message.sequence, heardAt: this.#heardAt });
     if (message.type === "snapshot") subscription.isCut = message.complete === false;
