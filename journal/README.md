@@ -248,3 +248,41 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 331 [Our own arithmetic and allocator](331-our-own-arithmetic-and-allocator.md)
 - 332 [Spare cores for the hottest member](332-spare-cores.md)
 - 333 [Acknowledgements on frames](333-acknowledgements-on-frames.md)
+- 345 [A border between the halves, so that claims need not wait](345-the-border.md)
+- 346 [A fill's terms are fixed in its second commit](346-no-choice-in-the-third-commit.md)
+- 347 [No scan of a line for each event](347-no-scan-of-a-line.md)
+- 350 [Signing with the vote again, with one ledger](350-signing-with-the-vote-again.md)
+- 351 [Fewer frames between sites](351-fewer-frames-between-sites.md)
+- 352 [Sites at uneven distances, and seats in any order](352-uneven-sites.md)
+- 353 [The rounds after a fault, again](353-the-rounds-after-a-fault-again.md)
+- 354 [354. TCP between sites](354-tcp-between-sites.md)
+- 355 [355. A shorter beat for quiet groups](355-a-shorter-beat.md)
+- 357 [The hot ledger's cache misses](357-the-hot-ledgers-misses.md)
+- 358 [Client ids at the peak](358-client-ids-at-the-peak.md)
+- 359 [A hot member's memory](359-a-hot-members-memory.md)
+- 364 [All of a quiet peer's time](364-a-quiet-peers-time.md)
+- 365 [A start of 1,000 peers](365-a-start-of-1000-peers.md)
+- 366 [One batch of checks for a wave](366-one-batch-of-checks-for-a-wave.md)
+- 367 [A hub's turn](367-a-hubs-turn.md)
+- 368 [Orders share frames when the network is congested](368-orders-share-frames.md)
+- 369 [Batches of signatures without AVX-512](369-batches-without-avx-512.md)
+- 372 [A window that answers earn](372-a-window-that-answers-earn.md)
+- 373 [Who sends again, and a refusal that is certain](373-who-sends-again.md)
+- 379 [The step in the tail](379-the-step-in-the-tail.md)
+- 380 [Packing history](380-packing-history.md)
+- 381 [A month's files](381-a-months-files.md)
+- 382 [Fetching history by stripes](382-fetching-by-stripes.md)
+- 386 [Python binds the Rust crates](386-binding-the-crates.md)
+- 387 [Merging Python's calls](387-merging-pythons-calls.md)
+- 388 [Reducing an order](388-reducing-an-order.md)
+- 389 [Candles in the ledger](389-candles-in-the-ledger.md)
+- 390 [Every call, timed](390-every-call-timed.md)
+- 393 [A call over all assets knows them all, or says that it does not](393-calls-over-all-assets.md)
+- 394 [A name outlives its market](394-a-name-outlives-its-market.md)
+- 395 [A memo, and balances that prove themselves whole](395-memos-and-exports.md)
+- 400 [Format 5 on forty machines](400-format-5-on-forty-machines.md)
+- 401 [Format 3's figures at the peak](401-figures-of-format-3.md)
+- 402 [Watching a network](402-watching-a-network.md)
+- 405 [A debt bars a trader only from contested offers](405-a-debt-bars-only-contested-offers.md)
+- 406 [The oldest rival gets an attempt to itself](406-the-oldest-rival-gets-an-attempt-to-itself.md)
+- 407 [What sweeps still cost](407-what-sweeps-still-cost.md)
