@@ -73,11 +73,15 @@ async def buy_own(way: str, dev: Founded, maker: hl.Client, key: Path) -> list[l
 
 
 @pytest.mark.parametrize("way", ["python", "command", "http", "http with no pass"])
+@pytest.mark.parametrize("first_size", ["0.2", "0.5"])
 async def test_only_own_offers_that_have_closed_are_listed_as_cancelled(
-    dev: Founded, trader: NewTrader, way: str, tmp_path: Path
+    dev: Founded, trader: NewTrader, way: str, first_size: str, tmp_path: Path
 ) -> None:
     maker, taker = await trader(), await trader()
-    asks = [await maker.create_order(MARKET, "limit", "sell", "0.2", 1000) for _ in range(3)]
+    sizes = (first_size, "0.2", "0.2")
+    asks = [await maker.create_order(MARKET, "limit", "sell", size, 1000) for size in sizes]
+    if first_size != "0.2":
+        await maker.reduce_order(asks[0].id, MARKET, "0.2")
     buying = asyncio.ensure_future(buy_own(way, dev, maker, key_file(maker, tmp_path / "key")))
     while not buying.done() and await taker.fetch_best_price(MARKET, "buy"):  # noqa: ASYNC110
         await asyncio.sleep(0.01)

@@ -58,7 +58,10 @@ pub fn tell_all(view: &View, tally: &mut Tally) {
     for (id, act) in view.acts.iter().filter(|(_, act)| act.request.stamp.is_some()) {
         for offer in act.effects().into_iter().flat_map(|(_, own_offers)| own_offers) {
             // Others may take all of it before it closes (O6).
-            let is_filled = view.acts.get(offer).is_some_and(|it| it.size() == Some(it.filled()));
+            let is_filled = view
+                .acts
+                .get(offer)
+                .is_some_and(|it| it.size() == Some(it.filled() + it.reduced()));
             let has_ended = closed_by(view, *offer).is_some() || is_filled;
             require!(tally, has_ended, "{offer:?} gave way to {id:?}, and never ended");
         }

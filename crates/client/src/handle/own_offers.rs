@@ -50,17 +50,36 @@ impl Client {
             match self.fate_alone(offer).await?.value {
                 Fate::Answered { open: None, filled: 0, .. } => return Ok(Some(End::Closed)),
                 Fate::Answered { open: None, filled, answer } => {
-                    let end = |size| if filled < size { End::Closed } else { End::Filled };
-                    return Ok(self.size_of_offer(answer).await?.map(end));
+                    return match self.size_of_offer(answer).await? {
+                        Some(size) if filled < size => self.end_of_part(offer, filled).await,
+                        size => Ok(size.map(|_| End::Filled)),
+                    };
                 }
                 Fate::Answered { .. } | Fate::Pending { .. } => sleep(POLL_GAP).await,
                 Fate::Forgotten | Fate::NotYet | Fate::Never => {
-                    let closes =
-                        |it: &Record| matches!(it, Record::Closed(it) if it.order == offer);
-                    return Ok(self.find_mention(offer, closes).await?.map(|_| End::Closed));
+                    return self.find_close(offer).await;
                 }
             }
         }
+    }
+
+    /// An offer that traded less than its first size was closed, or reduced to just that much (O17).
+    async fn end_of_part(&self, offer: ActionId, filled: Lots) -> Result<Option<End>, Error> {
+        if let closed @ Some(_) = self.find_close(offer).await? {
+            return Ok(closed);
+        }
+        let leaves_that = |record: &Record| match record {
+            Record::Reduced(it) => {
+                it.order == offer && it.size.checked_sub(it.counted) == Some(filled)
+            }
+            _ => false,
+        };
+        Ok(self.find_mention(offer, leaves_that).await?.map(|_| End::Filled))
+    }
+
+    async fn find_close(&self, offer: ActionId) -> Result<Option<End>, Error> {
+        let closes = |it: &Record| matches!(it, Record::Closed(it) if it.order == offer);
+        Ok(self.find_mention(offer, closes).await?.map(|_| End::Closed))
     }
 
     async fn size_of_offer(&self, answer: RecordRef) -> Result<Option<Lots>, Error> {
