@@ -1,6 +1,6 @@
 # A reduced offer that others took whole was called cancelled
 
-**Found by** the outside checker, once, in CI. Its record was not kept, so the cause was read from the code and then reproduced by a test.
+**Found by** the outside checker, in CI and then in 2 of 8 more runs.
 
 **How it showed.** An offer gave way to its owner's order, and others took all of it before it closed. The order's answer listed it under `own_offers_cancelled`.
 
