@@ -13,7 +13,7 @@ A first reading of `trading.md` met stamps, bonds and format 2 before any bot.
 | Move the privacy rules A1 to A11 to the protocol pages | It saves a reader nothing, and breaks 15 links. They stay at the end of `privacy.md`. |
 | Tell what all clients share once, and put the details of one call beside that call | Chosen. The pages have about 9,700 words. |
 
-`trading.md` has the one table of outcomes, with Python's names beside the command line's. About 1,500 words went to `--help`, docstrings, the client crate's front page and `openapi.yaml`.
+`trading.md` has the one table of outcomes, with Python's names beside the command line's. About 1,800 words went to `--help`, docstrings, the client crate's front page and `openapi.yaml`.
 Much of the rest that was cut was there already.
 
 The first draft had 8,700 words, and went too far in two ways. A FIX user has no docstrings to turn to, so the session table and the order of reports came back.

@@ -11,7 +11,8 @@ info:
     Answers may gain fields and record types; ignore those that you do not know.
 
     A query parameter or a body's field that is not listed here is refused as `malformed`.
-    Every call accepts `evidence` and `nonce`.
+    Every call accepts `evidence` and `nonce`. A page's `next` is the cursor of the page after it, or
+    null at the end. A read made after an answer shows what that answer did, through any broker.
 
     An account is `private` to its owner, the keys that it has granted, and auditors. Such a caller
     sends `Authorization: Harbourline PASS`; see docs/privacy.md.
@@ -73,7 +74,13 @@ paths:
         effect and returns the first answer, while history keeps that. A refusal by the ledger is a
         certified answer, so it has status 200.
         After an error or an `unknown`, a copy of the request may still run: post it
-        again, or read its fate.
+        again, or read its fate. A group that refuses orders as `overloaded` or `disk_full` refuses their
+        repeats too, so read the fate then.
+
+        A repeat of an old action that left nothing in history gets `forgotten`, or `private` if the
+        account is private and you show no pass. So does an old cancel-all, switch or change of keys,
+        even if it ran; each is safe to send again. After `retry_too_old`, only the account's history
+        tells whether an earlier try ran. A seal that holds no true request gets no answer.
       parameters:
         - {name: wait_ms, in: query, description: How long to wait before answering `unknown`. Without it a group that is out of reach ends the wait at 9 s., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
         - {name: records, in: query, description: "False leaves `record`, `fills` and `result` empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
@@ -802,6 +809,11 @@ paths:
     get:
       operationId: stream
       summary: The WebSocket. The client sends StreamRequest messages and gets StreamMessage ones.
+      description: |
+        `trades` has the sequence numbers of the book's sell side, so some of its updates hold no trade.
+        A snapshot's levels past the first 1,000 are read a moment later, and may already show the next
+        updates. A book that is not `complete` ends with `resume_too_old` before the last of its levels
+        goes, so the best price that you hold is always right. The broker pings every 20 s.
       responses:
         "101": {description: The socket is open.}
         default: {$ref: "#/components/responses/Error"}
@@ -991,7 +1003,7 @@ components:
       type: object
       required: [type]
       properties:
-        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order (a minute, if it gives `first_tried` in a crowded group), for good after a transfer, and otherwise for a minute."}
+        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order (a minute, if it gives `first_tried` in a crowded group), for good after a transfer, and otherwise for a minute. A transfer's name is the owner's, whichever key signs."}
         first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond. A network that was upgraded from format 2 refuses a named transfer with none."}
       oneOf:
         - title: place
@@ -1054,7 +1066,7 @@ components:
           properties: {to: {$ref: "#/components/schemas/Account"}, ppm: {type: integer, minimum: 0, maximum: 50000}}
         withdraw: {type: boolean, default: false, description: Transfer any amount to the asset's reserve.}
         daily_limit: {$ref: "#/components/schemas/Decimal", description: How much else it may transfer in a day by UTC. It needs the request's `asset`.}
-        expires_at: {type: [integer, "null"], minimum: 0, maximum: 9007199254740991, description: The group time from which it may do nothing.}
+        expires_at: {type: [integer, "null"], minimum: 0, maximum: 9007199254740991, description: The group time from which it may only cancel.}
     Limit:
       type: object
       required: [market, side, price, size]

@@ -5,7 +5,36 @@
 //! - [`Core`] is the whole protocol, with no I/O or clock of its own.
 //! - [`Driver`] joins a core to real sockets, for one task that sends at a high rate.
 //!
-//! The checks themselves are in `harbourline-verify`, which this crate exports too.
+//! The checks themselves are in `harbourline-verify`, which this crate exports too. That needs no
+//! sockets or runtime.
+//!
+//! | To | Use |
+//! |---|---|
+//! | Send a batch, and get its ids at once | [`Client::send`] |
+//! | Send again safely after a restart | [`Options::client_id`], [`Options::first_tried`] |
+//! | Seal any action, or send a gtc order unsealed | [`Options::seal`], [`Options::quote`] |
+//! | Change an order | [`Client::edit`], [`Client::reduce`] |
+//! | Trade in a market that was listed later | [`Client::find_market`], before `client.genesis().parse_limit` |
+//! | Read a private account | [`Client::reading_as`] |
+//! | Grant and list keys | [`Client::grant_rights`], [`Client::grants`] |
+//! | Follow an account or a book, with no gap | [`Client::watch_account`], [`Client::watch_book`] |
+//! | Page through trades or history | [`Client::trades`], [`Client::history`], [`Client::fill`] |
+//! | List the trades of an answer that has only totals | [`Client::trades_of_fill`], for each of [`Answer::fill_places`] |
+//! | Save a certificate, or make a proof | [`Client::add_request`] and [`SavedCertificate`]; [`Client::prove`] |
+//! | Wait out a partition, or hear of an overload at once | [`Client::with_timeout`], [`Client::ending_at_overload`] |
+//! | Get an answer before own offers that gave way have closed | [`Sent::prompt_answer`] |
+//!
+//! A batch's actions for one group run in the order given. But an offer closes a little after its
+//! cancel or replacement, and later orders wait for that only if they need its funds.
+//!
+//! After [`Error::OfferGone`] a take or sweep has filled nothing, and is safe to sign anew.
+//! [`Options::always_order`] asks for a refusal by its own group instead.
+//!
+//! A watch that resumes after a change which does not exist gives [`Error::PastTheEnd`], and after one
+//! that is no longer kept, [`Error::TooFarBehind`].
+//!
+//! A [`Core`] or [`Driver`] reads a group before an order if it has not heard from it for two minutes.
+//! Call [`Core::refresh_heights`] at the start and twice a minute, and no order waits for that.
 
 mod call;
 mod connection;

@@ -36,6 +36,15 @@ pub enum Command {
     #[command(subcommand)]
     Asset(asset::Command),
     /// Show each group's height, lag, silent members, fills in doubt and liars
+    ///
+    /// It exits 1 if a group has under three members working, certifies nothing, cannot trade with a group that
+    /// shares a market, or refuses orders for want of disk space. So it does if two of a group's members are
+    /// overloaded, take 100 ms to sync, or have clocks a second wrong.
+    ///
+    /// A member is working once it counts toward the quorum, and ready once it also serves clients and has all
+    /// the history that it can get. "answers in" is the quickest member's time for a certified read. A member
+    /// that was late counts as silent until it has had rounds on time, so an idle group keeps that mark. All
+    /// figures are the peers' own word.
     Status(status::Args),
 }
 
@@ -60,6 +69,18 @@ pub enum MemberCommand {
 #[derive(Subcommand)]
 pub enum GenesisCommand {
     /// Write genesis.json and opening.bin from descriptors, a spec and opening balances
+    ///
+    /// The balances have one row for each account and asset. Columns may come in any order, parted by commas,
+    /// semicolons, tabs or bars. Titles, blank rows and other columns are skipped. With commas, no number may
+    /// follow the amount, since 250,000 could be either. Keep the cells as text, since spreadsheets round past
+    /// 15 digits.
+    ///
+    /// A market in the spec may set `cancel_delay_ms`, to at most 1000 or to "fence". The default is 50 plus
+    /// four round trips, or a fence if `round_trip_ms` is 20 or more. A `timings` table may set any timer that
+    /// genesis.json lists, up to a day. `handover_gap_ms` must be at least 5000, or 0 for a trial. A shorter one
+    /// also shortens the partition that clients outlast.
+    ///
+    /// The warning about a firm or host with two seats compares only names.
     Assemble(found::Args),
     /// Show a genesis file's hash and contents, and warn of weak groups
     Check(check::Args),

@@ -58,7 +58,7 @@ pub struct ConfigArgs {
     /// The seat that this peer takes over, such as BTC/2, if it replaces a member
     #[arg(long)]
     seat: Option<String>,
-    /// Serve the HTTP API, health and metrics here
+    /// Serve the HTTP API and the web page here
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
     /// Let anyone read this asset's accounts and whole commits, once three of its members say so

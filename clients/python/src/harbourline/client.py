@@ -135,7 +135,11 @@ class Client(Reader):
         client_id: str | None = None,
         first_tried: int | None = None,
     ) -> Order:
-        """Places an order, and returns once it has taken all that it will on arrival."""
+        """Places an order, and returns once it has taken all that it will on arrival.
+
+        `time_in_force` is GTC, IOC, FOK or PO, for post-only. A repeat under the same `client_id`
+        gives the first answer. `first_tried` may be at most an hour ahead of the group's time.
+        """
         _check_type(type)
         order = OrderRequest(
             symbol,
@@ -397,7 +401,11 @@ class Client(Reader):
         return results
 
     async def cancel_all_orders(self, symbol: str | None = None) -> Stop:
-        """Closes every order, in one market or all, and says how many."""
+        """Closes every order, in one market or all, and says how many.
+
+        It also ends each order that was signed before it and is still on its way. The count has
+        `finished`, the fills that it had to wait for.
+        """
         market = None if symbol is None else self.network.market(symbol)
         assets = self._assets_of(symbol)
         return Stop.of(await self._set(assets, wire.CancelAll(market.number if market else None)))
@@ -549,7 +557,11 @@ class Client(Reader):
         actions: Sequence[Action],
         extras: Mapping[int, Sequence[Extra]] | None = None,
     ) -> SignedRequest:
-        """Signs a request without sending it. It can be admitted for 15 s of the group's time."""
+        """Signs a request without sending it. It can be admitted for 15 s of the group's time.
+
+        To survive a crash with no client id, save `harbourline.postcard.encode(request)` before
+        you `submit` it. `postcard.decode(wire.SignedRequest, saved)` reads it back.
+        """
         options = extras or {}
         return await self._sender.sign(
             [(group, a, *options.get(n, ())) for n, a in enumerate(actions)]

@@ -40,7 +40,11 @@ class HistoryEnds(Unavailable):
 
 
 class NotKept(HistoryEnds):
-    """The brokers say that the history needed is no longer kept."""
+    """The brokers say that the history needed is no longer kept.
+
+    That takes most of them, and at least three or all that are not down. A call for the latest
+    rows does not raise it, and gives what is kept.
+    """
 
 
 class HistoryAway(HistoryEnds):

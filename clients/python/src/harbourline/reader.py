@@ -70,6 +70,7 @@ class Reader:
     A private account takes `key`: its owner's, or one that the owner has granted.
     A call waits `patience` seconds for a broker before it also asks the next, and gives up after
     `timeout` seconds. Use it with `async with`, or call `close`.
+    A redirect, or an answer of over 32 MiB or 500,000 JSON values, counts as a broker's failure.
     """
 
     def __init__(
@@ -337,7 +338,11 @@ class Reader:
         )
 
     async def fetch_fill(self, place: str) -> FillCertificate:
-        """The certificate of the fill at a trade's `place`."""
+        """The certificate of the fill at a trade's `place`.
+
+        A maker gets only its own share of a fill with other makers. If the other group has pruned
+        the fill, this raises `Unavailable` after `timeout`.
+        """
         return await fetch_certificate(self._brokers, Ref.parse(place), self._account)
 
     async def fetch_order_trades(self, order: Order) -> AsyncGenerator[Trade, None]:
@@ -349,7 +354,11 @@ class Reader:
                 yield trade
 
     async def prove(self, kind: ProofKind, order: str, claimant: str | None = None) -> Proof:
-        """Proof that an order kept to its limit, of the claims on it, or of what its cancel met."""
+        """Proof that an order kept to its limit, of the claims on it, or of what its cancel met.
+
+        Its `file` is for `harbourline verify`. For another's private order it `is_public`, and has
+        `tape` in place of `trades`.
+        """
         if kind not in get_args(ProofKind) or (claimant and kind != "claims"):
             raise BadRequest("a proof is of limit, claims or cancel; only claims takes a claimant")
         other = None if claimant is None else self._action_id(claimant)
@@ -386,7 +395,13 @@ class Reader:
         after: int | str | None = None,
         certificates: bool = False,
     ) -> Listed[Trade]:
-        """The account's last `limit` trades, or its first from `since` or `after`, oldest first."""
+        """The account's last `limit` trades, or its first from `since` or `after`, oldest first.
+
+        To page, pass the last trade's `cursor` as `after`. Such pages are in the order of settling.
+        Other lists are by time. They end at their `before`, and a page by `since` runs past `limit`
+        to the end of its last millisecond, so a poll from the last time skips no trade.
+        `certificates` is slower. A purchase's `fee` is `None` once its quote's history is pruned.
+        """
         market = self.network.market(symbol)
         mine = MyTrades(self._brokers, market, self._owner, certificates)
         with_fees = partial(mine.with_fees, is_latest=since is None and after is None)
@@ -424,7 +439,10 @@ class Reader:
         raise tape.away
 
     async def fetch_last_trade(self, symbol: str) -> PublicTrade | None:
-        """`None` if there is none in the history that is kept."""
+        """`None` if there is none in the history that is kept.
+
+        A search that outlasts `timeout` raises `Unavailable`, and the next call goes on with it.
+        """
         market = self.network.market(symbol)
         if market.number not in self._last_trades:
             self._last_trades[market.number] = LastTrade(self._brokers, market)
@@ -500,7 +518,10 @@ class Reader:
     async def watch_orders(
         self, symbol: str | None = None
     ) -> AsyncGenerator[Order | BareOrder, None]:
-        """Each of the account's orders whenever it is placed, trades or ends, from now."""
+        """Each of the account's orders whenever it is placed, trades or ends, from now.
+
+        One that is older than kept history lists no trades, and may come as a `BareOrder`.
+        """
         market = None if symbol is None else self.network.market(symbol)
         began, assets = Instant.now(), self._assets_of(symbol) or await every_asset(self._brokers)
         streams = [

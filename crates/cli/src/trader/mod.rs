@@ -51,10 +51,16 @@ pub enum Command {
     /// As an asset's issuer, credit an account from the reserve
     Deposit(act::Transfer),
     /// Return an amount to its issuer's reserve
+    ///
+    /// The issuer's statement names the payer. On a day with hundreds of tiny withdrawals, the tiniest are
+    /// refused as `too_small`.
     Withdraw(act::Withdraw),
     /// Build the bytes to sign for the HTTP API, as /v1/prepare does, without trusting a broker
     Prepare(prepare::Prepare),
     /// Print a pass, with which one broker's HTTP API serves you what your key may read
+    ///
+    /// With no network it waits 5 s, uses this machine's clock, and warns. Such a pass does not work for a day
+    /// after its key was revoked or withdrew its passes.
     Pass(pass::Pass),
     /// Serve the trading page on this machine, with all that brokers say verified
     Page(page::Page),
@@ -63,10 +69,20 @@ pub enum Command {
     /// Show an account's open orders
     Orders(look::Holdings),
     /// Show an account's trades, with their ids and fees
+    ///
+    /// A page by --since is in order of time, and ends before any fill that is still undecided, so polling
+    /// from its last time skips no trade. Other pages are in the order of settling. --asset picks trades by
+    /// the asset that paid.
+    ///
+    /// If a member that is away may keep earlier trades, a list of the latest names the asset under `away`,
+    /// and a list that starts before them fails.
     Trades(trades::Trades),
     /// Show a market's book, or follow it and its trades
     Book(look::Book),
     /// Show what has become of an order or any other action
+    ///
+    /// A command that is interrupted prints the ids of what it has sent, which may still run. One whose action
+    /// ran exits 0, even if it cannot write the result or the certificate.
     Fate(look::Fate),
     /// Show the claims on an offer, in their certified order
     Claims(look::Claims),
@@ -76,6 +92,10 @@ pub enum Command {
     #[command(subcommand)]
     Prove(prove::Prove),
     /// Export an account's history as CSV, with its certificates
+    ///
+    /// `amount` is the change in free plus escrowed funds, and each commit ends with a `balance` row.
+    /// `market`, `side`, `size` and `price` are an order's limit or a trade's terms. For an order that closes
+    /// as it arrives, `size` is what filled. `note` has a transfer's memo. Control characters are escaped.
     Statement(files::Statement),
     /// As an auditor, export every balance of an asset at one time as CSV, with its certificates
     Export(export::ExportBalances),

@@ -1,4 +1,45 @@
-"""Harbourline as a CCXT exchange. `async_support` and `pro` have the asyncio class."""
+"""Harbourline as a CCXT exchange. `async_support` and `pro` have the asyncio class.
+
+The options `genesis` and `brokers` are required. Without `secret`, only public calls work.
+`exchange.has` lists the calls, and `reduce_order(id, symbol, amount)` is one more.
+
+Settings are read at each call. A new `secret`, `account` or `genesis` ends the waiting watches.
+
+- These are honoured: `timeout`, `enableRateLimit`, `rateLimit`, `number`, `verbose`, `headers`,
+  `userAgent`, `httpProxy`, `httpsProxy`, `wsProxy`, `wssProxy`, `verify`, `cafile`, `ssl_context`.
+- To place, edit or cancel one order costs 1/40 of `rateLimit`, since those calls share requests.
+- Set `number = Decimal` for exact results. `info` always has them as text.
+- `apiKey` and `walletAddress`, if set, must be the account or the key's public half.
+- Sandbox mode needs a test network.
+- Other proxies, credentials and options raise `NotSupported`, as do `session`, `urls`, `hostname`
+  and `newUpdates = False`.
+
+An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`, `firstTried` and
+`slippage`. A transfer's are `clientId`, `firstTried` and `memo`. Trades are paged with `after`.
+
+- `fetch_order` finds an order by `clientOrderId` while it is open and for a day after. A cancel or
+  an edit finds only an open one, and the edited order does not inherit the name.
+- An edit that gives only that name is safe to repeat. If two overlap, the second waits for the
+  first, and runs if that is refused.
+- An order with fills that it does not list, as from before an edit, has no `cost` or `average`.
+- `cancel_orders` cancels all that it finds before it raises for the rest. `cancel_all_orders`
+  returns an empty list. To cancel an order that this program has not seen takes up to 1 s more.
+- A halted market raises `MarketClosed`, and `load_markets(reload=True)` finds new ones.
+  `refused_meanwhile` raises `OperationRejected`, and an id too old to look up `ExchangeError`.
+- In `watch_ticker`, the day's sums follow a trade within about a second.
+- A `watch_*` call returns all that came since the last. After an error, trades go on where they
+  stopped, and orders start from now. `watch_my_trades` starts again from a new `after`, or from a
+  new `since` if it has given nothing yet. An order older than kept history may come with only its
+  id and status.
+
+`python -m harbourline.ccxt MODULE` runs a program that finds its exchange by name, such as
+`freqtrade trade`. That trades once the market has a finished candle, with this configuration:
+
+    "exchange": {
+      "name": "harbourline", "secret": "KEY_HEX", "pair_whitelist": ["BTC/EUR"],
+      "ccxt_config": {"options": {"genesis": "net/genesis.json", "brokers": ["http://..."]}}
+    }
+"""
 
 from importlib import import_module
 
