@@ -69,7 +69,7 @@ enum Arises {
     Sometimes,
 }
 
-/// Each check, under the name that docs/promises.md gives it.
+/// Each check of a promise in docs/promises.md, under the name that a report gives it.
 const CHECKS: [(&str, Check, Arises); 48] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
