@@ -23,6 +23,7 @@ pub fn open(
         history_retention: config.history_retention_mb.map(bytes),
         history_archive: config.history_archive.clone().map(archive),
         is_genuine: is_genuine(genesis.clone(), peer.group()),
+        is_busy: true,
         ..Options::new(config.data_dir.clone(), *genesis.id(), peer)
     };
     let (replies, readings) = (handle.clone(), handle.clone());

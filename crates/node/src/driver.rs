@@ -4,6 +4,7 @@ use crate::admin::{Counters, Fault, Status};
 use crate::clock::{Alarm, Clock};
 use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
+use crate::load::Load;
 use crate::net::{self, Network};
 use crate::syncs::Syncs;
 use crate::{Config, descriptors, disk, process};
@@ -49,6 +50,7 @@ pub struct Driver {
     jobs: Sender<Job>,
     executor: Sender<Job>,
     syncs: Syncs,
+    load: Load,
     stopping: bool,
     /// The group's signed export, once the next program is to take over.
     export: Option<Vec<u8>>,
@@ -102,6 +104,7 @@ impl Driver {
             jobs: spawn_jobs("jobs", || Background::Soon.enter(), handle.clone())?,
             executor: spawn_jobs("executor", || (), handle.clone())?,
             syncs: Syncs::new(config.tuning.disk),
+            load: Load::new(Instant::now(), process::cores()),
             delayed: DelayLine::default(),
             stopping: false,
             export: None,
@@ -167,11 +170,16 @@ impl Driver {
                 self.export = Some(codec::encode(&signed));
             }
 
-            let (counters, took) = (&mut self.net.counters, started.elapsed().as_micros() as u64);
+            let (counters, ended) = (&mut self.net.counters, Instant::now());
+            let took = (ended - started).as_micros() as u64;
             counters.turns += 1;
             counters.busy_us += took;
             counters.longest_turn_us = counters.longest_turn_us.max(took);
-            let synced = self.syncs.end_turn(counters.busy_us, &mut self.store);
+            if self.load.measure(ended, counters.busy_us) {
+                self.syncs.note_load(self.load.percent);
+                self.store.set_busy(self.load.is_busy());
+            }
+            let synced = self.syncs.end_turn(&mut self.store);
             if let Some(reply) = synced.context("the disk failed")? {
                 counters.inline_syncs += 1;
                 self.tell(Event::Disk(reply));

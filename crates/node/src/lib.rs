@@ -13,6 +13,7 @@ mod disk;
 mod driver;
 mod handle;
 mod http;
+mod load;
 mod logging;
 mod memory;
 mod net;

@@ -25,8 +25,11 @@ pub fn outlive_stray_signals() -> Result<()> {
 /// Lets large batches of signatures and seals use the cores that the loop and the ledger leave.
 pub fn use_spare_cores() {
     const MOST: usize = 6;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    harbourline_flow::crew::hire(cores.saturating_sub(2).min(MOST));
+    harbourline_flow::crew::hire(cores().saturating_sub(2).min(MOST));
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Raises the limit on open files as far as is allowed, and returns it.

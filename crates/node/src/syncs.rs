@@ -9,29 +9,23 @@ use harbourline_types::io::{DiskOp, DiskReply};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// The span over which the event loop's load is measured.
-const WINDOW: Duration = Duration::from_millis(200);
-
 pub struct Syncs {
     tuning: DiskTuning,
     /// When each unanswered sync was asked for.
     asked: VecDeque<Instant>,
     /// One that waits for the end of the turn, so that the turn's frames leave first.
     held: Option<u64>,
-    /// When the window began, and the time spent in turns by then.
-    window: (Instant, u64),
     quiet: bool,
 }
 
 impl Syncs {
     pub fn new(tuning: DiskTuning) -> Syncs {
-        Syncs {
-            tuning,
-            asked: VecDeque::new(),
-            held: None,
-            window: (Instant::now(), 0),
-            quiet: false,
-        }
+        Syncs { tuning, asked: VecDeque::new(), held: None, quiet: false }
+    }
+
+    /// The event loop has lately worked this many `percent` of the time.
+    pub fn note_load(&mut self, percent: u64) {
+        self.quiet = percent < self.tuning.inline_busy_percent;
     }
 
     pub fn ask(&mut self, token: u64, store: &mut Store) {
@@ -45,16 +39,7 @@ impl Syncs {
     }
 
     /// Starts the sync that waited for this, and returns its reply if it ran on this thread.
-    pub fn end_turn(
-        &mut self,
-        busy_us: u64,
-        store: &mut Store,
-    ) -> Result<Option<DiskReply>, StoreError> {
-        let (span, worked) = (self.window.0.elapsed(), busy_us - self.window.1);
-        if span >= WINDOW {
-            self.quiet = worked * 100 / (span.as_micros() as u64) < self.tuning.inline_busy_percent;
-            self.window = (self.window.0 + span, busy_us);
-        }
+    pub fn end_turn(&mut self, store: &mut Store) -> Result<Option<DiskReply>, StoreError> {
         let limit = Duration::from_micros(self.tuning.inline_sync_us);
         self.held.take().map_or(Ok(None), |token| store.sync_here(token, limit))
     }

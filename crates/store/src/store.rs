@@ -42,6 +42,8 @@ pub struct Options {
     pub history_archive: Option<Archive>,
     /// Tells this group's history from a file that has strayed here.
     pub is_genuine: IsGenuine,
+    /// What holds until the first [`Store::set_busy`].
+    pub is_busy: bool,
 }
 
 impl Options {
@@ -49,7 +51,16 @@ impl Options {
     pub fn new(directory: PathBuf, network: NetworkId, peer: PeerId) -> Options {
         let (key, history_retention, history_archive) = (None, None, None);
         let is_genuine = Arc::new(|_, _: &[u8]| true);
-        Options { directory, network, peer, key, history_retention, history_archive, is_genuine }
+        Options {
+            directory,
+            network,
+            peer,
+            key,
+            history_retention,
+            history_archive,
+            is_genuine,
+            is_busy: false,
+        }
     }
 }
 
@@ -62,6 +73,7 @@ pub struct Store {
     sent: u64,
     /// `None` only holds a place.
     history: Worker<Option<DiskOp>>,
+    busy_switch: Box<dyn Fn(bool) + Send + Sync>,
     directory: PathBuf,
     notify: Notify,
 }
@@ -98,6 +110,8 @@ impl Store {
         let checkpoints = Worker::spawn("checkpoints", &notify, move |ops, notify| {
             run_checkpoints(checkpoints, &directory, ops, notify)
         })?;
+        let busy_switch = Box::new(history.busy_switch());
+        busy_switch(options.is_busy);
         let history = spawn_history(history, options, checkpoints, &notify)?;
         let store = Store {
             held: Vec::new(),
@@ -105,6 +119,7 @@ impl Store {
             shared_log,
             sent: 0,
             history,
+            busy_switch,
             directory: data.clone(),
             notify,
         };
@@ -164,6 +179,11 @@ impl Store {
         shared_log
             .run([std::mem::take(&mut self.held)], |synced| reply = Some(synced))
             .map(|_| reply)
+    }
+
+    /// While the peer `is_busy`, no file of history begins to be packed (K12).
+    pub fn set_busy(&self, is_busy: bool) {
+        (self.busy_switch)(is_busy);
     }
 
     /// Makes each sync of the log take `extra` longer, as on a sick disk. It is for tests.

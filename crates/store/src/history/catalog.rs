@@ -4,6 +4,7 @@
 use super::EXTENSION;
 use super::block::Block;
 use super::open_file::OpenFile;
+use super::rewriting::Aim;
 use crate::error::Result;
 use crate::files::{Draft, Name};
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -124,16 +126,25 @@ pub struct Catalog {
     pub to_delete: Vec<PathBuf>,
     /// Whether a file has been closed since the scrubber last cleared this.
     pub has_grown: bool,
-    /// The files that are to be thinned and packed: from what group time, and the first height.
-    pub to_rewrite: BTreeSet<(Millis, Height)>,
+    /// The files that are to be written again: why, from what group time, and the first height.
+    pub to_rewrite: BTreeSet<(Aim, Millis, Height)>,
+    is_peer_busy: Arc<AtomicBool>,
     /// The group time of the last commit.
     pub time: Millis,
     pub stopping: bool,
 }
 
 impl Catalog {
-    pub fn due_for_rewriting(&self) -> Option<(Millis, Height)> {
-        self.to_rewrite.first().copied().filter(|(due, _)| *due <= self.time)
+    pub fn due_for_rewriting(&self) -> Option<(Aim, Millis, Height)> {
+        let first = |aim| {
+            let mut listed = self.to_rewrite.range((aim, 0, 0)..=(aim, self.time, Height::MAX));
+            listed.next().copied()
+        };
+        first(Aim::Thin).or_else(|| first(Aim::Pack).filter(|_| !self.is_peer_busy()))
+    }
+
+    pub fn is_peer_busy(&self) -> bool {
+        self.is_peer_busy.load(Ordering::Relaxed)
     }
 
     pub fn insert(&mut self, file: ClosedFile) {
@@ -279,6 +290,16 @@ impl Shared {
 
     pub fn lock(&self) -> MutexGuard<'_, Catalog> {
         self.0.0.lock().expect("the store's threads do not panic")
+    }
+
+    /// Gives what says whether the peer is busy. It takes no lock, since the event loop calls it.
+    pub fn busy_switch(&self) -> impl Fn(bool) + Send + Sync + use<> {
+        let (shared, flag) = (self.clone(), self.lock().is_peer_busy.clone());
+        move |is_busy| {
+            if flag.swap(is_busy, Ordering::Relaxed) && !is_busy {
+                shared.0.1.notify_all();
+            }
+        }
     }
 
     /// Makes a change that the scrubber must hear of at once.

@@ -155,6 +155,10 @@ impl History {
         Lookup::new(self.catalog.clone())
     }
 
+    pub(crate) fn busy_switch(&self) -> impl Fn(bool) + Send + Sync + use<> {
+        self.catalog.busy_switch()
+    }
+
     /// Keeps a commit, unless its height is not above the last.
     pub fn append(&mut self, height: Height, commit: Bytes) -> Result<()> {
         let (end, run_end, waiting) = {
@@ -265,8 +269,7 @@ impl History {
         let closed = open.close()?;
         let surplus = std::mem::take(&mut self.surplus);
         self.catalog.announce(|catalog| {
-            let due = |it: &ClosedFile| Some((surplus.due(it, catalog.time)?, it.heights.start));
-            let due = closed.as_ref().and_then(due);
+            let due = closed.as_ref().and_then(|file| surplus.due(file, catalog.time));
             catalog.to_rewrite.extend(due);
             catalog.closed(closed);
         });

@@ -9,12 +9,12 @@ use crate::files::ReadAt;
 use crate::priority::Background;
 use bytes::Bytes;
 use harbourline_types::io::{Method, Pack};
-use harbourline_types::{Millis, NetworkId, Thinned};
+use harbourline_types::{Height, Millis, NetworkId, Thinned};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::slice::Iter;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const DRAFT: &str = "thinned";
 /// Thinning a file must gain this much, and one part in so many.
@@ -26,6 +26,20 @@ const LEAST_LOOSE: u64 = 4 << 20;
 const OFTEN_READ_MS: Millis = 15_000;
 /// Bytes of commits that are packed together. Reading one commit unpacks them all.
 const TIGHT_BLOCK: usize = 1 << 20;
+/// After each block, packing rests so many times as long as it took: usually, and while the peer is busy.
+const REST: u32 = 3;
+const BUSY_REST: u32 = 20;
+/// A busy peer's packer mostly waits for a core, so its rest needs a bound.
+const LONGEST_BUSY_REST: Duration = Duration::from_secs(1);
+
+/// Why a file is written again. Either way it gets both.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Aim {
+    /// It cannot wait, or a flood would fill the disk.
+    Thin,
+    /// It waits while the peer is busy (journal 425).
+    Pack,
+}
 
 /// What can later be dropped from one file.
 #[derive(Clone, Copy, Default)]
@@ -48,10 +62,13 @@ impl Surplus {
         self.bytes >= LEAST_BYTES.max(file_bytes / LEAST_SHARE)
     }
 
-    /// The group time from which its `file`, which is closed `now`, should be written again.
-    pub fn due(&self, file: &ClosedFile, now: Millis) -> Option<Millis> {
-        let packing = (file.bytes >= LEAST_LOOSE).then_some(now.saturating_add(OFTEN_READ_MS));
-        self.is_worth_a_rewrite(file.bytes).then_some(self.all_due).or(packing)
+    /// Why and from what group time its `file`, which is closed `now`, should be written again.
+    pub fn due(&self, file: &ClosedFile, now: Millis) -> Option<(Aim, Millis, Height)> {
+        let first = file.heights.start;
+        if self.is_worth_a_rewrite(file.bytes) {
+            return Some((Aim::Thin, self.all_due, first));
+        }
+        (file.bytes >= LEAST_LOOSE).then_some((Aim::Pack, now.saturating_add(OFTEN_READ_MS), first))
     }
 }
 
@@ -85,8 +102,11 @@ pub fn rewrite(
             true => pack_when_idle(&commits, network).at(path),
             false => Ok(harbourline_pack::quickly(&commits)),
         });
-        // It takes a quarter of the time, unless the next file is waiting.
-        catalog.rest_while(3 * started.elapsed(), |it| it.due_for_rewriting().is_none());
+        let rest = match catalog.lock().is_peer_busy() {
+            true => (BUSY_REST * started.elapsed()).min(LONGEST_BUSY_REST),
+            false => REST * started.elapsed(),
+        };
+        catalog.rest_while(rest, |it| it.due_for_rewriting().is_none());
         Some(pack.map(|pack| Block::of(first, pack)))
     });
     let fault = std::iter::once_with(|| read_back(&draft, file).err().map(Err)).flatten();

@@ -4,7 +4,7 @@
 
 use super::block::Block;
 use super::catalog::{ClosedFile, Shared};
-use super::rewriting;
+use super::rewriting::{self, Aim};
 use super::salvage::{self, READ_AHEAD};
 use super::{ARCHIVE, Archive, History, archive, delete};
 use crate::direct::DirectReader;
@@ -159,8 +159,8 @@ impl Scrubber {
     /// Does what cannot wait for a pass to end. Returns whether to go on.
     fn do_chores(&self) -> Result<bool> {
         self.do_urgent_chores()?;
-        for file in std::iter::from_fn(|| self.next_to_rewrite()).take(REWRITES) {
-            self.rewrite(&file)?;
+        for (aim, file) in std::iter::from_fn(|| self.next_to_rewrite()).take(REWRITES) {
+            self.rewrite(aim, &file)?;
         }
         Ok(!self.is_stopping())
     }
@@ -348,25 +348,25 @@ impl Scrubber {
     /// A file may have been fetched, or be from an earlier run.
     fn note_if_loose(&self, file: &ClosedFile, blocks: &[Block]) {
         let mut catalog = self.catalog.lock();
-        let is_listed = catalog.to_rewrite.iter().any(|(_, first)| *first == file.heights.start);
+        let is_listed = catalog.to_rewrite.iter().any(|(.., first)| *first == file.heights.start);
         if !is_listed && !file.is_archived() && rewriting::is_loose(blocks) {
-            catalog.to_rewrite.insert((0, file.heights.start));
+            catalog.to_rewrite.insert((Aim::Pack, 0, file.heights.start));
         }
     }
 
-    fn next_to_rewrite(&self) -> Option<ClosedFile> {
+    fn next_to_rewrite(&self) -> Option<(Aim, ClosedFile)> {
         let mut catalog = self.catalog.lock();
         loop {
             let due = catalog.due_for_rewriting().filter(|_| !catalog.stopping)?;
             catalog.to_rewrite.remove(&due);
-            if let Some(file) = catalog.closed_at(due.1) {
-                return Some(file.clone());
+            if let Some(file) = catalog.closed_at(due.2) {
+                return Some((due.0, file.clone()));
             }
         }
     }
 
     /// That can take minutes on a busy machine, so it does urgent chores between two blocks.
-    fn rewrite(&self, file: &ClosedFile) -> Result<()> {
+    fn rewrite(&self, aim: Aim, file: &ClosedFile) -> Result<()> {
         let has_room = |_: &&NetworkId| !lacks_room(&file.path, 2 * file.clone().measured().bytes);
         let Some(network) = self.network.as_ref().filter(has_room) else { return Ok(()) };
         let (first, mut chores) = (file.heights.start, Ok(()));
@@ -388,7 +388,7 @@ impl Scrubber {
                 catalog.insert(packed);
             }
             // It has gone to the archive, or has been split.
-            (Err(_), Some(false)) => _ = catalog.to_rewrite.insert((0, first)),
+            (Err(_), Some(false)) => _ = catalog.to_rewrite.insert((aim, 0, first)),
             (Err(error), Some(true)) if !catalog.stopping => {
                 drop(catalog);
                 tracing::warn!(%error, "could not pack a history file, which stays as it was");

@@ -69,6 +69,20 @@ fn a_file_is_packed_to_under_half_and_a_stop_or_a_cut_on_the_way_loses_nothing()
 }
 
 #[test]
+fn a_busy_peer_packs_a_file_only_once_it_is_calm() {
+    let (directories, past) = ([(); 2].map(|()| tempdir().unwrap()), past());
+    let [file, control] = directories.each_ref().map(|it| write(it.path(), &past));
+    let options = Options::new(directories[0].path().into(), Digest::ZERO, PeerId(0));
+    let busy = open_with(&Options { is_busy: true, ..options }).unwrap().0;
+    let calm = open(&directories[1]).0;
+    await_that(|| is_tight(&control));
+    assert!(!file.with_file_name("thinned").exists() && !is_tight(&file));
+    busy.store.set_busy(false);
+    await_that(|| is_tight(&file));
+    [busy, calm].into_iter().for_each(|disk| disk.store.close());
+}
+
+#[test]
 fn another_member_is_given_whole_blocks_as_they_are_stored() {
     let (directory, past) = (tempdir().unwrap(), past());
     let (file, disk) = (write(directory.path(), &past), open(&directory).0);
