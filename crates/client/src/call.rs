@@ -189,8 +189,8 @@ pub enum Event {
     Opened { ticket: Ticket, request: Arc<harbourline_types::SignedRequest> },
     /// As `Overloaded`, of a seal that has not been opened.
     SealOverloaded { ticket: Ticket, reason: Reason },
-    /// An order that had its receipt has proved to be the taker of a cross (M2). A broker that
-    /// fails may withhold this; the account's history cannot lack it.
+    /// An order that had its receipt has proved to be the taker of a cross (M2). This is only what a
+    /// broker passes on unasked, for a few seconds. [`crate::Client::late_fills`] misses none.
     LateFill { id: ActionId, tag: u64, fill: Fill },
     /// The end of a read, a match or a fetch. The error is the word of several brokers.
     Reply { ticket: Ticket, tag: u64, result: Result<Reply, Unserved> },

@@ -51,6 +51,23 @@ async fn a_late_fill_is_reported_and_history_gives_the_same_certificate() {
 }
 
 #[tokio::test]
+async fn a_late_fill_that_no_broker_passes_on_is_reported_or_the_receiver_is_closed() {
+    let served = Served::start(Manner::Stale).await;
+    let (client, mut late_fills) = (&served.client, served.client.late_fills());
+    let order = client.place(&trader(), Order::new(LIMIT, Gtc)).await.unwrap().id;
+    let taker = Party { order, owner: trader().account() };
+    let mut fill_one_lot = async || {
+        let at = served.brokers().ledger.fill(taker, Limit { lots: 1, ..LIMIT });
+        let told = tokio::time::timeout(Duration::from_secs(60), late_fills.recv()).await;
+        told.unwrap().map(|late| assert_eq!((late.order, late.fill.at), (order, at)))
+    };
+    fill_one_lot().await.unwrap();
+    fill_one_lot().await.unwrap();
+    served.brokers().bars = |_| true;
+    assert_eq!(fill_one_lot().await, Err(tokio::sync::broadcast::error::RecvError::Closed));
+}
+
+#[tokio::test]
 async fn errors_say_what_is_known() {
     let served = Served::start(Manner::Honest).await;
     let refused = served.client.cancel(&trader(), rival().order).await;

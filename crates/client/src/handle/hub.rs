@@ -2,13 +2,13 @@
 
 use super::everywhere::Switches;
 use super::tries::Tries;
-use super::{Error, LateFill, Sent};
+use super::{Error, Sent};
 use crate::{Access, Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
 use harbourline_types::{ActionId, GroupId, PublicKey, Reason, SignedRequest, Topic};
 use hashbrown::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 /// How often calls that have timed out are cleared away.
@@ -62,13 +62,12 @@ pub struct Hub {
     replies: HashMap<Ticket, oneshot::Sender<ReplyResult>>,
     pub wishes: HashMap<Ticket, oneshot::Sender<Option<Reason>>>,
     feeds: HashMap<Topic, Vec<Subscriber>>,
-    late_fills: broadcast::Sender<LateFill>,
 }
 
 impl Hub {
-    pub fn new(driver: Driver, late_fills: broadcast::Sender<LateFill>) -> Hub {
+    pub fn new(driver: Driver) -> Hub {
         let (tries, switches, crowded, actions, seals, replies, wishes, feeds) = Default::default();
-        Hub { driver, tries, switches, crowded, actions, seals, replies, wishes, feeds, late_fills }
+        Hub { driver, tries, switches, crowded, actions, seals, replies, wishes, feeds }
     }
 
     pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Command>) {
@@ -219,9 +218,7 @@ impl Hub {
                     drop(waiter.send(result));
                 }
             }
-            Event::LateFill { id, fill, .. } => {
-                drop(self.late_fills.send(LateFill { order: id, fill }))
-            }
+            Event::LateFill { .. } => {}
             Event::Feed { topic, records } => {
                 let (core, time) = (self.driver.core(), records.header().time);
                 for Subscriber { sender, key } in self.feeds.get(&topic).into_iter().flatten() {

@@ -7,6 +7,7 @@ mod everywhere;
 mod export;
 mod follower;
 mod hub;
+mod late_fills;
 mod listings;
 mod old_orders;
 mod old_transfers;
@@ -28,18 +29,19 @@ mod watch;
 pub use account::*;
 pub use everywhere::Everywhere;
 pub use follower::{Follower, Progress, Vigilance};
+pub use late_fills::LateFill;
 pub use past::*;
 pub use reads::*;
 pub use trade::*;
 pub use watch::*;
 
 use crate::chain::ChainError;
-use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
+use crate::{Answer, Config, Driver, GoneProof, Proven, SubmitError, Unserved};
 use harbourline_types::{ActionId, FillId, Genesis, GroupId, PeerId, Reason, SignedConsent, Topic};
 use hub::{Command, Hub};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 /// Keeps deadlines from overflowing.
 const LONGEST_WAIT: Duration = Duration::from_secs(365 * 86_400);
@@ -160,13 +162,6 @@ fn hinted(hint: &Option<Reason>) -> String {
     hint.map(|reason| format!(" (a broker said: {reason})")).unwrap_or_default()
 }
 
-/// A fill in which an order that was already resting proved to be the taker.
-#[derive(Clone, Debug)]
-pub struct LateFill {
-    pub order: ActionId,
-    pub fill: Fill,
-}
-
 /// A connection to a network, for any number of traders. Clones share it, and it closes with the
 /// last of them.
 ///
@@ -187,7 +182,7 @@ pub struct LateFill {
 pub struct Client {
     genesis: Arc<Genesis>,
     commands: mpsc::UnboundedSender<Command>,
-    late_fills: broadcast::Sender<LateFill>,
+    late_fills: Arc<late_fills::LateFills>,
     crowded: tokio::sync::watch::Receiver<Vec<GroupId>>,
     valid_for: Duration,
     read_timeout: Duration,
@@ -208,8 +203,8 @@ impl Client {
         let valid_for = Duration::from_millis(config.valid_for_ms).min(LONGEST_WAIT);
         let action_timeout = valid_for + Duration::from_secs(15);
         let (commands, receiver) = mpsc::unbounded_channel();
-        let late_fills = broadcast::Sender::new(4096);
-        let hub = Hub::new(Driver::new(genesis.clone(), config)?, late_fills.clone());
+        let late_fills = Arc::new(late_fills::LateFills::new());
+        let hub = Hub::new(Driver::new(genesis.clone(), config)?);
         let crowded = hub.crowded.subscribe();
         tokio::spawn(hub.run(receiver));
         let read_timeout = Duration::from_secs(10);
@@ -263,11 +258,6 @@ impl Client {
 
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
-    }
-
-    /// The late fills from now on. [`Client::watch_account`] misses no fill of any kind.
-    pub fn late_fills(&self) -> broadcast::Receiver<LateFill> {
-        self.late_fills.subscribe()
     }
 
     /// A topic's records as they come, with repeats and gaps. Those past `backlog` are dropped. A

@@ -241,7 +241,12 @@ impl Client {
                 let named = options
                     .client_id
                     .map(|name| (name, (action.clone(), options.full_size, options.memo)));
+                let is_watched = client.wants_late_fills(&action);
                 let id = hub.driver.core().submit(now, &trader, action, options)?;
+                if is_watched {
+                    let height = hub.driver.core().height(id.group);
+                    client.reading_as(&trader).watch_for_late_fills(trader.account(), id, height);
+                }
                 let earlier = named.and_then(|it| hub.tries.enter(&trader, id, it)).map(Box::new);
                 client.observer.iter().for_each(|observe| observe(id));
                 let sent = hub.await_action(id, None, client.action_timeout, client.clone());
@@ -280,6 +285,10 @@ impl Client {
                 let now = hub.driver.now();
                 let options = Options { always_order, ..options };
                 hub.driver.core().submit_signed(now, signed.clone(), options)?;
+            }
+            for (id, _) in signed.request.identified().filter(|it| client.wants_late_fills(it.1)) {
+                let height = hub.driver.core().height(id.group);
+                client.watch_for_late_fills(signed.request.owner, id, height);
             }
             let wait = |id| {
                 hub.await_action(id, Some(signed.clone()), client.action_timeout, client.clone())

@@ -128,7 +128,7 @@ impl Ledger {
         }
     }
 
-    fn fill(&mut self, claimant: Party, limit: Limit) -> RecordRef {
+    pub fn fill(&mut self, claimant: Party, limit: Limit) -> RecordRef {
         let Limit { market, side, price, lots } = limit;
         let price = price + self.overcharge;
         let trade = Trade {
