@@ -180,8 +180,9 @@ pub enum Event {
     Outcome { id: ActionId, tag: u64, outcome: Outcome },
     /// Two brokers have said that they are overloaded, of this action or of one just before. That
     /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] once a
-    /// cancel has barred it or its admit-by time has passed. The client itself cancels a taker that it
-    /// signed. A request with nothing but orders is not sent again; any other is.
+    /// cancel has barred it or its admit-by time has passed. The client itself cancels an order that it
+    /// signed. If that had come to rest after all, its answer's facts say how it ended. A request with
+    /// nothing but orders is not sent again; any other is.
     Overloaded { id: ActionId, tag: u64, reason: Reason },
     /// The end of a wait for room. A `refusal` is the word of two brokers.
     Room { ticket: Ticket, refusal: Option<Reason> },

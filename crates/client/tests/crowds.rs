@@ -152,9 +152,32 @@ fn one_that_ran_all_the_same_has_its_fill_long_before_its_admit_by_time() {
 }
 
 #[test]
-fn an_order_that_can_rest_is_barred_only_by_its_owners_own_cancel() {
+fn an_order_that_can_rest_is_as_soon_certain_never_to_run() {
+    for tif in [Gtc, PostOnly] {
+        let mut world = shedding();
+        let id = world.place(tif);
+        world.run(200);
+        assert!(matches!(world.outcomes.get(&id), Some(Outcome::NeverRan { .. })));
+    }
+}
+
+#[test]
+fn one_that_came_to_rest_all_the_same_is_answered_as_its_cancel_left_it() {
     let mut world = shedding();
-    let order = world.place(Gtc);
+    world.set(0, Manner::Swallow);
+    let id = world.place(Gtc);
+    world.run(8_000);
+    let Some(Outcome::Answered(answer)) = world.outcomes.get(&id) else { panic!() };
+    let harbourline_client::Effect::Order(order) = answer.facts.effect else { panic!() };
+    assert_eq!((answer.resting(), order.released), (0, Some(LIMIT.lots)));
+    assert_eq!((order.reason, world.core.pending()), (Some(Reason::Overloaded), 0));
+}
+
+#[test]
+fn one_that_may_have_been_sent_before_is_barred_only_by_its_owners_own_cancel() {
+    let mut world = shedding();
+    let options = Options { number: Some(1), ..Options::default() };
+    let order = world.send(&world.trader.clone(), Action::Place(Order::new(LIMIT, Gtc)), options);
     world.run(200);
     for (trader, bars) in
         [(Trader::new(fixture::trader_key(9)), false), (world.trader.clone(), true)]

@@ -3,7 +3,7 @@
 use crate::desk::Event;
 use crate::state::Call;
 use crate::trading::News;
-use harbourline_client::{Answer, Client, Effect, Error, Options, SubmitError, may_take};
+use harbourline_client::{Answer, Client, Effect, Error, Options, SubmitError, Trader, may_take};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, Stamp,
 };
@@ -120,7 +120,8 @@ impl Line {
     }
 
     /// Sends the same bytes until each action has an outcome, or its group has forgotten it.
-    pub async fn call(self, call: Call) {
+    /// If an earlier run cannot have sent them, their `author` bars orders that are turned away for load.
+    pub async fn call(self, call: Call, mut author: Option<Trader>) {
         let Call { request, steps, .. } = call;
         let first = request.request.identified().take(1);
         let _probe: JoinSet<_> = first.map(|it| self.clone().await_admission(it.0)).collect();
@@ -131,8 +132,8 @@ impl Line {
             .collect();
         while !open.is_empty() {
             let mut answers = JoinSet::new();
-            match self.client.send_signed_with(request.clone(), options_for(&request.request)).await
-            {
+            let options = options_for(&request.request);
+            match self.client.send_signed_by(author.take(), request.clone(), options).await {
                 Ok(sent) => sent.into_iter().for_each(|sent| {
                     answers.spawn(async { (sent.id, sent.prompt_answer().await) });
                 }),

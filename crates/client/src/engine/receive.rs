@@ -241,7 +241,7 @@ impl Core {
                 Record::NothingToCancel { owner, order, fate, .. } if order.group == at.group => {
                     if *fate == Fate::NotYet {
                         self.learn_barred(*order, owner, proven);
-                    } else if self.actions.get(&id).is_some_and(|cancel| cancel.is_unasked) {
+                    } else if self.actions.get(&id).is_some_and(|cancel| cancel.is_unasked()) {
                         self.learn_fate(peer, *order, (fate, proven), at_hand);
                     }
                     self.learn_answer(peer, id, *at, at_hand);
@@ -335,7 +335,7 @@ impl Core {
             (Purpose::Caller(tag), reply) => self.reply(number, tag, Ok(reply)),
             (Purpose::Clock, _) => drop(self.jobs.syncing.remove(&group)),
             (Purpose::Answer(id), Reply::Records(proven)) => {
-                self.back_answer(peer, id, proven, at_hand)
+                self.back_answer(peer, id, Some(proven), at_hand)
             }
             (Purpose::LateFill(late), Reply::Records(proven)) => {
                 self.back_fill(peer, late, vec![proven], at_hand)

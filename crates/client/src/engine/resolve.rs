@@ -1,5 +1,6 @@
 //! From the first certified word on an action to its outcome.
 
+use super::barring::Barring;
 use super::jobs::{Purpose, Subject, Work};
 use super::receive::AtHand;
 use super::{Access, Core, Reader};
@@ -50,8 +51,7 @@ pub struct Pending {
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
-    /// The client sent it for its own ends, so it has no event.
-    pub is_unasked: bool,
+    pub barring: Option<Box<Barring>>,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
     /// The token under which it waits for room, or once did.
@@ -67,7 +67,7 @@ impl Pending {
             tag: options.tag,
             is_new,
             is_in_doubt: false,
-            is_unasked: false,
+            barring: None,
             request: None,
             reader: None,
             wish: None,
@@ -78,6 +78,10 @@ impl Pending {
 
     pub fn sent_in(&mut self, job: u64, signed: Arc<SignedRequest>, position: usize) {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
+    }
+
+    pub fn is_unasked(&self) -> bool {
+        matches!(self.barring.as_deref(), Some(Barring::Cancels(_)))
     }
 
     pub fn search(&self) -> Option<u64> {
@@ -91,13 +95,15 @@ impl Pending {
 
 impl Core {
     pub(super) fn finish(&mut self, id: ActionId, outcome: Outcome) {
-        if let Some(pending) = self.actions.remove(&id).filter(|it| !it.is_unasked) {
-            self.events.push(Event::Outcome { id, tag: pending.tag, outcome });
+        let Some(Pending { tag, barring, .. }) = self.actions.remove(&id) else { return };
+        match barring.as_deref() {
+            Some(Barring::Cancels(order)) => self.end_barring(*order, outcome),
+            _ => self.events.push(Event::Outcome { id, tag, outcome }),
         }
     }
 
     pub(super) fn tell_overloaded(&mut self, id: ActionId, reason: Reason) {
-        let tag = self.actions.get(&id).filter(|it| !it.is_unasked).map(|pending| pending.tag);
+        let tag = self.actions.get(&id).filter(|it| !it.is_unasked()).map(|pending| pending.tag);
         self.events.extend(tag.map(|tag| Event::Overloaded { id, tag, reason }));
     }
 
@@ -274,13 +280,13 @@ impl Core {
         &mut self,
         peer: PeerId,
         id: ActionId,
-        proven: Arc<Proven>,
+        fetched: Option<Arc<Proven>>,
         at_hand: &AtHand,
     ) {
         let Some(pending) = self.actions.get_mut(&id) else { return };
         match std::mem::replace(&mut pending.stage, Stage::Between) {
             Stage::Gathering(mut gathering) => {
-                gathering.fetched([proven]);
+                fetched.into_iter().for_each(|proven| gathering.fetched([proven]));
                 self.gather_answer(peer, id, *gathering, at_hand);
             }
             other => pending.stage = other,
@@ -296,15 +302,25 @@ impl Core {
     ) {
         let is_complete = self.gather(&mut gathering, (peer, Purpose::Answer(id)), at_hand);
         let Some(pending) = self.actions.get_mut(&id) else { return };
-        if !is_complete {
+        let mut is_held = false;
+        if let Some(Barring::Awaits(brought_by)) = pending.barring.as_deref_mut() {
+            (*brought_by, is_held) = (Some(peer), true);
+        }
+        if !is_complete || is_held {
             pending.stage = Stage::Gathering(Box::new(gathering));
             return;
         }
         let (tag, early_fills) = (pending.tag, std::mem::take(&mut pending.early_fills));
-        let request = pending.request.take();
+        let (request, barring) = (
+            pending.request.take(),
+            pending.barring.take_if(|it| matches!(**it, Barring::Closed(_))),
+        );
         let sent = (id, request.as_ref().map(|(signed, at)| Signed::at(&signed.request, *at)));
         let answer = Answer::assemble(&self.genesis, sent, gathering.root, gathering.evidence);
-        let Ok(answer) = answer else { return self.finish(id, Outcome::Conflict) };
+        let Ok(mut answer) = answer else { return self.finish(id, Outcome::Conflict) };
+        if let Some(Barring::Closed(closed)) = barring.as_deref() {
+            answer.note_close(closed, Reason::Overloaded);
+        }
         if let Some((signed, position)) = &request {
             let (owner, action) = (&signed.request.owner, &signed.request.actions[*position].1);
             self.resting.watch(self.now.monotonic, &answer, (owner, action), tag);

@@ -441,7 +441,7 @@ impl Core {
                     false => open.into_iter().for_each(|id| self.tell_overloaded(id, reason)),
                 }
                 self.jobs.table.entry(number).and_modify(|job| job.turned_away = Some(reason));
-                self.bar_takers(number);
+                self.bar_orders(number);
                 return self.awaits_admit_by(number);
             }
             (_, Excuse::Rejected(Reason::CatchingUp)) => return false,

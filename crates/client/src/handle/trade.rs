@@ -268,6 +268,17 @@ impl Client {
         signed: Arc<SignedRequest>,
         options: Options,
     ) -> Result<Vec<Sent>, Error> {
+        self.send_signed_by(None, signed, options).await
+    }
+
+    /// The same. Name its `author` if that has just signed it, and it has never been sent. Orders that
+    /// brokers turn away for load are then cancelled with that key, as [`Client::send`]'s are.
+    pub async fn send_signed_by(
+        &self,
+        author: Option<Trader>,
+        signed: Arc<SignedRequest>,
+        options: Options,
+    ) -> Result<Vec<Sent>, Error> {
         let client = self.clone();
         let sent = self.call(move |hub| {
             let ids: Vec<_> = signed.request.identified().map(|(id, _)| id).collect();
@@ -285,6 +296,9 @@ impl Client {
                 let now = hub.driver.now();
                 let options = Options { always_order, ..options };
                 hub.driver.core().submit_signed(now, signed.clone(), options)?;
+                if let Some(author) = &author {
+                    ids.iter().for_each(|id| hub.driver.core().adopt(*id, author));
+                }
             }
             for (id, _) in signed.request.identified().filter(|it| client.wants_late_fills(it.1)) {
                 let height = hub.driver.core().height(id.group);

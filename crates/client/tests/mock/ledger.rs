@@ -17,8 +17,9 @@ pub struct Ledger {
     pub history: Vec<Vec<CertifiedCommit>>,
     open: Vec<Vec<Record>>,
     pub answers: HashMap<ActionId, RecordRef>,
+    offers: HashMap<ActionId, Lots>,
     pub late_fills: bool,
-    /// Whether a cancel is told its order's fate, and not refused.
+    /// Whether a cancel closes its order or is told its fate, and not refused.
     pub answers_cancels: bool,
     /// The time of the next trades, and what a read of the watermark says.
     pub trade_time: Option<Millis>,
@@ -54,6 +55,7 @@ impl Ledger {
             history: vec![Vec::new(); groups],
             open: vec![Vec::new(); groups],
             answers: HashMap::new(),
+            offers: HashMap::new(),
             late_fills: false,
             answers_cancels: false,
             trade_time: None,
@@ -192,6 +194,7 @@ impl Ledger {
                     })
                 }
                 Action::Place(order) => {
+                    self.offers.insert(id, order.limit.lots);
                     if self.late_fills {
                         said.push(self.fill(Party { order: id, owner }, order.limit));
                     }
@@ -201,6 +204,20 @@ impl Ledger {
                         amount: 1,
                         offer: Some(order.limit),
                         claiming: false,
+                    })
+                }
+                &Action::Cancel { order }
+                    if self.answers_cancels
+                        && let Some(released) = self.offers.remove(&order) =>
+                {
+                    let cause = CloseCause::Cancel(id);
+                    Record::Closed(Closed {
+                        order,
+                        owner,
+                        cause,
+                        filled: 0,
+                        released,
+                        claims: None,
                     })
                 }
                 &Action::Cancel { order } if self.answers_cancels => {

@@ -75,6 +75,8 @@ pub struct Trading {
     pub fresh: HashSet<GroupId>,
     /// Calls that wait for the journal.
     unsent: Vec<Call>,
+    /// How many of those the last run left.
+    resumed: usize,
     /// Forgotten orders, each with its step and the change up to which history must first be read.
     forgotten: Vec<(u64, ActionId, u64)>,
     /// Forgotten mass cancels, each with its step, that have yet to be looked for in history.
@@ -127,6 +129,7 @@ impl Trading {
             untraced,
             signed_at,
             haste,
+            resumed: 0,
             symbols: Default::default(),
             is_symbol_unconfirmed: false,
             widenings: Vec::new(),
@@ -203,6 +206,7 @@ impl Trading {
         self.follow_assets(state)?;
         self.resume_widenings(state);
         self.unsent.extend(state.calls.values().cloned());
+        self.resumed = self.unsent.len();
         let due = wall_clock() + PENDING_AFTER_MS;
         let names = state.orders.values().flat_map(Order::live_names);
         self.to_announce.extend(names.map(|name| (due, name.clone())));
@@ -430,8 +434,11 @@ impl Trading {
     }
 
     pub fn dispatch(&mut self) -> Result<()> {
-        for call in std::mem::take(&mut self.unsent) {
-            tokio::spawn(self.line()?.call(call));
+        let resumed = std::mem::take(&mut self.resumed);
+        for (position, call) in std::mem::take(&mut self.unsent).into_iter().enumerate() {
+            let key = self.key.clone().filter(|_| position >= resumed);
+            let author = key.map(|key| Trader::delegated(key, self.account));
+            tokio::spawn(self.line()?.call(call, author));
         }
         for (step, streaks) in std::mem::take(&mut self.untraced) {
             tokio::spawn(self.line()?.trace(step, streaks));

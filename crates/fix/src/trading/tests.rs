@@ -1003,3 +1003,23 @@ fn while_members_are_unconfirmed_a_cancel_goes_and_an_earlier_order_waits() {
     let [sent] = rig.ask(&cancel("c", "a")).sign_for(BASE, true);
     assert_eq!(sent.2, Action::Cancel { order: resting.1 });
 }
+
+#[tokio::test]
+async fn an_order_that_is_turned_away_once_signed_is_rejected_before_its_admit_by_time() {
+    use crate::mock::{Manner, Served};
+    let (served, mut rig) = (Served::start(Manner::Shed).await, Rig::new());
+    let (genesis, (events, mut news)) = (served.client.genesis().clone(), mpsc::channel(16));
+    served.brokers().manners.extend(genesis.peers().map(|peer| (peer, Manner::Shed)));
+    served.brokers().ledger.answers_cancels = true;
+    (rig.trading.genesis, rig.trading.events) = (genesis, events);
+    rig.ask(&order("a", 2, "1", 60));
+    while !rig.wire.state.steps.is_empty() {
+        rig.trading.advance(&rig.wire.state).unwrap();
+        rig.trading.dispatch().unwrap();
+        let Some(Event::Network(news)) = news.recv().await else { panic!() };
+        rig.trading.take(&mut rig.wire, *news).unwrap();
+    }
+    rig.expect(&["150=8|11=a"]);
+    let ran = Vec::from_iter(served.brokers().ledger.requests.drain(..).flat_map(|it| it.actions));
+    assert!(matches!(ran[..], [(_, Action::Cancel { .. }), ..]), "{ran:?}");
+}
