@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from decimal import Decimal as D
+from functools import partial
 
 import pytest
 from conftest import Dev, NewTrader
@@ -55,3 +56,19 @@ async def test_an_edit_that_meets_a_fill_shows_what_was_sold(
     assert sizes(new) == shown
     assert sizes(await maker.fetch_order(new.id)) == shown
     assert before - (await maker.fetch_balance())["BTC"].total == new.filled
+
+
+@pytest.mark.parametrize("amount", [None, "0.9"])
+async def test_an_edit_of_a_replacement_is_repeated_after_fills_and_reductions(
+    trader: NewTrader, amount: str | None
+) -> None:
+    maker, taker, market = await trader(), await trader(), "BTC/EUR"
+    order = await maker.create_order(market, "limit", "sell", 1, 900)
+    for price, reduced in ((910, None), (920, None), (930, "0.8"), (940, "0.7")):
+        await taker.create_order(market, "limit", "buy", "0.1", price, time_in_force="IOC")
+        if reduced:
+            await maker.reduce_order(order.id, market, reduced)
+        edit = partial(maker.edit_order, order.id, market, "limit", "sell", client_id=str(price))
+        order = await edit(amount, price)
+        assert (await edit(amount, price)).id == order.id
+        assert [it.id for it in await maker.fetch_open_orders(market)] == [order.id]

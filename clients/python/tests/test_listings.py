@@ -33,7 +33,7 @@ def decide(command: str, members: list[Path]) -> None:
 
 
 def add_tin(
-    dev: Dev, folder: Path, reserve: str, stack: ExitStack, founders: list[Path]
+    dev: Dev, folder: Path, reserve: str, stack: ExitStack, founders: list[Path], *flags: str
 ) -> list[Path]:
     members, file = [folder / str(firm) for firm in range(4)], folder / "tin.json"
     # All are bound at once, so that no two get the same port.
@@ -53,7 +53,7 @@ def add_tin(
             dev.genesis,
             "--asset",
             file,
-            "--public-accounts",
+            *flags,
         )
         peer = subprocess.Popen([BINARY, "node", "--config", member / "node.toml"])
         stack.callback(stack.enter_context(peer).kill)
@@ -177,6 +177,27 @@ async def test_retries_cursors_and_streams_outlast_a_change_of_steps(
     await books.aclose()
 
 
+async def test_calls_keep_their_order_when_they_meet_a_successor_or_wait_for_a_turn(
+    dev: Dev, trader: NewTrader, exchange: Callable[..., Any]
+) -> None:
+    def reopen(step: str) -> None:
+        decide(f"market open BTC/EUR --size-step {step} --price-step 2", configs(dev, BTC, EUR))
+
+    bot, client, quote = await exchange(), await trader(), ("BTC/EUR", "limit", "sell", 1, 90_000)
+    bot.rateLimit = 4
+    for caller, steps in ((client, ("0.2", "0.25")), (bot, ("0.02", "0.025"))):
+        reopen(steps[0])
+        await asyncio.gather(
+            caller.create_order(*quote), caller.cancel_all_orders(), return_exceptions=True
+        )
+        assert await caller.fetch_open_orders() == []
+        reopen(steps[1])
+        for _ in range(2):
+            stops = map(caller.cancel_all_orders, ("GOLD/EUR", "BTC/EUR"))
+            await asyncio.gather(*stops, caller.create_order(*quote))
+            assert len(await caller.fetch_open_orders()) == 1
+
+
 async def test_a_broker_can_neither_invent_nor_alter_a_market(dev: Dev, liar: Liar) -> None:
     decide("market open EUR/BTC --size-step 1 --price-step 0.01", configs(dev, BTC, EUR))
     async with hl.Reader(hl.Network.load(dev.genesis), dev.urls) as reader:
@@ -216,7 +237,7 @@ async def test_a_new_assets_market_is_traded_halted_and_delisted(
     unaware = hl.Network.load(dev.genesis)
     unaware.roster_file = None
     founders = configs(dev, *range(dev.network.genesis.founders))
-    tin = add_tin(dev, tmp_path, issuer.account, stack, founders)
+    tin = add_tin(dev, tmp_path, issuer.account, stack, founders, "--public-accounts")
     decide("market open TIN/EUR --size-step 1 --price-step 0.5", tin)
     with pytest.raises(hl.BadRequest, match="no market"):
         await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)

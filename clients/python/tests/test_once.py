@@ -129,19 +129,21 @@ async def test_an_order_that_brokers_turn_away_is_followed_to_its_outcome(
     assert order.trades[0].certificate
 
 
+@pytest.mark.parametrize(("code", "end"), [("rate_limited", hl.Order), ("overloaded", hl.NeverRan)])
 async def test_refused_orders_go_again_at_one_pace_and_hold_up_no_cancel(
-    trader: NewTrader, liar: Liar
+    trader: NewTrader, liar: Liar, code: str, end: type
 ) -> None:
     client, orders, copies = await trader([liar.url]), 100, Counter[str]()
     bid = partial(client.create_order, MARKET, "limit", "buy", "0.001", 10)
     resting = await bid()
 
-    async def overloaded(request: web.Request) -> web.Response:
+    async def refuse(request: web.Request) -> web.Response:
         copies["order" if "seal" in await request.json() else "cancel"] += 1
-        return web.json_response({"error": {"code": "overloaded", "message": ""}}, status=503)
+        return web.json_response({"error": {"code": code, "message": ""}}, status=503)
 
-    liar.instead["/v1/requests"] = overloaded
-    began, placing = time.monotonic(), asyncio.gather(*(bid() for _ in range(orders)))
+    liar.instead["/v1/requests"] = refuse
+    began = time.monotonic()
+    placing = asyncio.gather(*(bid() for _ in range(orders)), return_exceptions=True)
     await asyncio.sleep(1)
     cancelling = asyncio.ensure_future(client.cancel_order(resting.id))
     while copies["cancel"] < 3:  # noqa: ASYNC110
@@ -149,7 +151,41 @@ async def test_refused_orders_go_again_at_one_pace_and_hold_up_no_cancel(
     assert copies["order"] - orders < min(orders, 30 * (time.monotonic() - began))
     del liar.instead["/v1/requests"]
     await cancelling
-    assert {order.status for order in await placing} == {"open"}
+    assert all(isinstance(it, end) for it in await placing)
+    placed = {it.id: it.status for it in await placing if isinstance(it, hl.Order)}
+    assert placed == {it.id: "open" for it in await client.fetch_open_orders(MARKET)}
+
+
+@pytest.mark.parametrize("slips_through", [False, True])
+async def test_an_order_that_is_turned_away_is_barred_or_shown_as_its_cancel_left_it(
+    trader: NewTrader, liar: Liar, slips_through: bool
+) -> None:
+    client, seller, copies = await trader([liar.url]), await trader(), list[bytes]()
+
+    async def shed(request: web.Request) -> web.Response:
+        if "seal" not in await request.json() or (copies and slips_through):
+            return await liar.relay(request)
+        copies.append(await request.read())
+        if slips_through:
+            await liar.relay(request)
+            await seller.create_order(MARKET, "limit", "sell", "0.1", 20, time_in_force="IOC")
+        return web.json_response({"error": {"code": "overloaded", "message": ""}}, status=503)
+
+    liar.instead["/v1/requests"] = shed
+    (result,) = await client.create_orders([hl.OrderRequest(MARKET, "buy", 1, 20)])
+    if slips_through:
+        assert isinstance(result, hl.Order)
+        assert (result.status, float(result.filled), result.reason) == (
+            "canceled",
+            0.1,
+            "overloaded",
+        )
+    else:
+        assert isinstance(result, hl.NeverRan)
+        (copy,) = copies
+        async with liar.session.post(liar.honest + "/v1/requests", data=copy) as late:
+            assert (await late.json())["answers"][0]["result"]["reason"] == "cancelled_first"
+    assert await client.fetch_open_orders(MARKET) == []
 
 
 async def test_a_retried_take_is_not_told_that_its_own_offer_is_gone(trader: NewTrader) -> None:

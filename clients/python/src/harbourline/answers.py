@@ -177,6 +177,7 @@ def _failure(answer: Answer) -> errors.HarbourlineError | None:
             return errors.RetryTooOld()
         case r.Refused(reason=reason):
             return errors.Refused(str(answer.id), reason)
-        case r.NothingToCancel(order=order):
-            return errors.OrderNotFound(f"{order} is not an open order of this account")
+        case r.NothingToCancel(order=order, fate=fate):
+            kind = errors.OrderBarred if isinstance(fate, r.NotYet) else errors.OrderNotFound
+            return kind(f"{order} is not an open order of this account")
     return None

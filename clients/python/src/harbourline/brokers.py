@@ -32,6 +32,7 @@ from .follow_ups import FollowUps
 from .keys import Key
 from .network import Network
 from .passes import Passes
+from .places import Places
 from .reading import Read
 from .roster import Roster
 from .survey import Survey
@@ -72,7 +73,7 @@ class Brokers:
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
         # By group, and by whether they are for cancels and their like, which wait for no order.
         self.follow_ups = defaultdict[tuple[int, bool], FollowUps](FollowUps)
-        self._early = EarlyCopies()
+        self._early, self.places = EarlyCopies(), Places()
         self._decoding = Decoding(self.verifier)
         self._passes: Passes | None = None
         self._roster = Roster(self.verifier)

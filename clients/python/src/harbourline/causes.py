@@ -34,7 +34,8 @@ class Causes:
         self._brokers, self._began = brokers, time.monotonic()
         self._enough, self._last, self._ever = min(2, brokers), dict[str, str](), set[str]()
         self._refusers, self._slow_since = set[str](), dict[str, float]()
-        self._short_of_disk = set[str]()
+        self._short_of_disk, self._overloaded = set[str](), set[str]()
+        self.agreed_on_overload = asyncio.Event()
 
     def answered(self, url: str, answer: Any) -> None:
         codes = []
@@ -63,6 +64,10 @@ class Causes:
             self._refusers.add(url)
         if code == "disk_full":
             self._short_of_disk.add(url)
+        if code == "overloaded":
+            self._overloaded.add(url)
+        if len(self._overloaded) >= self._enough:
+            self.agreed_on_overload.set()
 
     def is_disk_full(self) -> bool:
         return len(self._short_of_disk) >= self._enough

@@ -32,7 +32,7 @@ from .errors import (
 from .grants import granting
 from .keys import Key, parse_key
 from .lapsed_ids import old_order
-from .listings import every_asset, in_assets, learn_markets, learning, look_up
+from .listings import every_asset, learn_markets, learning, look_up
 from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
 from .orders import read_orders
@@ -279,11 +279,12 @@ class Client(Reader):
             return [order for order in held if not market or order.symbol == market.symbol]
 
         async with self._brokers.before_signing("the groups that may hold the order"):
-            known = self._assets_of(symbol) or list(self.network.assets)
+            known = self._assets_of(symbol) or [*filter(self._reads.expects, self.network.assets)]
             found = await _any_found([*map(named_in, known)])
             if not (found or market):
-                every = await every_asset(self._brokers)
-                found = await _any_found([named_in(it) for it in every if it not in known])
+                found = await self._reads.run(
+                    None, lambda all: _any_found([named_in(it) for it in all if it not in known])
+                )
         if len(found) > 1:
             raise BadRequest(f"{len(found)} open orders have the client id {client_id!r}")
         if not found:
@@ -417,9 +418,11 @@ class Client(Reader):
 
         With no `assets`, it is also armed ahead of this client's orders in one that joins later.
         """
+        setting, switch = wire.CancelAllAfter(timeout_ms or None), None
         if assets is None and isinstance(timeout_ms, int) and 0 <= timeout_ms < 2**63:
-            self._switch = Switch(self.network, timeout_ms)
-        await self._set(self._assets(assets), wire.CancelAllAfter(timeout_ms or None))
+            sure = filter(self._actions.expects, self.network.assets)
+            switch = self._switch = Switch(self.network, timeout_ms, sure)
+        await self._set_each(self._assets(assets), lambda _: setting, switch)
 
     async def grant_key(
         self,
@@ -545,10 +548,13 @@ class Client(Reader):
         An order that can take shares no request with a cancel, a replacement or a stop. It is sent
         once an earlier one has its answer, or after 2 s. A later one does not wait for it.
         """
-        if not ((switch := self._switch) and (armings := switch.armings_before(actions))):
-            return await self._sender.batch(actions)
+        armings = switch.armings_before(actions) if (switch := self._switch) else []
         outcomes = await self._sender.batch([*armings, *actions])
-        switch.cover(it.id.group for it in outcomes[: len(armings)] if isinstance(it, Answer))
+        for group in {it.id.group for it in outcomes if isinstance(it, Answer)}:
+            self._actions.note_granted(group)
+            self._reads.note_granted(group)
+        if switch:
+            switch.note_outcomes([*armings, *actions], outcomes)
         return outcomes[len(armings) :]
 
     async def sign(
@@ -581,17 +587,21 @@ class Client(Reader):
         return await self._set_each(assets, lambda _: action)
 
     async def _set_each(
-        self, assets: list[Asset] | None, action_in: Callable[[Asset], Action]
+        self,
+        assets: list[Asset] | None,
+        action_in: Callable[[Asset], Action],
+        switch: Switch | None = None,
     ) -> list[r.Acknowledged]:
         """Runs each group's action, and then raises the least certain error, if any."""
 
         async def run(held: list[Asset]) -> list[r.Acknowledged]:
             results = await self.batch([(asset.group, action_in(asset)) for asset in held])
-            results.sort(key=lambda result: not isinstance(result, OutcomeUnknown))
-            records = [_raising(result).record for result in results]
+            paired = zip(held, results, strict=True)
+            said = {of.symbol: it for of, it in paired if not (switch and switch.overtook(of, it))}
+            records = [answer.record for answer in _in_all(said)]
             return [record for record in records if isinstance(record, r.Acknowledged)]
 
-        return await in_assets(self._brokers, assets, run)
+        return await self._actions.run(assets, run)
 
     def _payer(self, limit: wire.Limit) -> int:
         return self.network.markets[limit.market].payer(limit.side)
@@ -641,6 +651,15 @@ def _raising(result: T | HarbourlineError) -> T:
     if isinstance(result, HarbourlineError):
         raise result
     return result
+
+
+def _in_all(said: Mapping[str, Outcome]) -> list[Answer]:
+    """Each asset's answer. It raises the least certain error, with all the assets that have one."""
+    failures = {symbol: it for symbol, it in said.items() if isinstance(it, HarbourlineError)}
+    for error in sorted(failures.values(), key=lambda it: not isinstance(it, OutcomeUnknown)):
+        error.args = (f"in {', '.join(failures)}: {error}",)
+        raise error
+    return [_raising(it) for it in said.values()]
 
 
 def is_delisted(result: object) -> bool:

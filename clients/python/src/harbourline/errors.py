@@ -71,6 +71,10 @@ class OrderNotFound(HarbourlineError):
     """The group certified that a cancel found nothing open. The order may have filled."""
 
 
+class OrderBarred(OrderNotFound):
+    """The cancel came before its order, which now cannot run."""
+
+
 class OrderForgotten(HarbourlineError):
     """No order has that id, and the group no longer knows whether it was the id of a retry.
 
@@ -80,6 +84,10 @@ class OrderForgotten(HarbourlineError):
 
 class NeverRan(HarbourlineError):
     """The group certified that the action's time passed unused. It is safe to sign a new one."""
+
+
+class TurnedAway(NeverRan):
+    """Brokers turned the order away for load, and the group certified a cancel that bars it."""
 
 
 class Forgotten(HarbourlineError):

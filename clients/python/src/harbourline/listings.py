@@ -2,7 +2,7 @@
 
 import asyncio
 import inspect
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
 from contextlib import aclosing, asynccontextmanager, suppress
 from functools import wraps
 from typing import Any, TypeVar
@@ -10,10 +10,9 @@ from typing import Any, TypeVar
 from . import records as r
 from .brokers import EXPLAIN_AFTER, Brokers
 from .clock import Instant
-from .errors import Forged, HarbourlineError, OutcomeUnknown, Refused, Unavailable
+from .errors import Forged, HarbourlineError, Refused, Unavailable
 from .network import Asset, UnknownName, UnknownNumber
 from .reading import Read
-from .tasks import running
 from .wire import Reason
 
 T = TypeVar("T")
@@ -67,28 +66,6 @@ async def every_asset(brokers: Brokers) -> list[Asset]:
     except Unavailable as error:
         raise Unavailable(f"an asset may have joined that this call leaves out: {error}") from None
     return list(brokers.network.assets)
-
-
-async def in_assets(
-    brokers: Brokers, assets: list[Asset] | None, work: Callable[[list[Asset]], Awaitable[list[T]]]
-) -> list[T]:
-    """What `work` gives for `assets`, or else for every asset. Those that are known do not wait."""
-    if assets is not None:
-        return await work(assets)
-    known = list(brokers.network.assets)
-
-    async def in_newcomers() -> list[T]:
-        newcomers = [asset for asset in await every_asset(brokers) if asset not in known]
-        return await work(newcomers) if newcomers else []
-
-    async with running([in_newcomers()]) as (rest,):
-        try:
-            results = await work(known)
-        except HarbourlineError as error:
-            await asyncio.wait([rest])
-            later = rest.exception()
-            raise later if isinstance(later, OutcomeUnknown) else error from None
-        return results + await rest
 
 
 async def await_newcomers(brokers: Brokers, known: Sequence[Asset]) -> list[Asset]:
@@ -157,17 +134,21 @@ def _reads_one_market(method: Callable[..., Any]) -> bool:
 def _call_again(method: Callable[..., Any]) -> Callable[..., Any]:
     confirms = _reads_one_market(method)
 
+    async def once(self: Any, *arguments: Any, **keywords: Any) -> Any:
+        if not confirms:
+            return await method(self, *arguments, **keywords)
+        async with _confirming(self._brokers, keywords.get("symbol", *arguments[:1])):
+            return await method(self, *arguments, **keywords)
+
     @wraps(method)
     async def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
-        while True:
-            try:
-                if not confirms:
-                    return await method(self, *arguments, **keywords)
-                async with _confirming(self._brokers, keywords.get("symbol", *arguments[:1])):
-                    return await method(self, *arguments, **keywords)
-            except HarbourlineError as error:
-                if not await _was_out_of_date(self._brokers, error, "fetch" in method.__name__):
-                    raise
+        with self._brokers.places.of_call(method.__name__):
+            while True:
+                try:
+                    return await once(self, *arguments, **keywords)
+                except HarbourlineError as error:
+                    if not await _was_out_of_date(self._brokers, error, "fetch" in method.__name__):
+                        raise
 
     return call
 

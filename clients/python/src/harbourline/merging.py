@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 
 from . import wire
@@ -54,20 +54,16 @@ def lane_of(item: Item, may_take: bool) -> Hashable | None:
 class Merger:
     """`send` closes a `Merged` as it signs it, and gives each of its calls their outcomes."""
 
-    def __init__(self, sequences: Iterator[int], send: Callable[[Merged], Awaitable[None]]) -> None:
-        self._sequences, self._send = sequences, send
+    def __init__(self, send: Callable[[Merged], Awaitable[None]]) -> None:
+        self._send = send
         self._open: dict[Hashable, Merged] = {}
         self._sent_at: dict[Hashable, float] = {}
         self._under_way: set[Merged] = set()
 
-    def divide(self) -> None:
-        """No later call shares a request with an earlier one, since a stop may come between."""
-        self._open.clear()
-
-    async def run(self, lane: Hashable, items: Sequence[Item]) -> list[Outcome]:
+    async def run(self, lane: Hashable, sequence: int, items: Sequence[Item]) -> list[Outcome]:
         merged = self._open.get(lane)
-        if merged is None or merged.room < len(items):
-            merged = self._open[lane] = Merged(next(self._sequences))
+        if merged is None or merged.room < len(items) or merged.sequence != sequence:
+            merged = self._open[lane] = Merged(sequence)
             gap = min(_GAP * len(self._under_way), _LONGEST_GAP)
             merged.task = asyncio.create_task(self._send_after(gap, lane, merged))
             merged.task.add_done_callback(lambda _: self._end(merged))

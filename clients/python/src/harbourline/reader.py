@@ -15,6 +15,7 @@ from .candles import interval_of, read_candles, read_ticker
 from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
+from .coverage import Coverage
 from .errors import (
     BadRequest,
     Forged,
@@ -29,7 +30,7 @@ from .grants import Grant, grant_view
 from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
-from .listings import await_newcomers, every_asset, in_assets, learn_markets, learning, look_up
+from .listings import await_newcomers, every_asset, learn_markets, learning, look_up
 from .my_trades import MyTrades
 from .network import Asset, Market, Network, UnknownName
 from .order_history import OrderHistory
@@ -88,6 +89,8 @@ class Reader:
         account = key.public if key and account is None else account
         self._account = None if account is None else parse_key(account)
         self._last_trades: dict[int, LastTrade] = {}
+        is_whole = not key or parse_key(key.public) == self._account
+        self._reads, self._actions = (Coverage(self._brokers, is_whole) for _ in range(2))
         if key:
             self._brokers.read_as(key, self._account)
 
@@ -110,6 +113,11 @@ class Reader:
         return {market.symbol: market for market in self.network.markets}
 
     @property
+    def left_out(self) -> list[str]:
+        """The new assets that calls over all have left out, since this key has no grant there."""
+        return sorted((self._reads.left_out | self._actions.left_out).values())
+
+    @property
     def _owner(self) -> bytes:
         if self._account is None:
             raise BadRequest("this call needs a Reader that was given an account or a key")
@@ -128,7 +136,9 @@ class Reader:
     async def _in_each(
         self, assets: list[Asset] | None, read: Callable[[Asset], Awaitable[T]]
     ) -> list[T]:
-        return await in_assets(self._brokers, assets, lambda all: asyncio.gather(*map(read, all)))
+        return await self._reads.run(
+            assets, lambda all: asyncio.gather(*map(read, all)), self._brokers.patience
+        )
 
     def _action_id(self, text: str) -> Id:
         id = Id.parse(text)
@@ -148,7 +158,9 @@ class Reader:
         async def read(held: list[Asset]) -> list[dict[str, Balance]]:
             return [await read_balances(self._brokers, self._owner, held)]
 
-        balances, *of_newcomers = await in_assets(self._brokers, self._assets(assets), read)
+        balances, *of_newcomers = await self._reads.run(
+            self._assets(assets), read, self._brokers.patience
+        )
         return await self.fetch_balance() if of_newcomers else balances
 
     async def fetch_order_book(self, symbol: str, limit: int = 100) -> OrderBook:
@@ -524,6 +536,8 @@ class Reader:
         """
         market = None if symbol is None else self.network.market(symbol)
         began, assets = Instant.now(), self._assets_of(symbol) or await every_asset(self._brokers)
+        if not market:
+            assets = [it for it in assets if self._reads.expects(it)]
         streams = [
             OrderHistory(self._brokers, it, self._owner).watch(market, began) for it in assets
         ]

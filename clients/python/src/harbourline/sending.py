@@ -1,7 +1,6 @@
 """Turns actions into signed requests, and runs them."""
 
 import asyncio
-import itertools
 import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Iterator, Sequence
@@ -74,9 +73,9 @@ class Sender:
         self.sealers = Sealers(brokers, hides=seals)
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
-        self._sequences = itertools.count(1)
+        self._places = brokers.places
         self._overtaking = Overtaking()
-        self._merger = Merger(self._sequences, self._run_merged)
+        self._merger = Merger(self._run_merged)
         self._tries = Tries(lambda signed: Submission(brokers, signed, self.sealers).run())
 
     @cached_property
@@ -88,10 +87,10 @@ class Sender:
         for item in items:
             _check(item)  # A bad action is found before any is sent.
         lanes = {lane_of(item, self.sealers.may_take(item[1])) for item in items}
-        if None in lanes:
-            self._merger.divide()
-        elif len(lanes) == 1 and len(items) <= MOST_MERGED and self._brokers.transport.is_home():
-            outcomes = await self._merger.run(lanes.pop(), items)
+        is_one_lane = len(lanes) == 1 and None not in lanes
+        if is_one_lane and len(items) <= MOST_MERGED and self._brokers.transport.is_home():
+            sequence = self._places.kept or self._places.present
+            outcomes = await self._merger.run(lanes.pop(), sequence, items)
             return list(map(self._if_retried, items, outcomes))
         return await self._run_in_parts(items)
 
@@ -150,7 +149,8 @@ class Sender:
 
         lines = [self._parts(items, own) for own in by_group.values()]
         parts = ((part, line[:n]) for line in lines for n, part in enumerate(line))
-        await asyncio.gather(*(run(*each, next(self._sequences)) for each in parts))
+        kept = self._places.kept
+        await asyncio.gather(*(run(*each, kept or self._places.divide()) for each in parts))
         return [self._if_retried(item, results[position]) for position, item in enumerate(items)]
 
     async def _hold_turn(self, part: _Part, sending: asyncio.Future[None]) -> None:
@@ -190,8 +190,13 @@ class Sender:
         self, signed: SignedRequest, at: Instant | None = None, progress: Progress | None = None
     ) -> list[Outcome]:
         """`at` is when it was signed, if that was just now."""
-        sending = Submission(self._brokers, signed, self.sealers, at, progress)
+        sending = Submission(
+            self._brokers, signed, self.sealers, at, progress, self._cancel if at else None
+        )
         return await self._tries.run(signed, sending.run())
+
+    async def _cancel(self, orders: Sequence[wire.Id]) -> list[Outcome]:
+        return await self.batch([(order.group, wire.Cancel(order)) for order in orders])
 
     def _parts(self, items: Sequence[Item], positions: list[int]) -> list[_Part]:
         def part(own: list[int]) -> _Part:
@@ -205,8 +210,7 @@ class Sender:
     async def sign(self, items: Sequence[Item]) -> SignedRequest:
         for item in items:
             _check(item)
-        self._merger.divide()
-        return await self._sign(items, next(self._sequences))
+        return await self._sign(items, self._places.divide())
 
     async def _run(self, items: Sequence[Item], sequence: int, tries: int = 1) -> list[Outcome]:
         outcomes, again = await self._try(items, sequence, tries)
@@ -248,24 +252,13 @@ class Sender:
             ):
                 self.sealers.gone.append(action.offer)
         # So soon, this can only mean that our idea of the group's time was out of date.
-        never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
+        never_ran = all(type(outcome) in (NeverRan, Forgotten) for outcome in outcomes)
         if tries == 1 and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
             return outcomes, [True] * len(items)
         lacked = (
             self._lacked_only_a_citation(signed, *it, signed_at) for it in enumerate(outcomes)
         )
         return outcomes, [tries < _MOST_TRIES and it for it in lacked]
-        lacked = [
-            self._lacked_only_a_citation(signed, *it, signed_at) for it in enumerate(outcomes)
-        ]
-        if all(lacked):
-            return await self._run(items, sequence, tries + 1)
-        # A request's actions keep their order, so no part of one is signed again but its last
-        # setting of the switch, on which the others do not depend.
-        settings = [n for n, item in enumerate(items) if isinstance(item[1], wire.CancelAllAfter)]
-        for last in (n for n in settings[-1:] if lacked[n] and _protects(items[n][1])):
-            (outcomes[last],) = await self._run([items[last]], sequence, tries + 1)
-        return outcomes
 
     def _lacked_only_a_citation(
         self, signed: SignedRequest, position: int, outcome: Outcome, signed_at: Instant

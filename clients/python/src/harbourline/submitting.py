@@ -2,8 +2,9 @@
 
 import asyncio
 import base64
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any, NoReturn
 
 from . import records as r
@@ -23,8 +24,19 @@ from .brokers import Brokers
 from .causes import Causes
 from .chains import AccountChain
 from .clock import Instant
-from .errors import AlreadyRan, CutOff, HistoryEnds, NeverRan, NotKept, OutcomeUnknown, Unavailable
+from .errors import (
+    AlreadyRan,
+    CutOff,
+    HistoryEnds,
+    NeverRan,
+    NotKept,
+    OrderBarred,
+    OutcomeUnknown,
+    TurnedAway,
+    Unavailable,
+)
 from .evidence import Evidence
+from .facts import Answer, legs_of
 from .fills import lacks_proof
 from .follow_ups import FollowUps
 from .kept import back_to
@@ -47,6 +59,7 @@ _BETWEEN_PROOFS = 0.5
 
 # Is told each action's outcome so far.
 Progress = Callable[[Sequence[Outcome | None]], None]
+Cancel = Callable[[Sequence[Id]], Awaitable[list[Outcome]]]
 
 
 class Submission:
@@ -57,8 +70,11 @@ class Submission:
         sealers: Sealers,
         signed_at: Instant | None = None,
         progress: Progress | None = None,
+        cancel: Cancel | None = None,
     ) -> None:
+        """With `cancel`, a request of orders that brokers turn away for load is barred (O5)."""
         self._progress, self._copies = progress, 0
+        self._cancel = cancel if all(legs_of(it) for _, it in signed.request.actions) else None
         self._brokers, self._signed, self._signed_at = brokers, signed, signed_at
         is_sealed = sealers.want(action for _, action in signed.request.actions)
         self._group, self._sealers = signed.request.group, sealers if is_sealed else None
@@ -68,15 +84,15 @@ class Submission:
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()
         self._unanswered: dict[Id, tuple[r.Duplicate, Evidence]] = {}
+        self._closed: dict[Id, r.Closed] = {}
         self._causes = Causes(len(brokers.urls))
 
     async def run(self) -> list[Outcome]:
-        why, unknown = "", OutcomeUnknown
+        why, unknown, overload = "", OutcomeUnknown, self._causes.agreed_on_overload
         try:
-            racing = self._brokers.race(self._attempt, self._line, self._kind())
-            async with running([racing, self._until_cut_off()]) as either:
-                for task in (await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED))[0]:
-                    task.result()
+            await self._pursue(*[overload.wait()] if self._cancel else [])
+            if self._cancel and overload.is_set() and not await self._bar(self._cancel):
+                await self._pursue()
             if self._open():
                 why, unknown = self._causes.partition(), CutOff
             elif line := self._line():
@@ -90,6 +106,28 @@ class Submission:
             why = "; ".join(filter(None, (self._causes.refusal(), str(error))))
         found = (self._found.get(id) or unknown(str(id), self._signed, why) for id in self._ids)
         return list(map(self._explained, found))
+
+    async def _pursue(self, *unless: Awaitable[object]) -> None:
+        racing = self._brokers.race(self._attempt, self._line, self._kind())
+        async with running([racing, self._until_cut_off(), *unless]) as either:
+            for task in (await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+
+    async def _bar(self, cancel: Cancel) -> bool:
+        """Returns whether that has left no order open."""
+        orders = self._open()
+        unknown = None
+        for id, said in zip(orders, await cancel(orders), strict=True):
+            match said:
+                case OrderBarred():
+                    self._found[id] = TurnedAway(f"{id} was not admitted, and never will be")
+                case Answer(record=r.Closed() as closed):
+                    self._closed[id] = closed
+                case OutcomeUnknown():
+                    unknown = said
+        if unknown:
+            raise Unavailable(f"a cancel was sent to bar it, and {unknown}")
+        return not self._open()
 
     def _kind(self) -> tuple[object, ...]:
         _, action = self._signed.request.actions[0]
@@ -120,7 +158,9 @@ class Submission:
 
     def _explained(self, outcome: Outcome) -> Outcome:
         if isinstance(outcome, NeverRan) and (refusal := self._causes.refusal()):
-            return NeverRan(f"{outcome}: {refusal}")
+            return type(outcome)(f"{outcome}: {refusal}")
+        if isinstance(outcome, Answer) and outcome.id in self._closed:
+            return replace(outcome, closed=self._closed[outcome.id])
         return outcome
 
     def _open(self) -> list[Id]:

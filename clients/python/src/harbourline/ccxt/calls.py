@@ -447,7 +447,8 @@ class Calls(Connection):
 
     async def cancel_all_orders_after(self, timeout: int | None, params: Params = None) -> Any:  # noqa: ASYNC109
         await self._signer.cancel_all_orders_after(timeout or 0, self._assets(params))
-        return {"timeout": timeout}
+        left_out = [] if self._assets(params) else self._signer.left_out
+        return {"timeout": timeout} | ({"leftOut": left_out} if left_out else {})
 
     async def transfer(
         self, code: str, amount: Any, fromAccount: str, toAccount: str, params: Params = None

@@ -74,18 +74,19 @@ class Connection:
         return {asset.symbol: self._show.currency(asset) for asset in self._network.assets}
 
     @asynccontextmanager
-    async def turn(self, cost: float) -> AsyncIterator[None]:
+    async def turn(self, name: str, cost: float) -> AsyncIterator[None]:
         """Keeps the next call `cost` times `rateLimit` away, and the client open meanwhile."""
         self._under_way += 1
         self._idle.clear()
         try:
-            if cost and self.settings.gap:
-                start = max(now := time.monotonic(), self._next_turn)
-                self._next_turn = start + cost * self.settings.gap
-                # Short waits add up, so that calls that are made together stay together.
-                if start - now > _SHORTEST_WAIT * (cost < 1):
-                    await asyncio.sleep(start - now)
-            yield
+            with self._client._brokers.places.of_call(name):
+                if cost and self.settings.gap:
+                    start = max(now := time.monotonic(), self._next_turn)
+                    self._next_turn = start + cost * self.settings.gap
+                    # Short waits add up, so that calls that are made together stay together.
+                    if start - now > _SHORTEST_WAIT * (cost < 1):
+                        await asyncio.sleep(start - now)
+                yield
         finally:
             self._under_way -= 1
             if not self._under_way:

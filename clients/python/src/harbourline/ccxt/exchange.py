@@ -109,7 +109,7 @@ def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, 
     async def call(self: Base, *arguments: Any, **keywords: Any) -> Any:
         with translating():
             calls = self._current()
-            async with calls.turn(cost):
+            async with calls.turn(name, cost):
                 try:
                     return await getattr(calls, name)(*arguments, **keywords)
                 except (ccxt.BadSymbol, BelowOneStep):

@@ -1,0 +1,134 @@
+"""Calls over all assets, once one has joined that the client or its key's grants do not know."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from contextlib import ExitStack, aclosing
+from functools import partial
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from aiohttp import web
+from conftest import Dev
+from liar import Liar
+from test_founded import Founded
+from test_listings import add_tin, decide, restarted
+
+import harbourline as hl
+from harbourline import wire
+
+
+@pytest.fixture(scope="module")
+def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Dev]:
+    folder: Path = tmp_path_factory.mktemp("dev")
+    dev = Founded(folder)
+    with ExitStack() as stack:
+        stack.callback(dev.stop, dev.members)
+        dev.start(dev.members)
+        founders = [it / "node.toml" for it in dev.members if not it.name.endswith("3")]
+        tin = add_tin(dev, folder, hl.Key.load(dev.key("carol")).public, stack, founders)
+        decide("market open TIN/EUR --size-step 1 --price-step 1", tin + founders[3:6])
+        yield dev
+
+
+@pytest.fixture
+async def owner(dev: Dev) -> AsyncIterator[hl.Client]:
+    async with hl.Client(dev.network, dev.urls, hl.Key.load(dev.key("carol"))) as client:
+        yield client
+        await client.cancel_all_orders_after(0)
+        await client.cancel_all_orders()
+
+
+async def sell_tin(client: hl.Client) -> hl.Order:
+    return await client.create_order("TIN/EUR", "limit", "sell", 1, 90)
+
+
+def hold_first_look_up(liar: Liar) -> tuple[asyncio.Event, asyncio.Event]:
+    asked, released = asyncio.Event(), asyncio.Event()
+
+    async def late(request: web.Request) -> web.Response:
+        if not asked.is_set():
+            asked.set()
+            await released.wait()
+        return await liar.relay(request)
+
+    liar.instead["/newcomers"] = late
+    return asked, released
+
+
+@pytest.mark.parametrize("symbol", [None, "TIN/EUR"])
+async def test_a_stop_that_must_look_an_asset_up_spares_a_later_order(
+    dev: Dev, owner: hl.Client, liar: Liar, symbol: str | None
+) -> None:
+    await sell_tin(owner)
+    asked, released = hold_first_look_up(liar)
+    async with restarted(dev, owner, [liar.url]) as client:
+        stop = asyncio.create_task(client.cancel_all_orders(symbol))
+        await asked.wait()
+        later = await sell_tin(client)
+        released.set()
+        assert await stop == 1
+    assert [it.id for it in await owner.fetch_open_orders()] == [later.id]
+
+
+async def test_a_stop_ends_an_earlier_order_that_must_look_its_asset_up(
+    dev: Dev, owner: hl.Client, liar: Liar
+) -> None:
+    asked, released = hold_first_look_up(liar)
+    async with restarted(dev, owner, [liar.url]) as client:
+        earlier = asyncio.create_task(sell_tin(client))
+        await asked.wait()
+        await client.cancel_all_orders()
+        released.set()
+        with pytest.raises(hl.Refused, match="stopped"):
+            await earlier
+
+
+async def test_an_arming_does_not_fail_for_having_gone_ahead_of_an_order(
+    dev: Dev, owner: hl.Client, liar: Liar
+) -> None:
+    asked, released = hold_first_look_up(liar)
+    async with restarted(dev, owner, [liar.url]) as client:
+        arming = asyncio.create_task(client.cancel_all_orders_after(3_600_000))
+        await asked.wait()
+        await sell_tin(client)
+        released.set()
+        await arming
+
+
+async def test_a_new_asset_is_left_out_until_the_key_has_been_granted_there(
+    dev: Dev, owner: hl.Client, caplog: pytest.LogCaptureFixture
+) -> None:
+    key, founders = hl.Key.generate(), ["BTC", "EUR", "GOLD"]
+    await owner.grant_key(key.public, founders)
+    owners = await sell_tin(owner)
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
+        bid = partial(bot.create_order, "BTC/EUR", "limit", "buy", 1, 10)
+        async with aclosing(bot.watch_orders()) as orders:
+            told = asyncio.ensure_future(anext(orders))
+            while not told.done():
+                await bot.cancel_order((await bid()).id)
+            assert told.result().symbol == "BTC/EUR"
+        placed = await bid()
+        assert list(await bot.fetch_balance()) == founders
+        assert [it.id for it in await bot.fetch_open_orders()] == [placed.id]
+        with pytest.raises(hl.OrderNotFound):
+            await bot.fetch_order_by_client_id("unused")
+        await bot.cancel_all_orders_after(3_600_000)
+        assert (await bot.cancel_all_orders(), bot.left_out) == (1, ["TIN"])
+        assert "TIN is left out" in caplog.text
+        with pytest.raises(hl.Private, match="TIN"):
+            await bot.fetch_balance(["EUR", "TIN"])
+
+        await owner.grant_key(key.public, ["TIN"])
+        await owner.cancel_order(owners.id)
+        with patch.object(bot._sender, "batch", wraps=bot._sender.batch) as batch:
+            await sell_tin(bot)
+        assert [type(it[1]) for it in batch.call_args.args[0]] == [wire.CancelAllAfter, wire.Place]
+        assert (list(await bot.fetch_balance()), bot.left_out) == ([*founders, "TIN"], [])
+
+        await owner.revoke_key(key.public, ["TIN"])
+        await bid()
+        with pytest.raises(hl.Refused, match="in TIN: "):
+            await bot.cancel_all_orders()
+    assert [it.symbol for it in await owner.fetch_open_orders()] == ["TIN/EUR"]
