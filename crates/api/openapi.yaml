@@ -247,8 +247,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [balances, whole, evidence]
+                required: [balances, whole, left_out, evidence]
                 properties:
+                  left_out: {type: array, items: {type: string}, description: "Without `assets`, those that have joined since the founding and that the pass's key may not read."}
                   whole: {type: boolean, description: "Whether each trade, and each sweep of its own, shows in all of an account's assets or in none. The broker reads up to four times to make it so."}
                   balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
                   evidence: {$ref: "#/components/schemas/Evidence"}

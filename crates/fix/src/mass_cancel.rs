@@ -1,6 +1,6 @@
 //! An OrderMassCancelRequest: one step for each group, and one report when all have ended.
 
-use crate::calls::Failure;
+use crate::calls::{Failure, FailureKind};
 use crate::entry::{MOST_STEPS, check_new, note_refused, too_many};
 use crate::message::{Flaw, Message, time_text, wall_clock};
 use crate::orders::Order;
@@ -10,13 +10,15 @@ use crate::tags::*;
 use crate::terms::{self, Cause, Refusal};
 use crate::trading::{Trading, add_step};
 use crate::wire::Wire;
-use harbourline_types::{Action, ActionId, GroupId, MarketId, Millis, RecordRef, Request};
+use harbourline_types::{Action, ActionId, GroupId, MarketId, Millis, Reason, RecordRef, Request};
 use serde::{Deserialize, Serialize};
 
 /// How far a stamp, or a cancel that has waited its delay, may be from the group's time.
 const TIME_SLACK_MS: Millis = 1_000;
 /// Bytes of the groups' reasons in a report. Each order that is left has its own too.
 const LONGEST_TEXT: usize = 2048;
+/// Said of a new asset in which the session has no order. That rejects no mass cancel (L8).
+const NO_GRANT: &str = "the session's key has no grant there";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MassCancel {
@@ -229,6 +231,12 @@ impl Trading {
         let Some(Named::MassCancel(mut all)) = wire.state.use_of(&name).cloned() else { return };
         match result {
             Ok(closed) => all.closed += u64::from(closed),
+            Err(Failure { kind: FailureKind::Refused(Reason::NotAuthorised), .. })
+                if !self.genesis.is_founder(group)
+                    && self.left_by(&wire.state, &all, group).next().is_none() =>
+            {
+                all.failures.push(format!("{}: {NO_GRANT}", self.genesis[group].symbol))
+            }
             Err(Failure { text, .. }) => {
                 let text = format!("{}: {text}", self.genesis[group].symbol);
                 let refusal = Cause::MassCancelFailed.because(&text);
@@ -258,7 +266,7 @@ fn end_part(wire: &mut Wire, name: String, mut all: Box<MassCancel>) {
 impl MassCancel {
     /// It is Rejected only if it changed nothing.
     fn report(&self, name: &str) -> Message {
-        let has_failed = self.closed == 0 && !self.failures.is_empty();
+        let has_failed = self.closed == 0 && self.failures.iter().any(|it| !it.ends_with(NO_GRANT));
         report(name, &self.echo, self.closed, has_failed.then_some(Cause::Other))
     }
 }

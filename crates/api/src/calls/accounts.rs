@@ -3,7 +3,7 @@
 use super::certified;
 use crate::call::{Call, malformed, parse};
 use crate::chain::{Head, add_change, page_length};
-use crate::error::{Error, Result};
+use crate::error::{Code, Error, Result};
 use crate::gateway::Read;
 use crate::render::{self, Render, merge, text};
 use crate::{app::App, bundle::Bundle};
@@ -30,7 +30,7 @@ pub async fn balances(call: Call) -> Result<Response> {
     let is_wide = groups.len() * accounts.len() > MOST_ACCOUNTS;
     let _turn = if is_wide { Some(call.app.history_turn(None).await?) } else { None };
     let read = |groups| read_together(&call, groups, &accounts);
-    let (reads, is_whole) = if call.means_all_assets() {
+    let (reads, is_whole, left_out) = if call.means_all_assets() {
         let (reads, whole) = call.app.gateway.client().await?.read_everywhere(read).await;
         reads.and_then(|reads| Ok(whole.map(|()| reads)?))?
     } else {
@@ -47,27 +47,42 @@ pub async fn balances(call: Call) -> Result<Response> {
         }
         bundle.add(read.at, &read.proven);
     }
-    call.proven(json!({ "balances": rows, "whole": is_whole }), bundle).await
+    let left_out = Vec::from_iter(left_out.into_iter().map(|group| render.symbol(group)));
+    call.proven(json!({ "balances": rows, "whole": is_whole, "left_out": left_out }), bundle).await
 }
 
-/// Reads each group, and again while a fill shows by halves. Says whether none does (S4).
+/// Reads each group, and again while a fill shows by halves. Says whether none does (S4), and which new
+/// assets are left out for want of a grant (L8).
 async fn read_together(
     call: &Call,
     groups: Vec<GroupId>,
     accounts: &[Account],
-) -> Result<(Vec<Read>, bool)> {
+) -> Result<(Vec<Read>, bool, Vec<GroupId>)> {
     let query = if groups.len() > 1 { Query::Holdings } else { Query::Balances };
     let mut rounds = HoldingRounds::default();
     loop {
-        let ask = |group: &GroupId| call.read(*group, query(accounts.to_vec()));
-        let reads = try_join_all(groups.iter().map(ask)).await?;
+        let ask =
+            |group| async move {
+                let may_skip = call.means_all_assets() && !call.app.genesis.is_founder(group);
+                match call.read(group, query(accounts.to_vec())).await {
+                    Err(error) if error.code != Code::Private => Err(error),
+                    Err(_) if may_skip => Ok(None),
+                    Err(error) => Err(Code::Private
+                        .because(format!("{}: {error}", call.app.genesis[group].symbol))),
+                    Ok(read) => Ok(Some(read)),
+                }
+            };
+        let reads = try_join_all(groups.iter().copied().map(ask)).await?;
+        let left_out =
+            groups.iter().zip(&reads).filter(|it| it.1.is_none()).map(|it| *it.0).collect();
+        let reads = Vec::from_iter(reads.into_iter().flatten());
         let mut tallies = vec![Vec::new(); accounts.len()];
         for read in &reads {
             tallies.iter_mut().zip(holdings(read)?).for_each(|(own, held)| own.push(held.tally));
         }
         let is_provisional = reads.iter().any(|read| !read.in_doubt().is_empty());
         if let Some(is_whole) = rounds.judge(tallies, is_provisional) {
-            return Ok((reads, is_whole));
+            return Ok((reads, is_whole, left_out));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The commands that place, cancel and transfer.
 
 use super::files::Save;
-use super::options::{Online, duration};
+use super::options::{Online, duration, granted};
 use super::repeat::{Rebuild, Try};
 use super::report::Report;
 use super::show;
@@ -252,10 +252,8 @@ impl EditOrder {
         if self.size.is_some() {
             return Ok(Some(old));
         }
-        let Ok(lots) = client.lots_at_close(id).await else { return Ok(None) };
-        // A replacement's size also counts earlier fills, which its close leaves out.
-        let is_whole = old.replaces.is_none() || lots.is_none_or(|lots| lots == old.limit.lots);
-        Ok(is_whole.then(|| Edit { price: None, lots }.to(id, old)))
+        let lots = client.reduced_size(id).await.ok();
+        Ok(lots.map(|lots| Edit { price: None, lots }.to(id, old)))
     }
 
     pub async fn run(self) -> Result<()> {
@@ -465,15 +463,17 @@ impl CancelAll {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), trader) =
             (self.online.connect().await?, self.online.signer.trader()?);
+        let everywhere =
+            async |action| granted(&genesis, client.act_everywhere(&trader, action).await);
         if self.after.is_none() && !self.disarm {
             let results = match &self.market {
                 Some(name) => client.cancel_all_in(&trader, name).await?.into(),
-                None => client.act_everywhere(&trader, Action::CancelAll { market: None }).await,
+                None => everywhere(Action::CancelAll { market: None }).await,
             };
             return self.online.print_each(&genesis, results, show::cancelled);
         }
         let after_ms = self.after.map(|after| after.as_millis() as u64);
-        let results = client.act_everywhere(&trader, Action::CancelAllAfter { after_ms }).await;
+        let results = everywhere(Action::CancelAllAfter { after_ms }).await;
         let done = if self.disarm { "disarmed" } else { "armed" };
         self.online.print_each(&genesis, results, |answers| show::done_in(&genesis, done, answers))
     }

@@ -169,7 +169,8 @@ impl Statement {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), file) =
             (self.online.connect().await?, NewFile::create(&self.file)?);
-        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&client).await?);
+        let account = self.online.signer.account()?;
+        let assets = self.assets.readable(&client, account).await?;
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         for part in statement.assets.iter().filter(|part| part.is_pruned) {
             let (symbol, omitted) = (&genesis[part.asset].symbol, part.omitted());

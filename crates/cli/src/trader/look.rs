@@ -64,7 +64,8 @@ impl Holdings {
         if !read.is_whole && read.each.iter().all(|(_, balance)| balance.is_ok()) {
             eprintln!("a fill is still settling, so it may show in one asset and not in another");
         }
-        self.online.print_each(&genesis, Everywhere { each: read.each, whole }, |balances| {
+        let results = self.assets.granted(&genesis, Everywhere { each: read.each, whole });
+        self.online.print_each(&genesis, results, |balances| {
             note_doubt(balances.iter().flat_map(|(_, balance)| balance.in_doubt()));
             let rows = balances.iter().filter_map(|(group, balance)| {
                 let (asset, balance) = (&genesis[*group], balance.value);
@@ -87,7 +88,8 @@ impl Holdings {
         let results = grants.into_iter().zip(viewing).map(|((group, grants), (_, viewing))| {
             (group, grants.and_then(|grants| Ok((grants, viewing?.value))))
         });
-        self.online.print_each(&genesis, Everywhere { each: results.collect(), whole }, |granted| {
+        let results = self.assets.granted(&genesis, Everywhere { each: results.collect(), whole });
+        self.online.print_each(&genesis, results, |granted| {
             let rows = granted.iter().flat_map(|(group, (grants, viewers))| {
                 super::rights::rows(&genesis[*group], grants, viewers)
             });
@@ -100,7 +102,8 @@ impl Holdings {
         let owner = self.online.signer.account()?;
         let read = async |groups: Vec<_>| client.open_orders(&groups, owner).await;
         let (each, whole) = self.assets.read(&client, read).await?;
-        self.online.print_each(&genesis, Everywhere { each, whole }, |orders| {
+        let results = self.assets.granted(&genesis, Everywhere { each, whole });
+        self.online.print_each(&genesis, results, |orders| {
             let mut names = show::Names::new(&genesis);
             note_doubt(orders.iter().flat_map(|(_, open)| &open.in_doubt).copied());
             let rows = orders.iter().flat_map(|(_, open)| &open.orders).map(|order| {

@@ -157,6 +157,20 @@ impl Online {
     }
 }
 
+fn note_left_out(genesis: &Genesis, groups: Vec<GroupId>) {
+    for symbol in groups.into_iter().map(|group| &genesis[group].symbol) {
+        harbourline_console::eprintln!(
+            "warning: {symbol} is left out: this key has no grant there"
+        );
+    }
+}
+
+/// The `results` of a call over all assets, less the new ones that the key has no grant for (L8).
+pub fn granted<T>(genesis: &Genesis, mut results: Everywhere<T>) -> Everywhere<T> {
+    note_left_out(genesis, results.leave_out_ungranted(genesis));
+    results
+}
+
 #[derive(Args)]
 pub struct Signer {
     /// The key file; make one with `harbourline key new`
@@ -209,6 +223,22 @@ impl Assets {
             named.insert(client.find_asset(symbol).await?);
         }
         Ok(Vec::from_iter(named))
+    }
+
+    pub fn granted<T>(&self, genesis: &Genesis, results: Everywhere<T>) -> Everywhere<T> {
+        if self.is_all() { granted(genesis, results) } else { results }
+    }
+
+    /// For a read of `account` that needs every one of its assets.
+    pub async fn readable(&self, client: &Client, account: Account) -> Result<Vec<GroupId>> {
+        let (mut groups, genesis) = (self.groups(client).await?, client.genesis());
+        let new = groups.iter().copied().filter(|it| self.is_all() && !genesis.is_founder(*it));
+        let reads = client.balances(&Vec::from_iter(new), account).await.each.into_iter();
+        let private = reads.filter(|(_, read)| read.as_ref().is_err_and(Error::is_private));
+        let private = Vec::from_iter(private.map(|(group, _)| group));
+        groups.retain(|group| !private.contains(group));
+        note_left_out(genesis, private);
+        Ok(groups)
     }
 
     /// For a read of which a part is better than none. Also says whether it has covered them all.

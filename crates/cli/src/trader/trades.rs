@@ -79,7 +79,8 @@ impl Trades {
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.online.connect().await?;
         let start = self.after.map(Start::After).or(self.since.map(Start::Since));
-        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&client).await?);
+        let account = self.online.signer.account()?;
+        let assets = self.assets.readable(&client, account).await?;
         let page =
             client.trades(account, &assets, start.unwrap_or(Start::Latest), self.limit).await?;
         let [pruned, away] = [&page.pruned, &page.away]

@@ -6,11 +6,10 @@ use harbourline_link::keyfile;
 use harbourline_types::{Action, Order, Side, TimeInForce};
 
 impl Network {
-    /// Its accounts are public.
-    fn list_tin(&mut self) {
+    fn list_tin(&mut self, flags: &str) {
         self.propose("TIN", 10, "").unwrap();
         self.decide("asset approve TIN.json", &["BTC", "EUR"]);
-        self.start_group("TIN", " --public-accounts");
+        self.start_group("TIN", flags);
         self.await_groups(3);
         self.decide(&format!("market open TIN/EUR {STEPS}"), &["TIN", "EUR"]);
     }
@@ -29,7 +28,7 @@ fn a_stop_that_outlasts_a_stall_covers_a_new_asset_or_fails() {
     let mut network = Network::found(17577);
     network.start_all();
     let mut bot = network.log_on_as_buyer();
-    network.list_tin();
+    network.list_tin(" --public-accounts");
     let buyer = keyfile::load(&network.path("buyer")).unwrap().public();
     network.ok(&format!("deposit TIN 5 {buyer} --key seller"));
     network.ok(&format!("key grant {buyer} --key seller"));
@@ -85,7 +84,7 @@ async fn a_switch_that_was_armed_before_an_asset_joined_is_armed_ahead_of_orders
     let arming = Action::CancelAllAfter { after_ms: Some(HOUR_MS) };
     client.act_everywhere(&seller, arming).await.whole.unwrap();
     let listing = tokio::task::spawn_blocking(move || {
-        network.list_tin();
+        network.list_tin(" --public-accounts");
         network
     });
     let _network = listing.await.unwrap();
@@ -108,4 +107,64 @@ async fn a_switch_that_was_armed_before_an_asset_joined_is_armed_ahead_of_orders
         ),
         "{ran:?}"
     );
+}
+
+#[test]
+fn a_key_that_was_granted_before_an_asset_joined_goes_on_without_it() {
+    let mut network = Network::found(17631);
+    network.start_all();
+    let [seller, buyer] =
+        ["seller", "buyer"].map(|it| keyfile::load(&network.path(it)).unwrap().public());
+    network.ok(&format!("key grant {buyer} --key seller"));
+    network.list_tin("");
+    let key = format!("--key buyer --account {seller}");
+    network.ok(&format!("sell BTC/EUR 0.1 60000 {key}"));
+    for command in [
+        "balances",
+        "orders",
+        "trades",
+        "statement all.json",
+        "cancel-all --after 1h",
+        "cancel-all",
+    ] {
+        let mut run = Command::new(BINARY);
+        let ran = run
+            .args(format!("{command} {key}").split(' '))
+            .current_dir(&network.root)
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&ran.stderr);
+        assert!(ran.status.success() && said.contains("TIN is left out"), "{command}: {said}");
+    }
+    assert!(!network.ok("orders --key seller").contains("BTC"));
+    network.fails(&format!("balances --asset BTC,TIN {key}"), "TIN");
+
+    let mut bot = network.log_on_with(&format!(", account = '{seller}'"));
+    bot.send("35=q|11=all|530=7|60=20270101-00:00:00");
+    let report = bot.until("35=r");
+    assert!(report.has("531=7") && report.get(58).contains("TIN"), "{report:?}");
+
+    network.ok(&format!("key revoke {buyer} --key seller"));
+    network.fails(&format!("cancel-all {key}"), "TIN");
+}
+
+#[tokio::test]
+async fn a_stop_that_must_look_its_market_up_spares_a_later_order() {
+    let network = tokio::task::spawn_blocking(|| {
+        let mut network = Network::found(17633);
+        network.start_all();
+        network.decide("market open EUR/BTC --size-step 1 --price-step 1", &["BTC", "EUR"]);
+        network
+    });
+    let network = network.await.unwrap();
+    let genesis = harbourline_node::load_genesis(&network.path("genesis.json")).unwrap();
+    let client = Client::connect(genesis.into(), Default::default()).unwrap();
+    let buyer = Trader::new(keyfile::load(&network.path("buyer")).unwrap());
+    let mut stop = std::pin::pin!(client.cancel_all_in(&buyer, "EUR/BTC"));
+    tokio::select! { biased; _ = &mut stop => panic!(), () = std::future::ready(()) => {} }
+    client.find_market("EUR/BTC").await.unwrap();
+    let limit = client.genesis().parse_limit("EUR/BTC", Side::Sell, "1", "20").unwrap();
+    let later = client.place(&buyer, Order::new(limit, TimeInForce::PostOnly)).await.unwrap();
+    assert!(stop.await.unwrap().iter().all(|(_, result)| result.is_ok()));
+    assert!(client.open_order(later.id).await.unwrap().is_some());
 }

@@ -83,8 +83,14 @@ impl Network {
     }
 
     fn log_on_as_buyer(&mut self) -> QuickFix {
-        let config = "genesis = 'genesis.json'\ndata_dir = 'fix'\nlisten = '127.0.0.1:0'\n\
-                      sessions.bot = { key = 'buyer', password = 'open' }";
+        self.log_on_with("")
+    }
+
+    fn log_on_with(&mut self, settings: &str) -> QuickFix {
+        let config = format!(
+            "genesis = 'genesis.json'\ndata_dir = 'fix'\nlisten = '127.0.0.1:0'\n\
+                      sessions.bot = {{ key = 'buyer', password = 'open'{settings} }}"
+        );
         fs::write(self.path("fix.toml"), config).unwrap();
         let mut command = Command::new(BINARY);
         command

@@ -37,4 +37,10 @@ fn an_edit_of_a_reduced_order_is_repeated() {
         let other = network.run(&format!("{edit} --size 0.1 --key seller --json"));
         assert!(other.unwrap_err().contains("client_id_used"));
     }
+    // An edit that keeps the size is no repeat of one that changed it.
+    let id = order["id"].as_str().unwrap();
+    run(&format!("reduce {id} 0.01"));
+    let edit = format!("edit {id} --price 63000 --client-id last");
+    run(&format!("{edit} --size 0.5"));
+    network.fails(&format!("{edit} --key seller --json"), "client_id_used");
 }

@@ -26,7 +26,7 @@ pub enum Barring {
 
 impl Core {
     /// Lets the client bar the request of `id`, which `trader` has just signed elsewhere.
-    pub(crate) fn adopt(&mut self, id: ActionId, trader: &Trader) {
+    pub(crate) fn name_author(&mut self, id: ActionId, trader: &Trader) {
         let Some(pending) = self.actions.get_mut(&id) else { return };
         pending.is_new = true;
         if let Some(job) = pending.job().and_then(|number| self.jobs.table.get_mut(&number)) {
@@ -67,7 +67,7 @@ impl Core {
 
     /// Takes the `outcome` of this client's own cancel of `order`.
     pub(super) fn end_barring(&mut self, order: ActionId, outcome: Outcome) {
-        let closed = match outcome {
+        let closed = match &outcome {
             Outcome::Answered(answer) if let Record::Closed(closed) = &answer.record => {
                 Some(Barring::Closed(closed.clone()))
             }

@@ -17,6 +17,11 @@ pub(super) fn unless_private<T>(fetched: Result<T, Error>) -> Result<Option<T>, 
 }
 
 impl Error {
+    /// Whether a read or an action was refused for the key that signed it.
+    pub fn lacks_grant(&self) -> bool {
+        self.is_private() || matches!(self, Error::Refused { reason: Reason::NotAuthorised, .. })
+    }
+
     /// Whether custodians keep what was asked for from this handle's reader.
     pub fn is_private(&self) -> bool {
         matches!(self, Error::Unserved(Unserved::Rejected(Reason::Private)))

@@ -2,9 +2,10 @@
 //! joined, or says that it could not learn of them (L8).
 
 use super::listings::LOOK_WITHIN;
+use super::resigning::is_arming;
 use super::{Client, Error, PerGroup};
 use crate::{Answer, Core, Options, Outcome, Trader};
-use harbourline_types::{Account, Action, ActionId, GroupId, Millis, io::Now};
+use harbourline_types::{Account, Action, ActionId, Genesis, GroupId, Millis, Reason, io::Now};
 use hashbrown::HashMap;
 use std::pin::pin;
 use std::time::Duration;
@@ -17,6 +18,20 @@ pub struct Everywhere<T = Answer> {
     pub each: PerGroup<T>,
     /// [`Error::AssetsUnknown`], unless those are all the assets that there are.
     pub whole: Result<(), Error>,
+}
+
+impl<T> Everywhere<T> {
+    /// Takes out the assets that have joined since the founding, and in which the key has no grant.
+    /// Those stay as errors if no asset has let the key in.
+    pub fn leave_out_ungranted(&mut self, genesis: &Genesis) -> Vec<GroupId> {
+        let is_granted = self.each.iter().any(|(_, result)| result.is_ok());
+        let is_out = |(group, result): &mut (_, Result<T, Error>)| {
+            is_granted
+                && !genesis.is_founder(*group)
+                && result.as_ref().is_err_and(Error::lacks_grant)
+        };
+        self.each.extract_if(.., is_out).map(|(group, _)| group).collect()
+    }
 }
 
 /// For a call that has named its assets.
@@ -153,6 +168,11 @@ impl Switches {
         if switch.under_way.extract_if(.., |it| *it == id).count() > 0 && answer.refusal().is_none()
         {
             switch.covered.push(id.group);
+        }
+        // The key may yet be granted there.
+        let action = answer.facts.signed.as_ref().map(|it| &it.action);
+        if answer.refusal() == Some(Reason::NotAuthorised) && action.is_some_and(is_arming) {
+            switch.covered.retain(|group| *group != id.group);
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::{Client, Error, PerGroup};
 use crate::{Certified, Trader};
 use harbourline_types::{
-    GroupId, Listing, MarketId, MarketState, Query, Reading, Reason, Side, UnknownName,
+    Action, GroupId, Listing, MarketId, MarketState, Query, Reading, Reason, Side, UnknownName,
 };
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -120,15 +120,23 @@ impl Client {
     /// As [`Client::cancel_all`], for the market with this name. It waits for no look-up unless the name
     /// is unknown, or has passed to a successor.
     pub async fn cancel_all_in(&self, trader: &Trader, name: &str) -> Result<PerGroup, Error> {
+        let place =
+            |hub: &mut super::Hub| hub.driver.core().sequence(&Action::CancelAll { market: None });
+        let sequence = Some(self.call(place).await?);
+        let stop = async |market| {
+            let (pair, market) = (self.genesis.pair(market), Some(market));
+            let groups = [pair.base, pair.quote];
+            self.act_in_turn(trader, |_| Action::CancelAll { market }, &groups, sequence).await
+        };
         if let Ok((market, _)) = self.genesis.find_market(name) {
-            let results = self.cancel_all(trader, Some(market)).await?;
+            let results = stop(market).await;
             if !results.iter().any(|it| {
                 matches!(it.1, Err(Error::Refused { reason: Reason::MarketDelisted, .. }))
             }) {
                 return Ok(results);
             }
         }
-        self.cancel_all(trader, Some(self.find_market(name).await?)).await
+        Ok(stop(self.find_market(name).await?).await)
     }
 
     async fn look_up_market(&self, name: &str, sides: &[Side]) -> Result<MarketId, Error> {

@@ -216,16 +216,19 @@ impl Client {
         })
     }
 
-    /// What an offer had filled and what it released when it was closed, if history shows that.
-    pub async fn lots_at_close(&self, id: ActionId) -> Result<Option<Lots>, Error> {
-        let lots = |record: &Record| match record {
-            Record::Closed(it) if it.order == id => it.filled.checked_add(it.released),
-            _ => None,
+    /// The size that its last reduction gave an order, if history shows one (O17).
+    pub async fn reduced_size(&self, id: ActionId) -> Result<Option<Lots>, Error> {
+        let least = std::sync::atomic::AtomicU64::new(Lots::MAX);
+        let note = |record: &Record| {
+            if let Record::Reduced(it) = record
+                && it.order == id
+            {
+                least.fetch_min(it.size, std::sync::atomic::Ordering::Relaxed);
+            }
+            false
         };
-        let Some(at) = self.find_mention(id, |it| lots(it).is_some()).await? else {
-            return Ok(None);
-        };
-        Ok(lots(&self.record(at).await?.value))
+        self.find_mention(id, note).await?;
+        Ok(Some(least.into_inner()).filter(|size| *size < Lots::MAX))
     }
 
     /// Whether history says what a file with a countersigned answer does (T4). `None` if the

@@ -297,7 +297,7 @@ impl Client {
                 let options = Options { always_order, ..options };
                 hub.driver.core().submit_signed(now, signed.clone(), options)?;
                 if let Some(author) = &author {
-                    ids.iter().for_each(|id| hub.driver.core().adopt(*id, author));
+                    ids.iter().for_each(|id| hub.driver.core().name_author(*id, author));
                 }
             }
             for (id, _) in signed.request.identified().filter(|it| client.wants_late_fills(it.1)) {

@@ -1023,3 +1023,26 @@ async fn an_order_that_is_turned_away_once_signed_is_rejected_before_its_admit_b
     let ran = Vec::from_iter(served.brokers().ledger.requests.drain(..).flat_map(|it| it.actions));
     assert!(matches!(ran[..], [(_, Action::Cancel { .. }), ..]), "{ran:?}");
 }
+
+#[test]
+fn no_later_order_is_signed_before_a_mass_cancel_that_must_be_signed_again() {
+    for is_forgotten in [false, true] {
+        let (mut rig, _) = Rig::resting();
+        let [first] = rig.ask("35=q|11=all|530=7").sign(BASE);
+        rig.ask(&order("later", 2, "1", 61));
+        for wait in [0, 2 * PENDING_AFTER_MS] {
+            rig.trading.tick_at(&mut rig.wire, wall_clock() + wait);
+            rig.sign::<0>(BASE);
+        }
+        match is_forgotten {
+            true => rig.forget(&first),
+            false => rig.fail(&first, FailureKind::Lost),
+        };
+        let [again] = rig.sign(BASE);
+        assert_eq!(again.2, Action::CancelAll { market: None });
+        rig.sign::<0>(BASE);
+        note_admitted(&mut rig.wire, again.1);
+        assert!(matches!(rig.admit(BASE).2, Action::Place(_)));
+        rig.forget(&again).sign::<0>(BASE);
+    }
+}
