@@ -27,4 +27,9 @@ It took them for lost and sent again, and each repeat's answer needed a fetch. O
 **Fix.** A turn reads up to 1 MiB or 2,048 frames from each broker. One run at 16,000, with the client as starved, then left no action unanswered or forgotten, and no fill unseen. It sent 4,345 copies in place of 297,868.
 The test is `a_client_whose_turns_are_long_reads_in_each_all_that_has_come`.
 
-**Still open.** A broker passes on a resting order's later fill only for some seconds, and by the route that the order took. After a split of 12 s, 117 such fills went unseen. The account's history has them all.
+**The third cause.** A broker passes on a resting order's later fill only for some seconds, and by the route that the order took. After a split of 12 s, 117 such fills went unseen.
+
+**Fix.** `Client::late_fills` now reads them from the account's chained history, as Python, FIX and the HTTP streams do. If it cannot, it closes its receivers. While anyone listens, that costs a subscription, and a read every 2 s, for each account and asset with a gtc order open.
+The test is `a_late_fill_that_no_broker_passes_on_is_reported_or_the_receiver_is_closed`.
+
+The core's own `Event::LateFill` is still only what a broker passes on. The replayer counts those, since it cannot follow a million accounts, so it can still report fills as unseen.

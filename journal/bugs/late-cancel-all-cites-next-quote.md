@@ -18,7 +18,9 @@ The Rust and Python clients note what each higher sequence number first cited in
 
 Fixing the height at the call was rejected. Orders can share the stop's request, and a new client has no height at the call, so they would be refused as stale.
 
-The FIX gateway takes a stamp and a height together, for one request of a group at a time, so it has no such gap. But a mass cancel that never ran is signed again with a new stamp, which by reading also ends orders admitted meanwhile. So does Python's stop in an asset that it learns of only during the call, which takes a new number. Neither has been tried or changed.
+The FIX gateway takes a stamp and a height together, for one request of a group at a time, so it has no such gap. A mass cancel that never ran is signed again with a new stamp. We thought that it could then end later orders, but the session signs none for that group until the mass cancel is admitted. `no_later_order_is_signed_before_a_mass_cancel_that_must_be_signed_again` passed with no change.
+
+Calls that had to look something up [did change places with stops](calls-change-places-with-stops.md).
 
 ## Cost
 

@@ -9,12 +9,13 @@ from unittest.mock import patch
 
 import pytest
 from aiohttp import web
-from conftest import Dev
+from conftest import Dev, ccxt_config
 from liar import Liar
 from test_founded import Founded
 from test_listings import add_tin, decide, restarted
 
 import harbourline as hl
+import harbourline.ccxt.pro
 from harbourline import wire
 
 
@@ -132,3 +133,17 @@ async def test_a_new_asset_is_left_out_until_the_key_has_been_granted_there(
         with pytest.raises(hl.Refused, match="in TIN: "):
             await bot.cancel_all_orders()
     assert [it.symbol for it in await owner.fetch_open_orders()] == ["TIN/EUR"]
+
+
+async def test_a_watched_balance_takes_in_an_asset_that_it_began_without(
+    dev: Dev, owner: hl.Client
+) -> None:
+    key = hl.Key.generate()
+    await owner.grant_key(key.public, ["BTC", "EUR", "GOLD"])
+    settings = ccxt_config(dev, hl.Client(dev.network, dev.urls, key), account=owner.account)
+    async with harbourline.ccxt.pro.harbourline(settings) as bot, asyncio.timeout(60):
+        assert "TIN" not in await bot.watch_balance()
+        await owner.grant_key(key.public, ["TIN"])
+        assert (await bot.watch_balance())["TIN"]["used"] == 0
+        await sell_tin(owner)
+        assert (await bot.watch_balance())["TIN"]["used"] == 1

@@ -7,7 +7,8 @@ from dataclasses import replace
 from typing import Any, TypeVar
 
 from ..clock import Instant
-from ..results import Balance, OrderBook, PublicTrade, Ticker, Trade
+from ..listings import await_newcomers
+from ..results import Balance, Change, OrderBook, PublicTrade, Ticker, Trade
 from ..streams import merged
 from .arguments import Params, accept
 from .calls import Calls
@@ -16,6 +17,8 @@ from .settings import Settings
 from .structures import Json
 
 T = TypeVar("T")
+# Seconds between looks at an asset that the key may not read.
+_ASK_AGAIN_AFTER = 2.0
 _Start = tuple[int | None, object]
 
 
@@ -156,12 +159,26 @@ class Watches(Calls):
 
     async def _balances(self, assets: list[str] | None) -> AsyncGenerator[dict[str, Balance], None]:
         """Each asset has its own stream, so a change prompts a read that shows all legs of it."""
-        yield (shown := await self._reader.fetch_balance(assets))
-        streams = [self._reader.watch_account(code, held.sequence) for code, held in shown.items()]
-        async with aclosing(merged(streams)) as changes:
-            async for change in changes:
-                if change.balance.sequence > shown[change.balance.asset].sequence:
-                    yield (shown := await self._reader.fetch_balance(assets))
+        while True:
+            yield (shown := await self._reader.fetch_balance(assets))
+            followed = list(shown)
+            streams: list[AsyncGenerator[Change | None, None]] = [
+                self._reader.watch_account(code, held.sequence) for code, held in shown.items()
+            ]
+            streams += [] if assets else [self._other_balances(followed)]
+            async with aclosing(merged(streams)) as changes:
+                while change := await anext(changes):
+                    if change.balance.sequence > shown[change.balance.asset].sequence:
+                        yield (shown := await self._reader.fetch_balance(assets))
+
+    async def _other_balances(self, followed: list[str]) -> AsyncGenerator[None, None]:
+        """Says when an asset has joined, and the key may read it."""
+        brokers, known = self._reader._brokers, [*map(self._network.asset, followed)]
+        while True:
+            await await_newcomers(brokers, known)
+            await asyncio.sleep(_ASK_AGAIN_AFTER)
+            if (await self._reader.fetch_balance()).keys() - followed:
+                yield None
 
 
 async def _no_trades() -> AsyncGenerator[list[PublicTrade], None]:

@@ -1,0 +1,13 @@
+# A new asset failed every granted key's calls over all assets
+
+**How it showed.** A grant is for one group. So once an asset had joined, a bot's cancel-all, switch and balances raised errors that did not name it. A FIX mass cancel that had nothing to close was rejected.
+CCXT's `watch_balance` never took in a new asset, with any key.
+
+**Fix.** Such a call leaves out a newcomer that refuses the key, and names it: in a warning, in `left_out`, or in the FIX report's text. If the key is granted there later, the switch goes ahead of its first order.
+A refusal is still an error in a founding asset, in one that the call names, and wherever a Python client has seen the key work or a FIX session has orders. Rust's calls give each group's result, as before.
+
+**Rejected.** A clearer error would still stop every bot at each listing. A grant that covers future assets would give a key funds that its owner never chose to trust it with.
+
+**Limit.** A group gives the same refusal to a revoked key as to an unknown one. A program that starts after its key was revoked in a newcomer alone therefore gets the warning, and no error.
+
+**Test.** `a_key_that_was_granted_before_an_asset_joined_goes_on_without_it`, and `clients/python/tests/test_coverage.py`.
