@@ -110,3 +110,47 @@ fn a_sweep_of_several_legs_keeps_its_places_while_it_waits_for_funds() {
     assert!(fills_behind_a_cancel(1));
     assert!(fills_behind_a_cancel(2), "a later order passed it");
 }
+
+/// Trader 0 has no free lot, and sends an ioc to sell one. Its group has yet to hear the grant for
+/// a claim in another market, which pays it that lot if it `is_paid`.
+fn behind_an_unheard_grant(is_paid: bool) -> (Script, ActionId) {
+    let mut s = Script::delaying((3, 4), DELAY);
+    s.rest(0, sell(200, ALL));
+    s.rest(1, buy(100, 1));
+    let other = s.rest(if is_paid { 0 } else { 1 }, on(1, buy(50, 1))).group;
+    s.place(3, on(1, sell(50, 1)), Ioc);
+    s.run_for(7);
+    s.apart.insert((BASE, other));
+    s.run_for(10);
+    let waiting = s.place(0, sell(100, 1), Ioc);
+    s.run_for(10);
+    (s, waiting)
+}
+
+#[test]
+#[should_panic(expected = "a later order passed it")]
+fn known_issue_a_later_order_passes_one_that_waits_for_a_fills_proceeds() {
+    for is_heard_first in [true, false] {
+        let (mut s, waiting) = behind_an_unheard_grant(true);
+        if is_heard_first {
+            s.apart.clear();
+        }
+        s.run_for(1_000);
+        s.place(2, sell(100, 1), Ioc);
+        s.run_for(50);
+        s.finish();
+        let why = if is_heard_first { "it had no rival" } else { "a later order passed it" };
+        assert_eq!(s.outcome(waiting).expect("it has its funds"), 1, "{why}");
+    }
+}
+
+/// Until the grant is heard, no group of the market can tell this from the case above.
+#[test]
+fn an_order_that_never_has_its_funds_holds_up_nobody() {
+    let (mut s, waiting) = behind_an_unheard_grant(false);
+    let (began, later) = (s.now, s.place(2, sell(100, 1), Ioc));
+    assert_eq!(s.outcome(later), Ok(1));
+    assert!(s.now - began < 30 && !s.answers.contains_key(&waiting));
+    s.finish();
+    assert_eq!(s.outcome(waiting), Err(Reason::InsufficientFunds));
+}

@@ -284,3 +284,37 @@ fn a_failing_sweep_does_not_hide_the_book_from_a_keys_order() {
         assert!(prices.contains(&50) || !matches!(tif, Some(Ioc | Gtc)), "{tif:?}, {lead}");
     }
 }
+
+/// The issuer does all that it can about a leaked key: it empties the reserve, and revokes the key.
+fn after_a_leak_of_the_reserve() -> Script {
+    let mut s = with_issuer(2);
+    assert_eq!(grant(&mut s, QUOTE, Rights { withdraw: true, ..Rights::default() }), Ok(0));
+    for action in [pay(MAKER, FUNDS), Action::RevokeKey { key: account(ISSUER) }] {
+        let id = s.act(ISSUER, QUOTE, action);
+        assert_eq!(s.outcome(id), Ok(0));
+    }
+    s
+}
+
+fn steal_from_the_reserve(s: &mut Script) -> Result<Lots, Reason> {
+    let theft = s.act(ISSUER, QUOTE, pay(KEY, 500));
+    s.outcome(theft)
+}
+
+#[test]
+#[should_panic(expected = "the leaked key spent a withdrawal")]
+fn known_issue_a_leaked_reserve_key_can_spend_later_withdrawals() {
+    let mut s = after_a_leak_of_the_reserve();
+    assert!(steal_from_the_reserve(&mut s).is_err());
+    _ = by_key(&mut s, pay(ISSUER, 500));
+    assert!(steal_from_the_reserve(&mut s).is_err(), "the leaked key spent a withdrawal");
+}
+
+#[test]
+fn a_key_that_is_granted_anew_no_longer_withdraws_to_a_leaked_reserve() {
+    let mut s = after_a_leak_of_the_reserve();
+    assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
+    assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Err(Reason::NotAuthorised));
+    assert_eq!(steal_from_the_reserve(&mut s), Err(Reason::InsufficientFunds));
+    s.finish();
+}
