@@ -6,6 +6,7 @@ use crate::claims::line::{Holder, Turn};
 use crate::claims::yielding::OwnClaim;
 use crate::waits::ForTies;
 use harbourline_types::{ActionId, ClaimNews, FillId, FillKind, Leg, Limit, MarketId, Millis};
+use std::cell::LazyCell;
 
 /// The claims that one pair is held against.
 const MAX_ELDERS: usize = 64;
@@ -28,6 +29,24 @@ impl Desk<'_> {
 
     pub(super) fn has_just_opened(&self, fill: FillId) -> bool {
         self.cx.engine.undecided_since(fill).is_some_and(|since| self.is_recent(since))
+    }
+
+    /// Whether one of this group's claims may yet be served. A sweep may have been, and wait elsewhere.
+    fn may_still_wait(&self, fill: FillId) -> bool {
+        let longest = self.cx.genesis.timings.longest_hold_ms();
+        let has_time = |since: Millis| self.cx.now < since.saturating_add(longest);
+        self.has_just_opened(fill)
+            || self.claims.holds[&fill].open.kind.sweep().is_none()
+                && self.cx.engine.undecided_since(fill).is_some_and(has_time)
+    }
+
+    /// Whether this group's claims may wait for a match of `leg`: by way of the line here, or because
+    /// there is too much for [`Desk::tell_elders`].
+    fn may_wait_for(&self, Leg { limit, .. }: &Leg) -> bool {
+        let crosses = |slot| limit.side.accepts(limit.price, self.offers[slot].price);
+        self.claims.lines.get(limit.market).is_some()
+            || self.claims.wanted(limit.market).claims as usize > MAX_ELDERS
+            || self.on_offer(limit.market).take_while(|it| crosses(*it)).nth(MAX_ELDERS).is_some()
     }
 
     /// Whether an order that is older than a match's leg, which was `received` then, waits here, and could take `offer`.
@@ -54,17 +73,21 @@ impl Desk<'_> {
         older.last().map_or(0, |hold| hold.came.number)
     }
 
-    /// This group's recent claims that it sent before it had `offer`, and that have no answer yet.
+    /// This group's claims that it sent before it had `offer`, and that have no answer yet.
     fn claims_before(&self, offer: &Offer) -> impl Iterator<Item = (FillId, &OwnClaim)> {
         let own =
             self.claims.own_in(offer.market).take_while(|(_, own)| own.since <= offer.receipt);
-        own.take(MAX_ELDERS).filter(|(fill, _)| self.has_just_opened(*fill))
+        own.take(MAX_ELDERS).filter(|(fill, _)| self.may_still_wait(*fill))
     }
 
     /// Whether one of those could take `leg`, or an older order keeps a place (J9).
     pub(super) fn has_elder_there(&self, offer: &Offer, leg: &Leg) -> bool {
+        let may_be_ring = LazyCell::new(|| self.may_wait_for(leg));
         let place = self.claims.first_place(offer.market).filter(|it| self.is_recent(it.time));
-        let could_take = |(fill, _)| self.leg_for(fill, leg.claimant.order, leg.limit).is_some();
+        let could_take = |(fill, _)| {
+            self.leg_for(fill, leg.claimant.order, leg.limit).is_some()
+                && (self.has_just_opened(fill) || !*may_be_ring)
+        };
         place.is_some_and(|it| it.height < offer.receipt.height())
             || self.claims_before(offer).any(could_take)
     }

@@ -214,11 +214,31 @@ fn no_match_goes_before_a_claim_that_waits() {
     }
 }
 
-/// A new order would claim, and so stand behind the ioc (M9).
+/// The ioc waits for the new ask, and that for the match. A new bid would claim behind the ioc (M9).
 #[test]
 #[should_panic(expected = "a later order had the offer")]
 fn known_issue_a_replacement_is_matched_before_a_claim_that_has_waited_a_second() {
     wait_beside_a_match(2, 600);
+}
+
+/// Each old offer closes before the claim comes that would have taken it. So the ioc is after the new ask,
+/// and that is after the new bid: the only order that fits has the bid before the earlier ioc.
+#[test]
+fn a_ring_through_a_match_ends_with_the_trades_of_the_only_order_that_fits() {
+    let mut s = Script::new(2, 6);
+    s.rest(0, sell(150, 10));
+    s.rest(1, buy(95, 1));
+    let [old_bid, old_ask] = [(5, buy(96, 1)), (2, sell(140, 10))].map(|(by, it)| s.rest(by, it));
+    s.conditions.delay_ms = (600, 600);
+    let offer = s.place(3, sell(100, 1), Gtc);
+    let ask = replace(&mut s, 2, old_ask, sell(95, 10));
+    s.run_for(1);
+    let ioc = s.place(4, buy(160, 10), Ioc);
+    s.run_for(1);
+    replace(&mut s, 5, old_bid, buy(100, 1));
+    s.finish();
+    assert_eq!([offer, ask, ioc].map(|it| prices_paid(&s, it)), [&[100][..], &[95], &[95, 150]]);
+    assert_eq!(s.outcome(ioc), Ok(10));
 }
 
 /// An ioc waits for an older order's match. The later order has the best price, and is in that match too.
@@ -238,6 +258,25 @@ fn a_match_leaves_out_an_order_that_is_later_than_a_claim_which_waits_for_it() {
         assert_eq!(s.outcome(ioc), Ok(1), "{it:?}");
         s.finish();
         assert_eq!((s.trades, s.holds(3, s.payer(&it.offer(0, 1))).0), (2, 0), "{it:?}");
+    }
+}
+
+/// The same, but the groups do not hear each other for over a second. Only the ioc's line waits.
+#[test]
+fn a_match_heeds_a_claim_for_as_long_as_that_can_wait() {
+    for (it, cut) in BOTH_WAYS.into_iter().flat_map(|it| [500, 1_100, 1_400].map(|cut| (it, cut))) {
+        let mut s = Script::new(2, 4);
+        let old = s.rest(3, it.bid(-9, 1));
+        s.cut.insert(BASE);
+        s.rest(0, it.offer(0, 2));
+        s.rest(1, it.bid(0, 1));
+        let ioc = s.place(2, it.bid(0, 1), Ioc);
+        s.run_for(1);
+        replace(&mut s, 3, old, it.bid(1, 1));
+        s.run_for(cut);
+        s.cut.clear();
+        assert_eq!(s.outcome(ioc), Ok(1), "{it:?}, {cut} ms");
+        s.finish();
     }
 }
 
