@@ -1015,6 +1015,7 @@ components:
             expires_at: {$ref: "#/components/schemas/Time"}
             replaces: {$ref: "#/components/schemas/ActionId", description: "What that order has filled counts toward `size`. Not with `fok`."}
             full_size: {type: boolean, default: false, description: "With `replaces`: the new order has all of `size`, whatever the old one filled."}
+            kept_size: {type: boolean, default: false, description: "With `replaces`: `size` is the old order's `total_size`. If that has since been reduced, or is about to be, this is refused as `superseded`."}
             fee: {$ref: "#/components/schemas/Fee"}
         - title: cancel
           required: [order]

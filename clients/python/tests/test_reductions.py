@@ -34,6 +34,28 @@ async def test_a_reduced_order_fills_first_and_is_then_closed(trader: NewTrader)
         await maker.reduce_order(order.id, MARKET, "0.1")
 
 
+async def test_an_edit_keeps_a_reduction_that_comes_after_it_has_read_the_size(
+    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    maker = await trader()
+    order = await maker.create_order(MARKET, "limit", "sell", "1", 5000)
+    read = maker._to_edit
+
+    async def read_and_reduce(*args: Any) -> hl.Order:
+        monkeypatch.undo()
+        found = await read(*args)
+        await maker.reduce_order(order.id, MARKET, "0.2")
+        return found
+
+    monkeypatch.setattr(maker, "_to_edit", read_and_reduce)
+    new, again = [
+        await maker.edit_order(order.id, MARKET, "limit", "sell", None, 5010, client_id="moved")
+        for _ in range(2)
+    ]
+    assert (new.amount, again.id) == (D("0.2"), new.id)
+    await maker.cancel_order(new.id)
+
+
 async def test_ccxt_shows_the_new_size_or_the_cancel(exchange: Any) -> None:
     maker, taker = await exchange(), await exchange()
     order = await maker.create_order(MARKET, "limit", "sell", 1, 900)

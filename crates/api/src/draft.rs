@@ -57,6 +57,8 @@ enum DraftAction {
         replaces: Option<String>,
         #[serde(default)]
         full_size: bool,
+        #[serde(default)]
+        kept_size: bool,
         fee: Option<DraftFee>,
     },
     Cancel {
@@ -189,6 +191,15 @@ impl DraftAction {
         }
     }
 
+    fn is_kept_size(&self) -> Result<bool> {
+        match self {
+            Self::Place { kept_size: true, replaces: None, .. } => {
+                Err(malformed("kept_size needs replaces"))
+            }
+            _ => Ok(matches!(self, Self::Place { kept_size: true, .. })),
+        }
+    }
+
     fn memo(&self) -> Result<Option<Memo>> {
         let Self::Transfer { memo: Some(memo), .. } = self else { return Ok(None) };
         parse("memo", memo).map(Some)
@@ -311,6 +322,7 @@ impl Draft {
                 client_id: *client_id,
                 first_tried: *first_tried,
                 full_size: draft.is_full_size()?,
+                kept_size: draft.is_kept_size()?,
                 memo: draft.memo()?,
                 ..Options::default()
             };
@@ -400,6 +412,7 @@ mod tests {
             (None, json!([first, first]), Code::Malformed),
             (None, json!([place(json!({ "client_id": "" }))]), Code::Malformed),
             (None, json!([place(json!({ "full_size": true }))]), Code::Malformed),
+            (None, json!([place(json!({ "kept_size": true }))]), Code::Malformed),
             (None, json!([]), Code::Malformed),
         ] {
             assert_eq!(build(asset, actions.clone()), Err(code), "{actions}");

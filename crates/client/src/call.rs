@@ -88,6 +88,9 @@ pub struct Options {
     pub first_tried: Option<Millis>,
     /// Gives a replacement all of its size, whatever the old order has filled.
     pub full_size: bool,
+    /// Says that a replacement's size was read from the old order. It is then refused as superseded
+    /// if it would undo a reduction.
+    pub kept_size: bool,
     /// For a transfer alone. It is in the payer's history and the payee's.
     pub memo: Option<harbourline_types::Memo>,
     /// With `admit_by`, gives the same action the same id each time. Random if unset. Seals and the
@@ -123,6 +126,7 @@ impl Options {
             .chain(self.full_size.then_some(Extra::FullSize))
             .chain(self.first_tried.map(Extra::FirstTried))
             .chain(self.memo.map(Extra::Memo))
+            .chain(self.kept_size.then_some(Extra::KeptSize))
     }
 
     /// The default choices for an action on one asset.

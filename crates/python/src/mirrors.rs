@@ -73,6 +73,7 @@ union! { wire: Extra {
     FullSize => FullSize,
     FirstTried(time) => FirstTried,
     Memo(text) => Memo,
+    KeptSize => KeptSize,
 }}
 
 structs! { steps:

@@ -17,6 +17,9 @@ pub enum Extra {
     FirstTried(Millis),
     /// Only a transfer may have one (O16).
     Memo(Memo),
+    /// A replacement's size was read from the old order. It is refused if that has since been reduced,
+    /// or is about to be (O17).
+    KeptSize,
 }
 
 impl Extra {
@@ -27,6 +30,7 @@ impl Extra {
             Extra::FullSize => 1,
             Extra::FirstTried(_) => 2,
             Extra::Memo(_) => 3,
+            Extra::KeptSize => 4,
         }
     }
 }
@@ -63,6 +67,10 @@ impl<'a> Extras<'a> {
 
     pub fn is_full_size(self) -> bool {
         self.0.iter().any(|(_, extra)| *extra == Extra::FullSize)
+    }
+
+    pub fn is_kept_size(self) -> bool {
+        self.0.iter().any(|(_, extra)| *extra == Extra::KeptSize)
     }
 }
 

@@ -69,7 +69,7 @@ pub enum Reason {
     #[error("the order would have traded with its owner's own")]
     SelfTrade,
     #[error(
-        "this setting was changed by a later request, or by one that the signer had not heard of"
+        "a later request, or one that the signer had not heard of, has changed this setting or order"
     )]
     Superseded,
     #[error("filling all of it would take more offers than one fill may")]

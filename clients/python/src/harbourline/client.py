@@ -51,6 +51,7 @@ from .results import (
     Swept,
     TimeInForceName,
     Unpriced,
+    Unsized,
 )
 from .sending import Item, Sender
 from .stops import Stop
@@ -63,6 +64,8 @@ from .wire import Action, Extra, SignedRequest
 T = TypeVar("T")
 _MOST_LEGS = 64
 _MOST_RESTING = 50_000
+# How often an edit reads the amount anew, if reductions keep coming before it (O17).
+_EDIT_TRIES = 4
 # Seconds for which other groups may show an order of the same name, once one has been found.
 # An order that expired then cannot run, and does not use up its client id.
 _LONG_AGO = 1
@@ -171,6 +174,23 @@ class Client(Reader):
         old order stays.
         """
         _check_type(type)
+        for _ in range(_EDIT_TRIES - 1):
+            try:
+                return await self._edit(id, symbol, side, amount, price, changes)
+            except Refused as refusal:
+                if refusal.reason is not wire.Reason.SUPERSEDED:
+                    raise
+        return await self._edit(id, symbol, side, amount, price, changes)
+
+    async def _edit(
+        self,
+        id: str,
+        symbol: str,
+        side: SideName,
+        amount: Amount | None,
+        price: Amount | None,
+        changes: OrderChanges,
+    ) -> Order:
         order, market = self._action_id(id), self.network.market(symbol)
         # Another program may have reduced its amount, so that is read unless it is given.
         if (old := self._resting.pop(id, None)) is None or amount is None:
@@ -181,9 +201,8 @@ class Client(Reader):
         size = old.amount if amount is None else amount
         limit, tif = old.price if price is None else price, old.time_in_force or "GTC"
         options = OrderChanges(time_in_force=tif, expires_at=old.expires_at, fee=old.fee) | changes
-        (result,) = await self._create(
-            [OrderRequest(symbol, side, size, limit, replaces=id, **options)]
-        )
+        kind = Unsized if amount is None else OrderRequest
+        (result,) = await self._create([kind(symbol, side, size, limit, replaces=id, **options)])
         if isinstance(result, Refused) and (
             old.status != "open" or result.reason is wire.Reason.NOTHING_TO_REPLACE
         ):
@@ -701,7 +720,9 @@ def _memo(text: str | None) -> list[Extra]:
 
 
 def _order_extras(order: OrderRequest) -> list[Extra]:
-    return [*_extras(order.client_id, order.first_tried), *[wire.FullSize()] * order.full_size]
+    size: list[Extra] = [wire.FullSize()] * order.full_size
+    size += [wire.KeptSize()] * isinstance(order, Unsized)
+    return [*_extras(order.client_id, order.first_tried), *size]
 
 
 def _cancellation(answer: Answer) -> Cancellation:

@@ -52,6 +52,11 @@ class Unpriced(OrderRequest):
     """Signed with a price of zero, so it cannot run, and does not use up its client id."""
 
 
+@struct
+class Unsized(OrderRequest):
+    """Its amount was read from the order that it replaces, so a reduction since then refuses it."""
+
+
 class OrderChanges(TypedDict, total=False):
     """What an edit may change besides the amount and the price."""
 

@@ -325,7 +325,12 @@ class Memo:
     text: str
 
 
-Extra = ClientId | FullSize | FirstTried | Memo
+@struct
+class KeptSize:
+    """A replacement's size was read from the old order, and may undo no reduction (O17)."""
+
+
+Extra = ClientId | FullSize | FirstTried | Memo | KeptSize
 Extras = tuple[tuple[int, Extra], ...]
 
 

@@ -276,7 +276,8 @@ impl EditOrder {
                 error: Error::NotOpen(self.order).into(),
             },
         };
-        self.acting.carry_out(&client, intent, Options::default()).await
+        let options = Options { kept_size: self.size.is_none(), ..Options::default() };
+        self.acting.carry_out(&client, intent, options).await
     }
 }
 

@@ -92,6 +92,9 @@ pub struct Edit {
 }
 
 impl Edit {
+    /// How often an edit reads the size anew, if reductions keep coming before it (O17).
+    pub const TRIES: usize = 4;
+
     /// The order that replaces `open`.
     pub fn of(self, open: &OrderDetail) -> Order {
         let OpenOrder { id, limit, expires_at, .. } = open.open;
@@ -205,8 +208,19 @@ impl Client {
         order: ActionId,
         edit: Edit,
     ) -> Result<Answer, Error> {
-        let open = self.reading_as(trader).order_detail(trader.account(), order).await?;
-        self.place(trader, edit.of(&open.ok_or(Error::NotOpen(order))?)).await
+        let options = Options { kept_size: edit.lots.is_none(), ..Options::default() };
+        let try_once = || async {
+            let open = self.reading_as(trader).order_detail(trader.account(), order).await?;
+            let new = edit.of(&open.ok_or(Error::NotOpen(order))?);
+            self.act(trader, Action::Place(new), options).await
+        };
+        for _ in 1..Edit::TRIES {
+            match try_once().await {
+                Err(Error::Refused { reason: Reason::Superseded, .. }) => {}
+                result => return result,
+            }
+        }
+        try_once().await
     }
 
     /// Sends a batch, with one signature for each group, and gives each action's id at once. Each

@@ -88,8 +88,12 @@ pub struct Endings {
     by_owner: BTreeMap<(AccountNo, Height), u128>,
     /// The same of self-trades alone, by the height at which their claims came.
     self_trades: BTreeMap<(AccountNo, Height), u128>,
+    /// How many reductions of each order began at each height.
+    reductions: BTreeMap<(Key, Height), u128>,
     cancel_alls: BTreeMap<AccountNo, u128>,
     successors: BTreeMap<(AccountNo, Key), Successor>,
+    /// How many of those are to keep each old offer's size.
+    kept_sizes: BTreeMap<Key, u128>,
     /// What each owner's successors will need of its free balance.
     promised: BTreeMap<AccountNo, u128>,
     /// The number of each owner's last setting, and when that is to fire, while it is an [`End`].
@@ -147,6 +151,9 @@ impl Endings {
             End::SelfTrade(_) => {
                 shift(&mut self.self_trades, (ending.owner, ending.height), change)
             }
+            End::Reduction { order, .. } => {
+                shift(&mut self.reductions, (order, ending.height), change)
+            }
             _ => {}
         }
     }
@@ -203,6 +210,16 @@ impl Endings {
         self.self_trades.range((owner, 0)..(owner, height)).next().is_some()
     }
 
+    /// Whether a reduction of `order` is under way that began at `height` or before.
+    pub fn is_reducing(&self, order: Key, height: Height) -> bool {
+        self.reductions.range((order, 0)..=(order, height)).next().is_some()
+    }
+
+    /// Whether a replacement of the offer `old` is to have the size that this has now.
+    pub fn keeps_size_of(&self, old: Key) -> bool {
+        self.kept_sizes.contains_key(&old)
+    }
+
     pub fn has_any_self_trades(&self) -> bool {
         !self.self_trades.is_empty()
     }
@@ -225,12 +242,14 @@ impl Endings {
 
     pub fn put_successor(&mut self, owner: AccountNo, id: Key, successor: Successor) {
         shift(&mut self.promised, owner, (0, successor.promised));
+        shift(&mut self.kept_sizes, successor.old, (0, successor.keeps_size().into()));
         assert!(self.successors.insert((owner, id), successor).is_none(), "it is kept once");
     }
 
     pub fn take_successor(&mut self, owner: AccountNo, id: Key) -> Successor {
         let successor = self.successors.remove(&(owner, id)).expect("it is kept until its turn");
         shift(&mut self.promised, owner, (successor.promised, 0));
+        shift(&mut self.kept_sizes, successor.old, (successor.keeps_size().into(), 0));
         successor
     }
 

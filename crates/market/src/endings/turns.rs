@@ -91,6 +91,7 @@ impl Exchange {
                 successor => successor.map(|it| it.old),
             },
             End::Reduction { order, .. } if self.is_about_to_rest(order) => return true,
+            End::Reduction { order, .. } if self.endings.keeps_size_of(*order) => return true,
             End::Cancel { order, .. } | End::Reduction { order, .. } | End::SelfTrade(order) => {
                 Some(*order)
             }

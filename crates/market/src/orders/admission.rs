@@ -98,13 +98,10 @@ impl Exchange {
         let serial = signing.serial;
         match action {
             Action::Place(order) => {
-                let counts_fills = !request.extras_of(position).is_full_size();
-                self.place(
-                    party,
-                    order,
-                    Manner { serial, signer: request.signer, counts_fills },
-                    out,
-                )
+                let extras = request.extras_of(position);
+                let (counts_fills, keeps_size) = (!extras.is_full_size(), extras.is_kept_size());
+                let manner = Manner { serial, signer: request.signer, counts_fills, keeps_size };
+                self.place(party, order, manner, out)
             }
             Action::Cancel { order } => self.cancel(party, order, out),
             Action::Reduce { order, market, lots } => {

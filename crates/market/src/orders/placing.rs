@@ -22,6 +22,8 @@ pub struct Manner {
     pub signer: Option<PublicKey>,
     /// Whether its size includes what the order that it replaces has filled (O3).
     pub counts_fills: bool,
+    /// Whether its size was read from that order, so that it may undo no reduction (O17).
+    pub keeps_size: bool,
 }
 
 impl Exchange {

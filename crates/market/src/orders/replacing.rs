@@ -43,7 +43,8 @@ struct Vacated {
 pub(super) struct Old {
     pub owner: AccountNo,
     pub market: MarketId,
-    /// By it, and by the orders that it replaced.
+    /// Its size, and the part that has filled. Both count the orders that it replaced.
+    size: Lots,
     filled: Lots,
     /// Its escrow, and the part of that which no fill holds.
     escrow: Atoms,
@@ -61,6 +62,10 @@ impl Old {
 impl Successor {
     pub fn has_vacated(&self) -> bool {
         self.vacated.is_some()
+    }
+
+    pub fn keeps_size(&self) -> bool {
+        self.manner.keeps_size
     }
 }
 
@@ -81,6 +86,7 @@ impl Exchange {
             let old = Old {
                 owner: offer.owner,
                 market: offer.market,
+                size: counted + offer.lots,
                 filled: counted + filled,
                 escrow: offer.escrow(&self.cx.genesis) - bond,
                 unreserved: self.escrow_above_reserved(slot),
@@ -89,7 +95,14 @@ impl Exchange {
         }
         let (owner, next) = self.successor_of(&party.owner, old).ok_or(Reason::NothingToReplace)?;
         let (market, escrow) = (next.order.limit.market, self.escrow_of(&next.order, 0));
-        Ok(Old { owner, market, filled: 0, escrow, unreserved: escrow })
+        Ok(Old {
+            owner,
+            market,
+            size: next.order.limit.lots,
+            filled: 0,
+            escrow,
+            unreserved: escrow,
+        })
     }
 
     /// The replacement `order` of `owner`, if it has yet to be placed.
@@ -115,6 +128,12 @@ impl Exchange {
             return Err(Reason::Malformed);
         }
         let old = self.replaceable(party, old_id)?;
+        if manner.keeps_size
+            && (old.size < order.limit.lots
+                || self.endings.is_reducing(old_id.into(), out.height()))
+        {
+            return Err(Reason::Superseded);
+        }
         let (counted, freed) = old.towards(order, manner);
         if order.limit.lots <= counted {
             return Err(Reason::AlreadyFilled);

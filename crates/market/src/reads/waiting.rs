@@ -115,6 +115,7 @@ impl Exchange {
     }
 
     /// Whether the answer would list an order from `height` or before that is not yet on offer (O3).
+    /// A read of one order also waits for its earlier reductions, since an edit signs the size (O17).
     fn lists_arrivals(&self, query: &Query, height: Height) -> bool {
         let listed = match *query {
             Query::OpenOrders { owner, after, limit } => {
@@ -123,10 +124,12 @@ impl Exchange {
             Query::Orders { owner, ref which } => self.orders(&owner, which),
             _ => return false,
         };
+        let is_of_one = matches!(query, Query::Orders { which: Which::Id(_), .. });
         listed.into_iter().map(|slot| &self.offers[slot]).any(|offer| {
             offer.activity().arriving.is_some()
                 && offer.receipt.height() <= height
                 && self.is_about_to_rest(&offer.key)
+                || is_of_one && self.endings.is_reducing(offer.key, height)
         })
     }
 

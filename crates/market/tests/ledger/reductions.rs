@@ -106,3 +106,69 @@ fn what_it_frees_cannot_be_spent_to_make_a_waiting_replacement_fail() {
     s.finish();
     assert_eq!(s.holds(0, BASE).1, FUNDS);
 }
+
+/// Moves an offer to 101, with a size that was read from it.
+fn edit(s: &mut Script, old: ActionId, lots: Lots) -> ActionId {
+    let mut request = s.request(
+        0,
+        BASE,
+        vec![Action::Place(Order { replaces: Some(old), ..Order::new(sell(101, lots), Gtc) })],
+    );
+    request.extras.push((0, Extra::KeptSize));
+    s.submit(0, &request)
+}
+
+#[test]
+fn an_edit_that_keeps_its_size_undoes_no_reduction_whenever_that_comes() {
+    for (delay, lead) in [0, DELAY]
+        .into_iter()
+        .flat_map(|it| [-300, -20, -1, 0, 1, 20, 300i64].map(|lead| (it, lead)))
+    {
+        let mut s = Script::delaying((2, 2), delay);
+        let old = s.rest(0, sell(100, 10));
+        let early = (lead < 0).then(|| edit(&mut s, old, 10));
+        s.run_for((-lead).max(0) as Millis);
+        let cut = reduce(&mut s, old, 2);
+        s.run_for(lead.max(0) as Millis);
+        let new = early.unwrap_or_else(|| edit(&mut s, old, 10));
+        let outcomes = [cut, new].map(|id| s.outcome(id));
+        if lead < 0 {
+            assert_eq!(outcomes, [Err(Reason::NothingToReplace), Ok(0)], "{delay}, {lead}");
+        } else {
+            assert_eq!(outcomes, [Ok(0), Err(Reason::Superseded)], "{delay}, {lead}");
+            let again = edit(&mut s, old, 2);
+            assert_eq!((s.outcome(again), s.holds(0, BASE).1), (Ok(0), 20));
+        }
+        s.finish();
+    }
+}
+
+#[test]
+fn a_kept_size_counts_what_earlier_orders_have_filled() {
+    let mut s = Script::new(2, 2);
+    let mut order = s.rest(0, sell(100, 10));
+    for _ in 0..3 {
+        let ioc = s.place(1, buy(101, 2), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(2));
+        order = edit(&mut s, order, 10);
+        assert_eq!(s.outcome(order), Ok(0));
+    }
+    s.finish();
+    assert_eq!(s.holds(0, BASE).1, 40);
+}
+
+#[test]
+fn a_read_of_an_order_waits_for_its_earlier_reductions_and_for_no_later_one() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let order = s.rest(0, sell(100, 10));
+    reduce(&mut s, order, 5);
+    s.run_for(10);
+    let read = s.ask(BASE, Query::Orders { owner: account(0), which: Which::Id(order) });
+    // A commit with no record has no height of its own.
+    s.rest(1, sell(200, 1));
+    reduce(&mut s, order, 2);
+    let answer = s.answer(read);
+    let Reading::Orders(orders) = answer.reading().unwrap().reading else { panic!() };
+    assert_eq!(orders[0].open.limit.lots, 5);
+    s.finish();
+}
