@@ -9,3 +9,19 @@
 **Fix.** The maker group goes on past own offers within one fill, about 8,000 in a commit (O6). [290](../290-who-may-go-before-a-claim-that-waits.md) has the bound that is left.
 
 **Test.** `market` `ending_limits::no_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links`. Expected to fail, with 66,000 offers and two commits a second: `known_issue_a_cancel_passes_an_order_whose_own_offers_outlast_the_hold`.
+
+## Why some order is always passed
+
+These three cannot hold together with "no end passes an earlier order":
+
+1. An end frees its offer within a fixed time, whatever others have ordered (J7).
+2. An order is served best offer first (O3).
+3. Each offer that it meets gets a record (C1, O6), and a group writes at most some number *W* of those in that time (B2).
+
+Put more than *W* offers before the one that is cancelled, and send an order that reaches it. By 2 and 3 the order has not come to that offer when the time is up. By 1 the offer is then free.
+A longer time only raises *W*. With no bound, a trader who keeps adding offers ahead of its own order could keep every maker from cancelling.
+
+**What that does not prove.** For others' offers, 3 is forced, since each is a trade. For the owner's offers it is this ledger's choice.
+A book that was also ordered by owner could skip them in one step, and write their records afterwards. That was not built. It would cost every offer an index, and two keys would still have the same effect.
+
+**On real peers**, with the hold cut to 850 ms by the genesis file's timers, an ioc still filled behind 70,000 of its owner's offers. Behind 300,000, between sites, the cancel passed it.

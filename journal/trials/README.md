@@ -176,3 +176,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `far-tcp/` puts a round trip of 80 ms under real TCP ([354](../354-tcp-between-sites.md)). Start `wire.py` in a network namespace of its own. Beside it run `rounds.py LABEL MB_A_SECOND`, or a replay with `far.c` preloaded.
 
 `transfer-ids-by-account.patch` applies to `1d5decea`. It gives a transfer's client id to the paying account ([the bug](../bugs/transfer-id-ends-with-its-key.md)).
+
+`heeding-claims.patch` applies to `85f8891e`. Its test `zz_stalls` gives the table in [415](../415-how-long-a-match-heeds-a-claim.md), with `MODE` set to `old`, `never` or `new`.
