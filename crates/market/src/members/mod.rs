@@ -44,8 +44,6 @@ pub struct Members {
     #[serde(skip)]
     pub(crate) tidings: Option<Tidings>,
     #[serde(skip)]
-    awaits_others: bool,
-    #[serde(skip)]
     checks: [u8; SEATS],
     #[serde(skip)]
     forgers: [bool; SEATS],
@@ -69,10 +67,10 @@ impl Members {
         self.election.candidates()
     }
 
-    /// Whether the last commit could choose no replacement, since too few other groups were known to
-    /// have pinned the last handover (T5).
-    pub fn awaits_others(&self) -> bool {
-        self.awaits_others
+    /// Whether some candidate cannot be chosen, since too few other groups are known to have pinned
+    /// the newest key (T5).
+    pub fn awaits_others(&self, genesis: &Genesis, group: GroupId) -> bool {
+        self.candidates().all.iter().any(|it| self.gap_ends(genesis, group, it) == Millis::MAX)
     }
 
     /// The group time before which `candidate` is not chosen, once the others have pinned the last
@@ -174,9 +172,7 @@ impl Members {
     }
 
     fn note_pins(&mut self, cx: &Context, now: Millis) {
-        let Some(tidings) = &self.tidings else { return };
-        self.awaits_others = !tidings.are_heard(&cx.genesis, &cx.engine);
-        if !self.awaits_others {
+        if self.tidings.as_ref().is_some_and(|it| it.are_heard(&cx.genesis, &cx.engine)) {
             self.gap.heard(now);
         }
     }
@@ -216,7 +212,6 @@ impl Members {
                     }
                 }
             }
-            Membership::Present if self.awaits_others => {}
             Membership::Present => {
                 let committee = self.succession.committee(genesis, group);
                 let (gap, now) = (&self.gap, out.time());

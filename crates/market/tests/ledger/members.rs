@@ -70,6 +70,22 @@ impl Ledger {
         by.iter().for_each(|by| drop(self.consent(*by, candidate, false)));
     }
 
+    /// Approves a new address for `seat`, which keeps its key.
+    fn approve_move(&mut self, by: &[u8], seat: u8) {
+        let moved = Member { key: self.keys[usize::from(seat)].public(), ..newcomer(seat, 1).1 };
+        for &by in by {
+            let Membership::Consent(last) = self.consent(by, (seat, 0), false) else { panic!() };
+            let (sequence, candidate) = (last.consent.sequence + 1, Some(moved.clone()));
+            let consent = Consent { sequence, candidate, ..last.consent };
+            let signed = consent.sign(self.origin.genesis.id(), &self.keys[usize::from(by)]);
+            self.say(0, Membership::Consent(signed.into()));
+        }
+    }
+
+    fn awaits_others(&self) -> bool {
+        self.exchange.members().awaits_others(&self.origin.genesis, OURS)
+    }
+
     fn approval(&self, (by, signer): (u8, u8), replacement: &Replacement) -> (u8, Input) {
         let message = replacement.message(self.origin.genesis.id());
         let signature = self.keys[usize::from(signer)].sign(&message);
@@ -204,14 +220,7 @@ fn a_newcomer_that_fails_and_a_member_that_moves_wait_for_no_gap_and_shorten_non
     }
     ledger.keys[3] = newcomer(3, 2).0;
     ledger.now += USUAL_HANDOVER_GAP / 2;
-    let moved = Member { key: ledger.keys[1].public(), ..newcomer(1, 1).1 };
-    for by in [0, 2, 3] {
-        let Membership::Consent(last) = ledger.consent(by, (1, 0), false) else { panic!() };
-        let (sequence, candidate) = (last.consent.sequence + 1, Some(moved.clone()));
-        let consent = Consent { sequence, candidate, ..last.consent };
-        let signed = consent.sign(ledger.origin.genesis.id(), &ledger.keys[usize::from(by)]);
-        ledger.say(0, Membership::Consent(signed.into()));
-    }
+    ledger.approve_move(&[0, 2, 3], 1);
     assert_eq!(ledger.run(&[0, 2, 3]), Some(1));
     ledger.hear_other();
     ledger.approve(&[0, 2, 3], (1, 1));
@@ -278,17 +287,38 @@ fn known_issue_a_group_that_is_cut_off_cannot_replace_a_second_member() {
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2), "no second handover");
 }
 
-/// The one other group that is up has pinned the first handover (journal/bugs/lease-three-groups-*).
+/// The one other group that is up has pinned each handover, which is too few for a second seat's key.
 #[test]
-#[should_panic(expected = "no second handover")]
-fn known_issue_one_group_of_three_that_is_down_bars_a_second_handover_of_the_same_seat() {
+fn with_one_group_of_three_down_only_a_new_key_for_a_second_seat_waits() {
     let mut ledger = Ledger::among(3);
-    ledger.approve(&[0, 1, 2], (3, 1));
-    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+    for generation in 1..=3 {
+        ledger.approve(&[0, 1, 2], (3, generation));
+        assert!(!ledger.awaits_others());
+        assert_eq!(ledger.run(&[0, 1, 2]), Some(3), "key {generation} of the same seat");
+        ledger.hear_other();
+    }
+    ledger.keys[3] = newcomer(3, 3).0;
+    ledger.approve_move(&[0, 2, 3], 1);
+    assert_eq!(ledger.run(&[0, 2, 3]), Some(1));
     ledger.hear_other();
     ledger.now += 86_400_000;
-    ledger.approve(&[0, 1, 2], (3, 2));
-    assert_eq!(ledger.run(&[0, 1, 2]), Some(3), "no second handover");
+    ledger.approve(&[0, 2, 3], (1, 1));
+    assert_eq!(ledger.run(&[0, 2, 3]), None, "the seat that moved is still a second one");
+    assert!(ledger.awaits_others());
+}
+
+#[test]
+fn a_second_seat_waits_until_the_newest_key_of_the_first_is_heard_of() {
+    let mut ledger = cut_off_after_a_handover();
+    ledger.approve(&[0, 1, 2], (3, 3));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+    ledger.keys[3] = newcomer(3, 3).0;
+    ledger.approve(&[0, 1, 3], (2, 1));
+    ledger.now += USUAL_HANDOVER_GAP;
+    ledger.hear_other();
+    assert_eq!(ledger.run(&[0, 1, 3]), None);
+    ledger.now += USUAL_HANDOVER_GAP;
+    assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
 }
 
 /// Whether the ledger acknowledges a message from `signers`, once it has pinned the `real` handovers.

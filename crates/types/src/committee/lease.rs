@@ -32,7 +32,7 @@ impl GenesisFile {
         self.assets.len() / 2 + 1
     }
 
-    /// How many other groups must have pinned a group's handover, before it has another.
+    /// How many other groups must have pinned a group's handover, before a second seat gets a new key.
     pub fn pinning_groups(&self) -> usize {
         let others = self.assets.len() - 1;
         (others / 2 + 1).min(others)
