@@ -52,7 +52,8 @@ impl Peer {
     pub(crate) fn do_duties(&mut self) {
         let now = self.cx.now.monotonic;
         let is_due = self.duties.again_at.is_some_and(|at| at <= now);
-        if self.member.replica.is_executing() && !is_due && now < self.duties.looked_at + AGAIN {
+        let can_wait = !is_due && !self.shared.admission.lease_wait.has_any();
+        if self.member.replica.is_executing() && can_wait && now < self.duties.looked_at + AGAIN {
             return;
         }
         self.duties.awaits_ledger = !self.member.replica.ask_for_machine();
@@ -60,8 +61,11 @@ impl Peer {
             return;
         }
         self.duties.looked_at = now;
-        let is_active = self.member.replica.is_caught_up();
-        let seen = Some((self.member.replica.machine().members().revision(), is_active));
+        let (replica, wait) = (&self.member.replica, &mut self.shared.admission.lease_wait);
+        let (ledger, is_active) = (replica.machine(), replica.is_caught_up());
+        wait.begins_at(ledger.members().unsure_from(&self.cx.genesis, replica.group_time()));
+        let seen = Some((ledger.members().revision(), is_active));
+        drop(ledger);
         if std::mem::replace(&mut self.duties.seen, seen) == seen && !is_due {
             return;
         }

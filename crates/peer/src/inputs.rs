@@ -4,6 +4,7 @@ use crate::admission::Admission;
 use crate::admission::intake::{Checked, destination, ids, is_ours_to_order};
 use crate::broker::private::is_private;
 use crate::broker::room::Arrival;
+use crate::member::starts_business;
 use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::priority::may_take;
@@ -99,6 +100,9 @@ impl Peer {
 
     /// Sends this turn's inputs on their way.
     pub(crate) fn admit_inputs(&mut self) {
+        for (from, input) in self.shared.admission.lease_wait.take_due(self.cx.now.monotonic) {
+            self.admit(from, Checked::ToOrder(input));
+        }
         if self.broker.room.is_refusing(self.cx.group()) {
             self.member.note_overload(self.cx.now.monotonic);
         }
@@ -146,6 +150,9 @@ impl Peer {
             Checked::ToOrder(input) if matches!(&*input, Input::Stream(it) if !self.is_genuine(it)) => {
                 self.admit(from, Checked::Forged(input.into_inner()))
             }
+            Checked::ToOrder(input) if self.awaits_lease(&input) => {
+                self.shared.admission.lease_wait.push(self.cx.now.monotonic, from, input)
+            }
             Checked::ToOrder(input) => {
                 let urgent = self.is_urgent(&input);
                 self.member.order(&mut self.cx, &mut self.shared, from, input, urgent);
@@ -158,6 +165,13 @@ impl Peer {
                 self.shared.turn_away(&mut self.cx, from, &input, Reason::BadSignature);
             }
         }
+    }
+
+    fn awaits_lease(&self, input: &Input) -> bool {
+        let now = self.cx.now.monotonic;
+        self.shared.admission.lease_wait.applies(now, || self.member.replica.wall_time(now))
+            && starts_business(input)
+            && self.member.is_ready(now)
     }
 
     /// Passes on a client's input as its broker, or a broker's as its gateway.

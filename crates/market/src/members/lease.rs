@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 
 /// No fill opens with a group whose lease has less than this left, so that none is cut off by its end.
 const WINDING_DOWN: Millis = 30_000;
-/// But a ledger that has been down first has this long to get its answers.
+/// A ledger that has been down has this long to get its answers. Its members keep orders back meanwhile,
+/// and it warns nobody.
 const ANSWERS_WITHIN: Millis = 2_000;
 /// The least time between two questions to a group, with a lease left and with none.
 const REPEAT_AFTER: Millis = 10_000;
@@ -46,11 +47,35 @@ fn needed((genesis, me): (&Genesis, GroupId), group: GroupId) -> usize {
     genesis.confirming_groups().saturating_sub(founders)
 }
 
+fn winding_down(genesis: &Genesis) -> Millis {
+    WINDING_DOWN.min(genesis.roster_renewal())
+}
+
 impl Lease {
     pub fn holds(&self, (genesis, me): (&Genesis, GroupId), group: GroupId, now: Millis) -> bool {
         let until = |at: &Millis| at.saturating_add(genesis.roster_lease());
         needed((genesis, me), group) == 0
             || self.confirmed.get(&group).is_some_and(|at| now < until(at))
+    }
+
+    /// The group time from which fills would be refused for want of answers that are not overdue. Only a
+    /// ledger that has been down ever reaches it.
+    pub fn unsure_from(&self, genesis: &Genesis, now: Millis) -> Option<Millis> {
+        let is_awaited = now < self.asked.saturating_add(ANSWERS_WITHIN)
+            && self.confirmed.values().any(|at| *at == self.asked_before);
+        let asked = if is_awaited { self.asked_before } else { self.asked };
+        self.due.map(|_| asked.saturating_add(genesis.roster_lease() - winding_down(genesis)))
+    }
+
+    /// The groups on which the lease has ended, or soon will.
+    fn ending(&self, (genesis, me): (&Genesis, GroupId), now: Millis) -> Vec<GroupId> {
+        let soon = now.saturating_add(winding_down(genesis));
+        genesis.groups().filter(|it| *it != me && !self.holds((genesis, me), *it, soon)).collect()
+    }
+
+    fn doubt(&self, mut ending: Vec<GroupId>, engine: &mut Engine) {
+        ending.extend(self.warned.keys());
+        engine.doubt(ending);
     }
 
     /// A group has joined, whose pins have yet to be confirmed.
@@ -87,33 +112,23 @@ impl Lease {
         if self.said_at == 0 {
             self.count((genesis, me));
         }
-        let open =
-            Vec::from_iter(leased.filter(|group| self.confirmed.get(group) < Some(&self.asked)));
-        let soon = now.saturating_add(WINDING_DOWN.min(genesis.roster_renewal()));
-        let ending: Vec<_> =
-            open.iter().copied().filter(|it| !self.holds((genesis, me), *it, soon)).collect();
+        let is_open = leased.clone().any(|group| self.confirmed.get(&group) < Some(&self.asked));
+        let ending = if is_open { self.ending((genesis, me), now) } else { Vec::new() };
         let rest = match ending.is_empty() {
             true => REPEAT_AFTER.min(genesis.roster_renewal() / 4),
             false => HURRY_AFTER,
         };
-        let is_overdue = |group: &GroupId| {
-            self.confirmed.get(group) < Some(&self.asked_before)
-                || now >= self.asked.saturating_add(ANSWERS_WITHIN)
-        };
-        let mut doubted: Vec<_> = ending.into_iter().filter(is_overdue).collect();
-        let is_open = !open.is_empty();
         if now >= self.said_at.saturating_add(rest) && is_open {
             self.said_at = now;
             let silent = others.filter(|it| self.answers.get(it).is_none_or(|odd| !odd.is_empty()));
             silent.for_each(|to| engine.send_pins(to, self.question(true), out));
-            self.warn(&doubted, engine, out);
+            self.warn(&ending, engine, out);
         }
         let renewal = self.asked.saturating_add(genesis.roster_renewal());
         let repeat = self.said_at.saturating_add(rest);
         self.due = Some(if is_open { repeat.min(renewal) } else { renewal });
         self.warned.retain(|_, until| now < *until);
-        doubted.extend(self.warned.keys());
-        engine.doubt(doubted);
+        self.doubt(ending, engine);
         let as_of = |group| match needed((genesis, me), group) {
             0 => Millis::MAX,
             _ => self.confirmed.get(&group).copied().unwrap_or(0),
@@ -124,8 +139,10 @@ impl Lease {
     }
 
     /// A group in reach may have a later lease, and would open fills that this one could not hear of.
-    fn warn(&self, doubted: &[GroupId], engine: &mut Engine, out: &mut Output) {
-        for to in doubted.iter().filter(|it| self.answers.contains_key(it)) {
+    fn warn(&self, ending: &[GroupId], engine: &mut Engine, out: &mut Output) {
+        let is_late = out.time() >= self.asked.saturating_add(ANSWERS_WITHIN);
+        let is_overdue = |group| is_late || self.confirmed.get(group) < Some(&self.asked_before);
+        for to in ending.iter().filter(|it| self.answers.contains_key(it) && is_overdue(it)) {
             engine.send_pins(*to, Pins { is_warning: true, ..self.question(true) }, out);
         }
     }
@@ -164,6 +181,7 @@ impl Lease {
         if let Some(lineages) = answer.filter(|_| genesis.is_founder(from)) {
             self.answers.insert(from, unknown((genesis, me, pinned), &lineages));
             self.count((genesis, me));
+            self.doubt(self.ending((genesis, me), out.time()), engine);
         }
     }
 

@@ -82,6 +82,11 @@ impl Members {
         self.gap.ends_for(genesis, lineage, &next)
     }
 
+    /// The group time from which new orders should wait for the lease, if the last commit was at `now` (T8).
+    pub fn unsure_from(&self, genesis: &Genesis, now: Millis) -> Option<Millis> {
+        self.lease.unsure_from(genesis, now)
+    }
+
     /// Whether members should say that they are present.
     pub fn calls_roll(&self) -> bool {
         self.election.calls_roll()

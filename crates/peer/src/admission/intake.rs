@@ -200,7 +200,8 @@ impl Admission {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.unchecked.first().map(|_| 0).or(self.for_next_wave.next_wake())
+        let waits = [self.for_next_wave.next_wake(), self.lease_wait.next_wake()];
+        self.unchecked.first().map(|_| 0).or(waits.into_iter().flatten().min())
     }
 
     pub fn take_batch(&mut self) -> Option<Vec<(Asker, Input)>> {

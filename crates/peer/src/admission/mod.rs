@@ -1,6 +1,7 @@
 //! What is let in: rates, signatures and floods.
 
 pub mod intake;
+mod lease_wait;
 pub mod passes;
 mod peer_score;
 pub mod quota;
@@ -23,6 +24,7 @@ pub struct Admission {
     /// Inputs that wait for the next batch of checks.
     unchecked: Vec<(Asker, Input)>,
     pub for_next_wave: wave::Wave,
+    pub lease_wait: lease_wait::LeaseWait,
     /// The first actions of those whose senders will take an early refusal.
     pub refusable: BTreeSet<ActionId>,
     /// The same for the seals that their senders call cancels.
@@ -49,6 +51,7 @@ impl Admission {
         Admission {
             unchecked: Vec::new(),
             for_next_wave: Default::default(),
+            lease_wait: Default::default(),
             refusable: BTreeSet::new(),
             called_cancels: BTreeSet::new(),
             spot_checks: SpotChecks::new(secret),

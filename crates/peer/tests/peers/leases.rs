@@ -124,3 +124,42 @@ fn no_fill_opens_toward_a_group_whose_lease_on_the_home_has_ended() {
     let refusal = act(&mut net, 1, buy).0.refusal();
     assert_eq!(refusal, Some(harbourline_types::Reason::GroupUnreachable));
 }
+
+/// The two groups of a market stand still for longer than a lease. They come back with the others'
+/// answers `late`, and a buy comes at once.
+fn buy_after_a_long_stop(late: Millis) -> (Net, Answer, Millis) {
+    let mut net = Net::new(5, &[PeerId(0)], &Tuning::default());
+    rest(&mut net, 0, Side::Sell, 10, 1_000);
+    let buy = || order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
+    assert_eq!(act(&mut net, 1, buy()).0.fills.len(), 1);
+    net.run(1_000);
+    net.silent.extend((0..20).map(PeerId));
+    net.elapsed += net.genesis.roster_lease() + 20_000;
+    net.silent.retain(|peer| peer.0 >= 8);
+    net.run(300);
+    let (roster, now) = (net.client.roster().clone(), net.now().wall);
+    net.client.recall(&roster, Some(now));
+    let (sent, id) = (net.elapsed, net.submit(1, buy(), Options::default()));
+    net.run(late);
+    net.silent.clear();
+    match net.outcome(id) {
+        Some((at, Outcome::Answered(answer))) => (net, *answer, at - sent),
+        other => panic!("no answer: {other:?}"),
+    }
+}
+
+#[test]
+fn a_group_that_comes_back_with_no_lease_on_the_small_side_opens_no_fill() {
+    let (_, answer, wait) = buy_after_a_long_stop(15_000);
+    assert!(wait < 3_000, "answered after {wait} ms");
+    assert_eq!(answer.refusal(), Some(harbourline_types::Reason::GroupUnreachable));
+}
+
+#[test]
+fn a_taker_waits_for_the_lease_of_a_group_that_has_just_come_back() {
+    for late in [0, 300, 600] {
+        let (_, answer, wait) = buy_after_a_long_stop(late);
+        println!("{late} {wait}");
+        assert_eq!(answer.fills.len(), 1, "{:?} after {wait} ms", answer.refusal());
+    }
+}
