@@ -2,12 +2,13 @@
 //! its answer to a roll call, its signature on a chosen replacement, and old headers (T1, T4, T5).
 //! It also says to whom it would show the accounts, if the ledger has that otherwise (A4).
 
+use crate::history::repair::Found;
 use crate::peer::Peer;
 use harbourline_replica::Urgency;
 use harbourline_types::{
     Approval, Disclosure, Height, Input, Kinship, Membership, Micros, SecretKey, group_of,
 };
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::BTreeMap;
 
 /// How soon a member says again what its ledger still waits for. A ledger that has been at
 /// work for as long is asked to pause between two commits.
@@ -21,8 +22,13 @@ pub struct Duties {
     looked_at: Micros,
     again_at: Option<Micros>,
     pub awaits_ledger: bool,
-    /// When each height was last looked up.
-    searched: BTreeMap<Height, Micros>,
+    searched: BTreeMap<Height, Search>,
+}
+
+/// The last look-up of a height that the ledger asks about.
+struct Search {
+    at: Micros,
+    is_first: bool,
 }
 
 impl Duties {
@@ -128,22 +134,27 @@ impl Peer {
         let now = self.cx.now.monotonic;
         let heights: Vec<_> =
             self.member.replica.machine().members().to_vouch(self.cx.id.seat()).collect();
-        self.duties.searched.retain(|height, at| now < *at + AGAIN && heights.contains(height));
+        self.duties.searched.retain(|height, _| heights.contains(height));
         for &height in &heights {
+            let last = self.duties.searched.get(&height).map(|it| it.at);
             if !(1..=self.member.replica.certified_height()).contains(&height) {
                 self.order_own(Input::Membership(Membership::Vouch { height, header: None }));
-            } else if let Entry::Vacant(unsearched) = self.duties.searched.entry(height) {
-                unsearched.insert(now);
+            } else if last.is_none_or(|at| at + AGAIN <= now) {
+                self.duties.searched.insert(height, Search { at: now, is_first: last.is_none() });
                 self.member.repair.look_up(height, &mut self.cx);
             }
         }
         !heights.is_empty()
     }
 
-    /// Vouches for what its chronicle has.
+    /// Vouches for what its chronicle has. One that is mending gets a second look, since the group's
+    /// answer would otherwise be that it cannot tell.
     pub(crate) fn vouch_for_headers(&mut self) {
-        for (height, header) in std::mem::take(&mut self.member.repair.found) {
-            self.order_own(Input::Membership(Membership::Vouch { height, header }));
+        for Found { height, header, is_mending } in std::mem::take(&mut self.member.repair.found) {
+            let is_first = self.duties.searched.get(&height).is_some_and(|it| it.is_first);
+            if header.is_some() || !(is_mending && is_first) {
+                self.order_own(Input::Membership(Membership::Vouch { height, header }));
+            }
         }
     }
 }

@@ -601,6 +601,26 @@ fn members_vouch_for_a_pruned_commit_after_each_of_them_has_been_replaced() {
     assert_eq!(read(&mut net, BASE, Query::Header(7)), Reading::Header(Some(digest)));
 }
 
+/// The damage comes to light at each moment of the question's way.
+#[test]
+fn members_that_are_mending_their_chronicles_vouch_at_the_first_asking() {
+    let mut net = with_a_past();
+    let commit: StoredCommit = codec::decode(&net.disks[0].history[&7]).unwrap();
+    let digest = commit.header.header.digest(net.genesis.id());
+    prune(&mut net, &MEMBERS, 100);
+    for moment in 0..40 {
+        let ticket = net.client.read(net.now(), BASE, Query::Header(7), Options::default());
+        net.run(moment);
+        for peer in &MEMBERS[1..] {
+            net.disks[peer.index()].chronicle.remove(&7);
+            net.tell(*peer, Event::Disk(DiskReply::Chronicle(DiskReply::HistoryLost.into())));
+        }
+        let Some(Ok(Reply::Reading(word, _))) = net.reply(ticket.unwrap()) else { panic!() };
+        assert_eq!(word, Reading::Header(Some(digest)), "damaged after {moment} ms");
+        net.run(3_000);
+    }
+}
+
 #[test]
 fn members_vouch_for_history_that_one_of_them_alone_keeps() {
     for height in [1, 50, 99] {

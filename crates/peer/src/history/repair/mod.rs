@@ -64,14 +64,21 @@ impl RepairMessage {
     }
 }
 
+/// What the chronicle has at a height that was looked up (T4).
+pub struct Found {
+    pub height: Height,
+    pub header: Option<Digest>,
+    /// Whether it is damaged there, or being repaired, so that a lacking header may soon be here.
+    pub is_mending: bool,
+}
+
 pub struct Repair {
     /// The commits that this member takes, and the headers.
     pub pass: Pass,
     headers: Pass,
     /// What it gives, by shelf.
     donors: [Donor; 2],
-    /// What its chronicle has at the heights that were looked up (T4).
-    pub found: Vec<(Height, Option<Digest>)>,
+    pub found: Vec<Found>,
 }
 
 impl Repair {
@@ -136,9 +143,10 @@ impl Repair {
             reply => (Shelf::History, reply),
         };
         match reply {
-            DiskReply::HistoryDown { token: token @ QUESTION.., packs, .. } => {
-                let digest = first_header(&packs).map(|header| header.digest(cx.genesis.id()));
-                self.found.push((token - QUESTION, digest));
+            DiskReply::HistoryDown { token: token @ QUESTION.., packs, is_unread, .. } => {
+                let header = first_header(&packs).map(|header| header.digest(cx.genesis.id()));
+                let is_mending = is_unread || !self.headers.is_settled();
+                self.found.push(Found { height: token - QUESTION, header, is_mending });
             }
             DiskReply::HistoryDown { token: token @ ANCHOR.., packs, .. } => {
                 let pass = if token == ANCHOR { &mut self.pass } else { &mut self.headers };
