@@ -127,7 +127,7 @@ fn no_fill_opens_toward_a_group_whose_lease_on_the_home_has_ended() {
 
 /// The two groups of a market stand still for longer than a lease. They come back with the others'
 /// answers `late`, and a buy comes at once.
-fn buy_after_a_long_stop(late: Millis) -> (Net, Answer, Millis) {
+fn buy_after_a_long_stop(late: Millis) -> (Answer, Millis) {
     let mut net = Net::new(5, &[PeerId(0)], &Tuning::default());
     rest(&mut net, 0, Side::Sell, 10, 1_000);
     let buy = || order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
@@ -143,14 +143,14 @@ fn buy_after_a_long_stop(late: Millis) -> (Net, Answer, Millis) {
     net.run(late);
     net.silent.clear();
     match net.outcome(id) {
-        Some((at, Outcome::Answered(answer))) => (net, *answer, at - sent),
+        Some((at, Outcome::Answered(answer))) => (*answer, at - sent),
         other => panic!("no answer: {other:?}"),
     }
 }
 
 #[test]
 fn a_group_that_comes_back_with_no_lease_on_the_small_side_opens_no_fill() {
-    let (_, answer, wait) = buy_after_a_long_stop(15_000);
+    let (answer, wait) = buy_after_a_long_stop(15_000);
     assert!(wait < 3_000, "answered after {wait} ms");
     assert_eq!(answer.refusal(), Some(harbourline_types::Reason::GroupUnreachable));
 }
@@ -158,8 +158,7 @@ fn a_group_that_comes_back_with_no_lease_on_the_small_side_opens_no_fill() {
 #[test]
 fn a_taker_waits_for_the_lease_of_a_group_that_has_just_come_back() {
     for late in [0, 300, 600] {
-        let (_, answer, wait) = buy_after_a_long_stop(late);
-        println!("{late} {wait}");
+        let (answer, wait) = buy_after_a_long_stop(late);
         assert_eq!(answer.fills.len(), 1, "{:?} after {wait} ms", answer.refusal());
     }
 }
