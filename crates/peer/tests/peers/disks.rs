@@ -611,7 +611,7 @@ fn members_that_are_mending_their_chronicles_vouch_at_the_first_asking() {
     for moment in 0..40 {
         let ticket = net.client.read(net.now(), BASE, Query::Header(7), Options::default());
         net.run(moment);
-        for peer in &MEMBERS[1..] {
+        for peer in &MEMBERS[..3] {
             net.disks[peer.index()].chronicle.remove(&7);
             net.tell(*peer, Event::Disk(DiskReply::Chronicle(DiskReply::HistoryLost.into())));
         }
