@@ -19,6 +19,8 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) struct Link {
     pub outbox: Outbox,
     pub inbox: Inbox,
+    /// The group is out of reach until it has acknowledged this message (T5).
+    pub must_hear: u64,
     /// The prices that are yet to be sent.
     tops: BTreeMap<MarketId, Option<Ticks>>,
     /// Empty between commits.
@@ -79,7 +81,8 @@ impl Links {
     }
 
     pub fn reach(&self, to: GroupId, now: Millis) -> bool {
-        self.each.get(&to).is_none_or(|link| link.outbox.flows(now)) && !self.doubted.contains(&to)
+        let is_open = |link: &Link| link.outbox.flows(now) && link.outbox.acked() >= link.must_hear;
+        self.each.get(&to).is_none_or(is_open) && !self.doubted.contains(&to)
     }
 
     pub fn acked(&self, to: GroupId) -> u64 {

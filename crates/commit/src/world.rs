@@ -31,7 +31,8 @@ pub(crate) trait World {
     fn emit(&mut self, event: Event);
     /// Checks an extract that came inside a message.
     fn judge(&mut self, witness: &Extract) -> Worth;
-    /// Whether this group is known to have missed at most one of `group`'s handovers at `time` (T8).
+    /// Whether this group is known to lack at most one of the handovers behind any pledge that `group`
+    /// had made to it by `time` (T5, T8).
     fn had_pins(&self, group: GroupId, time: Millis) -> bool;
     fn signed(&mut self, request: &SignedRequest) -> bool;
 }

@@ -95,7 +95,7 @@ impl Exchange {
                 self.members.take_lineage(&mut self.cx, seat, lineage)
             }
             Input::Membership(input) => {
-                self.members.take(&self.cx, (seat, input), out);
+                self.members.take(&mut self.cx, (seat, input), out);
             }
             Input::Word(_) => {}
             Input::Revise | Input::Sealed { .. } | Input::Unsealing(_) | Input::Signer(_) => {}

@@ -43,6 +43,8 @@ pub struct Members {
     /// Of the last handover, once they are sent. They have a section of their own.
     #[serde(skip)]
     pub(crate) tidings: Option<Tidings>,
+    /// Whether they are unheard, and bar any choice.
+    awaits_others: bool,
     #[serde(skip)]
     checks: [u8; SEATS],
     #[serde(skip)]
@@ -68,9 +70,10 @@ impl Members {
     }
 
     /// Whether some candidate cannot be chosen, since too few other groups are known to have pinned
-    /// the newest key (T5).
+    /// the last handover (T5).
     pub fn awaits_others(&self, genesis: &Genesis, group: GroupId) -> bool {
-        self.candidates().all.iter().any(|it| self.gap_ends(genesis, group, it) == Millis::MAX)
+        let is_second = |candidate: &_| self.gap_ends(genesis, group, candidate) == Millis::MAX;
+        self.awaits_others || self.candidates().all.iter().any(is_second)
     }
 
     /// The group time before which `candidate` is not chosen, once the others have pinned the last
@@ -177,9 +180,13 @@ impl Members {
     }
 
     fn note_pins(&mut self, cx: &Context, now: Millis) {
-        if self.tidings.as_ref().is_some_and(|it| it.are_heard(&cx.genesis, &cx.engine)) {
+        let Some(tidings) = &self.tidings else { return };
+        let are_heard = tidings.are_heard(&cx.genesis, &cx.engine);
+        if are_heard {
             self.gap.heard(now);
         }
+        self.awaits_others =
+            !are_heard && self.calls_roll() && !tidings.may_be_overtaken(&cx.engine, now);
     }
 
     /// The pinned lineages that are not among those `known`.
@@ -202,7 +209,7 @@ impl Members {
 
     pub(crate) fn take(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         (author, input): (Seat, &Membership),
         out: &mut Output,
     ) {
@@ -217,16 +224,7 @@ impl Members {
                     }
                 }
             }
-            Membership::Present => {
-                let committee = self.succession.committee(genesis, group);
-                let (gap, now) = (&self.gap, out.time());
-                let is_due = |next: &_| {
-                    let outdates = |time| gap.outdates((genesis, committee.lineage()), next, time);
-                    gap.ends_for(genesis, committee.lineage(), next) <= now
-                        && !cx.engine.oldest_wide_opening().is_some_and(outdates)
-                };
-                self.revision += u64::from(self.election.attend(committee, (author, now), is_due));
-            }
+            Membership::Present => self.attend(cx, author, out.time()),
             Membership::Disclosure(word) => {
                 self.revision += u64::from(self.disclosures.set(author, word));
             }
@@ -234,6 +232,23 @@ impl Members {
             Membership::Vouch { height, header } => {
                 self.inquiries.vouch(*height, (author, *header), out)
             }
+        }
+    }
+
+    /// Takes an answer to the roll call, which may lead to a choice.
+    fn attend(&mut self, cx: &mut Context, author: Seat, now: Millis) {
+        let (genesis, gap) = (&*cx.genesis, &self.gap);
+        let committee = self.succession.committee(genesis, cx.group);
+        let unheard = self.tidings.as_ref().filter(|it| !it.are_heard(genesis, &cx.engine));
+        let is_due = |next: &_| {
+            let outdates = |time| gap.outdates((genesis, committee.lineage()), next, time);
+            gap.ends_for(genesis, committee.lineage(), next) <= now
+                && !cx.engine.oldest_wide_opening().is_some_and(outdates)
+                && unheard.is_none_or(|it| it.may_be_overtaken(&cx.engine, now))
+        };
+        if self.election.attend(committee, (author, now), is_due) {
+            self.revision += 1;
+            unheard.inspect(|it| it.overtake(&mut cx.engine));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Whether the other groups know this group's present members. Newcomers learn them there (T3, T5).
 
 use harbourline_commit::Engine;
-use harbourline_types::{Genesis, GroupId, Output};
+use harbourline_types::{Genesis, GroupId, Millis, Output, Reason};
 use serde::{Deserialize, Serialize};
 
 /// One message to each other group under this epoch's header. A group pins a header's handovers
@@ -25,5 +25,21 @@ impl Tidings {
         });
         let has_other_founder = self.0.iter().any(|(group, _)| genesis.is_founder(*group));
         heard.count() >= genesis.pinning_groups().max(has_other_founder.into())
+    }
+
+    /// Whether the next handover need not wait until they are heard. A group that lacks two would take
+    /// this one's pledge in a sweep for a forgery (P7). So no sweep may be open, and none may open with
+    /// that group. That costs nothing if it is out of reach already.
+    pub fn may_be_overtaken(&self, engine: &Engine, now: Millis) -> bool {
+        let is_settled = |&(group, sequence): &(GroupId, u64)| {
+            engine.acked(group) >= sequence
+                || engine.admits(group, now) == Err(Reason::GroupUnreachable)
+        };
+        self.0.iter().all(is_settled) && engine.oldest_wide_opening().is_none()
+    }
+
+    /// The next handover has been chosen though they are unheard.
+    pub fn overtake(&self, engine: &mut Engine) {
+        self.0.iter().for_each(|&(group, sequence)| engine.await_ack(group, sequence));
     }
 }

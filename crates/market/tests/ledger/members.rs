@@ -229,22 +229,44 @@ fn a_newcomer_that_fails_and_a_member_that_moves_wait_for_no_gap_and_shorten_non
     assert_eq!(ledger.run(&[0, 2, 3]), Some(1));
 }
 
+/// A message from `group`, which has applied ours up to `ack`.
+fn said(
+    genesis: &Genesis,
+    group: u16,
+    (sequence, ack): (u64, u64),
+    message: Message,
+) -> (u8, Input) {
+    let sent = Record::Sent(Envelope { to: OURS, sequence, ack, message });
+    let commit = fixture::certify(genesis, (GroupId(group), 1, 1), Digest::ZERO, &[sent]);
+    (0, Input::Stream(commit.extract(&[0])))
+}
+
+const SWEEP: FillId = FillId { home: OTHER, sequence: 1 };
+
+/// The other group opens a sweep over all three.
+fn open_sweep(ledger: &mut Ledger) -> Vec<Record> {
+    let genesis = ledger.origin.genesis.clone();
+    let mut open = harbourline_commit::samples::sweep(&genesis, &[(1, 2), (0, 2)], 1);
+    let mut request = open.kind.sweep().unwrap().request.clone();
+    request.admit_by = ledger.now + 10_000;
+    request.seen = [(OURS, 0), (OTHER, 0)].into_iter().collect();
+    open.legs.iter_mut().for_each(|leg| leg.claimant.order = request.id_at(0));
+    open.kind = FillKind::Star(request.sign(genesis.id(), &fixture::trader_key(0)).into());
+    ledger.commit(&[said(
+        &genesis,
+        1,
+        (1, u64::MAX),
+        Message::Fill(SWEEP, Step::Open(open.into())),
+    )])
+}
+
 /// Its partners would take its pledge for a forgery, and could abort a leg of a certified sweep (P7).
 #[test]
 fn a_second_key_retires_only_once_the_sweeps_from_before_the_first_have_ended() {
     let mut ledger = Ledger::among(3);
-    let (genesis, fill) = (ledger.origin.genesis.clone(), FillId { home: OTHER, sequence: 1 });
-    let from = |group, sequence, message| {
-        let sent = Record::Sent(Envelope { to: OURS, sequence, ack: u64::MAX, message });
-        let commit = fixture::certify(&genesis, (GroupId(group), 1, 1), Digest::ZERO, &[sent]);
-        (0, Input::Stream(commit.extract(&[0])))
-    };
-    let mut open = harbourline_commit::samples::sweep(&genesis, &[(1, 2), (0, 2)], 1);
-    let mut request = open.kind.sweep().unwrap().request.clone();
-    (request.admit_by, request.seen) = (10_000, [(OURS, 0), (OTHER, 0)].into_iter().collect());
-    open.legs.iter_mut().for_each(|leg| leg.claimant.order = request.id_at(0));
-    open.kind = FillKind::Star(request.sign(genesis.id(), &fixture::trader_key(0)).into());
-    let records = ledger.commit(&[from(1, 1, Message::Fill(fill, Step::Open(open.into())))]);
+    let genesis = ledger.origin.genesis.clone();
+    let from = |group, sequence, message| said(&genesis, group, (sequence, u64::MAX), message);
+    let records = open_sweep(&mut ledger);
     assert_eq!(ledger.exchange.counts().open_fills, 1, "{records:?}");
     ledger.approve(&[0, 1, 2], (3, 1));
     assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
@@ -254,7 +276,7 @@ fn a_second_key_retires_only_once_the_sweeps_from_before_the_first_have_ended() 
     ledger.now += USUAL_HANDOVER_GAP;
     ledger.approve(&[0, 1, 3], (2, 1));
     assert_eq!(ledger.run(&[0, 1, 3]), None);
-    let refused = || Message::Fill(fill, Step::Refused(Reason::FillAborted));
+    let refused = || Message::Fill(SWEEP, Step::Refused(Reason::FillAborted));
     ledger.commit(&[from(1, 2, refused()), from(2, 1, refused())]);
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
 }
@@ -296,6 +318,7 @@ fn with_one_group_of_three_down_only_a_new_key_for_a_second_seat_waits() {
         assert!(!ledger.awaits_others());
         assert_eq!(ledger.run(&[0, 1, 2]), Some(3), "key {generation} of the same seat");
         ledger.hear_other();
+        ledger.now += 2_000;
     }
     ledger.keys[3] = newcomer(3, 3).0;
     ledger.approve_move(&[0, 2, 3], 1);
@@ -307,10 +330,49 @@ fn with_one_group_of_three_down_only_a_new_key_for_a_second_seat_waits() {
     assert!(ledger.awaits_others());
 }
 
+/// The third group would be two handovers behind this one's pledge, if that were said again (P7).
+#[test]
+fn an_unheard_handover_is_not_followed_by_another_while_a_sweep_is_open() {
+    let mut ledger = Ledger::among(3);
+    open_sweep(&mut ledger);
+    ledger.approve(&[0, 1, 2], (3, 1));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+    ledger.hear_other();
+    ledger.now += 2_000;
+    ledger.approve(&[0, 1, 2], (3, 2));
+    assert_eq!((ledger.run(&[0, 1, 2]), ledger.awaits_others()), (None, true));
+    let refused = Message::Fill(SWEEP, Step::Refused(Reason::FillAborted));
+    let genesis = ledger.origin.genesis.clone();
+    ledger.commit(&[(1, 2), (2, 1)].map(|(by, at)| said(&genesis, by, (at, 0), refused.clone())));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+}
+
+/// A group that has answered a probe counts as in reach, before it has applied the rest (F6).
+#[test]
+fn no_sweep_opens_with_a_group_that_may_lack_two_handovers() {
+    let opens = [8, 11].map(|heard| {
+        let mut ledger = Ledger::among(3);
+        for generation in 1..=12 {
+            ledger.approve(&[0, 1, 2], (3, generation));
+            assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+            ledger.hear_other();
+            ledger.now += 2_000;
+        }
+        for ack in [1, heard] {
+            ledger.commit(&[said(&ledger.origin.genesis, 2, (0, ack), Message::Ack)]);
+        }
+        open_sweep(&mut ledger);
+        ledger.exchange.counts().open_fills
+    });
+    assert_eq!(opens, [0, 1]);
+}
+
 #[test]
 fn a_second_seat_waits_until_the_newest_key_of_the_first_is_heard_of() {
     let mut ledger = cut_off_after_a_handover();
     ledger.approve(&[0, 1, 2], (3, 3));
+    assert_eq!(ledger.run(&[0, 1, 2]), None, "the other group may be about to answer");
+    ledger.now += 2_000;
     assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
     ledger.keys[3] = newcomer(3, 3).0;
     ledger.approve(&[0, 1, 3], (2, 1));
