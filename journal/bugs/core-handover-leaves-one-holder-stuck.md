@@ -20,3 +20,9 @@
 
 A third way was thought through, and not built. A member would answer the roll call only with a checkpoint that two members who stay have signed. That comes before the choice, so nothing need be taken back.
 But a member that is merely busy leaves a checkpoint out, so the roll call would also have to ask for a new one.
+
+That needs no new message, since members already choose when to answer and when to ask. It still has three costs:
+
+- A checkpoint starts only if two members ask, and one alone may lack the votes. So all would have to ask, and every handover would wait for a whole checkpoint.
+- A group whose disks have no room for one could replace nobody.
+- In the expected failure it would prevent the handover, and not complete it. A member that withholds votes and one that is away are two faults at once.

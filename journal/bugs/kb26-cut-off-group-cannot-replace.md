@@ -27,4 +27,4 @@ None beyond that of KB2.
 ## Tried, and left
 
 **A second unheard handover cannot be allowed in general.** Two retired keys and one faulty member are three signers of the last epoch that the others know, and a newcomer has nothing else to go by. That is KB2.
-A second handover of the same seat would be safe, since it retires no more keys of that epoch. It was not built.
+A second handover of the same seat retires no more keys of that epoch, and [is now allowed](../421-a-second-unheard-handover.md). So is a change of address.

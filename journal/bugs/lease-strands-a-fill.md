@@ -12,6 +12,14 @@ After a partition, such a pair may trade up to 2 s later.
 
 **Test.** `peer` `no_fill_opens_toward_a_group_whose_lease_on_the_home_has_ended`.
 
-**Still open, by reading only, with no test.** A group that restarts with no lease on the small side opens fills for its first 2 s. Those stay in doubt until it reaches half of the groups.
+## The same after a restart
 
-Refusing those fills would refuse takers after every long stop. Holding their orders would need a wait that keeps all owners' orders in sequence, which the ledger lacks.
+**How it showed.** Four groups stopped for longer than a lease, and two came back. On real peers, all of 8 buys sent in their first 2 s stayed locked.
+
+**Cause.** A ledger that had been down opened fills for 2 s while it asked for its lease, so that a restart would refuse nobody.
+
+**Fix.** It opens none. Its members hold new orders until the answers are in, for 2 s at most ([entry 420](../420-orders-wait-for-the-lease.md)). Now none of the 8 stays locked.
+
+**Cost.** On the small side those first orders, and sealed cancels, are answered up to 2 s late.
+
+**Tests.** `peer` `a_group_that_comes_back_with_no_lease_on_the_small_side_opens_no_fill` and `a_taker_waits_for_the_lease_of_a_group_that_has_just_come_back`.

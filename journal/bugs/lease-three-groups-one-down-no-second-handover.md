@@ -1,12 +1,13 @@
-# With one of three groups down, the others can have no second handover
+# With one of three groups down, the others could have no second handover
 
-**Found by** an independent check of the lease. **Still open.**
+**Found by** an independent check of the lease.
 
-**How it shows.** In a network of three groups, one is down. Another replaces a member. It can then have no further handover until that group is back, not even of the same seat or of an address. So a newcomer that fails cannot be replaced.
+**How it showed.** In a network of three groups, one was down. Another replaced a member. It could then have no further handover until that group was back, not even of the same seat or of an address. So a newcomer that failed could not be replaced.
 
-**Cause.** After a handover, a group chooses no other until over half of the other groups have pinned it. Over half of two is both. Half used to be enough, but then a client of three groups would have to hear all three for its lease ([entry 251](../251-a-lease-on-the-roster.md)).
+**Cause.** After a handover, a group chose no other until over half of the other groups had pinned it. Over half of two is both ([entry 251](../251-a-lease-on-the-roster.md)).
 
-**What would fix it.** A new key for another seat must wait, or a client's lease could span two retired keys. A change of the same seat or of an address retires no further key of the epoch that the others know, and already waits for no gap.
-It could skip the wait for pins too. That is not built, here or for [a group that is cut off](kb26-cut-off-group-cannot-replace.md).
+**Fix.** A change of the same seat or of an address no longer waits for pins, unless a sweep is open ([entry 421](../421-a-second-unheard-handover.md)). A new key for another seat [still must](kb26-cut-off-group-cannot-replace.md).
 
-**Test.** `market` `members::known_issue_one_group_of_three_that_is_down_bars_a_second_handover_of_the_same_seat` is expected to fail. With two groups the same steps pass, in `a_group_that_is_cut_off_can_replace_one_member`.
+**Cost.** One number for each stream, in the checkpoint.
+
+**Tests.** `market` `members::with_one_group_of_three_down_only_a_new_key_for_a_second_seat_waits`, and the three after it.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `a_new_retention_frees_space_at_the_start_and_says_where_history_begins`.
+
+**It seemed to come back,** since its script failed in about half of the runs. History was trimmed in each. The script's load now ends close to the first checkpoint, and one of 2.3 MiB raises the reserve from 8 MiB to 12.5.
+The script filled the disk by the lower figure, so the 2.5 MiB that it freed were too few. Filled by the true reserve, it passed 5 runs of 5, two of them with a checkpoint.

@@ -1,0 +1,14 @@
+# The first question after damage to three chronicles got "cannot tell"
+
+**Found by** a test on real peers, in 3 runs of 3. No release had it.
+
+**How it showed.** Bytes were flipped in the chronicles of three running members. A stranger's `verify` of an old file said that it could not tell. The next one worked.
+
+**Cause.** The question itself brought the damage to light, and each member said at once that it lacked the header. Two must agree (T4), and the repair came a moment later.
+The test had passed before, when a look-up was served from the block that an earlier one had left in memory. Since [fetching by stripes](../382-fetching-by-stripes.md) it reads the disk first.
+
+**Fix.** A member whose chronicle is damaged or being repaired says nothing after a first look that finds nothing. It looks again after 1 s, as it already did for a word that was lost.
+
+**Cost.** During a repair, a true "cannot tell" takes 1 s longer. A repair that takes longer than that second still gives that answer.
+
+**Test.** `peer` `members_that_are_mending_their_chronicles_vouch_at_the_first_asking`.
