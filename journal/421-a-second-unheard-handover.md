@@ -22,3 +22,4 @@ That was sound only because over half of the groups were never two *epochs* behi
 The choice also waits until each silent group is out of reach. That is not for safety. Otherwise two handovers in a row would refuse takers in a sound network, while the acknowledgements were on their way.
 
 The bar has no row for an upgrade, since fills with a group start again only after its notice, which pins its handovers.
+A group that joins meanwhile needs no bar. It judges only the pledges of groups with which it shares a market, and their listing of that market pins their epoch.
