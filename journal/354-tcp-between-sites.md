@@ -46,3 +46,27 @@ The hub's slow rounds were not reproduced, and their cause is not known. The pro
 host: no gain was shown on real peers, and links that lose packets, where BBR should win, were not tried.
 
 The next test is the 40 machines with Cubic and large buffers, for both versions, and `ss -ti` on a hub's host.
+
+## The program sets its own sockets
+
+On the 40 machines the hosts' settings decided whether the peak was held ([400](400-format-5-on-forty-machines.md)). A slow default is a fault, so a peer now chooses its congestion control and widens its links' windows.
+
+**Question.** On hosts left as they come, does that match the four settings? What does each part gain, and is Reno, which is all that an ordinary user may choose on a BBR host, as good as Cubic? One machine never showed the effect, so only the 40 can say.
+
+Each arm ran 12 s at the peak, in this order within a seed, and the last row last. The set was slow: in one room format 4 took 449 / 2,499 on it, and this code 198 / 779.
+Waits are a taker's p50 / p99 in ms, with the takers refused in brackets.
+
+| | Seed 9103 | Seed 9104 |
+|---|---|---|
+| Cubic, and 2 MiB to receive on each link | 727 / 4,678 (1,483) | 781 / 15,434 (4,727) |
+| The hosts' defaults: BBR | 880 / 2,017 (184) | 1,046 / 3,916 (4,205) |
+| Reno, and 2 MiB | 791 / 1,569 | 535 / 1,214 |
+| Cubic alone | 667 / 1,346 | 420 / 1,029 |
+| The first row, on hosts with all four settings | 939 / 3,625 (2,560) | 776 / 1,513 |
+
+Cubic alone beat BBR on both seeds, as it had on the one seed of the earlier set, and refused nobody. It is now the program's choice, and Reno where the user may not choose Cubic.
+
+We had expected wide windows to gain as much again. Three of their six runs were overloaded, and none beat Cubic alone. The set's noise is as large as that, so this does not show that they harm.
+They were left out, since they showed no gain and need unsafe code. [The patch](trials/wide-windows.patch) raises `SO_RCVLOWAT` for a moment, which grows the buffer without root and without pinning it.
+
+Links that lose packets, where BBR should win, were not tried. The reports of these runs were lost, so the overloaded ones were not traced.

@@ -7,7 +7,6 @@ use harbourline_link::wire::{Agreement, Notice};
 use harbourline_link::{rustls::ServerConnection, tls};
 use hashbrown::HashMap;
 use mio::net::{TcpListener, TcpStream};
-use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
@@ -21,7 +20,7 @@ const RETRY: Duration = Duration::from_millis(100);
 
 /// `[::]` takes IPv4 too, whatever the machine's default, and only that on a machine without IPv6.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = match Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) {
+    let socket = match super::tcp::open(address) {
         Err(_) if address.ip() == Ipv6Addr::UNSPECIFIED => {
             return listen((Ipv4Addr::UNSPECIFIED, address.port()).into());
         }

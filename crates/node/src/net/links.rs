@@ -7,7 +7,7 @@
 use super::{Id, Network, Role, Stream, Timer};
 use harbourline_link::{address::subscriber, frame, rustls::ClientConnection, tls, wire::Mismatch};
 use harbourline_types::{PeerId, io::Event};
-use mio::{Waker, net::TcpStream};
+use mio::Waker;
 use std::fmt::Display;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -219,7 +219,7 @@ impl Network {
         let turn = link.failures.saturating_sub(1) as usize % addresses.len().max(1);
         let address = addresses.get(turn).filter(|_| !self.cut_off_from(peer));
         let address = *address.ok_or(io::ErrorKind::HostUnreachable)?;
-        let socket = TcpStream::connect(address)?;
+        let socket = super::tcp::dial(address)?;
         let tls = ClientConnection::new(self.dialler.clone(), tls::server_name());
         let mut stream = Stream::new(socket, tls.map_err(io::Error::other)?.into())?;
         stream.give_up_after(UNACKNOWLEDGED_TIME)?;

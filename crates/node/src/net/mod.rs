@@ -7,6 +7,7 @@ mod reading;
 mod sessions;
 mod socket;
 mod stream;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod writing;
