@@ -2,10 +2,12 @@
 
 mod replaying;
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::io::{BufRead, BufReader};
+use std::net::{SocketAddr, TcpStream};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use harbourline_testbed::ports;
 use replaying::{EXAMPLE, Run, assert_succeeded, harbourline, printed};
 
 #[track_caller]
@@ -20,7 +22,8 @@ fn eventually(holds: impl Fn() -> bool) {
 #[test]
 fn four_hosts_share_a_trace_its_faults_and_its_audit() {
     let trace = "gen:assets=3,traders=400,rate=200,seconds=3,races=hundred,fault=wipe";
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string();
+    let reserved = ports::reserve([127, 0, 0, 1].into(), 1, 1).unwrap();
+    let port = reserved[0].number.to_string();
     let runs = ["0", "1", "2", "3"].map(|index| {
         let hosts = "--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4";
         let run = Run::new();
@@ -36,6 +39,33 @@ fn four_hosts_share_a_trace_its_faults_and_its_audit() {
     let lines = trace.parse::<harbourline_trace::Source>().unwrap().open().unwrap().count() as u64;
     assert_eq!((first.count("/machines"), first.count("/actions")), (4, lines - 1));
     assert_eq!(first.count("/tags/race-hundred/filled"), 200);
+}
+
+#[test]
+fn a_fragile_host_that_dies_rejoins_and_its_traders_lose_no_answer() {
+    let trace = "gen:assets=3,traders=400,rate=100,seconds=4";
+    let reserved = ports::reserve([127, 0, 0, 1].into(), 1, 1).unwrap();
+    let port = reserved[0].number.to_string();
+    let runs = [(); 4].map(|()| Run::new());
+    let start = |index: usize, more: &[&str]| {
+        let (hosts, own) = ("--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.5", index.to_string());
+        let flags = [hosts, "--fragile=3", "--host-index", &own, "--meeting-port", &port];
+        runs[index].start(trace, &[&flags, more].concat())
+    };
+    let mut hosts = [0, 1, 2, 3].map(|index| start(index, &[]));
+    let mut said = BufReader::new(hosts[0].stderr.as_mut().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("replaying")));
+    sleep(Duration::from_secs(2));
+    hosts[3].kill().unwrap();
+    hosts[3].wait().unwrap();
+    eventually(|| runs[3].processes() == 0);
+    hosts[3] = start(3, &["--rejoin"]);
+    for host in hosts {
+        assert_succeeded(&host.wait_with_output().unwrap());
+    }
+    runs[0].assert_clean();
+    let lines = trace.parse::<harbourline_trace::Source>().unwrap().open().unwrap().count() as u64;
+    assert_eq!(runs[0].count("/actions"), lines);
 }
 
 #[test]

@@ -5,3 +5,5 @@ pub mod dev;
 mod network;
 pub mod replay;
 mod visitor;
+
+pub use network::ports;

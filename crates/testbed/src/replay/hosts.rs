@@ -73,28 +73,41 @@ impl Hosts {
 
     /// Waits until every host has connected to `port` on the first.
     pub fn meet(&mut self, port: u16) -> anyhow::Result<()> {
-        let deadline = Instant::now() + MEETING_TIMEOUT;
+        self.meet_anew(port, &Vec::from_iter(1..self.count()), Duration::ZERO)
+    }
+
+    /// Gives each of `newcomers` a new link to the first host, which may come up to `later` than they.
+    pub fn meet_anew(
+        &mut self,
+        port: u16,
+        newcomers: &[usize],
+        later: Duration,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + later + MEETING_TIMEOUT;
         let party = Digest::of(&codec::encode(&self.names));
-        if !self.is_first() {
+        if newcomers.contains(&self.index) {
             let mut link = Link::dial((self.first, port).into(), deadline)?;
             link.send(&(party, self.index))?;
             self.links = vec![link];
-        } else if self.count() > 1 {
+        } else if self.is_first() && !newcomers.is_empty() {
             let listener = TcpListener::bind((self.bind, port))
                 .with_context(|| format!("cannot listen on port {port}; see --meeting-port"))?;
+            self.links.retain(|link| !newcomers.contains(&link.host));
             self.links = self.welcome(&listener, party, deadline)?;
         }
         Ok(())
     }
 
     fn welcome(
-        &self,
+        &mut self,
         listener: &TcpListener,
         party: Digest,
         deadline: Instant,
     ) -> anyhow::Result<Vec<Link>> {
         listener.set_nonblocking(true)?;
-        let mut links: Vec<Option<Link>> = (1..self.count()).map(|_| None).collect();
+        let mut kept = std::mem::take(&mut self.links).into_iter().peekable();
+        let mut links =
+            Vec::from_iter((1..self.count()).map(|host| kept.next_if(|link| link.host == host)));
         while let Some(missing) = links.iter().position(Option::is_none) {
             let name = &self.names[missing + 1];
             ensure!(Instant::now() < deadline, "host {name} did not join with the same --hosts");

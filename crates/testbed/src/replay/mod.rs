@@ -5,6 +5,7 @@ mod auditing;
 mod balances;
 mod causes;
 mod faults;
+mod fragile;
 mod hosts;
 mod load;
 mod plan;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use harbourline_audit::{self as audit, Scope};
 use harbourline_console::{eprintln, println};
 use harbourline_trace::{Setup, Source};
@@ -63,6 +64,12 @@ pub struct Args {
     /// This machine's position in --hosts, from 0.
     #[arg(long, value_name = "I", requires = "hosts")]
     pub host_index: Option<usize>,
+    /// The positions of machines that may lose power meanwhile. Others send for their traders.
+    #[arg(long, value_delimiter = ',', value_name = "I,J,...", requires = "hosts")]
+    pub fragile: Vec<usize>,
+    /// On a fragile machine that has lost power: start its peers again, and join in the audit.
+    #[arg(long, requires = "fragile")]
+    pub rejoin: bool,
     /// Spread every group over this many sites. --hosts must name one machine of each in turn.
     #[arg(long, default_value = "1", value_name = "N")]
     pub sites: std::num::NonZeroUsize,
@@ -114,6 +121,21 @@ pub struct Args {
 }
 
 impl Args {
+    fn settings(&self, plan: &Plan) -> anyhow::Result<Settings> {
+        let allow_faults = self.allow_faults || !plan.faults.is_empty();
+        let (count, peers) = (self.sites.get(), plan.setup.peers());
+        let sites = Some(&self.site_delay_ms).filter(|delays| !delays.is_empty());
+        let sites = sites.map(|it| Sites::new(count, peers, it, self.staggered)).transpose()?;
+        Ok(Settings {
+            allow_faults,
+            tuning: self.tuning.join("\n"),
+            sites,
+            node_program: self.node_program.clone(),
+            auditor: self.as_founded.then(|| as_founded::auditor().account()),
+            liars: faults::liars(&plan.faults),
+        })
+    }
+
     /// The network to found for a trace's.
     fn founding(&self, traced: &Setup) -> Setup {
         let between_sites = 2 * u64::from(self.site_delay_ms.iter().copied().max().unwrap_or(0));
@@ -127,14 +149,28 @@ impl Args {
 /// Fails unless every action was answered and the audit passed.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut hosts = Hosts::new(&args.hosts, args.host_index.unwrap_or(0))?;
+    let may_fail = |host| (1..hosts.count()).contains(host);
+    ensure!(args.fragile.iter().all(may_fail), "--fragile takes positions in --hosts, but not 0");
+    ensure!(
+        !args.rejoin || args.fragile.contains(&hosts.index),
+        "only a --fragile host can rejoin"
+    );
+    let senders = fragile::senders(hosts.count(), &args.fragile);
     let reads_balances = hosts.is_first() && args.balances.is_some();
     let setup = plan::setup(&args.trace)?;
     // A trace is read on one core, so the others derive the traders' keys meanwhile.
     let (plan, opening) = rayon::join(
-        || Plan::read(&args.trace, hosts.index, hosts.count(), args.sites.get(), reads_balances),
+        || Plan::read(&args.trace, hosts.index, &senders, args.sites.get(), reads_balances),
         || network::opening(&setup),
     );
     let plan = plan?;
+    if args.rejoin {
+        return Replay::rejoin(&args, &plan, hosts, opening)?.finish(
+            None,
+            Default::default(),
+            None,
+        );
+    }
     let (dir, _lock) = network::clear_folder(&args.dir)?;
     let report_file = hosts.is_first().then(|| create(&args.report)).transpose()?;
     if let Some(path) = args.balances.as_ref().filter(|_| reads_balances) {
@@ -147,25 +183,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let lead = CONNECT_TIME.max(faults::lead_time(&plan.faults));
     let start = replay.hosts.agree_on_start(lead)?;
     replay.progress(&format!("replaying for {:.0} s", plan.end_us as f64 / 1e6));
-    let (mut results, replayer) = replay.play(start)?;
-    replay.hosts.share(())?;
-    if args.linger > 0 {
-        replay.progress(&format!("lingering for {} s", args.linger));
-        thread::sleep(Duration::from_secs(args.linger.into()));
-    }
-    replay.progress("settling");
-    let problem = replay.settle(&mut results).err().map(|error| format!("{error:#}"));
-    replay.hosts.share(())?;
-    replay.progress("auditing");
-    let (mut hosts, report) = replay.conclude(start, results, replayer, problem)?;
-    if let Some((file, report)) = report_file.zip(report.as_ref()) {
-        write_json(file, report)?;
-        println!("{report}");
-    }
-    match hosts.announce(report.and_then(|report| report.failure()))? {
-        Some(failure) => bail!("{failure}"),
-        None => Ok(()),
-    }
+    let played = replay.play(start)?;
+    replay.finish(Some(start), played, report_file)
 }
 
 /// One host's part in a replay, while its peers run.
@@ -187,8 +206,7 @@ impl<'a> Replay<'a> {
         dir: &Path,
         opening: Opening,
     ) -> anyhow::Result<(Self, Vec<ports::Port>)> {
-        let own = (0..plan.setup.peers()).filter(|&peer| plan.machine_of[peer] == hosts.index);
-        let own: Vec<PeerId> = own.map(|peer| PeerId(peer as u16)).collect();
+        let own = plan.peers_on(hosts.index);
         let (listeners, ports) = ports::listeners(hosts.bind, own.len(), args.http)?;
         let published = |(&peer, at): (&PeerId, &network::Listeners)| {
             let url = at.http.map(|http| format!("http://{}\n", hosts.address(http.port())));
@@ -204,28 +222,73 @@ impl<'a> Replay<'a> {
         let (addresses, urls): (Vec<String>, String) =
             addresses.into_iter().map(|(_, at)| at).unzip();
         let genesis = network::found(dir, &args.founding(&plan.setup), &opening, &addresses, None)?;
-        let allow_faults = args.allow_faults || !plan.faults.is_empty();
-        let (count, peers) = (args.sites.get(), plan.setup.peers());
-        let sites = Some(&args.site_delay_ms).filter(|delays| !delays.is_empty());
-        let sites = sites.map(|it| Sites::new(count, peers, it, args.staggered)).transpose()?;
-        let settings = Settings {
-            allow_faults,
-            tuning: args.tuning.join("\n"),
-            sites,
-            node_program: args.node_program.clone(),
-            auditor: args.as_founded.then(|| as_founded::auditor().account()),
-            liars: faults::liars(&plan.faults),
-        };
+        let settings = args.settings(plan)?;
         let mut network = Network::start(dir, own.iter().copied().zip(listeners), &settings)?;
         network.wait_until_ready(READY_TIMEOUT)?;
         if args.http {
             network::publish_urls(dir, &urls)?;
         }
+        if args.fragile.contains(&hosts.index) {
+            fragile::save(dir)?;
+        }
         let founded = audit::Network { genesis, opening: Arc::new(opening) };
         Ok((
-            Replay { args, plan, hosts, founded, network, shares: load::divide(plan, &own) },
+            Replay {
+                args,
+                plan,
+                hosts,
+                founded,
+                network,
+                shares: load::divide(plan, &plan.brokers),
+            },
             ports,
         ))
+    }
+
+    /// Starts the peers of a fragile host again.
+    fn rejoin(
+        args: &'a Args,
+        plan: &'a Plan,
+        hosts: Hosts,
+        opening: Opening,
+    ) -> anyhow::Result<Self> {
+        let (dir, own) = (std::path::absolute(&args.dir)?, plan.peers_on(hosts.index));
+        let (genesis, network) = fragile::restart(&dir, &own, &args.settings(plan)?)?;
+        let founded = audit::Network { genesis, opening: Arc::new(opening) };
+        Ok(Replay { args, plan, hosts, founded, network, shares: Vec::new() })
+    }
+
+    /// Settles, audits and reports. A host that has rejoined has no `start`.
+    fn finish(
+        mut self,
+        start: Option<Start>,
+        (mut results, replayer): (Results, Usage),
+        report_file: Option<File>,
+    ) -> anyhow::Result<()> {
+        let args = self.args;
+        let longest = Duration::from_micros(self.plan.end_us) + self.patience();
+        self.hosts.meet_anew(args.meeting_port, &args.fragile, longest)?;
+        self.hosts.share(())?;
+        if args.linger > 0 {
+            self.progress(&format!("lingering for {} s", args.linger));
+            thread::sleep(Duration::from_secs(args.linger.into()));
+        }
+        self.progress("settling");
+        let problem = self.settle(&mut results).err().map(|error| format!("{error:#}"));
+        self.hosts.share(())?;
+        self.progress("auditing");
+        if let Some(start) = start {
+            results.samples.sightings = self.network.sightings(start.instant);
+        }
+        let (mut hosts, report) = self.conclude(start, results, replayer, problem)?;
+        if let Some((file, report)) = report_file.zip(report.as_ref()) {
+            write_json(file, report)?;
+            println!("{report}");
+        }
+        match hosts.announce(report.and_then(|report| report.failure()))? {
+            Some(failure) => bail!("{failure}"),
+            None => Ok(()),
+        }
     }
 
     /// Sends the load while this thread applies the faults. Also returns what that cost.
@@ -286,13 +349,12 @@ impl<'a> Replay<'a> {
     /// Stops the peers and audits them. The first host gets the report.
     fn conclude(
         self,
-        start: Start,
-        mut results: Results,
+        start: Option<Start>,
+        results: Results,
         replayer: Usage,
         problem: Option<String>,
     ) -> anyhow::Result<(Hosts, Option<Report>)> {
         let Replay { plan, mut hosts, founded, mut network, .. } = self;
-        results.samples.sightings = network.sightings(start.instant);
         let dir = network.dir().to_owned();
         let (name, problems) = (hosts.names[hosts.index].clone(), problem.into_iter().collect());
         let mut peers = network.reports();
@@ -304,7 +366,7 @@ impl<'a> Replay<'a> {
         let mut all = Results::default();
         hosts.gather(results)?.into_iter().for_each(|results| all.merge(results));
         let reports = hosts.gather(host)?;
-        let report = hosts.is_first().then(|| {
+        let report = start.filter(|_| hosts.is_first()).map(|start| {
             let witnesses: Vec<_> = all.witnesses.into_iter().collect();
             let audit = audit::combine(&founded.genesis, summaries, &witnesses, &Scope::default());
             Report::new(plan, start.wall, (&all.tally, &all.views, &all.samples), &audit, reports)

@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 use harbourline_trace::{
     Fault, IdSet, Offer, Op, Setup, Source, Timed, WARMUP, big_traders, placement,
 };
-use harbourline_types::limits::MAX_GROUPS;
+use harbourline_types::{PeerId, limits::MAX_GROUPS};
 
 use super::balances::Holders;
 
@@ -25,6 +25,8 @@ pub struct Plan {
     pub setup: Setup,
     /// The host of each peer.
     pub machine_of: Vec<usize>,
+    /// The first brokers of this host's traders.
+    pub brokers: Vec<PeerId>,
     /// The actions of this host's traders, in order of time.
     pub actions: Vec<Timed>,
     /// Every host's faults, with their times.
@@ -58,22 +60,24 @@ pub fn setup(source: &Source) -> anyhow::Result<Setup> {
 }
 
 impl Plan {
-    /// Reads the trace for host `index` of `count`, which sends for the traders whose first broker
-    /// it runs. It reads it again only if they claim other hosts' offers by name.
+    /// Reads the trace for host `index`. `senders` says who sends for the traders whose first broker
+    /// each host runs. It reads it again only if they claim other hosts' offers by name.
     pub fn read(
         source: &Source,
         index: usize,
-        count: usize,
+        senders: &[usize],
         sites: usize,
         list_holders: bool,
     ) -> anyhow::Result<Plan> {
-        let mut lines = source.open()?;
+        let (mut lines, count) = (source.open()?, senders.len());
         let setup = lines.setup().clone();
         let (first_lines, big_traders) =
             if count > 1 { big_traders(&mut lines)? } else { Default::default() };
         let machine_of = placement(&setup, &big_traders, count, sites);
-        let is_ours = |trader| machine_of[setup.broker_of(trader)] == index;
+        let sends_through = |broker: &usize| senders[machine_of[*broker]] == index;
+        let is_ours = |trader| sends_through(&setup.broker_of(trader));
         let mut plan = Plan::empty(setup.clone(), machine_of.clone());
+        plan.brokers.extend((0..setup.peers()).filter(sends_through).map(|it| PeerId(it as u16)));
         let (mut offers, mut cancels_ahead) = (IdSet::default(), false);
         let mut hasher = DefaultHasher::new();
         (&setup, &machine_of).hash(&mut hasher);
@@ -118,6 +122,15 @@ impl Plan {
         Ok(plan)
     }
 
+    pub fn peers_on(&self, host: usize) -> Vec<PeerId> {
+        (0..)
+            .map(PeerId)
+            .zip(&self.machine_of)
+            .filter(|(_, at)| **at == host)
+            .map(|(peer, _)| peer)
+            .collect()
+    }
+
     /// The offer `id`, which one of [`Plan::actions`] names.
     pub fn offer(&self, id: u64) -> NamedOffer {
         match self.own_offers.get(&id).map(|&position| &self.actions[position as usize]) {
@@ -153,6 +166,7 @@ impl Plan {
         Plan {
             setup,
             machine_of,
+            brokers: Vec::new(),
             actions: Vec::new(),
             faults: Vec::new(),
             end_us: 0,
@@ -203,7 +217,8 @@ mod tests {
     #[test]
     fn each_action_goes_to_one_host_which_knows_the_offers_it_names() {
         let source: Source = "gen:seconds=3,rate=300,races=cancelled,sweeps=ring".parse().unwrap();
-        let plans = [0, 1, 2, 3].map(|index| Plan::read(&source, index, 4, 1, false).unwrap());
+        let plans =
+            [0, 1, 2, 3].map(|index| Plan::read(&source, index, &[0, 1, 2, 3], 1, false).unwrap());
         let sent: usize = plans.iter().map(|plan| plan.actions.len()).sum();
         assert_eq!(sent, source.open().unwrap().count());
         for plan in &plans {
@@ -221,7 +236,9 @@ mod tests {
         let path = dir.path().join("trace");
         let fingerprint = |text: &str, sites| {
             std::fs::write(&path, text).unwrap();
-            Plan::read(&Source::File(path.clone()), 0, 8, sites, false).unwrap().fingerprint
+            Plan::read(&Source::File(path.clone()), 0, &Vec::from_iter(0..8), sites, false)
+                .unwrap()
+                .fingerprint
         };
         let usual = fingerprint(trace, 1);
         assert_eq!(fingerprint(&trace.replace('\n', "\r\n"), 1), usual);
