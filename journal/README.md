@@ -286,3 +286,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 405 [A debt bars a trader only from contested offers](405-a-debt-bars-only-contested-offers.md)
 - 406 [The oldest rival gets an attempt to itself](406-the-oldest-rival-gets-an-attempt-to-itself.md)
 - 407 [What sweeps still cost](407-what-sweeps-still-cost.md)
+- 410 [Barring every order that is turned away](410-barring-every-order.md)
+- 425 [Packing waits for a calm time](425-packing-waits-for-calm.md)
+- 440 [A short reference](440-a-short-reference.md)
+- 441 [Runs of the checks](441-runs-of-the-checks.md)
+- 443 [A manual for newcomers](443-a-manual-for-newcomers.md)
