@@ -11,8 +11,8 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, GroupId, Memo, Millis, PublicKey,
-    Reason, Rights, Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, Memo, Millis,
+    PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
 };
 use std::sync::Arc;
 
@@ -77,6 +77,10 @@ pub(super) struct Actions {
 }
 
 impl Actions {
+    pub fn new(genesis: &Genesis) -> Actions {
+        Actions { client_ids: ClientIds::new(genesis), ..Actions::default() }
+    }
+
     /// Starts an action, which must be signed by `owner` and new.
     pub fn run(&mut self, id: ActionId, owner: &Account, time: Millis) -> Check<Signed> {
         require!(!self.ended.contains_key(&id), AtMostOnce, "{id} has already ended");
@@ -275,7 +279,7 @@ impl Replay {
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
                     memo: extras.memo().copied().map(Box::new),
-                    term: name.map(|_| client_ids::terms(self.rules, action, extras)),
+                    term: name.map(|_| client_ids::terms(self.rules, action, extras, self.time)),
                     name: name.map(|name| Box::new((request.namer(), *name))),
                 };
                 match stranger {

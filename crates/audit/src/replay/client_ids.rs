@@ -6,21 +6,27 @@ use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Action, ActionId, ClientId, Extras, Height, Millis, Rules};
+use harbourline_types::{
+    Account, Action, ActionId, ClientId, Extras, Genesis, Height, Millis, Rules, fixture,
+};
 
 const MINUTE_MS: Millis = 60_000;
 const DAY_MS: Millis = 86_400_000;
+/// An order that is dated within this time is no repeat of one that ended a minute ago.
+const FRESH_MS: Millis = 45_000;
+/// A group keeps all of each client id until it has had this many.
+const KEPT_WHOLE: u64 = 1_000_000;
 
 /// Times after the end of an action that has a client id.
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
     /// For which this action must keep its id.
     pub keeps: Millis,
-    /// For which this action must give way to an order that had it.
+    /// For which this action must give way to an order that had it, even in a crowded group.
     heeds: Millis,
 }
 
-pub(super) fn terms(rules: Rules, action: &Action, extras: Extras) -> Terms {
+pub(super) fn terms(rules: Rules, action: &Action, extras: Extras, now: Millis) -> Terms {
     let (is_dated, abridges) = (extras.first_tried().is_some(), rules.has(Rule::AbridgedIds));
     let keeps = match action {
         _ if !rules.has(Rule::LastingIds) => MINUTE_MS,
@@ -28,7 +34,8 @@ pub(super) fn terms(rules: Rules, action: &Action, extras: Extras) -> Terms {
         _ if action.is_order() && (abridges || !is_dated) => DAY_MS,
         _ => MINUTE_MS,
     };
-    let heeds_all = !abridges || action.is_order() && !is_dated;
+    let is_fresh = extras.first_tried().is_some_and(|date| now <= date.saturating_add(FRESH_MS));
+    let heeds_all = !abridges || action.is_order() && !is_fresh;
     Terms { keeps, heeds: if heeds_all { DAY_MS } else { MINUTE_MS } }
 }
 
@@ -43,6 +50,8 @@ pub(super) struct ClientIds {
     /// The height and time of the last refusal under each.
     refusals: Map<Name, (Height, Millis)>,
     forget_at: usize,
+    /// How many more ids the group can have before it may be crowded.
+    room: u64,
 }
 
 fn has_lapsed((_, term, ended): &(Name, Millis, Option<Millis>), time: Millis) -> bool {
@@ -50,11 +59,18 @@ fn has_lapsed((_, term, ended): &(Name, Millis, Option<Millis>), time: Millis) -
 }
 
 impl ClientIds {
+    pub fn new(genesis: &Genesis) -> ClientIds {
+        let is_cramped = genesis.test_network && genesis.name == fixture::CROWDED;
+        ClientIds { room: if is_cramped { 0 } else { KEPT_WHOLE }, ..ClientIds::default() }
+    }
+
     /// An action has run under `name`. It counts as ended unless it is [`ClientIds::opened`].
     pub fn take(&mut self, name: Name, id: ActionId, (time, terms): (Millis, Terms)) -> Check {
+        let heeds = if self.room > 0 { DAY_MS } else { terms.heeds };
+        self.room = self.room.saturating_sub(1);
         if let Some(first) = self.holders.insert(name, id) {
             let is_free = self.held.remove(&first).is_none_or(|(name, term, ended)| {
-                has_lapsed(&(name, if term == DAY_MS { terms.heeds } else { term }, ended), time)
+                has_lapsed(&(name, if term == DAY_MS { heeds } else { term }, ended), time)
             });
             require!(is_free, AtMostOnce, "{id} runs under the client id that {first} holds");
         }
@@ -97,5 +113,27 @@ impl ClientIds {
             self.holders.retain(|_, id| self.held.contains_key(id));
             self.forget_at = (2 * (self.held.len() + self.refusals.len())).max(1 << 16);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{Extra, GroupId, Request};
+
+    #[test]
+    fn in_a_crowded_group_only_an_order_with_a_fresh_date_may_have_an_id_again() {
+        let (owner, order) =
+            (fixture::trader_key(0).public(), Action::Sweep { legs: Vec::new(), fee: None });
+        let is_allowed = |date: Option<Millis>| {
+            let mut ids = ClientIds { room: 0, ..ClientIds::default() };
+            [0, 2 * MINUTE_MS].into_iter().all(|now| {
+                let mut request = Request::new(owner, GroupId(0), now, Vec::new());
+                request.push(1, order.clone(), date.map(Extra::FirstTried));
+                let terms = terms(Rules::NEWEST, &order, request.extras_of(0), now);
+                ids.take((owner, 7.into()), request.id_at(0), (now, terms)).is_ok()
+            })
+        };
+        assert_eq!([None, Some(0), Some(2 * MINUTE_MS)].map(is_allowed), [false, false, true]);
     }
 }

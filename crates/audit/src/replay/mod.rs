@@ -71,7 +71,7 @@ impl Replay {
             at: RecordRef { group, height: 0, index: 0 },
             chain: Vec::new(),
             accounts: accounts::Accounts::new(opening.as_ref().unwrap_or(&network.opening), group),
-            actions: Default::default(),
+            actions: actions::Actions::new(&network.genesis),
             orders: Default::default(),
             bonds: Default::default(),
             stops: Default::default(),

@@ -31,7 +31,7 @@ pub(super) enum Rule {
     OwnDelays,
     /// Times from another group are judged by what was last heard of its clock (M2, C5).
     HeardClocks,
-    /// In a crowded group, an order's client id bars only undated orders after its first minute (O9).
+    /// In a crowded group, an order's client id bars only orders with no fresh date after its first minute (O9).
     AbridgedIds,
     /// A transfer's client id is the paying account's, whichever key signs (O9).
     PayersIds,

@@ -109,3 +109,15 @@ fn random_ids_with_no_date_take_a_bond_once_the_room_is_full_and_all_lapse() {
     ids.iter().for_each(|id| assert_eq!(trade(&mut s, id, None), Ok(1), "{id}"));
     s.finish();
 }
+
+/// By its genesis file this group has room for a million ids, so the auditor allows it no range.
+#[test]
+fn the_auditor_finds_an_id_that_is_used_again_with_a_new_date_in_a_group_with_room() {
+    let mut s = crowded_group();
+    (0..40).for_each(|number| assert_eq!(trade(&mut s, &counted(number), None), Ok(1)));
+    wait(&mut s, 2 * OTHER_ID_MS);
+    let now = Some(s.now);
+    assert_eq!(trade(&mut s, &counted(39), now), Ok(1));
+    let verdict = s.audit().verdict();
+    assert!(verdict.contains("runs under the client id"), "{verdict}");
+}
