@@ -123,24 +123,36 @@ fn cancel_all_is_spread_out_and_spares_later_orders_and_other_markets() {
     s.finish();
 }
 
+/// A gtc is ended while it takes one lot of its five, perhaps just after an `ioc` for two more. Gives
+/// what its answer says is filled and rests, and what its close says is filled.
+fn end_during_a_fill(ioc: Option<Ticks>, by_stop: bool) -> (Lots, Lots, Option<Lots>) {
+    let mut s = Script::with(2, 3, crate::harness::Conditions::CALM, 1);
+    s.rest(0, sell(100, 1));
+    let order = s.place(1, buy(100, 5), Gtc);
+    s.run_for(2);
+    if let Some(price) = ioc {
+        s.place(2, sell(price, 2), Ioc);
+    }
+    s.run_for(6);
+    let action =
+        if by_stop { Action::CancelAll { market: None } } else { Action::Cancel { order } };
+    s.act(1, QUOTE, action);
+    let Record::Completed(done) = s.answer(order) else { panic!() };
+    s.finish();
+    (done.filled, done.resting, s.closed(order).map(|closed| closed.1))
+}
+
 #[test]
 fn a_gtc_that_is_ended_during_a_fill_is_not_said_to_rest() {
-    for (is_hit, by_stop) in [(false, false), (true, false), (false, true), (true, true)] {
-        let mut s = Script::with(2, 3, crate::harness::Conditions::CALM, 1);
-        s.rest(0, sell(100, 1));
-        let order = s.place(1, buy(100, 5), Gtc);
-        s.run_for(2);
-        if is_hit {
-            s.place(2, sell(90, 2), Ioc);
-        }
-        s.run_for(6);
-        let action =
-            if by_stop { Action::CancelAll { market: None } } else { Action::Cancel { order } };
-        s.act(1, QUOTE, action);
-        let Record::Completed(done) = s.answer(order) else { panic!() };
-        s.finish();
-        // An earlier ioc waits for the order to rest, and the close waits for that ioc.
-        let told = (done.filled, done.resting, s.closed(order).map(|closed| closed.1));
-        assert_eq!(told, if is_hit { (1, 4, Some(3)) } else { (1, 0, Some(1)) });
+    for (ioc, by_stop) in [(None, false), (Some(100), false), (None, true), (Some(100), true)] {
+        assert_eq!(end_during_a_fill(ioc, by_stop), (1, 0, Some(1)));
+    }
+}
+
+/// This ioc would go far past the gtc, so it waits for that (M7), and the close waits for the ioc.
+#[test]
+fn a_gtc_that_an_earlier_ioc_waits_for_rests_until_that_has_traded() {
+    for by_stop in [false, true] {
+        assert_eq!(end_during_a_fill(Some(90), by_stop), (1, 4, Some(3)));
     }
 }

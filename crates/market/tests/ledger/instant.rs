@@ -130,6 +130,7 @@ fn has_crossed(s: &Script) -> bool {
 /// Gives `None` if orders came to rest across each other, since a match pairs them by price (M2).
 fn is_explained(seed: u64) -> Option<bool> {
     let (s, calls) = race(seed);
+    crate::passing::assert_none_passed(&s);
     let (ids, mut calls): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
     let claims = |id: &ActionId| s.claims_of.get(id).map_or(0, BTreeSet::len);
     if ids.iter().any(|id| claims(id) > 1) {

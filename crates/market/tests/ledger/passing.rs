@@ -242,11 +242,45 @@ impl<'a> Story<'a> {
         })
     }
 
+    /// Whether a taker had to wait for `offer`, though that had no answer yet (M7). With no other claim
+    /// of its side under way it is large, and with none of another offer's there is no ring or cross.
+    fn had_to_wait(&self, it: &Served, offer: &Offer, worst_price: Ticks) -> bool {
+        let Limit { market, side, price, .. } = offer.limit;
+        let (from, to) = (self.time(offer.receipt), self.time(it.answered));
+        let disturbs = |leg: &Leg| {
+            leg.limit.market == market
+                && leg.claimant != offer.party
+                && (leg.limit.side == side || self.offers.contains_key(&leg.claimant.order))
+        };
+        let was_open = |fill: &Fill| {
+            let has_ended = |group| {
+                let end = fill.settled.get(&group).or(fill.aborted.get(&group));
+                end.is_some_and(|at| self.time(*at) < from)
+            };
+            fill.open.iter().any(|(at, open)| {
+                open.legs.iter().any(disturbs)
+                    && self.time(*at) <= to
+                    && !(has_ended(at.group)
+                        && (open.legs.len() == 1 || has_ended(it.answered.group)))
+            })
+        };
+        let was_kept = |(of, said): &(MarketId, Vec<RecordRef>)| {
+            *of == market
+                && self.time(said[0]) <= to
+                && said[1..].last().is_none_or(|left| self.time(*left) >= from)
+        };
+        worst_price.abs_diff(price) > price / 1_000
+            && from < it.leg.escrowed_at
+            && !self.places.values().any(was_kept)
+            && !self.fills.values().any(was_open)
+    }
+
     /// M7: the older offers that are better than what a book claim got.
     fn better_offers(&self, it: &Served) -> impl Iterator<Item = &Offer> {
         let Limit { market, side, price, lots } = it.leg.limit;
         let is_short = it.trades.iter().map(|trade| trade.lots).sum::<Lots>() < lots;
         let is_one_leg = it.fill.open.as_ref().is_some_and(|it| it.1.legs.len() == 1);
+        let worst_price = it.trades.last().filter(|_| !is_short).map_or(price, |trade| trade.price);
         let worst = it.trades.last().map(|trade| priority(&self.offers[&trade.offer.order]));
         let is_earlier = |fill: &Fill| {
             fill.open.iter().any(|(at, _)| *at < it.answered) && fill.stands_at(it.answered)
@@ -257,7 +291,6 @@ impl<'a> Story<'a> {
                     || it.fill.open.as_ref().is_some_and(|it| it.1.kind == FillKind::Partial);
                 self.time(offer.receipt) < self.time(it.opened)
                     && !(it.leg.post_only && offer.gives_way(it.answered))
-                    && offer.answer.is_some_and(|answer| answer < it.answered)
                     && side.accepts(price, offer.limit.price)
                     && offer.party.owner != it.leg.claimant.owner
                     && (if is_short {
@@ -267,6 +300,8 @@ impl<'a> Story<'a> {
                     })
                     && it.trades.iter().all(|trade| trade.offer != offer.party)
                     && self.has_rest(offer, it.answered, is_earlier)
+                    && (offer.answer.is_some_and(|answer| answer < it.answered)
+                        || self.had_to_wait(it, offer, worst_price))
             },
         )
     }

@@ -120,6 +120,21 @@ fn nobody_waits_for_an_arriving_order_that_is_small_beside_the_claims_under_way(
     }
 }
 
+/// The bid that seems to fill a large gtc may be gone, so a claim that would lose much waits to see.
+#[test]
+fn a_claim_waits_for_a_large_arriving_order_only_if_it_would_go_far_past_it() {
+    for (it, (away, waits)) in BOTH_WAYS.into_iter().flat_map(|it| [(it, (10, 0)), (it, (11, 1))]) {
+        let dear = |limit: Limit| Limit { price: limit.price + 9_900, ..limit };
+        let mut s = Script::new(2, 4);
+        s.rest(0, dear(it.offer(away, 10)));
+        s.rest(1, dear(it.bid(0, 100)));
+        let gtc = s.place(2, dear(it.offer(0, 10)), Gtc);
+        let ioc = s.place(3, dear(it.bid(away, 1)), Ioc);
+        assert_eq!([gtc, ioc].map(|order| s.outcome(order)), [Ok(10), Ok(1)]);
+        assert_eq!(s.waits.len(), waits, "{it:?}, {away}");
+    }
+}
+
 #[test]
 fn a_fok_that_a_rival_has_left_short_hides_no_offer_from_later_orders() {
     for it in BOTH_WAYS {
