@@ -32,8 +32,7 @@ struct Taker {
     filled: bool,
     forgotten: bool,
     overloaded: bool,
-    /// Whether it was refused unsigned, with its group out of reach.
-    cut_off: bool,
+    turned_away: bool,
 }
 
 fn drill(hop: Micros, faults: Vec<Fault>, lasting: Micros) -> Vec<Taker> {
@@ -88,7 +87,7 @@ fn trade_by(
         Taker {
             forgotten,
             overloaded: sent.met_overload,
-            cut_off: matches!(outcome, Outcome::NotSent(Reason::GroupUnreachable)),
+            turned_away: sent.was_turned_away(),
             at: sent.at,
             hot,
             broker: sent.act.broker,
@@ -176,7 +175,7 @@ fn words_spare_a_fill_two_hops() {
 fn a_failover_on_long_links_is_not_taken_for_overload() {
     let paused = vec![Fault::Pause(vec![PeerId::new(GroupId(0), Seat(1))])];
     let takers = trade(40 * MILLISECOND, paused, 2 * SECOND, 0, MILLISECOND / 3);
-    assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
+    assert_eq!(takers.iter().filter(|taker| taker.turned_away).count(), 0);
 }
 
 /// A simulated failover is quicker than a real one, so two members stop for as long as that takes.
@@ -184,7 +183,7 @@ fn a_failover_on_long_links_is_not_taken_for_overload() {
 fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {
     let paused = vec![Fault::Pause(members(GroupId(0))[..2].to_vec())];
     let takers = trade(40 * MILLISECOND, paused, 600 * MILLISECOND, SECOND, MILLISECOND / 4);
-    assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
+    assert_eq!(takers.iter().filter(|taker| taker.turned_away).count(), 0);
 }
 
 /// A claim may wait for its rivals for 1.5 s of the 2 s that its fill has (C10).
@@ -306,7 +305,12 @@ fn a_group_without_a_quorum_is_not_called_overloaded() {
     let inside = members(GroupId(0))[..2].to_vec();
     let cut = Cut { inside, outside: None, blocks_in: true, blocks_out: true };
     let takers = trade(3_000, vec![Fault::Cut(cut)], 10 * SECOND, 0, 2 * MILLISECOND);
-    assert_eq!(takers.iter().filter(|taker| taker.overloaded && !taker.cut_off).count(), 0);
+    assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
+    // An order that waits for room is refused unsigned, as out of reach. That must be true and prompt.
+    let outage = BEGINS + SECOND..BEGINS + 11 * SECOND;
+    let is_due = |it: &Taker| it.hot && it.wait < 2 * SECOND && outage.contains(&(it.at + it.wait));
+    assert!(takers.iter().filter(|taker| taker.turned_away).all(is_due));
+    assert!(takers.iter().all(|taker| taker.hot || taker.filled));
 }
 
 #[test]

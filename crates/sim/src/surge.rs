@@ -77,6 +77,8 @@ struct Figures {
     /// In the surge, after its first 2 s.
     done: usize,
     filled: usize,
+    /// Of those sent then. An aborted taker is not refused, but it counts here.
+    undone: usize,
     refused_cancels: usize,
     refusal_p99_ms: u64,
     /// Over the whole run. A refusal counts once it is certain.
@@ -96,7 +98,7 @@ fn run(rate: u64, recovery: Micros) -> Figures {
     remembering_signatures(|| {
         while world.now < ends {
             world.run_until(world.now + 50 * MILLISECOND)?;
-            for sent in world.sent.iter().filter(|sent| sent.met_overload) {
+            for sent in world.sent.iter().filter(|sent| sent.was_turned_away()) {
                 told.entry(sent.id).or_insert(world.now);
             }
         }
@@ -117,13 +119,14 @@ fn run(rate: u64, recovery: Micros) -> Figures {
     let took = |sent: &Sent| (sent.ended.as_ref().unwrap().0 - sent.at) / MILLISECOND;
     let mut cancels = Vec::from_iter(world.sent.iter().filter(|it| is_cancel(it)).map(took));
     cancels.sort_unstable();
-    let refusals = world.sent.iter().filter(|sent| sent.met_overload).map(took);
+    let refusals = world.sent.iter().filter(|sent| sent.was_turned_away()).map(took);
     Figures {
         cancel_p99_ms: cancels[cancels.len() * 99 / 100],
         longest_refusal_ms: refusals.max().unwrap_or(0),
         done: done().count(),
         filled: done().filter(|sent| is_taker(sent)).count(),
-        refused_cancels: during().filter(|sent| is_cancel(sent) && sent.met_overload).count(),
+        undone: during().filter(|sent| done_at(sent).is_none()).count(),
+        refused_cancels: during().filter(|sent| is_cancel(sent) && sent.was_turned_away()).count(),
         refusal_p99_ms: told.get(told.len() * 99 / 100).unwrap_or(&0) / MILLISECOND,
         undone_after: after().filter(|sent| done_at(sent).is_none()).count(),
         longest_after_ms: waits.max().unwrap() / MILLISECOND,
@@ -135,6 +138,12 @@ fn a_surge_holds_no_lock_for_long_and_is_over_within_ten_seconds() {
     let over = run(3 * BEST_RATE, 10 * SECOND);
     assert!(over.refusal_p99_ms > 0, "there was no overload");
     assert!(over.undone_after == 0 && over.longest_after_ms < 1_000, "{over:?}");
+}
+
+#[test]
+fn at_the_most_that_it_can_do_a_network_refuses_nobody_and_fills_every_taker() {
+    let full = run(700, 2 * SECOND);
+    assert_eq!((full.undone, full.longest_refusal_ms), (0, 0), "{full:?}");
 }
 
 #[test]

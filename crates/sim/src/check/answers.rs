@@ -77,7 +77,7 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
             _ => false,
         };
         ensure!(
-            !sent.met_overload || world.plan.disturbed.contains(&id.group),
+            !sent.was_turned_away() || world.plan.disturbed.contains(&id.group),
             "{id} met overload: its group stalled with at most one faulty member"
         );
         let lost_a_group = answer(sent).and_then(Answer::refusal).filter(|reason| {

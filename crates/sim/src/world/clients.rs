@@ -11,8 +11,8 @@ use harbourline_client::{
     Trader,
 };
 use harbourline_types::{
-    Action, ActionId, BrokerMessage, Genesis, GroupId, Micros, PeerId, Query, Reading, Request,
-    codec, fixture::trader_key, io::Now,
+    Action, ActionId, BrokerMessage, Genesis, GroupId, Micros, PeerId, Query, Reading, Reason,
+    Request, codec, fixture::trader_key, io::Now,
 };
 use rand::{Rng as _, seq::IteratorRandom};
 use std::{collections::BTreeMap, sync::Arc};
@@ -37,7 +37,15 @@ pub struct Sent {
     /// When it was called for, and a number that orders calls of one moment.
     pub called: (Micros, u64),
     pub ended: Option<(Micros, Outcome)>,
+    /// Whether its caller was told of an overload.
     pub met_overload: bool,
+}
+
+impl Sent {
+    /// Whether brokers had no room for it, for any cause.
+    pub fn was_turned_away(&self) -> bool {
+        self.met_overload || matches!(self.ended, Some((_, Outcome::NotSent(_))))
+    }
 }
 
 impl Client {
@@ -229,7 +237,8 @@ impl World<'_> {
                     self.follow_up(client, answer);
                 }
                 let sent = &mut self.sent[tag as usize - self.forgotten];
-                sent.met_overload |= matches!(outcome, Outcome::NotSent(_));
+                sent.met_overload |=
+                    matches!(outcome, Outcome::NotSent(why) if why != Reason::GroupUnreachable);
                 sent.ended = Some((self.now, outcome));
             }
             Event::Overloaded { tag, .. } => {
