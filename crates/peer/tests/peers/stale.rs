@@ -387,16 +387,15 @@ fn nothing_is_sent_about_gone_offers_unless_claims_keep_coming() {
 type Sender = fn(&mut Net, u64, Action, Options) -> ActionId;
 
 /// The p99 wait of 300 takers, each among so many stale claims. Simulated time has no cost for CPU.
-fn p99(stale_claims: u64, claim: Sender, stale: Options) -> Millis {
+fn p99(gaps: &[Millis], stale_claims: u64, claim: Sender, stale: Options) -> Millis {
     let mut net = network();
     rest(&mut net, 0, Side::Sell, 10, 1_000);
     let dead = dead_offer(&mut net);
     let buy = order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
     let (mut live, mut claims) = (Vec::new(), Vec::new());
-    for taker in 0..300 {
+    for &gap in gaps.iter().cycle().take(300) {
         live.push((net.elapsed, net.submit(1, buy.clone(), Options::default())));
-        // At even gaps, takers would keep whatever phase the first had to the waves.
-        for step in 0..10 + taker % 3 {
+        for step in 0..gap {
             claims.extend(
                 (step < stale_claims).then(|| claim(&mut net, 2 + step % 2, take(dead), stale)),
             );
@@ -414,11 +413,15 @@ fn p99(stale_claims: u64, claim: Sender, stale: Options) -> Millis {
 }
 
 fn assert_little_slower(floods: &[(Sender, bool)]) {
-    let alone = remembering_signatures(|| p99(0, send, Options::default()));
+    const UNEVEN: &[Millis] = &[10, 11, 12];
+    // Alone at even gaps, takers would all keep the phase that the first had to the waves.
+    let alone = remembering_signatures(|| p99(UNEVEN, 0, send, Options::default()));
     for &(claim, always_order) in floods {
-        let options = Options { always_order, ..Options::default() };
-        let among = remembering_signatures(|| p99(10, claim, options));
-        assert!(4 * among < 5 * alone, "stale claims raise the p99 from {alone} ms to {among}");
+        for gaps in [&[11], UNEVEN] {
+            let options = Options { always_order, ..Options::default() };
+            let among = remembering_signatures(|| p99(gaps, 10, claim, options));
+            assert!(4 * among < 5 * alone, "stale claims raise the p99 from {alone} ms to {among}");
+        }
     }
 }
 
