@@ -95,7 +95,9 @@ async def test_an_asset_joins_under_load_and_each_client_trades_it_through_the_b
         async with asyncio.timeout(300), asyncio.TaskGroup() as tasks:
             seen = tasks.create_task(first_in("TIN/EUR", orders))
             tasks.create_task(load())
-            tin = await asyncio.to_thread(add_tin, dev, tmp_path, issuer.account, stack, founders)
+            tin = await asyncio.to_thread(
+                add_tin, dev, tmp_path, issuer.account, stack, founders, "--public-accounts"
+            )
             await operators("open TIN/EUR --size-step 1 --price-step 1", tin + eur)
             await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)
             arming, _ = sent.call_args.args[0]

@@ -1016,7 +1016,8 @@ async fn an_order_that_is_turned_away_once_signed_is_rejected_before_its_admit_b
     while !rig.wire.state.steps.is_empty() {
         rig.trading.advance(&rig.wire.state).unwrap();
         rig.trading.dispatch().unwrap();
-        let Some(Event::Network(news)) = news.recv().await else { panic!() };
+        let news = tokio::time::timeout(std::time::Duration::from_secs(60), news.recv());
+        let Ok(Some(Event::Network(news))) = news.await else { panic!("it has no outcome") };
         rig.trading.take(&mut rig.wire, *news).unwrap();
     }
     rig.expect(&["150=8|11=a"]);
