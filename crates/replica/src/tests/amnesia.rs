@@ -245,6 +245,22 @@ fn three_members_that_crash_with_unsent_blocks_go_on_without_the_fourth() {
     assert_eq!(world.checker.ordered.len(), 3);
 }
 
+/// The last two inputs come after the votes, so they are in no block and are lost with their members.
+#[test]
+fn so_do_three_that_crash_in_turn_on_links_with_jitter() {
+    let mut world = healthy();
+    world.crash(3);
+    for p in SOUND {
+        world.submit(p, Urgency::Urgent);
+        world.crash_before_sending(p);
+    }
+    SOUND.into_iter().for_each(|p| world.start(p));
+    world.run_for(1_100 * MS);
+    SOUND.into_iter().for_each(|p| _ = world.submit(p, Urgency::Urgent));
+    world.run_for(100 * MS);
+    assert!([0, 3, 4, 5].iter().all(|input| world.checker.ordered.contains_key(input)));
+}
+
 /// Seat 0 is back on an old disk and the spare is far behind, so their recovery responses say little.
 #[test]
 fn unsent_blocks_are_still_sent_when_the_first_two_to_respond_are_behind() {
