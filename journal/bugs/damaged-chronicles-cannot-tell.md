@@ -6,6 +6,7 @@
 
 **Cause.** The question itself brought the damage to light, and each member said at once that it lacked the header. Two must agree (T4), and the repair came a moment later.
 The test had passed before, when a look-up was served from the block that an earlier one had left in memory. Since [fetching by stripes](../382-fetching-by-stripes.md) it reads the disk first.
+With no earlier look-up, the programs from before and after that change both failed 3 times of 3. With the fix, none of 3 failed.
 
 **Fix.** A member whose chronicle is damaged or being repaired says nothing after a first look that finds nothing. It looks again after 1 s, as it already did for a word that was lost.
 

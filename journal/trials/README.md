@@ -178,3 +178,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `transfer-ids-by-account.patch` applies to `1d5decea`. It gives a transfer's client id to the paying account ([the bug](../bugs/transfer-id-ends-with-its-key.md)).
 
 `heeding-claims.patch` applies to `85f8891e`. Its test `zz_stalls` gives the table in [415](../415-how-long-a-match-heeds-a-claim.md), with `MODE` set to `old`, `never` or `new`.
+
+`first-seconds-of-a-lie.patch` applies to `c30873e5`. Its test `tmp_lies` gives the tables in [422](../422-the-first-seconds-of-a-lie.md), with a variant's letters in `X`.

@@ -58,6 +58,22 @@ fn brokers_leave_a_member_that_drops_only_seals() {
 }
 
 #[test]
+#[should_panic(expected = "ms, against")]
+fn known_issue_until_brokers_have_left_it_a_member_that_drops_seals_doubles_the_tail() {
+    let tails = tails_beside(&[Lie::DropSeals], room);
+    assert!(2 * tails[1] < 3 * tails[0], "{} ms, against {}", tails[1], tails[0]);
+}
+
+/// See journal/bugs/hidden-blocks-stall-a-spread-group.md.
+#[test]
+#[should_panic(expected = "ms, against")]
+fn known_issue_between_sites_a_member_that_begins_to_hide_its_blocks_doubles_the_longest_wait() {
+    let longest = |faults: &[Fault]| waits_in(even, faults, 1)[2];
+    let (sound, lying) = (longest(&[]), longest(&[Fault::Lie(PeerId(1), Lie::JumpTwice)]));
+    assert!(2 * lying < 3 * sound, "{lying} ms, against {sound}");
+}
+
+#[test]
 fn a_fill_takes_eight_hops_however_seats_are_dealt_to_three_sites() {
     for layout in [even, staggered::<3>] {
         let [median, ..] = waits_in(layout, &[], 2);
