@@ -140,3 +140,123 @@ At `e6dfbf3`, on two threads of a busy 32-core machine, one copy of a history of
 `harbourline replay gen:assets=2,traders=1200000,rate=20000,fills=4500,resting=400000,seconds=60`.
 
 A summary takes about 26 bytes for each fill, 33 for each commit and 40 for each account that changed.
+
+## Which check holds which promise
+
+*Audit* is `harbourline audit` and *sim* the simulator, which runs it. Other names are
+tests under `crates/`.
+
+| Promise | A client would see it broken by | Check | Also held by |
+|---|---|---|---|
+| Anyone can verify an answer and a fill from signed records. | A false signature or proof, a fill with no certificate, or an answer that is in no commit, as a countersigned one was. | answers are proven | audit, `client` vectors |
+| A group acts as one process. | Two signed headers for one height. | one history | audit, sim, `replica` |
+| An action runs at most once, only as signed, and not at all if it "never ran". A granted key does only what its grant allows. | Two answers to a resend, an effect that nobody signed, or an admission after the admit-by time. | once, as signed | audit, `market` admission |
+| A repeat gets the first answer, also after a restart from a checkpoint. If that is pruned, or the action is too old for the ledger and left nothing in history, it is told so. | Another answer, or "never ran", once the whole group has restarted. | answers outlive restarts | sim |
+| Of the actions under one client id, one runs, and a retry gets its answer. | Two effects, also of a retry after all the run's faults, or a retry that is answered without the first one's answer. | a retry runs once | sim, `market` tests |
+| A refusal changes nothing. | Escrow that stays, or an old order that a refused replacement has ended. | refusals change nothing | audit, `market` tests |
+| An answer tells all that its action did, and a replacement's size counts what has filled. | A fill of the old order that the answer leaves out, or two orders that can fill more than the size. | answers tell all | audit, sim |
+| Money never goes to an account that nobody can hold. | Such a transfer, or an order with such a fee, that runs. | nobody pays nobody | `market` tests |
+| What a certificate says holds at once, through any broker. | Proceeds that are refused as `insufficient_funds`, or as `in_doubt` in a calm time. A later balance that leaves the fill out and does not name it. | true at once | sim, `market` tests |
+| Balances that are called whole show no fill by halves. | One that history has before one of the readings, and after another. | whole means whole | `market` tests |
+| A revoked trading key does nothing more, even if its grant was held up. | An order of that key that is escrowed after the revocation. | revoked means revoked | audit, `market` accounts |
+| A receipt survives any single fault in each group. | A receipt missing from the final history, or an offer closed without cause. | no receipt lost | audit, sim, `cli` replay_faults |
+| An offer stays fillable until filled, cancelled or expired. | A take told "gone", and a later cancel that gets size back. | offers stay fillable | sim, `market` claims |
+| A claim that is refused early has filled nothing and never will. | An `offer_gone` that was not asked for or has no proof. A `Gone` entry for an open offer, a second entry, or one that excludes a claim which filled. | answers are proven; gone means gone | audit, sim |
+| Failing sweeps cannot keep a market's offers from other takers. | An ioc that gets nothing, and has not waited its 1.5 s by default, once the offer's claims show that its market is sheltered. | markets are sheltered | `market` tests |
+| Assets are conserved. | A balance that is not the sum of its transfers, trades and fees, or a changed total. | assets conserved | audit, `cli` replay_balances |
+| Nobody spends an asset twice. | Payments or open offers beyond what an account holds. | no double spend | audit, `market` orders |
+| Fills never exceed an offer's size. | Racing takers who get more than there was. | no overfill | audit, `cli` replay_contests |
+| A fill settles all legs or none. | A trade in one group only, or part of a sweep or fok. | all legs or none | audit, sim, `commit` model checks |
+| A certified fill is never undone, and completes after healing. | A certificate whose trades are not in both groups at the end. | no fill undone | the same |
+| A cancel affects only the remainder, and nothing fills after it. | A trade after the close, or another total than it gave. | nothing after a cancel | audit, `market` closing |
+| A cancel-all is acknowledged only once its orders have closed. | An earlier offer that is still open after the acknowledgement. | cancel-all closes all | `market` closing |
+| After a stop no earlier order rests or takes on a new fill. A later one is accepted if it is from the same program, or its signer has heard of the stop. | An order, racing or held up, that outlives a cancel-all or a fired switch, or is still listed. Such a later one that is refused as `stopped` or closed. A fill that its answer leaves out. A request of an older form that runs. | stop means stop | sim, `market` tests |
+| An offer expires on time. | An offer that is still open after a commit past its expiry. | offers expire | |
+| The dead man's switch cancels on time. | An offer that it closes early, or that is still open in a commit after its time. | the switch fires | `market` accounts |
+| Claims resolve in certified order. | A gap in an offer's chain, a claim served past the queue, or a trade with no claim. | claims in order | audit, `market` claims |
+| A claim queues for at most 1 s. | A claim that is still queued after a commit past that time. | queues end | `market` claims |
+| Book claims follow price-time priority, and a replacement goes to the back. | A claim that passes a better or older offer which was free, or an ioc that comes up short of one. | best offer first | audit, sim, `market` matching |
+| A race for an offer has a winner, a lone sweep fills, and one of several rival sweeps wins. | A contest with no winner in a calm time, or a loser told "gone" when nobody won. | one rival wins | sim, `cli` replay_contests |
+| A dead heat favours no seat. | In calm times, a seat that wins under 45% of its heats with another, and is over four standard deviations from half. | dead heats are even | sim, `seal` |
+| A fok or sweep that meets a rival is retried for 3 s. | A refusal as `Contended` with no receipt, or under 2.76 s after it; the last pause may take the rest. | sweeps are retried | `market` tests |
+| A fill among sound groups does not fail for want of one, also after their clocks are mended. | A refusal as `GroupUnreachable` in a calm time. | groups are in reach | sim |
+| Sweeps never wait for each other in a ring. | Claims that show two or three sweeps each queued behind the next until refused or, in a calm time, until one times out. | no deadlock | sim |
+| No fill is worse than the signer's limit. | A wrong price, side, market, offer or fee. | limits kept | audit, `market` orders |
+| Nobody trades with themselves, and a post-only order never takes. | Such a trade. | no barred trade | |
+| A read is newer than its question. | A wrong nonce, a height that some client had passed, or values that history denies. | no stale read | `client`, `cli` misbehaving |
+| An account is served only to its owner and the keys that it has granted, and public records name no account. | An account's bytes in a reply to no pass, to a stranger's, or to a key whose revocation was acknowledged. A trade between two others in an account's history. An owner, a viewing key or a public read that is refused as `private`. | accounts are private | sim, `cli` operating |
+| A fill is pending at most 10 s in a group that reaches a quorum of the groups, or as a rule its partners. None is silently lost. | A longer lock in any paying group, or a receipt that never gets its answer. | pending at most 10 s | sim, `commit` faults |
+| Nothing is in doubt 10 s after healing. | A health reading that still lists the fill. | no lasting doubt | sim, `commit` faults |
+| Offers that cross are matched. | A bid and an ask that both rest across each other for 10 s. | crossed books clear | audit, sim, `market` matching |
+| One wrong clock does not move a group's time ahead. | A record dated over 2 s after the client had it, or a commit dated after a later one. | time is not ahead | sim |
+| History outlives the loss of each disk, and of each member, in turn. | A commit that nobody serves at the end, or that does not name the one before. | history is whole | sim, `cli` operating |
+| Limits, claim order and cancels can be proved, and statements verified, also once their signers are replaced. | A `prove`, `statement` or `verify` that fails at the end, or a proof that a promise was broken. | disputes can be proved | `cli` trading and operating |
+| A market trades only while both of its groups allow it (L2). | An order that ran before an opening, through a halt or after a delisting, or a refusal for which no operator gave cause. | listings are obeyed | sim, `cli` operating |
+| Every member, key and address can change while trading goes on. | A handover that does not happen, or that the operators did not make. | handovers as approved | sim, `cli` operating |
+| Retired keys of a group, even all four, deceive no client. One that cannot confirm the members says so. There are limits. | An old balance, or none, from a command line that has only the genesis file and asks the retired members first. | retired keys mislead none | sim, `cli` operating, `market` members |
+| A group works with one member down or lying. | No certified read, or no answer to any new action, for 10 s. | groups keep working | sim, `cli` replay_faults |
+| A peer catches up from an old or empty disk, and escrow is released. | A peer that exits or is not ready in 60 s, escrow left after cancel-all, history that nobody serves, or an audit that fails. | the network recovers | sim, `cli` operating |
+
+The checker does not test these, which the tests named do:
+
+| Promise | Held by |
+|---|---|
+| No claim passes an older order that crosses, or a better offer that only its own claim holds (M6, M7) | `market` priority, random and instant |
+| Priority among other traders' offers, and among resting orders that claim in a match; a self-trade close has its cause | audit, sim, `market` matching |
+| Any peer may hint at a match, and cannot choose its offers or prices | sim |
+| Streams have no gap; batches | `cli` http_streams and trading |
+| Messages between groups are applied once and in order | audit, sim |
+| A client believes nothing false from a broker, turns to another, and needs no sound clock | sim, `client`, `cli` misbehaving, the Python tests |
+| Nothing is confirmed before it is on disk | sim; the checker only with power cuts on many machines |
+| A new version opens all that an earlier one stored | `cli`, from a released network |
+| A member that has lost data signs nothing against its past; an old log replays as it ran | sim, `replica`, `cli` |
+| An early refusal costs no commit; the abort budget's size; a sweep with no rival is never held up | `market` tests, replays |
+| An over-faulted group takes no other group's asset, and splits no leg between two sound groups, up to the panel's limit | sim, `commit` hostile |
+| A book and its deltas are true, and a watch misses none and is at most 2.5 s behind | `market` tests, `client`, `cli` misbehaving |
+| Certificates and statements verify offline; evidence that a member lied is kept, and verifies | `cli` trading and operating |
+| A peer or client that reaches one current peer finds the rest, when no first address is left | sim, `cli` operating |
+| No member can read a sealed order before its place is fixed. The clients seal every order that can take, unless it is marked as a quote. The checker posts plain requests, which brokers seal, and it cannot see what a member can | sim, `seal`, the Python tests |
+| A cancel runs after the next commit's claims, and after its market's delay. The checker draws delays, but does not know when a member saw a claim | sim; `market` delays, for the delay |
+| An order's client id holds for a day, and a transfer's for good. In a crowded group a late repeat is refused. A run lasts minutes | `market` tests, `cli` from a released network |
+| Streams, the FIX drop copy and auditors keep to the rules of privacy. No member lies in the checker's private networks | sim, `cli` operating |
+| A surge holds no lock for 10 s, and takers are served again within 10 s of its end | sim, `cli` replay_overload |
+| A client follows an action past word of an overload, and cancels are turned away last. The checker does not judge a broker's word | `client` outcomes, `peer` stalls |
+| Fair room: past its free room a group asks for a bond, and evicts nothing. That starts at millions of orders | `market` tests |
+| No one request, and no slow disk, stalls a group; damaged history is found and repaired | sim, `market` tests, `cli` |
+| A rival chain of handovers is refused, however long | sim, `cli` operating, `market` members |
+| A handover leaves three members running, and an approval counts no more once it is changed or withdrawn | `cli` operating, `market` members |
+| A peer stops cleanly on SIGTERM or at a failed write, and accepts faults only on a test network that allows them | `cli` operating |
+| The order of its descriptors does not change a genesis file | `cli` operating |
+| Only the holder of a seat's key is heard as that peer; a key file that others can reach is refused | `link`, `node` |
+| A data directory from another network or group is refused | `replica` |
+| Memory and the log level off, also with a member or a group away | sim, `store` |
+| An amount that you give is never rounded, but by the CCXT class, which rounds it to a step | `types`, `api` |
+| Limits on size and rate | `api` limits, `peer` strangers |
+| 240 peers carry the peak load, also with 300 takers for one offer, sweeps over 8 groups, stale claims or 2% of peers paused | No test at that size. Performance says which of these were measured, and the misses |
+
+## What the checker's clients do
+
+Each call goes to a random broker. Half of all posts allow an early refusal.
+Half of all cancels, and some other requests, are sent twice more while they are at work.
+
+| Scenes | How often | What they are |
+|---|---|---|
+| Trading | `--rate` a second | Quote, cross, race, sweep, cancel, replace, resend, spend twice, and chase offers that are gone. |
+| Sieges | One at a time, in their own market | Sweeps that must fail tie up an offer, and an ioc tries to get it. |
+| Ladders | The same | Six offers at three prices, one of them replaced. An ioc, a fok and a sweep eat them from the top. |
+| Contests | Every 0.3 s | 12 takers, or 1 to 3 sweeps, for offers that nobody else wants. |
+| Dead heats | One at a time | Two takes of one offer reach two seats at once. |
+| Repeats | Every 0.3 s | A payment is sent again every few seconds, for 25 s. |
+| Nibbles | `--nibblers` at once: none, or 12 with a step of the clocks | One lot is taken after another with no pause, so a fill is always under way. |
+| Safeguards | One at a time | A key is revoked, its held-up grant arrives, and it is used. A dead man's switch fires over an offer and a held-up order. |
+| Flips | Three at a time | An account with nothing to spare buys, and on the answer spends all that it got. |
+| Stops | Two at a time | A bot cancels all over orders of every kind that rest, race or are held up. It then looks, and quotes again. |
+| Slips | Every 0.3 s | An action is signed three times under one client id, and one in eight again at the end. An offer is edited in ways that mostly must fail. Money is sent to nobody. |
+| Prying | Six at a time, with `--private` | The public follows a trade, and a stranger asks for its accounts, records and proofs. A viewing key reads right after its grant, and right after its revocation. |
+
+A time is *calm* if the record has no fault or outage in it or the 10 s before, and every group then answered its health
+readings within 1 s. A run with members' faults has almost none, so use `--calm` as well.
+
+The 10 s limits are held against two clocks, since group time may leap or run at half speed. The readings before and after a
+commit bound it on the clients' clock. A lock, doubt or cross fails if those bounds prove it too long. It also fails if it
+is too long by group time, unless, for a lock or cross, the bounds prove it short enough.
