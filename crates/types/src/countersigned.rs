@@ -1,4 +1,4 @@
-//! Answers that three members of a fill's home sign ahead of its commit (N).
+//! Answers that three members of a fill's home signed ahead of its commit, under format 2 (N1).
 
 use crate::{Digest, Extract, FillId, Header, Height, Millis, Record, codec};
 use serde::{Deserialize, Serialize};
@@ -58,11 +58,11 @@ pub fn answer_digest(answer: &Record, terms: Option<Digest>) -> Digest {
 /// A member's word on its countersigning, which counts for the seat that orders it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SignerReport {
-    /// Names its record of what it has signed. One that has lost that record takes a new name (N4).
+    /// Names its record of what it has signed. One that has lost that record takes a new name.
     pub memory: u64,
     /// Whether it will countersign the fills that open from now on (N1).
     pub willing: bool,
-    /// Overdue fills that it has not countersigned, and never will (N3).
+    /// Overdue fills that it has not countersigned, and never will.
     pub renounced: Vec<u64>,
     /// The maker groups' steps on which it has countersigned others.
     pub shown: Vec<Extract>,

@@ -1,4 +1,4 @@
-//! The answer that followed each fill of one arriving order, to hold countersigned ones against (N).
+//! The answer that followed each fill of one arriving order, to hold countersigned ones against (N1).
 
 use super::Replay;
 use super::rule::{Has, Rule};
