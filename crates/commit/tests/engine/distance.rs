@@ -41,3 +41,12 @@ fn no_lock_lasts_ten_seconds_with_any_two_of_a_sweeps_groups_out() {
         assert!(longest <= 10_000, "{longest} ms at {hop_ms} ms a hop, with seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a lock lasted over ten seconds")]
+fn known_issue_a_sweep_keeps_its_locks_too_long_if_a_hop_takes_650_ms() {
+    for seed in 0..20 {
+        let longest = holds(seed, 650).into_iter().max().unwrap();
+        assert!(longest <= 10_000, "a lock lasted over ten seconds: {longest} ms, seed {seed}");
+    }
+}

@@ -68,3 +68,18 @@ fn a_member_whose_claim_did_not_come_holds_cancels_only_briefly_for_a_minute() {
     assert!(wait(&[1], 0, 1) < 60);
     assert!(wait(&[2], 0, 1) > 290 && wait(&[1], 60_000, 1) > 290 && wait(&[1, 2], 0, 2) > 290);
 }
+
+#[test]
+#[should_panic(expected = "a claim that never came held it")]
+fn known_issue_a_false_word_holds_another_groups_cancels_for_half_a_second() {
+    let wait = |lies: bool| {
+        let mut s = Script::new(2, 1);
+        let offer = s.rest(0, sell(100, 1));
+        s.order_block(BASE, Seat(1), Vec::from_iter(lies.then(|| word(QUOTE, Seat(1), u64::MAX))));
+        let (began, cancel) = (s.now, s.cancel(0, offer));
+        s.answer(cancel);
+        s.now - began
+    };
+    assert!(wait(false) < 100);
+    assert!(wait(true) < 100, "a claim that never came held it");
+}
