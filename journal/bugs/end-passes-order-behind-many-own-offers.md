@@ -25,3 +25,4 @@ A longer time only raises *W*. With no bound, a trader who keeps adding offers a
 A book that was also ordered by owner could skip them in one step, and write their records afterwards. That was not built. It would cost every offer an index, and two keys would still have the same effect.
 
 **On real peers**, with the hold cut to 850 ms by the genesis file's timers, an ioc still filled behind 70,000 of its owner's offers. Behind 300,000, between sites, the cancel passed it.
+Its first call timed out as `unknown`, and a repeat said that nothing had filled. The cancel said that all was released. The balances and the audit agreed with both.

@@ -16,7 +16,7 @@ With no long wait at all in a market that has a delay, which was built, the last
 That is the earlier bug, after any partition of over a second and in every market that is founded with the defaults, so it was dropped. Refusing the claim instead would free the maker just as well.
 
 **Test.** `market` `matching::a_maker_gains_no_time_to_cancel_by_keeping_a_cross_going`. The lost case moved, unchanged, from the earlier fix's test to
-`known_issue_a_new_order_takes_a_bid_whose_price_was_lost_just_before_a_partition_healed`, which is expected to fail.
-So is `known_issue_a_maker_gains_time_to_cancel_behind_a_stream_that_is_a_second_late`.
+`known_issue_a_new_order_takes_a_bid_whose_price_was_lost_just_before_a_partition_healed`, which was expected to fail.
+So was `known_issue_a_maker_gains_time_to_cancel_behind_a_stream_that_is_a_second_late`.
 
 **The last look is gone in format 5.** [An end waits behind every earlier claim](../245-hold-the-end-not-the-action.md), so a claim's wait gives a maker no time. The test is `a_maker_gains_no_time_to_cancel_behind_a_stream_that_is_a_second_late`.
