@@ -23,6 +23,9 @@
 **Passed with it:** all 486 tests of `ledger`, 200 simulated seeds, the client's `whole`, Clippy and Python's lints. On real peers: `cli`'s `released` tests and `keys_transfers_and_mistakes`, and Python's `test_trading.py` and `test_once.py`, where a new test replaces the key.
 Five of the seven tests in `transfer_ids` fail without the ledger's change. The other two guard what held before.
 
-No retry by another key is in the simulator's or the checker's workload. There is no doctored history for it, and no test of a transfer that waits for funds.
+No retry by another key is in the simulator's or the checker's workload. There is no doctored history for it.
+
+**A second fault.** While a key's transfer waited for funds, its order could take the same id. The paid transfer's retry was then called another action, which invites a second payment.
+The waiting transfer now holds the key's id too (`a_transfer_that_waits_for_funds_keeps_its_id_from_its_keys_order`).
 
 **Left.** A key that has lost its right gets `not_authorised` even if another key has paid. The manual says so.

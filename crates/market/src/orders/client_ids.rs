@@ -58,7 +58,7 @@ impl Exchange {
         let is_forbidden = term == Term::Ever && !self.may_transfer(request, asked);
         let name = match term {
             Term::Ever => self.name_of_transfer(request, (own, text), (asked, action)),
-            Term::Day | Term::Minute => own,
+            Term::Day | Term::Minute => self.name_for_key(request, own, text),
         };
         let (first, held, fate) = if let Some(open) = names.open.called(&name) {
             let first = open.key.id(self.cx.group);
@@ -111,8 +111,7 @@ impl Exchange {
     ) -> Name {
         let (names, shared) = (&self.actions.names, Name::new(&request.owner, text));
         if !self.may_transfer(request, asked.0) {
-            let signed_it = names.open.called(&shared).is_some_and(|it| it.alias == Some(own));
-            return if signed_it { shared } else { own };
+            return self.name_for_key(request, own, text);
         }
         let is_held = |name: &Name| {
             names.open.called(name).is_some() || names.lapsing(name, asked, self.cx.now).is_some()

@@ -5,6 +5,7 @@
 
 use crate::actions::names::Name;
 use crate::exchange::Exchange;
+use crate::waits::ForOwner;
 use harbourline_types::{Account, Action, ClientId, Reason, Request};
 
 impl Exchange {
@@ -12,6 +13,15 @@ impl Exchange {
     pub(super) fn may_transfer(&self, request: &Request, transfer: &Action) -> bool {
         let verdict = self.accounts.authorise(&self.cx, request, transfer);
         matches!(verdict, Ok(()) | Err(Reason::OverDailyLimit))
+    }
+
+    /// A key's `own` name for the client id `text`, or the account's while that key's transfer waits under it.
+    pub(super) fn name_for_key(&self, request: &Request, own: Name, text: &ClientId) -> Name {
+        let is_waiting = self.cx.waits.has(ForOwner(request.owner));
+        let signed_it = |shared: &Name| {
+            self.actions.names.open.called(shared).is_some_and(|it| it.alias == Some(own))
+        };
+        is_waiting.then(|| Name::new(&request.owner, text)).filter(signed_it).unwrap_or(own)
     }
 
     /// The name under which `owner` has paid with the client id `text`. Earlier ledgers filed that

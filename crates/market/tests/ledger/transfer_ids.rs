@@ -154,3 +154,25 @@ fn an_id_that_was_stored_only_under_its_key_holds_for_the_account() {
     }
     assert_eq!(s.holds(OWNER, QUOTE), (-100, 0));
 }
+
+#[test]
+fn a_transfer_that_waits_for_funds_keeps_its_id_from_its_keys_order() {
+    let mut s = Script::delaying((2, 4), 200);
+    grant(&mut s, TELLER, 100);
+    grant(&mut s, NEXT_TELLER, 100);
+    let bid = s.rest(OWNER, buy(1, FUNDS - 50));
+    s.cancel(OWNER, bid);
+    let request = new_try(&mut s, TELLER, pay(100));
+    let first = s.submit(TELLER, &request);
+    s.run_for(10);
+    let order = Action::Place(Order::new(buy(1, 1), Gtc));
+    let [own, others] = [TELLER, NEXT_TELLER].map(|key| named(&mut s, key, order.clone()));
+    assert!(!s.answers.contains_key(&first));
+    assert!(matches!(s.answer(first), Record::Transferred { .. }));
+    for key in [TELLER, NEXT_TELLER] {
+        assert!(is_repeat(deposit(&mut s, key)), "a retry was called another action");
+    }
+    assert!(matches!(own, Record::Duplicate(it) if it.first == first && !it.same));
+    assert!(matches!(others, Record::Escrowed(_)));
+    s.finish();
+}
