@@ -26,5 +26,6 @@ With mock brokers and 10 ms commits, a gtc order's refusal is certain within 0.2
 ## What is left
 
 - A resting order whose bytes may have been sent before is not cancelled, since its owner may already count on it. That is a saved request, or one from a FIX journal after a restart.
+- Nor is one with a client id, which can safely be repeated at once. At first it was, and a reader found that the repeat of one that had slipped through said "open". Showing every repeat as its order is now would mend that, but would break the promise of the first answer (O9).
 - The HTTP API holds no keys, so its callers send the cancel themselves. The page does not.
 - Python bars only a request that holds nothing but orders. It sends any other again.

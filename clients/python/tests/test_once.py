@@ -15,6 +15,7 @@ from liar import Liar
 import harbourline as hl
 from harbourline import wire
 from harbourline.answers import Outcome
+from harbourline.facts import Answer
 from harbourline.submitting import Submission
 
 MARKET = "BTC/EUR"
@@ -163,7 +164,7 @@ async def test_an_order_that_is_turned_away_is_barred_or_shown_as_its_cancel_lef
     client, seller, copies = await trader([liar.url]), await trader(), list[bytes]()
 
     async def shed(request: web.Request) -> web.Response:
-        if "seal" not in await request.json() or (copies and slips_through):
+        if "seal" not in await request.json():
             return await liar.relay(request)
         copies.append(await request.read())
         if slips_through:
@@ -382,3 +383,47 @@ async def test_a_taker_is_sealed_with_the_cancel_that_funds_it(
     outcomes = await client.batch([(old.group, wire.Cancel(old)), (old.group, taker)])
     assert not any(isinstance(outcome, hl.HarbourlineError) for outcome in outcomes)
     assert forms == ["seal"]
+
+
+def hide_answers(liar: Liar, code: str) -> None:
+    """Has `liar` pass each request on, and then say that it failed."""
+
+    async def hide(request: web.Request) -> web.Response:
+        await liar.relay(request)
+        return web.json_response({"error": {"code": code, "message": ""}}, status=503)
+
+    liar.instead["/v1/requests"] = hide
+
+
+async def test_asking_again_gives_a_call_only_its_own_outcome(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client, payee = await trader([liar.url], timeout=4), await trader()
+    await client.fetch_balance()
+    hide_answers(liar, "unavailable")
+    calls = (client.transfer("EUR", amount, payee.account) for amount in (200_000, 500))
+    refused, paid = await asyncio.gather(*calls, return_exceptions=True)
+    assert isinstance(refused, hl.OutcomeUnknown)
+    assert isinstance(paid, hl.OutcomeUnknown)
+    assert refused.request == paid.request
+    liar.instead.clear()
+    assert [type(it) for it in await client.submit(paid.request)] == [Answer]
+    assert [type(it) for it in await client.submit(refused.request)] == [hl.InsufficientFunds]
+
+
+@pytest.mark.parametrize("name", [None, "named"])
+async def test_no_repeat_calls_an_order_open_that_the_client_itself_has_cancelled(
+    trader: NewTrader, liar: Liar, name: str | None
+) -> None:
+    client = await trader([liar.url], timeout=4)
+    bid = partial(client.create_order, MARKET, "limit", "buy", 1, 20, client_id=name)
+    hide_answers(liar, "overloaded")
+    with pytest.raises(hl.OutcomeUnknown) as unknown:
+        await bid()
+    liar.instead.clear()
+    if name:
+        assert [(await bid()).id] == [it.id for it in await client.fetch_open_orders(MARKET)]
+    else:
+        (answer,) = await client.submit(unknown.value.request)
+        assert isinstance(answer, Answer)
+        assert answer.closed

@@ -174,6 +174,16 @@ fn one_that_came_to_rest_all_the_same_is_answered_as_its_cancel_left_it() {
 }
 
 #[test]
+fn one_with_a_client_id_is_left_to_rest_as_its_repeats_will_say() {
+    let mut world = shedding();
+    world.set(0, Manner::Swallow);
+    let options = Options { client_id: Some("named".parse().unwrap()), ..Options::default() };
+    let id = world.send(&world.trader.clone(), Action::Place(Order::new(LIMIT, Gtc)), options);
+    world.run(20_000);
+    assert!(matches!(&world.outcomes[&id], Outcome::Answered(it) if it.resting() == LIMIT.lots));
+}
+
+#[test]
 fn one_that_may_have_been_sent_before_is_barred_only_by_its_owners_own_cancel() {
     let mut world = shedding();
     let options = Options { number: Some(1), ..Options::default() };

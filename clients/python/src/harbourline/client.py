@@ -595,9 +595,10 @@ class Client(Reader):
     async def submit(self, signed: SignedRequest) -> list[Outcome]:
         """Sends the same bytes through brokers until each action's outcome is proved.
 
-        It is safe to call again with the same request, also after a restart (O1).
+        It is safe to call again with the same request, also after a restart (O1). Calls may share
+        a request, so for the `request` of this client's error it gives only that call's outcomes.
         """
-        return await self._sender.submit(signed)
+        return (await self._sender.submit(signed))[self._sender.loose_ends.span_of(signed)]
 
     async def _one(self, group: int, action: Action, client_id: str | None) -> Answer:
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])

@@ -21,11 +21,13 @@ from .errors import (
     Forgotten,
     HarbourlineError,
     NeverRan,
+    OutcomeUnknown,
     Private,
     Refused,
     Unavailable,
 )
 from .keys import Key
+from .loose_ends import LooseEnds
 from .merging import MOST_MERGED, Call, Merged, Merger, lane_of
 from .merging import Item as Item
 from .network import Asset, Domain
@@ -74,7 +76,7 @@ class Sender:
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._places = brokers.places
-        self._overtaking = Overtaking()
+        self._overtaking, self.loose_ends = Overtaking(), LooseEnds()
         self._merger = Merger(self._run_merged)
         self._tries = Tries(lambda signed: Submission(brokers, signed, self.sealers).run())
 
@@ -91,6 +93,8 @@ class Sender:
         if is_one_lane and len(items) <= MOST_MERGED and self._brokers.transport.is_home():
             sequence = self._places.kept or self._places.present
             outcomes = await self._merger.run(lanes.pop(), sequence, items)
+            if len(items) == 1:
+                self.loose_ends.narrow(outcomes[0])
             return list(map(self._if_retried, items, outcomes))
         return await self._run_in_parts(items)
 
@@ -109,6 +113,10 @@ class Sender:
                 items, merged.sequence, tries, progress if calls[1:] else None
             )
             for call, span in _spans(calls):
+                for it in outcomes[span] if calls[1:] else ():
+                    # An earlier try's error has another request.
+                    if isinstance(it, OutcomeUnknown) and _holds(it.request, items):
+                        self.loose_ends.narrow(it, span)
                 if not (call.outcomes.done() or all(again[span])):
                     call.outcomes.set_result(outcomes[span])
             if not any(again):
@@ -184,19 +192,24 @@ class Sender:
 
     def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
         """It is not safe to sign anew while an earlier try under `client_id` may have run."""
-        return self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)
+        meant = self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)
+        self.loose_ends.narrow(meant)
+        return meant
 
     async def submit(
         self, signed: SignedRequest, at: Instant | None = None, progress: Progress | None = None
     ) -> list[Outcome]:
         """`at` is when it was signed, if that was just now."""
-        sending = Submission(
-            self._brokers, signed, self.sealers, at, progress, self._cancel if at else None
-        )
+        is_resumed = not at and self.loose_ends.has_cancels(signed)
+        earlier = partial(self.loose_ends.cancels, self.submit) if is_resumed else None
+        cancel = self._cancel if at else earlier
+        sending = Submission(self._brokers, signed, self.sealers, at, progress, cancel)
         return await self._tries.run(signed, sending.run())
 
     async def _cancel(self, orders: Sequence[wire.Id]) -> list[Outcome]:
-        return await self.batch([(order.group, wire.Cancel(order)) for order in orders])
+        outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
+        self.loose_ends.note_cancels(orders, outcomes)
+        return outcomes
 
     def _parts(self, items: Sequence[Item], positions: list[int]) -> list[_Part]:
         def part(own: list[int]) -> _Part:
@@ -367,6 +380,10 @@ class Sender:
             {"asset": asset.symbol},
             lambda read: read.reading(asset.group, r.LocksQuery(), r.LocksReading),
         )
+
+
+def _holds(signed: SignedRequest, items: Sequence[Item]) -> bool:
+    return [action for _, action in signed.request.actions] == [item[1] for item in items]
 
 
 def _spans(calls: Sequence[Call]) -> Iterator[tuple[Call, slice]]:

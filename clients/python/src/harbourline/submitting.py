@@ -31,6 +31,7 @@ from .errors import (
     NeverRan,
     NotKept,
     OrderBarred,
+    OrderNotFound,
     OutcomeUnknown,
     TurnedAway,
     Unavailable,
@@ -45,7 +46,7 @@ from .reading import Read
 from .sealing import Sealers
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
-from .wire import Id, Place, Ref, SignedRequest
+from .wire import ClientId, Id, Place, Ref, Request, SignedRequest, TimeInForce
 
 _FETCHES_AT_ONCE = 4
 # From a retry to its first answer, to the last record that that lists, and to the others.
@@ -85,13 +86,21 @@ class Submission:
         self._forgotten: set[Id] = set()
         self._unanswered: dict[Id, tuple[r.Duplicate, Evidence]] = {}
         self._closed: dict[Id, r.Closed] = {}
+        # The orders whose cancels came too late to bar them, so that their fates tell the rest.
+        self._known: set[Id] = set()
         self._causes = Causes(len(brokers.urls))
 
     async def run(self) -> list[Outcome]:
         why, unknown, overload = "", OutcomeUnknown, self._causes.agreed_on_overload
         try:
-            await self._pursue(*[overload.wait()] if self._cancel else [])
-            if self._cancel and overload.is_set() and not await self._bar(self._cancel):
+            is_resumed = bool(self._cancel) and not self._signed_at
+            if not is_resumed:
+                await self._pursue(*[overload.wait()] if self._cancel else [])
+            if (
+                self._cancel
+                and (is_resumed or overload.is_set())
+                and not await self._bar(self._cancel)
+            ):
                 await self._pursue()
             if self._open():
                 why, unknown = self._causes.partition(), CutOff
@@ -115,7 +124,8 @@ class Submission:
 
     async def _bar(self, cancel: Cancel) -> bool:
         """Returns whether that has left no order open."""
-        orders = self._open()
+        spared = _named_offers(self._signed.request)
+        orders = [id for id in self._open() if id not in spared]
         unknown = None
         for id, said in zip(orders, await cancel(orders), strict=True):
             match said:
@@ -123,6 +133,9 @@ class Submission:
                     self._found[id] = TurnedAway(f"{id} was not admitted, and never will be")
                 case Answer(record=r.Closed() as closed):
                     self._closed[id] = closed
+                    self._known.add(id)
+                case OrderNotFound():
+                    self._known.add(id)
                 case OutcomeUnknown():
                     unknown = said
         if unknown:
@@ -169,6 +182,10 @@ class Submission:
 
     async def _attempt(self, url: str) -> None:
         brokers, signed = self._brokers, self._signed
+        for id in self._known and self._known.intersection(self._open()):
+            await self._ask_fate(url, id, None)
+        if self._known and not self._open():
+            return
         # A broker that is out of time still returns the answers that it has.
         wait_ms = max(1, min(_LONGEST_WAIT_MS, int(brokers.timeout * 400)))
         self._copies += 1
@@ -238,10 +255,11 @@ class Submission:
     async def _ask(self, url: str, into: Evidence | None) -> Read:
         return await self._brokers.ask(url, {}, into=into, group=self._group)
 
-    async def _ask_fate(self, url: str, id: Id, evidence: Evidence) -> bool:
+    async def _ask_fate(self, url: str, id: Id, so_far: Evidence | None) -> bool:
         """Whether the ledger has an outcome for the action, or has forgotten it."""
-        ran = first_uses(evidence, [id]).get(id, id)
-        read = await self._ask(f"{url}/v1/actions/{ran}", evidence)
+        ran = first_uses(so_far, [id]).get(id, id) if so_far else id
+        read = await self._ask(f"{url}/v1/actions/{ran}", so_far)
+        evidence = read.evidence
         fate = read.reading(id.group, r.FateQuery(ran), r.FateReading).fate
         self._causes.reached(url)
         if isinstance(fate, r.Forgotten) and ran == id:
@@ -307,3 +325,10 @@ class Submission:
                 raise BrokerError("it proved no outcome")
 
         await self._brokers.race(attempt)
+
+
+def _named_offers(request: Request) -> set[Id]:
+    """A repeat of one of these gets its first answer, which would not show a cancel (O9)."""
+    ids, rest = action_ids(request), (TimeInForce.GTC, TimeInForce.POST_ONLY)
+    named = {at: request.actions[at][1] for at, it in request.extras if isinstance(it, ClientId)}
+    return {ids[at] for at, it in named.items() if isinstance(it, Place) and it.tif in rest}

@@ -5,7 +5,7 @@
 use super::Core;
 use super::jobs::{Body, Purpose, Work};
 use crate::{Options, Outcome, Proven, Trader};
-use harbourline_types::{Account, Action, ActionId, Closed, PeerId, Query, Reason, Record};
+use harbourline_types::{Account, Action, ActionId, Closed, Extra, PeerId, Query, Reason, Record};
 use std::sync::Arc;
 
 /// Who signed a request in this program.
@@ -35,7 +35,7 @@ impl Core {
     }
 
     /// Cancels the orders of a request that was turned away for load. One that can rest is spared if
-    /// it may have been sent before, since its caller may then count on it.
+    /// it may have been sent before, or has a client id: a repeat's answer would not show the cancel.
     pub(super) fn bar_orders(&mut self, number: u64) {
         let job = &self.jobs.table[&number];
         let (
@@ -50,8 +50,11 @@ impl Core {
             signed.request.identified().filter(|(id, it)| it.is_order() && open.contains(id));
         let (trader, options) =
             (trader.clone(), Options { seal: *hides_key, ..Options::default() });
+        let named = signed.request.extras.iter().filter(|it| matches!(it.1, Extra::ClientId(_)));
+        let named = Vec::from_iter(named.map(|(at, _)| signed.request.id_at((*at).into())));
         for (order, can_rest) in Vec::from_iter(orders.map(|(id, it)| (id, !it.only_takes()))) {
-            if (!can_rest || self.actions.get(&order).is_some_and(|it| it.is_new))
+            let is_new = self.actions.get(&order).is_some_and(|it| it.is_new);
+            if (!can_rest || is_new && !named.contains(&order))
                 && let Ok(cancel) =
                     self.submit(self.now, &trader, Action::Cancel { order }, options)
             {
