@@ -31,5 +31,6 @@ The test is `a_client_whose_turns_are_long_reads_in_each_all_that_has_come`.
 
 **Fix.** `Client::late_fills` now reads them from the account's chained history, as Python, FIX and the HTTP streams do. If it cannot, it closes its receivers. While anyone listens, that costs a subscription, and a read every 2 s, for each account and asset with a gtc order open.
 The test is `a_late_fill_that_no_broker_passes_on_is_reported_or_the_receiver_is_closed`.
+The first version counted a wide sweep's trade twice, and so stopped following an order that was only half filled. A reader found that on real peers.
 
 The core's own `Event::LateFill` is still only what a broker passes on. The replayer counts those, since it cannot follow a million accounts, so it can still report fills as unseen.

@@ -427,3 +427,12 @@ async def test_no_repeat_calls_an_order_open_that_the_client_itself_has_cancelle
         (answer,) = await client.submit(unknown.value.request)
         assert isinstance(answer, Answer)
         assert answer.closed
+
+
+async def test_a_named_order_learns_its_fate_though_brokers_go_on_turning_it_away(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=60)
+    hide_answers(liar, "overloaded")
+    order = await client.create_order(MARKET, "limit", "buy", 1, 20, client_id="named")
+    assert order.status == "open"

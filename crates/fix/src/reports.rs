@@ -73,7 +73,9 @@ impl Trading {
             }
             Record::Completed(completed) => {
                 self.arriving.remove(&completed.id);
-                self.report_new(wire, completed.id, time);
+                if completed.resting > 0 {
+                    self.report_new(wire, completed.id, time);
+                }
                 (completed.id, completed.reason)
             }
             Record::Released { order, .. } => (*order, None),

@@ -86,7 +86,7 @@ class Submission:
         self._forgotten: set[Id] = set()
         self._unanswered: dict[Id, tuple[r.Duplicate, Evidence]] = {}
         self._closed: dict[Id, r.Closed] = {}
-        # The orders whose cancels came too late to bar them, so that their fates tell the rest.
+        # The actions that no further copy can change, so that their fates tell the rest.
         self._known: set[Id] = set()
         self._causes = Causes(len(brokers.urls))
 
@@ -176,12 +176,18 @@ class Submission:
             return replace(outcome, closed=self._closed[outcome.id])
         return outcome
 
+    def _is_past_admit_by(self) -> bool:
+        now = self._brokers.clocks.time(self._group) or Instant.now().wall
+        return now > self._signed.request.admit_by
+
     def _open(self) -> list[Id]:
         settled = self._found.keys() | self._forgotten | self._unanswered.keys()
         return [id for id in self._ids if id not in settled]
 
     async def _attempt(self, url: str) -> None:
         brokers, signed = self._brokers, self._signed
+        if self._causes.is_turned_away() and self._is_past_admit_by():
+            self._known.update(self._ids)
         for id in self._known and self._known.intersection(self._open()):
             await self._ask_fate(url, id, None)
         if self._known and not self._open():

@@ -3,7 +3,7 @@
 use super::{Client, Error};
 use crate::{AccountCommit, Fill, Unserved};
 use harbourline_types::{
-    Account, Action, ActionId, GroupId, Height, Lots, Millis, Record, TimeInForce,
+    Account, Action, ActionId, FillStage, GroupId, Height, Lots, Millis, Record, TimeInForce,
 };
 use hashbrown::HashMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -196,6 +196,7 @@ fn note(orders: &mut HashMap<ActionId, Open>, record: &Record) {
         Record::Completed(it) => change(it.id, Some(false), &|_| Some(it.resting)),
         Record::Reduced(it) => change(it.order, None, &less(it.released)),
         Record::Closed(it) => change(it.order, None, &|_| Some(0)),
+        Record::Filled(it) if it.stage == FillStage::Certified => {}
         Record::Filled(it) => it.terms.trades.iter().for_each(|trade| {
             for party in [trade.claimant, trade.offer] {
                 change(party.order, None, &less(trade.lots));
@@ -203,4 +204,30 @@ fn note(orders: &mut HashMap<ActionId, Open>, record: &Record) {
         }),
         _ => {}
     }
+}
+
+#[test]
+fn a_trade_in_a_wide_sweep_is_taken_off_its_order_once() {
+    use harbourline_types::{FillId, Filled, MarketId, Party, Side, Terms, Trade, fixture};
+    let (home, owner) = (GroupId(0), fixture::trader_key(0).public());
+    let [offer, claimant] =
+        [1, 2].map(|n| Party { order: ActionId::new(home, 1, &owner, n), owner });
+    let (market, side) = (MarketId(0), Side::Buy);
+    let trade = Trade {
+        leg: 0,
+        market,
+        side,
+        price: 1,
+        lots: 5,
+        claimant,
+        offer,
+        offer_is_taker: false,
+        time: None,
+    };
+    let terms = Terms::new(FillId { home, sequence: 1 }, vec![trade]);
+    let mut orders = HashMap::from([(offer.order, Open { is_arriving: false, left: Some(10) })]);
+    for stage in [FillStage::Certified, FillStage::PairSettled] {
+        note(&mut orders, &Record::Filled(Filled::new(terms.clone(), Vec::new(), stage, 0)));
+    }
+    assert_eq!(orders.get(&offer.order).and_then(|open| open.left), Some(5));
 }

@@ -477,15 +477,18 @@ fn a_last_fill_that_leaves_nothing_for_a_waiting_replacement_says_filled() {
 
 #[test]
 fn an_order_that_claims_first_is_new_only_once_it_rests() {
-    let mut rig = Rig::new();
-    let [Sent(_, id, action)] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
-    let (owner, receipt) = (rig.wire.state.account, RecordRef { group: BASE, height: 1, index: 0 });
-    let offer = action.limits().next().copied();
-    rig.record(Record::Escrowed(Escrowed { id, owner, amount: 1, offer, claiming: true }))
-        .expect(&[]);
-    let done =
-        Completed { id, owner, receipt, fills: Vec::new(), filled: 0, resting: 10, reason: None };
-    rig.record(Record::Completed(done)).expect(&["150=0|11=a|39=0"]);
+    for (resting, reports) in [(10, &["150=0|11=a|39=0"][..]), (0, &[])] {
+        let mut rig = Rig::new();
+        let [Sent(_, id, action)] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
+        let (owner, receipt) =
+            (rig.wire.state.account, RecordRef { group: BASE, height: 1, index: 0 });
+        let offer = action.limits().next().copied();
+        rig.record(Record::Escrowed(Escrowed { id, owner, amount: 1, offer, claiming: true }))
+            .expect(&[]);
+        let done =
+            Completed { id, owner, receipt, fills: Vec::new(), filled: 0, resting, reason: None };
+        rig.record(Record::Completed(done)).expect(reports);
+    }
 }
 
 #[test]

@@ -68,14 +68,18 @@ class Watches(Calls):
 
         With no trades they are read each minute, since old ones leave the day.
         """
-        read, is_behind = began, False
+        read, is_behind, newest = began, False, 0
         streams = [self._client.watch_trades(daily.symbol, began=began), _no_trades()]
         async with aclosing(merged(streams)) as batches:
             async for trades in batches:
                 before, is_behind = daily, is_behind or bool(trades)
                 if not read.is_within(1000 if is_behind else 60_000):
                     daily, read, is_behind = await self._daily(daily.symbol), Instant.now(), False
-                daily = _with_prices(daily, trades) if trades else daily
+                for trade in trades:
+                    # A read has every trade before it, and an older one may settle later.
+                    if is_behind:
+                        daily = _with_price(daily, trade, is_last=trade.timestamp >= newest)
+                    newest = max(newest, trade.timestamp)
                 if trades or replace(before, timestamp=daily.timestamp) != daily:
                     yield daily
 
@@ -188,11 +192,10 @@ async def _no_trades() -> AsyncGenerator[list[PublicTrade], None]:
         yield []
 
 
-def _with_prices(daily: Ticker, trades: list[PublicTrade]) -> Ticker:
-    prices = [trade.price for trade in trades]
+def _with_price(daily: Ticker, trade: PublicTrade, is_last: bool) -> Ticker:
     if day := daily.day:
-        day = day._replace(high=max(day.high, *prices), low=min(day.low, *prices))
-    return replace(daily, last=prices[-1], day=day)
+        day = day._replace(high=max(day.high, trade.price), low=min(day.low, trade.price))
+    return replace(daily, last=trade.price if is_last else daily.last, day=day)
 
 
 def _moves(feed: Feed[Trade], before: _Start, now: _Start) -> bool:
