@@ -14,4 +14,5 @@ The lowest priority does not hide that. Two virtual processors share a core or a
 
 *Busy* is 12% of the loop's time for each core. So a hub on two cores waits through the peak, and one on eight does not.
 
-**Cost.** History that waits takes 1.7 times the space. A file that reaches the archive unpacked stays so if its member restarts first.
+**Cost.** History that waits takes 1.7 times the space. It may reach the archive meanwhile, and is then packed there.
+After a restart the scrubber finds such files as it reads them, at 4 MB a second. At first it skipped the archive, so a restart left them unpacked for good.

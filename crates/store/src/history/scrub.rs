@@ -14,6 +14,7 @@ use harbourline_types::{Height, NetworkId};
 use std::cell::Cell;
 use std::io::ErrorKind;
 use std::ops::{Range, RangeInclusive};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -345,11 +346,15 @@ impl Scrubber {
         Ok(Findings { reader, whole, is_foreign })
     }
 
-    /// A file may have been fetched, or be from an earlier run.
+    /// A file may have been fetched, or be from an earlier run. One that is shared with the seat's other
+    /// keys is left, since its packed copy would only add to it.
     fn note_if_loose(&self, file: &ClosedFile, blocks: &[Block]) {
+        if !rewriting::is_loose(blocks) || !file.path.metadata().is_ok_and(|it| it.nlink() <= 1) {
+            return;
+        }
         let mut catalog = self.catalog.lock();
         let is_listed = catalog.to_rewrite.iter().any(|(.., first)| *first == file.heights.start);
-        if !is_listed && !file.is_archived() && rewriting::is_loose(blocks) {
+        if !is_listed {
             catalog.to_rewrite.insert((Aim::Pack, 0, file.heights.start));
         }
     }

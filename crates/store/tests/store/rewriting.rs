@@ -1,7 +1,7 @@
 //! Closed files of history are packed tightly.
 
 use crate::*;
-use harbourline_store::History;
+use harbourline_store::{Archive, History};
 use harbourline_types::{Action, GroupId, Reason, Record, Request, Signature, SignedRequest};
 use harbourline_types::{codec, fixture, io::Method};
 
@@ -80,6 +80,21 @@ fn a_busy_peer_packs_a_file_only_once_it_is_calm() {
     busy.store.set_busy(false);
     await_that(|| is_tight(&file));
     [busy, calm].into_iter().for_each(|disk| disk.store.close());
+}
+
+#[test]
+fn a_file_that_an_earlier_run_archived_unpacked_is_packed_there() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let file = write(directory.path(), &past());
+    let history_archive = Some(Archive { directory: elsewhere.path().into(), local_bytes: 0 });
+    let usual = Options::new(directory.path().into(), Digest::ZERO, PeerId(0));
+    let options = Options { history_archive, ..usual };
+    let Err(StoreError::NoArchive(own)) = open_with(&options) else { panic!("it has no part yet") };
+    let archived = own.join(file.file_name().unwrap());
+    fs::create_dir(&own).and_then(|()| fs::rename(&file, &archived)).unwrap();
+    let disk = open_with(&options).unwrap().0;
+    await_that(|| is_tight(&archived));
+    disk.store.close();
 }
 
 #[test]
