@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 /// An order is sampled if its tag starts with a multiple of this, so all peers pick the same ones.
 const ONE_IN: u64 = 8;
 /// Past this many sightings, the oldest are dropped.
-const MAX_SIGHTINGS: usize = 50_000;
+pub const MAX_SIGHTINGS: usize = 50_000;
 /// Executed commits whose times are remembered until they are certified.
 const MAX_UNCERTIFIED: usize = 64;
 

@@ -114,13 +114,13 @@ impl Network {
         self.peers.get_mut(&peer).context("the peer is on another machine")?.impose(conditions)
     }
 
-    /// What the peers saw of sampled orders, timed from `start`.
-    pub fn sightings(&self, start: Instant) -> Vec<Sighting> {
+    /// What each peer saw of sampled orders, timed from `start`.
+    pub fn sightings(&self, start: Instant) -> Vec<Vec<Sighting>> {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let start = wall.saturating_sub(start.elapsed()).as_micros() as u64;
         let seen = self.peers.keys().flat_map(|&peer| admin::sightings(&data_dir(&self.dir, peer)));
         let timed = |Sighting(order, point, at)| Sighting(order, point, at.saturating_sub(start));
-        seen.flatten().map(timed).collect()
+        seen.map(|of_one| of_one.into_iter().map(timed).collect()).collect()
     }
 
     /// Each peer's cost and status.

@@ -278,7 +278,10 @@ impl<'a> Replay<'a> {
         self.hosts.share(())?;
         self.progress("auditing");
         if let Some(start) = start {
-            results.samples.sightings = self.network.sightings(start.instant);
+            self.network
+                .sightings(start.instant)
+                .into_iter()
+                .for_each(|it| results.samples.add_peer(it));
         }
         let (mut hosts, report) = self.conclude(start, results, replayer, problem)?;
         if let Some((file, report)) = report_file.zip(report.as_ref()) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use harbourline_peer::sampling::{Pass, Point, Progress, Sighting};
+use harbourline_peer::sampling::{MAX_SIGHTINGS, Pass, Point, Progress, Sighting};
 use harbourline_types::Micros;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,9 @@ const TO_CLIENT: &str = "to client";
 pub struct Samples {
     /// Each order that took something, when it was due and when it was answered.
     pub takers: Vec<(u64, Micros, Micros)>,
-    pub sightings: Vec<Sighting>,
+    sightings: Vec<Sighting>,
+    /// Some peer has forgotten what it saw before this, which would count toward the next stage.
+    complete_from: Micros,
 }
 
 /// The mean time in one stage: of the middle fifth of the takers, and of the slowest 1%.
@@ -73,12 +75,21 @@ fn mean_ms(paths: &[Path], stage: Option<Point>) -> f64 {
 }
 
 impl Samples {
+    /// Takes all that one peer remembers, oldest first.
+    pub fn add_peer(&mut self, sightings: Vec<Sighting>) {
+        if sightings.len() >= MAX_SIGHTINGS {
+            self.complete_from = self.complete_from.max(sightings[0].2);
+        }
+        self.sightings.extend(sightings);
+    }
+
     pub fn merge(&mut self, other: Samples) {
+        self.complete_from = self.complete_from.max(other.complete_from);
         self.takers.extend(other.takers);
         self.sightings.extend(other.sightings);
     }
 
-    /// The paths of the takers whose brokers still remember them, quickest first.
+    /// The paths of the takers that every peer still remembers, quickest first.
     fn paths(&self) -> Vec<Path> {
         let mut passed = BTreeMap::<u64, BTreeMap<Point, Micros>>::new();
         for &Sighting(order, point, at) in &self.sightings {
@@ -90,7 +101,8 @@ impl Samples {
             let passed = passed.get(&order).filter(|passed| passed.contains_key(&queued))?;
             Some(path(passed, due, answered))
         };
-        let mut paths: Vec<Path> = self.takers.iter().filter_map(path).collect();
+        let recent = self.takers.iter().filter(|(_, due, _)| *due >= self.complete_from);
+        let mut paths: Vec<Path> = recent.filter_map(path).collect();
         paths.sort_by_key(|path| path.iter().map(|(_, took)| took).sum::<Micros>());
         paths
     }
@@ -148,5 +160,10 @@ mod tests {
             slowest_ms,
         };
         assert_eq!(samples.stages().0, expected.map(stage));
+
+        let mut other_host = Samples::default();
+        other_host.add_peer(vec![Sighting(100, Point::Received, 1_001); MAX_SIGHTINGS]);
+        samples.merge(other_host);
+        assert_eq!(samples.stages().0, [], "a peer may have forgotten all of these takers");
     }
 }
