@@ -78,7 +78,7 @@ impl Verifier {
     /// The keys of the header's epoch, by the extract's handovers.
     fn members(&self, extract: &Extract) -> Result<[Key; 4]> {
         let (group, epoch) = (extract.header.group, extract.header.epoch);
-        let asset = self.genesis.assets.get(usize::from(group)).context("no such group")?;
+        let asset = self.genesis.asset(group).context("no such group")?;
         let mut keys = asset.members.each_ref().map(|member| member.key);
         ensure!(extract.lineage.len() == epoch as usize, "the handovers do not lead to the epoch");
         for (next, handover) in (1..).zip(&extract.lineage) {

@@ -62,6 +62,8 @@ formats! {
         pub version: u16, pub name: String, pub test_network: bool, pub assets: Vec<Asset>,
         pub markets: Vec<Market>, pub timings: Timings, pub opening: Digest,
         #[serde(default)] pub cancel_delays: std::collections::BTreeMap<String, u64>,
+        /// No part of the file: the asset that joins during a run, as the next group.
+        #[serde(default)] pub joining: Option<Box<Asset>>,
     }
     pub struct Asset {
         pub symbol: String, pub decimals: u8, pub supply: u64, pub reserve: Option<Key>, pub members: [Member; 4],
@@ -387,6 +389,10 @@ impl Limit {
 }
 
 impl Genesis {
+    pub fn asset(&self, group: u16) -> Option<&Asset> {
+        self.assets.iter().chain(self.joining.as_deref()).nth(group.into())
+    }
+
     /// A founding market, or the one whose terms `id` states (L1).
     pub fn market(&self, id: u64) -> Market {
         let field = |from: u32, bits: u32| id >> from & ((1 << bits) - 1);

@@ -6,6 +6,7 @@ use crate::log::Change::{Delist, Halt, Open, Resume};
 use crate::log::{Decision, Event};
 use crate::wire::{Action, Cause, Reason, Record, Tif};
 
+/// Those on the markets of one name.
 struct Decisions(Vec<Decision>);
 
 impl Decisions {
@@ -29,13 +30,20 @@ impl Decisions {
 
 pub fn obeyed(view: &View, tally: &mut Tally) {
     let decided = |event: &Event| if let Event::Decided(it) = event { Some(*it) } else { None };
-    let all = Decisions(view.events.iter().filter_map(decided).collect());
+    let decisions = Vec::from_iter(view.events.iter().filter_map(decided));
+    let name = |market| {
+        let terms = view.genesis.market(market);
+        (terms.base, terms.quote)
+    };
     for (id, act) in &view.acts {
         let (Action::Place(order), Some((call, answer))) = (act.action, act.answers(*id).next())
         else {
             continue;
         };
         let (market, span) = (order.limit.market, (act.sent_us(), call.back_us));
+        let all = Decisions(
+            decisions.iter().copied().filter(|it| name(it.market) == name(market)).collect(),
+        );
         let is_listed = market >= view.genesis.markets.len() as u64;
         let may_have_ended = |by_us| is_listed && all.may_have_ended(market, by_us);
         if act.find(|it| matches!(it, Record::Closed { cause: Cause::Delisted, .. })).is_some() {

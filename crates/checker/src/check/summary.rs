@@ -35,8 +35,11 @@ pub fn of(view: &View) -> String {
         counts.iter().map(|(it, n)| format!("{it} {n}")).collect::<Vec<_>>().join(", ")
     };
     let fills = view.settled.keys().map(|(_, fill)| fill).collect::<HashSet<_>>().len();
-    let (peers, actions, calls) =
-        (4 * view.genesis.assets.len(), view.acts.len(), view.calls().count());
+    let (peers, actions, calls) = (
+        4 * (0..).map_while(|group| view.genesis.asset(group)).count(),
+        view.acts.len(),
+        view.calls().count(),
+    );
     let won: Vec<_> = contests::all(view).map(|contest| contest.is_won()).collect();
     let (contests, won) = (won.len(), won.iter().filter(|won| **won).count());
     let whole = view.histories.len() >= view.accounts.len()

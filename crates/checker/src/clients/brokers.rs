@@ -73,7 +73,7 @@ impl<'a> Brokers<'a> {
     }
 
     pub fn symbol(&self, group: u16) -> &str {
-        &self.genesis().assets[usize::from(group)].symbol
+        &self.genesis().asset(group).expect("the clients know their groups").symbol
     }
 
     pub fn any(&self) -> usize {

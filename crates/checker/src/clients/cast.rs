@@ -29,6 +29,8 @@ pub struct Cast {
     /// The same for ladders.
     pub ladder: Option<u64>,
     pub groups: Vec<u16>,
+    /// The group that joins meanwhile, which is not among those.
+    pub joining: Option<u16>,
     /// Each market, with its middle price.
     pub markets: Vec<(u64, u64)>,
 }
@@ -65,8 +67,17 @@ impl Cast {
             quiet,
             ladder,
             groups,
+            joining: brokers
+                .genesis()
+                .joining
+                .as_ref()
+                .map(|_| brokers.genesis().assets.len() as u16),
             markets,
         })
+    }
+
+    pub fn groups_at_the_end(&self) -> Vec<u16> {
+        self.groups.iter().copied().chain(self.joining).collect()
     }
 
     pub fn everyone(&self) -> impl Iterator<Item = &Signer> {
@@ -87,9 +98,9 @@ pub fn demo_trader(brokers: &Brokers, url: &str) -> Result<Signer> {
 }
 
 /// Gives a stake in each group to all but the paupers and flippers.
-pub fn fund(brokers: &Brokers, cast: &Cast, funder: &Signer) -> Result<()> {
+pub fn fund(brokers: &Brokers, cast: &Cast, funder: &Signer, groups: &[u16]) -> Result<()> {
     let gifts: Vec<_> =
-        cast.funded().flat_map(|one| cast.groups.iter().map(|group| (one.key, *group))).collect();
+        cast.funded().flat_map(|one| groups.iter().map(|group| (one.key, *group))).collect();
     let failure = Mutex::new(Ok(()));
     together(&gifts, 64, |&(to, group)| {
         let give = || {

@@ -18,7 +18,7 @@ const PATIENCE_S: u64 = 60;
 pub fn close(brokers: &Brokers, cast: &Cast) {
     let accounts: Vec<_> = cast
         .everyone()
-        .flat_map(|one| cast.groups.iter().map(move |group| (one, *group)))
+        .flat_map(|one| cast.groups_at_the_end().into_iter().map(move |group| (one, group)))
         .collect();
     // One problem fails the run, so a group that has had one is not waited for again.
     let failed = Mutex::new(BTreeSet::new());
@@ -45,7 +45,7 @@ pub fn close(brokers: &Brokers, cast: &Cast) {
 
 /// Writes each group's whole chain of commits, and the admissions in it.
 pub fn fetch_chains(brokers: &Brokers, cast: &Cast) {
-    together(&cast.groups, WIDTH, |&group| {
+    together(&cast.groups_at_the_end(), WIDTH, |&group| {
         let problem = |error| Event::Problem(format!("the history of group {group}: {error:#}"));
         match chain(brokers, group) {
             Ok(events) => events.iter().for_each(|event| brokers.log.write(event)),

@@ -6,6 +6,7 @@ mod closing;
 mod contests;
 mod flips;
 mod guards;
+pub mod joined;
 mod ladder;
 pub mod listed;
 mod nibbles;
@@ -20,9 +21,9 @@ mod stops;
 mod trading;
 
 use crate::http::persist;
-use crate::log::{Event, Log, now_us};
+use crate::log::{Event, Log, now_ms, now_us};
 use crate::signing::{Owners, Signer};
-use crate::wire::{Key, Query};
+use crate::wire::{Asset, Key, Query};
 use anyhow::Result;
 use brokers::{Brokers, Signed};
 use cast::{Cast, demo_trader, fund};
@@ -51,6 +52,9 @@ pub struct Load {
     /// Also trade in the markets that `--listings` opens
     #[arg(skip)]
     pub in_listed: bool,
+    /// The asset that `--joining` adds
+    #[arg(skip)]
+    pub newcomer: Option<Asset>,
     /// Trade in the markets between the first so many assets
     #[arg(long, default_value_t = 10)]
     pub groups: u16,
@@ -86,6 +90,7 @@ pub fn record(
 ) -> Result<Owners> {
     let mut brokers = Brokers::discover(url, log)?;
     brokers.echoes = !load.plain;
+    brokers.verifier.genesis.joining = load.newcomer.clone().map(Box::new);
     let funder = if load.beside_replay { demo_trader(&brokers, url)? } else { Signer::funder() };
     let cast = &Cast::new(&brokers, load)?;
     brokers.owners = cast.everyone().chain([&funder]).map(|one| (one.key, one.clone())).collect();
@@ -93,14 +98,8 @@ pub fn record(
     let (genesis, accounts) =
         (brokers.genesis().clone(), cast.everyone().map(|one| one.key).collect());
     log.write(&Event::Start { genesis, accounts, funder: funder.key, alone: !load.beside_replay });
-    let read_funder = || {
-        let read = |group: &u16| {
-            persist(60, || brokers.read(*group, Query::Balances(vec![funder.key])).map(drop))
-        };
-        cast.groups.iter().try_for_each(read)
-    };
-    read_funder()?;
-    fund(brokers, cast, &funder)?;
+    read_balance(brokers, funder.key, &cast.groups)?;
+    fund(brokers, cast, &funder, &cast.groups)?;
     eprintln!(
         "trading from {} for {} s, on network {:?}",
         now_us() / 1_000_000,
@@ -112,7 +111,17 @@ pub fn record(
         for &group in &cast.groups {
             threads.spawn(move || watch(brokers, group, over));
         }
+        let until_ms = now_ms() + load.seconds * 1000;
+        let in_joined = threads.spawn(move || {
+            let Some(group) = cast.joining else { return Ok(()) };
+            joined::await_group(brokers, group)?;
+            threads.spawn(move || watch(brokers, group, over));
+            joined::trade(brokers, cast, group, load.seed, until_ms)
+        });
         schedule::trade(brokers, cast, load, || trouble(cast.traders[0].key));
+        if let Err(error) = in_joined.join().expect("it does not panic") {
+            log.write(&Event::Problem(format!("the new asset did not trade: {error:#}")));
+        }
         over.store(true, Relaxed);
     });
     eprintln!("fetching the final state from {}", now_us() / 1_000_000);
@@ -120,10 +129,14 @@ pub fn record(
     if !load.beside_replay {
         closing::fetch_chains(brokers, cast);
     }
-    log.write(
-        &read_funder().map_or_else(|error| Event::Problem(format!("{error:#}")), |()| Event::End),
-    );
+    let last = read_balance(brokers, funder.key, &cast.groups_at_the_end());
+    log.write(&last.map_or_else(|error| Event::Problem(format!("{error:#}")), |()| Event::End));
     Ok(brokers.owners.clone())
+}
+
+fn read_balance(brokers: &Brokers, account: Key, groups: &[u16]) -> Result<()> {
+    let read = |group| brokers.read(group, Query::Balances(vec![account])).map(drop);
+    groups.iter().try_for_each(|group| persist(60, || read(*group)))
 }
 
 /// Asks a group twice a second which fills are in doubt. A slow broker does not hold up the next question.

@@ -2,13 +2,14 @@
 
 use super::options::Options;
 use crate::signing::Signer;
-use crate::wire::{Genesis, Member};
+use crate::wire::{Asset, Genesis, Member};
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{fs, process::Command};
 
+const SUPPLY: u64 = 10u64.pow(18);
 const ROSTER: &str = "genesis.roster.json";
 
 /// What to found, and with which program.
@@ -38,6 +39,9 @@ pub struct Plan {
     /// Found it as no test network, so that accounts are private. Its peers cannot be told to lie, to delay or to shift their clocks
     #[arg(long)]
     pub private: bool,
+    /// One more asset joins amid the faults, opens a market, trades, and has faults of its own
+    #[arg(long)]
+    pub joining: bool,
 }
 
 /// A plan, laid out over hosts. Peer `p` is on host `p mod hosts`.
@@ -87,6 +91,11 @@ fn set(folder: &Path, table: &str, settings: &str) -> Result<()> {
 
 impl Plan {
     pub fn peers(&self) -> usize {
+        self.founders() + 4 * usize::from(self.joining)
+    }
+
+    /// How many peers the genesis file has.
+    pub fn founders(&self) -> usize {
         4 * usize::from(self.assets)
     }
 }
@@ -146,8 +155,34 @@ impl Layout {
             .arg(dir)
             .arg("--spec")
             .arg(dir.join("network.toml"));
-        run(assemble.arg("--balances").arg(dir.join("balances.csv")).args(descriptors))?;
+        let (founders, newcomers) = descriptors.split_at(self.plan.founders());
+        run(assemble.arg("--balances").arg(dir.join("balances.csv")).args(founders))?;
+        if self.plan.joining {
+            self.propose(newcomers)?;
+        }
         own.iter().try_for_each(|peer| self.configure(self.holder(*peer), self.http_port(*peer)))
+    }
+
+    fn propose(&self, descriptors: &[PathBuf]) -> Result<()> {
+        let (group, reserve) = (self.plan.assets, Signer::funder().key);
+        let terms = format!("--group {group} --decimals 0 --supply {SUPPLY} --reserve {reserve:?}");
+        let mut propose = Command::new(&self.plan.binary);
+        propose.args(["asset", "propose", &format!("A{group}")]).args(descriptors);
+        propose.args(terms.split(' ')).arg("--genesis").arg(self.plan.dir.join("genesis.json"));
+        run(propose.arg("--out").arg(self.asset_file()))
+    }
+
+    pub fn asset_file(&self) -> PathBuf {
+        self.plan.dir.join("asset.json")
+    }
+
+    /// The asset that is to join, as it was proposed.
+    pub fn newcomer(&self) -> Result<Option<Asset>> {
+        let read = || {
+            let mut file: Value = serde_json::from_slice(&fs::read(self.asset_file())?)?;
+            Ok(serde_json::from_value(file["newcomer"]["asset"].take())?)
+        };
+        self.plan.joining.then(read).transpose()
     }
 
     /// Each firm and trader has its own copy, so that none learns of a handover from another's roster file.
@@ -196,7 +231,7 @@ impl Layout {
         for asset in 0..self.plan.assets {
             spec += &format!("[[asset]]\nsymbol = \"A{asset}\"\ndecimals = 0\n");
             spec += &options.asset();
-            balances += &format!("{:?},A{asset},{}\n", Signer::funder().key, 10u64.pow(18));
+            balances += &format!("{:?},A{asset},{SUPPLY}\n", Signer::funder().key);
         }
         let markets = (1..self.plan.assets)
             .map(|base| (base, 0))
@@ -222,6 +257,9 @@ impl Layout {
             .arg(folder.join("genesis.json"));
         if self.plan.private {
             config.args(["--auditor", &format!("{:?}", Signer::auditor().key)]);
+        }
+        if holder.peer >= self.plan.founders() {
+            config.arg("--asset").arg(self.asset_file());
         }
         if holder.generation > 0 {
             config.args(["--seat", &self.seat_name(holder.peer)?]);
@@ -273,8 +311,9 @@ impl Layout {
     pub fn seat_name(&self, peer: usize) -> Result<String> {
         let genesis: Genesis =
             serde_json::from_slice(&fs::read(self.plan.dir.join("genesis.json"))?)?;
-        let (asset, first) =
-            (&genesis.assets[peer / 4], self.member(Holder { peer, generation: 0 })?);
+        let genesis = Genesis { joining: self.newcomer()?.map(Box::new), ..genesis };
+        let asset = genesis.asset((peer / 4) as u16).context("the peer has no group")?;
+        let first = self.member(Holder { peer, generation: 0 })?;
         let seat = asset.members.iter().position(|member| member.key == first.key);
         Ok(format!("{}/{}", asset.symbol, seat.context("the peer has no seat")?))
     }

@@ -47,7 +47,7 @@ pub fn run(
         "{} holds a network already",
         plan.dir.display()
     );
-    severity.prepare(&mut load, wired, plan.private)?;
+    severity.prepare(&mut load, wired, &plan)?;
     let count = plan.peers();
     let hosts = if wired {
         ensure!(std::process::id() == 1, "--wired is only for the checker's own namespaces");
@@ -57,6 +57,7 @@ pub fn run(
         vec!["127.0.0.1".to_owned()]
     };
     let peers = &peers::Peers::launch(Layout::new(plan, hosts), wired, severity.delay_ms)?;
+    load.newcomer = peers.layout.newcomer()?;
     let log = &Log::create(record)?;
     let owners = clients::record(&peers.layout.url(0), &load, log, |busy_account| {
         if !severity.calm {
@@ -85,6 +86,7 @@ pub fn host(plan: Plan, hosts: Vec<String>, index: usize) -> Result<()> {
         hosts.len() >= 4 && index < hosts.len(),
         "give 4 hosts or more, and an index among them"
     );
+    ensure!(!plan.joining, "only `run` has an asset join");
     let own: Vec<_> = (index..plan.peers()).step_by(hosts.len()).collect();
     let layout = Layout::new(plan, hosts);
     layout.found(&own)?;

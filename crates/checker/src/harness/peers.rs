@@ -75,7 +75,7 @@ impl Peers {
         let running = all.iter().map(|_| Mutex::default()).collect();
         let peers = Self { layout, wired, delay_ms, running };
         all.iter().try_for_each(|peer| peers.start(*peer))?;
-        all.iter().try_for_each(|peer| peers.await_ready(*peer))?;
+        (0..peers.layout.plan.founders()).try_for_each(|peer| peers.await_ready(peer))?;
         Ok(peers)
     }
 

@@ -1,9 +1,12 @@
-//! Operators open, halt, resume and delist markets, whatever else is failing (L2).
+//! Operators open, halt, resume and delist markets, and admit an asset, whatever else is failing (L2, L6).
 
 use super::{Trouble, members};
+use crate::clients::joined::{JOIN_WITHIN_S, joined_market};
 use crate::clients::listed::{LISTED_LOTS, listed_market};
+use crate::http::persist;
 use crate::log::Change::{self, Delist, Halt, Open, Resume};
 use crate::log::{Decision, Event, now_ms, now_us};
+use anyhow::{Result, ensure};
 use std::{thread, time::Duration};
 
 /// How long each decision stands, at least.
@@ -28,6 +31,35 @@ impl Trouble<'_> {
         }
     }
 
+    /// The founders approve the new group, and it opens a market with the first.
+    pub(super) fn join_asset(&self) -> Result<()> {
+        let (new, file) = (self.peers.layout.plan.assets, self.peers.layout.asset_file());
+        let approve = ["asset", "approve", &file.to_string_lossy()];
+        persist(JOIN_WITHIN_S, || {
+            ensure!(
+                (0..new).any(|it| self.tell(it, &approve, &["has joined"])),
+                "no quorum approved"
+            );
+            Ok(())
+        })?;
+        let open =
+            format!("market open A{new}/A0 --size-step 1 --price-step 1 --cancel-delay-ms 0");
+        let (open, market) = (Vec::from_iter(open.split(' ')), joined_market(new));
+        for group in [new, 0] {
+            let from_us = now_us();
+            persist(JOIN_WITHIN_S, || {
+                ensure!(
+                    self.tell(group, &open, &["is open", "opens once"]),
+                    "A{group} did not list it"
+                );
+                Ok(())
+            })?;
+            let (change, to_us) = (Open, now_us());
+            self.log.write(&Event::Decided(Decision { market, group, change, from_us, to_us }));
+        }
+        members(new.into()).into_iter().try_for_each(|peer| self.peers.await_ready(peer))
+    }
+
     /// Each member moves it. Says whether any was told that its group has decided so.
     fn move_in(&self, group: u16, lot: u64, change: Change) -> bool {
         let id = listed_market(lot);
@@ -40,9 +72,14 @@ impl Trouble<'_> {
             Resume => (format!("resume id:{id}"), &["is open"][..]),
             Delist => (format!("delist id:{id}"), &["is delisted"][..]),
         };
+        self.tell(group, &Vec::from_iter(["market"].into_iter().chain(words.split(' '))), done)
+    }
+
+    /// Each member runs a command. Says whether any was told one of `done`.
+    fn tell(&self, group: u16, words: &[&str], done: &[&str]) -> bool {
         let is_told = |peer| {
             let mut command = self.peers.command(peer);
-            command.arg("market").args(words.split(' ')).arg("--config");
+            command.args(words).arg("--config");
             let output = command.arg(self.peers.layout.folder(peer).join("node.toml")).output();
             let text = String::from_utf8(output.map(|it| it.stdout).unwrap_or_default());
             text.is_ok_and(|text| done.iter().any(|it| text.contains(it)))

@@ -56,7 +56,8 @@ impl Trouble<'_> {
         let mut rng = self.rng(group + 3);
         let mut seats = members(group);
         seats.shuffle(&mut rng);
-        let is_succeeded = self.severity.operators && self.seed as usize % self.groups() == group;
+        let is_succeeded = self.severity.operators
+            && self.seed % u64::from(self.peers.layout.plan.assets) == group as u64;
         if is_succeeded && !self.succession(group, &mut rng) {
             return;
         }

@@ -6,7 +6,7 @@ mod listings;
 mod members;
 mod operators;
 
-use super::{peers::Peers, wiring::Cut};
+use super::{Plan, peers::Peers, wiring::Cut};
 use crate::clients::Load;
 use crate::log::{Event, Log, now_ms};
 use crate::wire::Key;
@@ -56,10 +56,18 @@ pub struct Severity {
 
 impl Severity {
     /// Fails if these faults cannot be applied or judged, and adds to the load what they need.
-    pub fn prepare(self, load: &mut Load, wired: bool, private: bool) -> Result<()> {
+    pub fn prepare(self, load: &mut Load, wired: bool, plan: &Plan) -> Result<()> {
+        let is_quiet = self.calm || self.group_fault.and_then(OfGroup::step).is_some();
+        ensure!(
+            !(plan.joining && is_quiet),
+            "no asset joins in a calm, or at a step of the clocks"
+        );
         load.in_listed = self.listings;
         let is_injected = self.delay_ms > 0 || self.group_fault.is_some_and(OfGroup::is_injected);
-        ensure!(!(private && is_injected), "only a test network's peers take that fault or delay");
+        ensure!(
+            !(plan.private && is_injected),
+            "only a test network's peers take that fault or delay"
+        );
         let Some(kind) = self.group_fault else { return Ok(()) };
         ensure!(wired || !kind.cuts_routes(), "that fault needs root's right to make namespaces");
         if kind.step().is_some() {
@@ -99,6 +107,11 @@ impl Trouble<'_> {
         thread::scope(|threads| {
             for group in 0..self.groups() {
                 threads.spawn(move || {
+                    if group == usize::from(self.peers.layout.plan.assets)
+                        && let Err(error) = self.join_asset()
+                    {
+                        return self.log.write(&Event::Problem(format!("joining: {error:#}")));
+                    }
                     self.harry_members(group, || {
                         deck.lock().unwrap().next().expect("it is endless")
                     })
@@ -112,7 +125,7 @@ impl Trouble<'_> {
     }
 
     fn groups(&self) -> usize {
-        self.peers.layout.plan.assets.into()
+        self.peers.layout.plan.peers() / 4
     }
 
     fn rng(&self, stream: usize) -> ChaCha8Rng {
