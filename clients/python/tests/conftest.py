@@ -28,8 +28,10 @@ BINARY = os.environ.get("HARBOURLINE", str(Path(__file__).parents[3] / "target/d
 NewTrader = Callable[..., Awaitable[Client]]
 
 
-def run(*arguments: object, check: bool = True, cwd: Path | None = None) -> str:
-    command = [BINARY, *map(str, arguments)]
+def run(
+    *arguments: object, check: bool = True, cwd: Path | None = None, program: str | Path = BINARY
+) -> str:
+    command = [program, *map(str, arguments)]
     return subprocess.run(
         command, check=check, cwd=cwd, stdout=subprocess.PIPE, text=True, timeout=60
     ).stdout

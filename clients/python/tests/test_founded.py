@@ -39,7 +39,11 @@ SPEC += "cancel_delay_ms = 50\n"
 
 
 class Founded(Dev):
-    def __init__(self, folder: Path, spec: str = SPEC) -> None:
+    def __init__(
+        self, folder: Path, spec: str = SPEC, program: str | Path = BINARY, rows: str = ""
+    ) -> None:
+        """`rows` are opening balances beside the bank's."""
+        self.program, found = program, partial(run, program=program)
         self.members = [folder / f"{symbol}-{n}" for symbol in ASSETS for n in range(4)]
         self._running: dict[Path, subprocess.Popen[bytes]] = {}
         # An address of its own, or another test's connection could take a port before its peer.
@@ -49,25 +53,26 @@ class Founded(Dev):
             ports = [f"{host}:{each.getsockname()[1]}" for each in sockets]
         (folder / "setup").mkdir()
         bank = json.loads(run("key", "new", "--json", "--key", folder / "setup/carol.key"))
-        rows = "".join(f"{bank['account']},{symbol},100000000\n" for symbol in ASSETS)
+        rows += "".join(f"{bank['account']},{symbol},100000000\n" for symbol in ASSETS)
         (folder / "balances.csv").write_text("account,asset,amount\n" + rows)
         (folder / "spec.toml").write_text(spec)
         (folder / "http.txt").write_text("\n".join(f"http://{port}" for port in ports[12:]))
         for member, port in zip(self.members, ports, strict=False):
-            asset = member.name.split("-")[0]
-            run("member", "new", member, "--firm", member.name, "--asset", asset, "--address", port)
+            seat = "--firm", member.name, "--asset", member.name.split("-")[0]
+            found("member", "new", member, *seat, "--address", port)
         files = ("--spec", "spec.toml", "--balances", "balances.csv")
-        run("genesis", "assemble", *files, *(m / "member.json" for m in self.members), cwd=folder)
+        found("genesis", "assemble", *files, *(m / "member.json" for m in self.members), cwd=folder)
         super().__init__(folder, 0)
         for member, port in zip(self.members, ports[12:], strict=True):
-            run("member", "config", member, "--genesis", self.genesis, "--http", port)
+            found("member", "config", member, "--genesis", self.genesis, "--http", port)
 
     def start(self, members: list[Path]) -> None:
         for member in members:
-            command = [BINARY, "node", "--config", member / "node.toml"]
+            command = [self.program, "node", "--config", member / "node.toml"]
             self._running[member] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         for _ in range(600):
-            status = run("status", "--json", "--genesis", self.genesis, check=False)
+            words = "status", "--json", "--genesis", self.genesis
+            status = run(*words, check=False, program=self.program)
             if status and all(group["ready"] == 4 for group in json.loads(status)):
                 return
         pytest.fail("the network did not start")

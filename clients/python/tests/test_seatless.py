@@ -1,28 +1,49 @@
-"""A broker that holds no seat, on a network with private accounts."""
+"""A broker that holds no seat, and an asset that joins behind it."""
 
 import asyncio
 import json
 import subprocess
 from collections.abc import AsyncGenerator, Callable, Iterator
-from contextlib import ExitStack, aclosing
+from contextlib import AsyncExitStack, ExitStack, aclosing
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
 import aiohttp
+import buyers
 import pytest
 from conftest import BINARY, NewTrader, run
-from test_founded import MARKET, Founded
+from test_founded import MARKET, SPEC, Founded
 from test_listings import add_tin, decide
 
 import harbourline as hl
 from harbourline import wire
 
 
+def for_tests(folder: Path, program: str | Path = BINARY) -> Founded:
+    spec = "test_network = true\n" + SPEC
+    return Founded(folder, spec, program, f"{buyers.PAGE_ACCOUNT},EUR,100\n")
+
+
+def from_format_4(folder: Path) -> Founded:
+    """It upgrades at its next start."""
+    network = for_tests(folder, Path(BINARY).with_name("harbourline-format-4"))
+    try:
+        network.start(network.members)
+        files = "--genesis", network.genesis, "--key", network.key("carol")
+        run("sell", MARKET, 1, 90_000, *files, program=network.program)
+    finally:
+        network.stop(network.members)
+    network.program = BINARY
+    return network
+
+
 @pytest.fixture(scope="module")
-def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
+def dev(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Founded]:
     """Its clients know only the seatless broker, which starts with the peer BTC/0."""
-    network = Founded(tmp_path_factory.mktemp("seatless"))
+    network = getattr(request, "param", Founded)(tmp_path_factory.mktemp("seatless"))
     command = [BINARY, "broker", "--genesis", network.genesis, "--http", "127.0.0.1:0"]
     with subprocess.Popen([*command, "--via", "BTC/0"], stderr=subprocess.PIPE) as broker:
         try:
@@ -71,9 +92,16 @@ async def test_orders_reads_streams_and_passes_outlive_the_first_peer(
     assert await status(dev, f"/v1/balances?accounts={maker.account}", lasting) == 403
 
 
-async def test_an_asset_joins_under_load_and_each_client_trades_it_through_the_broker(
+@pytest.mark.parametrize("dev", [Founded, for_tests, from_format_4], indirect=True)
+async def test_an_asset_joins_under_load_and_each_client_trades_it_until_it_is_delisted(
     stack: ExitStack, dev: Founded, trader: NewTrader, exchange: Callable[..., Any], tmp_path: Path
 ) -> None:
+    """Python, CCXT, HTTP and the WebSocket use the broker. The other clients speak to peers."""
+    dev.stop(dev.members[:1])
+    clients = [buyers.http, buyers.rust, buyers.command_line, buyers.fix]
+    # Only there does the page trade, and may a stranger audit every asset.
+    if is_test_network := json.loads(dev.genesis.read_text())["test_network"]:
+        clients.append(buyers.page)
     issuer, maker, taker, bot = await trader(), await trader(), await trader(), await exchange()
     is_over, eur = asyncio.Event(), [it / "node.toml" for it in dev.members[4:7]]
 
@@ -92,7 +120,8 @@ async def test_an_asset_joins_under_load_and_each_client_trades_it_through_the_b
     with (
         patch.object(issuer._sender, "batch", wraps=issuer._sender.batch) as sent,
     ):
-        async with asyncio.timeout(300), asyncio.TaskGroup() as tasks:
+        async with asyncio.timeout(300), AsyncExitStack() as running, asyncio.TaskGroup() as tasks:
+            buys = [await running.enter_async_context(client(dev)) for client in clients]
             seen = tasks.create_task(first_in("TIN/EUR", orders))
             tasks.create_task(load())
             tin = await asyncio.to_thread(
@@ -112,6 +141,10 @@ async def test_an_asset_joins_under_load_and_each_client_trades_it_through_the_b
                 wish = {"op": "subscribe", "id": "a", "channel": "trades", "market": "TIN/EUR"}
                 await socket.send_json(wish)
                 after = (await socket.receive_json())["sequence"]
+                for buy in buys:
+                    await buy("TIN/EUR")
+                    while (await socket.receive_json())["type"] != "update":
+                        pass
                 await operators("open TIN/EUR --size-step 1 --price-step 2", tin + eur)
                 for _ in "ended", "resumed":
                     while "error" not in (message := await socket.receive_json()):
@@ -122,10 +155,12 @@ async def test_an_asset_joins_under_load_and_each_client_trades_it_through_the_b
             with pytest.raises(hl.Refused, match="market_halted"):
                 await taker.create_order("TIN/EUR", "limit", "buy", 1, 20)
             await operators("delist TIN/EUR", tin)
-            assert (await issuer.fetch_balance())["TIN"].free == 97
+            assert (await issuer.fetch_balance())["TIN"].free == 97 - len(buys)
             is_over.set()
-        audit = run("audit", "--from", dev.urls[0], "--genesis", dev.genesis, "--asset=TIN")
-    assert "2 fills, 0 open fills" in audit
+    audit = "audit", "--from", dev.urls[0], "--genesis", buyers.own_genesis(dev)
+    assert f" {2 + len(buys)} fills, 0 open fills" in run(*audit, "--asset=TIN")
+    if is_test_network:
+        assert "4 groups" in run(*audit)
 
 
 async def first_in(symbol: str, orders: AsyncGenerator[hl.Order | hl.BareOrder, None]) -> None:
