@@ -1,6 +1,9 @@
 """What it costs to read history after one of its signers has been replaced."""
 
 from contextlib import ExitStack
+from dataclasses import replace
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
 from aiohttp import web
@@ -9,6 +12,9 @@ from liar import Liar
 from test_members import MARKET, replace_member
 
 import harbourline as hl
+from harbourline.network import Domain
+from harbourline.vouching import Vouching
+from harbourline.wire import Header
 
 FILLS = 20
 
@@ -25,6 +31,8 @@ async def test_known_issue_one_handover_costs_a_voucher_for_each_old_header(
     offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     for _ in range(FILLS):
         await taker.create_order(MARKET, "limit", "buy", "0.01", 1000, time_in_force="IOC")
+        # Another's commit comes between, so no fill's header names the one before.
+        await taker.create_order(MARKET, "limit", "sell", "0.01", 2000)
     await maker.cancel_order(offer.id)
     asked: list[str] = []
 
@@ -45,3 +53,24 @@ async def test_known_issue_one_handover_costs_a_voucher_for_each_old_header(
         vouchers = await vouchers_for_the_order()
     if vouchers > FILLS // 4:
         raise TooManyVouchers(f"{vouchers} for {FILLS} fills")
+
+
+async def test_a_header_that_a_vouched_one_names_needs_no_voucher(dev: Dev) -> None:
+    def digest(header: Header) -> bytes:
+        return dev.network.digest(Domain.HEADER, header)
+
+    async def ask(header: Header) -> bytes:
+        asked.append(header.height)
+        return digest(true[header.height])
+
+    true, asked = [Header(0, 0, 0, 1, 1, bytes(32), bytes(32))], list[int]()
+    for height in range(1, 8):
+        true.append(replace(true[0], height=height, previous=digest(true[-1])))
+    all_retired: Any = SimpleNamespace(retired=set)
+    shown: Any = true[:3] + true[4:]
+    await Vouching(dev.network, all_retired, ask).check(shown)
+    assert sorted(asked) == [2, 7]
+    for height in (0, 3, 7):
+        shown = [replace(it, time=2) if it.height == height else it for it in true]
+        with pytest.raises(hl.Forged):
+            await Vouching(dev.network, all_retired, ask).check(shown)

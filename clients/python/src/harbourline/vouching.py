@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 
 from .errors import Forged, HarbourlineError
@@ -37,8 +37,22 @@ class Vouching:
     async def check(self, extracts: Iterable[Extract]) -> None:
         """Raises unless the present members stand behind each of these valid extracts."""
         if retired := self._roster.retired(extracts) - self._vouched:
-            async with running(map(self._vouch, retired)) as vouchers:
+            async with running(map(self._vouch_for_run, self._runs(retired))) as vouchers:
                 await asyncio.gather(*vouchers)
+
+    def _runs(self, headers: Iterable[Header]) -> Iterator[list[Header]]:
+        """In each run, every header names the next as its `previous`."""
+        oldest_first = sorted(headers, key=lambda header: header.height)
+        left = {(it.group, self._network.digest(Domain.HEADER, it)): it for it in oldest_first}
+        while left:
+            run = [left.popitem()[1]]
+            while earlier := left.pop((run[-1].group, run[-1].previous), None):
+                run.append(earlier)
+            yield run
+
+    async def _vouch_for_run(self, run: list[Header]) -> None:
+        await self._vouch(run[0])
+        self._vouched.update(run)
 
     async def sift(self, extracts: Sequence[Extract]) -> list[Extract]:
         """Those that the present members stand behind, as far as their groups say so promptly."""
