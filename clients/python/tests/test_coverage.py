@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import ExitStack, aclosing
 from functools import partial
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 import pytest
@@ -17,6 +18,7 @@ from test_listings import add_tin, decide, restarted
 import harbourline as hl
 import harbourline.ccxt.pro
 from harbourline import wire
+from harbourline.orders import read_open_orders
 
 
 @pytest.fixture(scope="module")
@@ -133,6 +135,20 @@ async def test_a_new_asset_is_left_out_until_the_key_has_been_granted_there(
         with pytest.raises(hl.Refused, match="in TIN: "):
             await bot.cancel_all_orders()
     assert [it.symbol for it in await owner.fetch_open_orders()] == ["TIN/EUR"]
+
+
+async def test_a_slow_read_is_not_taken_for_a_missing_grant(dev: Dev, owner: hl.Client) -> None:
+    async def slowly(*arguments: Any) -> Any:
+        await asyncio.sleep(1.5)
+        return await read_open_orders(*arguments)
+
+    key, order = hl.Key.generate(), await sell_tin(owner)
+    await owner.grant_viewing_key(key.public, ["BTC", "EUR", "GOLD"])
+    async with hl.Reader(dev.network, dev.urls, key=key, account=owner.account) as viewer:
+        assert (await viewer.fetch_open_orders(), viewer.left_out) == ([], ["TIN"])
+        await owner.grant_viewing_key(key.public, ["TIN"])
+        with patch("harbourline.reader.read_open_orders", slowly):
+            assert [it.id for it in await viewer.fetch_open_orders()] == [order.id]
 
 
 async def test_a_watched_balance_takes_in_an_asset_that_it_began_without(

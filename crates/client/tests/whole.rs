@@ -79,6 +79,18 @@ async fn a_watched_book_names_the_fills_in_doubt_until_they_are_decided() {
 }
 
 #[tokio::test]
+async fn a_watched_book_has_both_sides_from_its_first_update() {
+    let served = Served::start(Manner::Honest).await;
+    // So many asks take several reads, and come after the bids.
+    (1..2500).for_each(|price| served.brokers().ledger.set_ask(price, 1));
+    let mut watch = served.client.watch_book(MarketId(0)).unwrap();
+    let before = watch.book(1);
+    watch.next().await.unwrap();
+    assert_eq!(watch.book(1).asks, [Level { price: 1, lots: 1 }]);
+    assert!(before.is_unconfirmed && !watch.book(1).is_unconfirmed);
+}
+
+#[tokio::test]
 async fn a_statement_verifies_whatever_its_client_ids_hold() {
     let Served { client, .. } = Served::start(Manner::Honest).await;
     for name in ["order-17\0\0", "desk 4\n{18}", " \t", "a\r\n", "\u{1b}[2J"] {

@@ -31,20 +31,15 @@ class Coverage:
         self._expected.add(group)
         self.left_out.pop(group, None)
 
-    async def run(
-        self, assets: list[Asset] | None, work: Work[T], again_within: float | None = None
-    ) -> list[T]:
-        """What `work` gives for `assets`, or else for every asset. The known ones do not wait.
-
-        One that was left out before is left out again after `again_within` seconds.
-        """
+    async def run(self, assets: list[Asset] | None, work: Work[T]) -> list[T]:
+        """What `work` gives for `assets`, or else for every asset. The known ones do not wait."""
         if assets is not None:
             return await work(assets)
         known = list(self._brokers.network.assets)
         sure = [it for it in known if self.expects(it)]
 
         async def apart(others: list[Asset]) -> list[T]:
-            return await _all([self._if_granted(it, work, again_within) for it in others])
+            return await _all([self._if_granted(it, work) for it in others])
 
         async def in_newcomers() -> list[T]:
             return await apart([it for it in await every_asset(self._brokers) if it not in known])
@@ -52,20 +47,14 @@ class Coverage:
         unsure = [it for it in known if it not in sure]
         return await _all([work(sure), apart(unsure), in_newcomers()])
 
-    async def _if_granted(self, asset: Asset, work: Work[T], again_within: float | None) -> list[T]:
-        was_left_out = asset.group in self.left_out
+    async def _if_granted(self, asset: Asset, work: Work[T]) -> list[T]:
         try:
-            async with asyncio.timeout(again_within if was_left_out else None):
-                results = await work([asset])
-        except TimeoutError:
-            if not was_left_out:
-                raise
-            return [] if asset.group in self.left_out else await work([asset])
+            results = await work([asset])
         except (Private, Refused) as error:
             is_other = isinstance(error, Refused) and error.reason is not Reason.NOT_AUTHORISED
             if is_other or self.expects(asset):
                 raise
-            if not was_left_out:
+            if asset.group not in self.left_out:
                 log.warning("%s is left out: this key has no grant there", asset.symbol)
             self.left_out[asset.group] = asset.symbol
             return []

@@ -136,9 +136,7 @@ class Reader:
     async def _in_each(
         self, assets: list[Asset] | None, read: Callable[[Asset], Awaitable[T]]
     ) -> list[T]:
-        return await self._reads.run(
-            assets, lambda all: asyncio.gather(*map(read, all)), self._brokers.patience
-        )
+        return await self._reads.run(assets, lambda all: asyncio.gather(*map(read, all)))
 
     def _action_id(self, text: str) -> Id:
         id = Id.parse(text)
@@ -158,9 +156,7 @@ class Reader:
         async def read(held: list[Asset]) -> list[dict[str, Balance]]:
             return [await read_balances(self._brokers, self._owner, held)]
 
-        balances, *of_newcomers = await self._reads.run(
-            self._assets(assets), read, self._brokers.patience
-        )
+        balances, *of_newcomers = await self._reads.run(self._assets(assets), read)
         return await self.fetch_balance() if of_newcomers else balances
 
     async def fetch_order_book(self, symbol: str, limit: int = 100) -> OrderBook:

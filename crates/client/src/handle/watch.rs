@@ -7,7 +7,7 @@ use crate::{AccountCommit, Certified, Proven};
 use harbourline_types::{
     Account, Depth, Feed, FillId, GroupId, Level, Lots, MarketId, Print, Side, Ticks, Topic,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -61,6 +61,9 @@ pub struct BookUpdate {
 /// A market's book, kept current. Dropping it ends the subscription.
 pub struct BookWatch {
     updates: mpsc::Receiver<Result<BookUpdate, Error>>,
+    /// Updates that have waited for the second side's snapshot.
+    early: VecDeque<BookUpdate>,
+    is_whole: bool,
     bids: BTreeMap<Ticks, Lots>,
     asks: BTreeMap<Ticks, Lots>,
     /// Those of the bids, and of the asks.
@@ -69,13 +72,41 @@ pub struct BookWatch {
 }
 
 impl BookWatch {
-    /// Applies the next change and returns it. The first of each side is a snapshot. It may be
-    /// cancelled with no loss.
+    /// Applies the next change and returns it. The first of each side is a snapshot, and the book has
+    /// both from the first call on. It may be cancelled with no loss.
     ///
     /// An error says that a side is not current. The watch goes on trying, and that side's next
     /// update, which may change nothing, says that it has succeeded.
     pub async fn next(&mut self) -> Result<BookUpdate, Error> {
-        let update = self.updates.recv().await.ok_or(Error::Closed)??;
+        while !self.is_whole {
+            let update = self.updates.recv().await.ok_or(Error::Closed)??;
+            self.is_whole = self.early.front().is_some_and(|first| first.side != update.side);
+            if self.is_whole {
+                self.apply(&update);
+                self.early.insert(1, update);
+            } else if self.early.len() < UNREAD_UPDATES {
+                self.early.push_back(update);
+            } else {
+                self.fold_early(update);
+            }
+        }
+        let update = match self.early.pop_front() {
+            Some(update) => update,
+            None => self.updates.recv().await.ok_or(Error::Closed)??,
+        };
+        self.apply(&update);
+        Ok(update)
+    }
+
+    /// Makes one snapshot of the updates that wait, and the `last`.
+    fn fold_early(&mut self, last: BookUpdate) {
+        std::mem::take(&mut self.early).iter().chain([&last]).for_each(|it| self.apply(it));
+        let Book { bids, asks, .. } = self.book(usize::MAX);
+        let levels = if last.side == Side::Buy { bids } else { asks };
+        self.early.push_back(BookUpdate { is_snapshot: true, levels, trades: Vec::new(), ..last });
+    }
+
+    fn apply(&mut self, update: &BookUpdate) {
         self.in_doubt[usize::from(update.side == Side::Sell)].clone_from(&update.in_doubt);
         let half = if update.side == Side::Buy { &mut self.bids } else { &mut self.asks };
         if update.is_snapshot {
@@ -88,11 +119,11 @@ impl BookWatch {
                 half.insert(price, lots)
             };
         }
-        Ok(update)
     }
 
     /// The best `depth` levels of each side, as of the last change returned. Each side comes from its
     /// own group, so any cross is marked as unconfirmed. [`Client::book`] says whether it stands.
+    /// Until the first update it is unconfirmed too.
     pub fn book(&self, depth: usize) -> Book {
         let level = |(&price, &lots)| Level { price, lots };
         let best = self.bids.keys().next_back().zip(self.asks.keys().next());
@@ -100,7 +131,7 @@ impl BookWatch {
             bids: self.bids.iter().rev().take(depth).map(level).collect(),
             asks: self.asks.iter().take(depth).map(level).collect(),
             in_doubt: distinct(self.in_doubt.concat()),
-            is_unconfirmed: best.is_some_and(|(bid, ask)| bid >= ask),
+            is_unconfirmed: !self.is_whole || best.is_some_and(|(bid, ask)| bid >= ask),
         }
     }
 }
@@ -182,8 +213,8 @@ impl Client {
                 }
             });
         }
-        let (bids, asks, in_doubt) = Default::default();
-        Ok(BookWatch { updates, bids, asks, in_doubt, _tasks: tasks })
+        let (early, is_whole, bids, asks, in_doubt) = Default::default();
+        Ok(BookWatch { updates, early, is_whole, bids, asks, in_doubt, _tasks: tasks })
     }
 
     /// Follows an account in one asset, from the change after the sequence number `after`, or
@@ -226,6 +257,8 @@ mod tests {
         let (updates, _tasks) = (mpsc::channel(1).1, JoinSet::new());
         let mut watch = BookWatch {
             updates,
+            early: VecDeque::new(),
+            is_whole: true,
             bids: [(9, 1)].into(),
             asks: [(10, 1)].into(),
             in_doubt: Default::default(),
