@@ -180,3 +180,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `heeding-claims.patch` applies to `85f8891e`. Its test `zz_stalls` gives the table in [415](../415-how-long-a-match-heeds-a-claim.md), with `MODE` set to `old`, `never` or `new`.
 
 `first-seconds-of-a-lie.patch` applies to `c30873e5`. Its test `tmp_lies` gives the tables in [422](../422-the-first-seconds-of-a-lie.md), with a variant's letters in `X`.
+
+`scheduling/` changes how peers are scheduled every 3 s of one replay, and compares the arms ([427](../427-what-a-hubs-host-waits-for.md)).
