@@ -23,6 +23,9 @@ An order that slips through is shown as ended, with the reason `overloaded` and 
 One cancel for each order that is turned away, in place of a read of its fate. Nothing changes below capacity.
 With mock brokers and 10 ms commits, a gtc order's refusal is certain within 0.2 s, where it took over 15 s. A real broker first holds the order for up to 1.8 s. That sum was not timed in a real overload.
 
+It was suspected of slowing cancels in the simulated surge at 3,000 a second. Their p99 is 2,650 ms there whether resting orders are barred or not, and 1,508 and 1,362 ms at 2,980 and 3,020.
+The simulator fixes its orders' ids, so they had to be barred by force. At 3,000 that took the longest refusal from 4.2 to 5.8 s, and the longest wait 2 s after the surge from 899 to 580 ms. At the other rates it changed nothing.
+
 ## What is left
 
 - A resting order whose bytes may have been sent before is not cancelled, since its owner may already count on it. That is a saved request, or one from a FIX journal after a restart.
