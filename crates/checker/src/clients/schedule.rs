@@ -82,6 +82,13 @@ pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce()
                 sleep(BEAT / 3);
             }
         });
+        let mut lapse = scenes(u64::MAX - 6);
+        threads.spawn(move || {
+            while now_ms() < until_ms {
+                lapse().let_lapse();
+                sleep(2 * BEAT);
+            }
+        });
         threads.spawn(move || play_hasty_scenes(cast, scenes(u64::MAX - 2), until_ms));
         for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
             threads.spawn(move || nibbler.nibble(until_ms));

@@ -1,6 +1,6 @@
 //! Ordinary trading. Each scene is a few actions that try to break one promise.
 
-use super::scene::{Offer, Scene, order};
+use super::scene::{OUT_OF_REACH, Offer, Scene, order};
 use super::{Brokers, together};
 use crate::log::now_ms;
 use crate::signing::Signer;
@@ -40,6 +40,13 @@ impl<'a> Scene<'a> {
         let offer = self.place(maker, order(limit, Tif::Gtc))?;
         self.left.lock().unwrap().push(offer);
         Some((maker, offer))
+    }
+
+    /// Leaves an offer to expire. Most quotes that have an expiry are filled or cancelled before it.
+    pub fn let_lapse(mut self) {
+        let (maker, limit) = (self.trader(), self.limit(OUT_OF_REACH));
+        let expires_at = Some(now_ms() + self.rng.random_range(500..1500));
+        self.place(maker, Order { expires_at, ..order(limit, Tif::Gtc) });
     }
 
     fn quote(&mut self) {
