@@ -2,6 +2,7 @@
 //! `clients/python/src/harbourline/_native.pyi` has its types.
 
 mod codec;
+mod deferred;
 mod evidence;
 mod genesis;
 mod keys;
@@ -25,6 +26,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         codec::{decode, digest, encode, lineage_digest, merkle_root},
+        deferred::Deferred,
         evidence::{Evidence, Verifier},
         genesis::Genesis,
         keys::{Sealer, SecretKey, checksummed, is_signed, is_usable, pass_lock},

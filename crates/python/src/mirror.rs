@@ -122,10 +122,10 @@ macro_rules! take {
 
 /// `Type { fields } => Class`, with the fields in the order that the class has them.
 macro_rules! structs {
-    ($module:ident: $($type:ident { $($field:ident),* } => $class:ident,)*) => {$(
+    ($module:ident: $($type:ident { $($field:ident $(as $way:ident)?),* } => $class:ident,)*) => {$(
         impl Mirror for $type {
             fn to_py<'py>(&self, py: Python<'py>) -> PyResult<Object<'py>> {
-                class!($module.$class).make(py, [$(self.$field.to_py(py)?),*])
+                class!($module.$class).make(py, [$($($way)?(&self.$field).to_py(py)?),*])
             }
 
             fn from_py(object: &Object) -> PyResult<Self> {

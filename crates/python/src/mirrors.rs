@@ -1,10 +1,10 @@
 //! The Python class of each type that the client shows or builds. No byte of a format is known here.
 
-use crate::bad_request;
 use crate::mirror::{
     Class, Mirror, Object, Words, byte_strings, class, is_not, make, structs, take, through, union,
     words,
 };
+use crate::{bad_request, deferred::OnDemand};
 use harbourline_types::{question::Question, *};
 use pyo3::prelude::*;
 
@@ -80,7 +80,7 @@ structs! { steps:
     FillId { home, sequence } => FillId,
     Party { order, owner } => Party,
     Trade { leg, market, side, price, lots, claimant, offer, offer_is_taker, time } => Trade,
-    FillCertificate { terms, evidence } => FillCertificate,
+    FillCertificate { terms, evidence as OnDemand } => FillCertificate,
     Leg { claimant, limit, offers, escrowed_at, post_only } => Leg,
     Open { salt, kind, bench, legs } => Open,
     Decision { terms, proof, pledges } => Decided,
@@ -107,9 +107,9 @@ structs! { records:
     Completed { id, owner, receipt, fills, filled, resting, reason } => Completed,
     Closed { order, owner, cause, filled, released, claims } => Closed,
     Claimed { offer, place, previous, fill, result } => Claimed,
-    Envelope { to, sequence, ack, message } => Sent,
+    Envelope { to, sequence, ack, message as OnDemand } => Sent,
     Share { whole, owner } => Share,
-    Filled { terms, proof, stage, held_ms, share } => Filled,
+    Filled { terms as OnDemand, proof as OnDemand, stage, held_ms, share } => Filled,
     AccountChange { account, sequence, previous, records, free, escrowed, requests } => Account,
     Depth { market, sequence, previous, levels, trades } => Depth,
     GoneOffer { offer, named_until } => GoneOffer,

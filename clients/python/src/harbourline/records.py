@@ -1,6 +1,7 @@
 """What groups certify. crates/python has the same fields, in the same order."""
 
 from .steps import Fill, FillId, Stage, Terms
+from .structs import deferring
 from .wire import (
     Action,
     Digest,
@@ -562,6 +563,7 @@ class Claimed:
     result: Queued | Reserved | ClaimRefused
 
 
+@deferring("message")
 @struct
 class Sent:
     to: int
@@ -578,6 +580,7 @@ class Share:
     owner: PublicKey
 
 
+@deferring("terms", "proof")
 @struct
 class Filled:
     """With a `share` it repeats one account's trades of the record that it follows."""

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from enum import StrEnum, auto
 
+from .structs import deferring
 from .wire import (
     Digest,
     Extract,
@@ -79,6 +80,7 @@ class Terms:
             earlier[trade.market] += 1
 
 
+@deferring("evidence")
 @struct
 class FillCertificate:
     """Proof of a fill that anyone can check against the genesis file."""
