@@ -132,23 +132,26 @@ def _reads_one_market(method: Callable[..., Any]) -> bool:
 
 
 def _call_again(method: Callable[..., Any]) -> Callable[..., Any]:
-    confirms = _reads_one_market(method)
+    name, confirms = method.__name__, _reads_one_market(method)
 
-    async def once(self: Any, *arguments: Any, **keywords: Any) -> Any:
-        if not confirms:
-            return await method(self, *arguments, **keywords)
+    async def confirmed(self: Any, *arguments: Any, **keywords: Any) -> Any:
         async with _confirming(self._brokers, keywords.get("symbol", *arguments[:1])):
             return await method(self, *arguments, **keywords)
 
+    once = confirmed if confirms else method
+
     @wraps(method)
     async def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
-        with self._brokers.places.of_call(method.__name__):
+        begun = self._brokers.places.begin(name)
+        try:
             while True:
                 try:
                     return await once(self, *arguments, **keywords)
                 except HarbourlineError as error:
-                    if not await _was_out_of_date(self._brokers, error, "fetch" in method.__name__):
+                    if not await _was_out_of_date(self._brokers, error, "fetch" in name):
                         raise
+        finally:
+            self._brokers.places.end(begun)
 
     return call
 

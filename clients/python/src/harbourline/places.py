@@ -1,8 +1,8 @@
 """Fixes a call's place among its client's stops (O8) as it begins, whatever it then waits for."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from contextlib import suppress
+from contextvars import ContextVar, Token
+from typing import Any
 
 _kept = ContextVar[tuple["Places", int] | None]("place", default=None)
 # The calls that stop orders or change a setting, and those that have no one place.
@@ -27,15 +27,14 @@ class Places:
         self.present += 2
         return self.present - 1
 
-    @contextmanager
-    def of_call(self, name: str) -> Iterator[None]:
-        if self.kept or name.startswith(_HAVE_NONE):
-            yield
-            return
-        token = _kept.set((self, self.divide() if name.startswith(_DIVIDE) else self.present))
-        try:
-            yield
-        finally:
+    def begin(self, call: str) -> Token[Any] | None:
+        """Fixes the place of the call with this name, until `end`."""
+        if self.kept or call.startswith(_HAVE_NONE):
+            return None
+        return _kept.set((self, self.divide() if call.startswith(_DIVIDE) else self.present))
+
+    def end(self, begun: Token[Any] | None) -> None:
+        if begun is not None:
             # A call that is dropped unfinished is closed from another context.
             with suppress(ValueError):
-                _kept.reset(token)
+                _kept.reset(begun)

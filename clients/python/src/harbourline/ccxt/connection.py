@@ -2,8 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextvars import Token
 from typing import Any
 
 import ccxt
@@ -73,24 +72,26 @@ class Connection:
     def _currencies(self) -> Json:
         return {asset.symbol: self._show.currency(asset) for asset in self._network.assets}
 
-    @asynccontextmanager
-    async def turn(self, name: str, cost: float) -> AsyncIterator[None]:
-        """Keeps the next call `cost` times `rateLimit` away, and the client open meanwhile."""
+    def begin(self, call: str) -> Token[Any] | None:
+        """Fixes a call's place, and keeps the client open until its `end`."""
         self._under_way += 1
         self._idle.clear()
-        try:
-            with self._client._brokers.places.of_call(name):
-                if cost and self.settings.gap:
-                    start = max(now := time.monotonic(), self._next_turn)
-                    self._next_turn = start + cost * self.settings.gap
-                    # Short waits add up, so that calls that are made together stay together.
-                    if start - now > _SHORTEST_WAIT * (cost < 1):
-                        await asyncio.sleep(start - now)
-                yield
-        finally:
-            self._under_way -= 1
-            if not self._under_way:
-                self._idle.set()
+        return self._client._brokers.places.begin(call)
+
+    def end(self, begun: Token[Any] | None) -> None:
+        self._client._brokers.places.end(begun)
+        self._under_way -= 1
+        if not self._under_way:
+            self._idle.set()
+
+    def take_turn(self, cost: float) -> float:
+        """The seconds that a call must wait. The next is `cost` times `rateLimit` after it."""
+        if not (cost and self.settings.gap):
+            return 0
+        start = max(now := time.monotonic(), self._next_turn)
+        self._next_turn = start + cost * self.settings.gap
+        # Short waits add up, so that calls that are made together stay together.
+        return start - now if start - now > _SHORTEST_WAIT * (cost < 1) else 0
 
     async def retire(self, why: str) -> None:
         await self._idle.wait()

@@ -8,11 +8,12 @@ from typing import Any
 
 import ccxt
 
+from ..errors import HarbourlineError
 from . import settings
 from .arguments import BelowOneStep
 from .calls import Calls
 from .connection import Connection
-from .errors import translating
+from .errors import translated, translating
 from .structures import Json
 
 _ALSO_HAS = (
@@ -107,14 +108,21 @@ def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, 
 
     @wraps(getattr(kind, name))
     async def call(self: Base, *arguments: Any, **keywords: Any) -> Any:
-        with translating():
+        try:
             calls = self._current()
-            async with calls.turn(name, cost):
+            begun = calls.begin(name)
+            try:
+                if wait := calls.take_turn(cost):
+                    await asyncio.sleep(wait)
                 try:
                     return await getattr(calls, name)(*arguments, **keywords)
                 except (ccxt.BadSymbol, BelowOneStep):
                     if not await calls.reload():
                         raise
                 return await getattr(calls, name)(*arguments, **keywords)
+            finally:
+                calls.end(begun)
+        except HarbourlineError as error:
+            raise translated(error) from error
 
     return call
