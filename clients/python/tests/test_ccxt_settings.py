@@ -17,6 +17,7 @@ from liar import Liar
 
 import harbourline as hl
 import harbourline.ccxt
+from harbourline.ccxt import settings
 
 MARKET = "BTC/EUR"
 
@@ -174,3 +175,34 @@ async def test_a_forked_worker_trades_and_leaves_its_parent_working(
         "a client serves one process and one event loop, so make another",
         "[0.1, 0.2, 0.3, 0.4]",
     ]
+
+
+def test_settings_are_read_anew_after_any_change() -> None:
+    looked_at = set[str]()
+
+    class Spied(harbourline.ccxt.harbourline):
+        def __getattribute__(self, name: str) -> Any:
+            looked_at.add(name)
+            return super().__getattribute__(name)
+
+    venue = Spied()
+    venue.options |= {"genesis": "a", "brokers": ["http://a"], "fee": {"to": "b", "ppm": 1}}
+    looked_at.clear()
+    settings.read(venue, venue.session)
+    unwatched = looked_at - set(settings.ATTRIBUTES)
+    assert all(callable(getattr(venue, name)) for name in unwatched), unwatched
+
+    watched = settings.Watched(venue.session)
+    assert watched.read(venue) is watched.read(venue)
+    venue.options["brokers"].append("http://b")
+    assert watched.read(venue).brokers == ("http://a", "http://b")
+    venue.options["fee"]["ppm"] = 2
+    assert watched.read(venue).fee == hl.BrokerFee("b", 2)
+    venue.options["brokers"] = {"http://a"}
+    assert len(watched.read(venue).brokers) == 1
+    venue.options["brokers"].add("http://b")
+    assert len(watched.read(venue).brokers) == 2
+    venue.session.proxies["http"] = "http://c"
+    for _ in range(2):
+        with pytest.raises(ccxt.NotSupported):
+            watched.read(venue)

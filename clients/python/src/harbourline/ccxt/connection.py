@@ -39,7 +39,7 @@ class Connection:
         """Takes new settings for the same identity. Streams and the session go on."""
         if self._revision != self._network.revision:
             self._load_markets()
-        if (before := self.settings) != settings:
+        if (before := self.settings) is not settings:
             self._apply(settings)
             if (before.fee, before.number) != (settings.fee, settings.number):
                 self._load_markets()

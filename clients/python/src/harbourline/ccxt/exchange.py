@@ -44,14 +44,15 @@ class Base:
 
     def __init__(self, config: Json | None = None) -> None:
         super().__init__(config or {})  # type: ignore[call-arg]
-        self._own_session = None if "session" in (config or {}) else getattr(self, "session", None)
+        own_session = None if "session" in (config or {}) else getattr(self, "session", None)
+        self._settings = settings.Watched(own_session)
         self._calls: Calls | None = None
         self._home: tuple[int, asyncio.AbstractEventLoop] | None = None
         self._retiring: set[asyncio.Task[None]] = set()
         # Programs make one with no settings at all to see what it `has`.
         if config is not None:
             with translating():
-                self._calls = self._kind(self, settings.read(self, self._own_session))
+                self._calls = self._kind(self, self._settings.read(self))
 
     def describe(self) -> Any:
         ours = {
@@ -74,16 +75,14 @@ class Base:
 
     def _current(self) -> Calls:
         """A client belongs to one identity, one process and one event loop."""
-        now, home = (
-            settings.read(self, self._own_session),
-            (os.getpid(), asyncio.get_running_loop()),
-        )
+        now, home = self._settings.read(self), (os.getpid(), asyncio.get_running_loop())
         if self._home not in (None, home):
             if self._home[0] != home[0]:
                 INHERITED.append((self._calls, self._retiring))
             self._calls, self._retiring = None, set()
         self._home = home
-        if self._calls and self._calls.settings.identity != now.identity:
+        before = self._calls.settings if self._calls else now
+        if before is not now and before.identity != now.identity:
             self._retire("its secret, account or genesis has changed")
         if self._calls:
             self._calls.adopt(now)

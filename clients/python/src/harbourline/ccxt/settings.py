@@ -1,8 +1,9 @@
 """An exchange's settings as they are now. Each is honoured or refused, whenever it was set."""
 
 import ssl
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import lru_cache
+from itertools import repeat
 from typing import Any
 
 import ccxt
@@ -37,6 +38,15 @@ _REFUSED = {
     "tcp_connector": "it makes its own connections",
     "validateClientSsl": "brokers ask for no certificate",
 }
+# Every attribute that `read` looks at, itself or through CCXT's checks.
+ATTRIBUTES = (
+    *_REFUSED,
+    *_SANDBOX,
+    *("options", "secret", "apiKey", "walletAddress", "timeout", "rateLimit", "enableRateLimit"),
+    *("number", "session", "urls", "newUpdates", "userAgent", "user_agent", "headers"),
+    *("verbose", "log", "verify", "validateServerSsl", "ssl_context", "cafile", "aiohttp_proxy"),
+    *(kind + form for kind in ("http", "https", "ws", "wss") for form in ("Proxy", "_proxy")),
+)
 
 
 @struct
@@ -65,6 +75,31 @@ class Settings:
     # What `apiKey` and `walletAddress` say, which must be the account or the key.
     names: tuple[str, ...]
     wants_sandbox: bool
+
+
+class Watched:
+    """Reads an exchange's settings again only if something that they rest on has changed."""
+
+    def __init__(self, own_session: object) -> None:
+        self._own_session = own_session
+        self._last: tuple[object, Settings] | None = None
+
+    def read(self, exchange: Any) -> Settings:
+        now = [*map(getattr, repeat(exchange), ATTRIBUTES, repeat(None))]
+        now.append(getattr(self._own_session, "proxies", None))
+        if self._last is None or self._last[0] != now:
+            # Copied first, so that what another thread changes meanwhile is read by the next call.
+            self._last = _as_now(now), read(exchange, self._own_session)
+        return self._last[1]
+
+
+def _as_now(value: object) -> object:
+    """What equals `value` until that is changed in place. A rarer collection is always new."""
+    if isinstance(value, dict):
+        return {name: _as_now(part) for name, part in [*value.items()]}
+    if isinstance(value, list | tuple):
+        return (list if isinstance(value, list) else tuple)(map(_as_now, value))
+    return object() if isinstance(value, Collection) and not isinstance(value, str) else value
 
 
 def read(exchange: Any, own_session: object) -> Settings:
