@@ -1,6 +1,6 @@
 """Finds the outcomes of a signed request's actions in verified evidence."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
@@ -14,6 +14,7 @@ from .steps import Stage
 from .wire import Action, Id, Ref, Request, SignedRequest
 
 _MOST_FILLS_CARRIED = 8
+_NOT_ADMITTED = {r.Skipped, r.Reading, r.Provisional}
 
 Outcome = Answer | errors.HarbourlineError
 
@@ -31,16 +32,23 @@ def admitted_actions(admitted: r.PartlyAdmitted) -> Iterator[tuple[Id, tuple[Act
             yield id, (request.actions[position][1], names.get(position))
 
 
-def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
-    """The outcome of each action that `evidence` settles. No result comes from elsewhere."""
+def outcomes(
+    signed: SignedRequest, evidence: Evidence, ids: Sequence[Id] = ()
+) -> dict[Id, Outcome]:
+    """The outcome of each action that `evidence` settles. No result comes from elsewhere.
+
+    `ids` are those of all the request's actions, if they are at hand.
+    """
     request, found = signed.request, dict[Id, Outcome]()
     gone = _gone_offers(evidence, request.admit_by) if may_end_early(request) else set()
     full_size = {at for at, extra in request.extras if isinstance(extra, wire.FullSize)}
-    for at, id in enumerate(action_ids(request)):
+    for at, id in enumerate(ids or action_ids(request)):
         action = request.actions[at][1]
-        if id in evidence.said:
-            with suppress(errors.Forged):
-                found[id] = _outcome(signed, action, at in full_size, id, evidence)
+        if places := evidence.said.get(id):
+            try:
+                found[id] = _outcome(signed, action, at in full_size, id, places, evidence)
+            except errors.Forged:
+                continue
         elif _names_only(action, gone):
             found[id] = errors.Refused(str(id), wire.Reason.OFFER_GONE)
     return found
@@ -116,12 +124,17 @@ def _is_proved(evidence: Evidence, at: Ref) -> bool:
 
 
 def _outcome(
-    signed: SignedRequest, action: Action, full_size: bool, id: Id, evidence: Evidence
+    signed: SignedRequest,
+    action: Action,
+    full_size: bool,
+    id: Id,
+    places: list[Ref],
+    evidence: Evidence,
 ) -> Outcome:
-    """Raises `Forged` if the evidence lacks a part of it."""
+    """`places` are where its group has spoken of it. Raises `Forged` if a part is missing."""
     said, first_action = evidence.said, None
-    at, records = said[id][0], [evidence.records[at] for at in said[id]]
-    if all(isinstance(record, r.Skipped | r.Reading | r.Provisional) for record in records):
+    at, records = places[0], [*map(evidence.records.__getitem__, places)]
+    if _NOT_ADMITTED.issuperset(map(type, records)):
         return errors.NeverRan(f"{id} was not admitted in time, and never will be")
     match records:
         case [r.Duplicate(same=True, first=first) as retry] if len(said.get(first, ())) == 1:
@@ -144,17 +157,19 @@ def _assemble(evidence: Evidence, id: Id, at: Ref) -> Answer:
     record, effects = evidence.records[at], None
     if not isinstance(record, Verdict):
         raise errors.Forged(f"the record {at} is no answer")
-    listed = list(_needed(evidence, record.fills)) if isinstance(record, r.Completed) else []
-    if any(place.group != id.group for place in listed):
-        raise errors.Forged("an answer lists another group's record")
+    if not isinstance(record, r.Completed):
+        return Answer(id, record, evidence.time(at), {})
+    listed, fills, settled = list(_needed(evidence, record.fills)), {}, {}
+    for place in listed:
+        if place.group != id.group:
+            raise errors.Forged("an answer lists another group's record")
     if listed and isinstance(evidence.records.get(listed[-1]), r.Effects):
         effects = evidence.get(listed.pop(), r.Effects)
-    fills = {place: evidence.proofs.certify(place) for place in listed}
-    settled = {
-        p: evidence.time(p) for p in listed if evidence.get(p, r.Filled).stage is Stage.SETTLED
-    }
-    is_later = isinstance(record, r.Completed) and record.receipt.height != at.height
-    receipt = record.receipt if isinstance(record, r.Completed) and is_later else None
+    for place in listed:
+        fills[place] = evidence.proofs.certify(place)
+        if evidence.get(place, r.Filled).stage is Stage.SETTLED:
+            settled[place] = evidence.time(place)
+    receipt = record.receipt if record.receipt.height != at.height else None
     return Answer(id, record, evidence.time(at), fills, effects, settled, receipt)
 
 

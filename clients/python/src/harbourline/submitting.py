@@ -181,6 +181,8 @@ class Submission:
         return now > self._signed.request.admit_by
 
     def _open(self) -> list[Id]:
+        if len(self._found) == len(self._ids):
+            return []
         settled = self._found.keys() | self._forgotten | self._unanswered.keys()
         return [id for id in self._ids if id not in settled]
 
@@ -251,12 +253,12 @@ class Submission:
                 answer = await self._brokers.transport.call(f"{url}/v1/records/{at}", {})
                 await self._brokers.verify(answer, evidence, self._group)
 
-        self._found |= outcomes(self._signed, evidence)
+        self._found |= outcomes(self._signed, evidence, self._ids)
         for _ in range(_REFERENCE_DEPTH):
             wanted = {*self._open(), *also} - self._found.keys()
             if missing := wanted and missing_records(evidence, wanted):
                 await asyncio.gather(*map(fetch, missing), return_exceptions=True)
-                self._found |= outcomes(self._signed, evidence)
+                self._found |= outcomes(self._signed, evidence, self._ids)
 
     async def _ask(self, url: str, into: Evidence | None) -> Read:
         return await self._brokers.ask(url, {}, into=into, group=self._group)
@@ -326,7 +328,7 @@ class Submission:
             for fill in [] if id in self._found else missing_records(read.evidence, [id]):
                 if lacks_proof(read.evidence, fill):
                     await self._ask(f"{url}/v1/fills/{fill}", read.evidence)
-            self._found |= outcomes(self._signed, read.evidence)
+            self._found |= outcomes(self._signed, read.evidence, self._ids)
             if id not in self._found:
                 raise BrokerError("it proved no outcome")
 
