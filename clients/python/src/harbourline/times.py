@@ -25,7 +25,7 @@ from .reading import Read
 from .results import Order, PublicTrade, Trade
 from .settling import OtherLeg
 from .watermarks import read_watermark, settled_from
-from .wire import Ref, Side
+from .wire import Ref, Side, struct
 
 _HEIGHTS_IN_A_CALL = 100
 # What has run must not wait long for its time. A read may itself wait 2.5 s for a fill.
@@ -117,25 +117,40 @@ class Tape:
         return {}
 
 
+@struct
+class _SharedRead:
+    task: asyncio.Task[int | None]
+    waiting: list[asyncio.Future[int | None]]
+
+    def end(self) -> None:
+        time = None if self.task.cancelled() else self.task.result()
+        for call in self.waiting:
+            if not call.done():
+                call.set_result(time)
+
+
 class Receipts:
     """Finds the times of orders' receipts. The calls that wait for one commit's share a read."""
 
     def __init__(self, brokers: Brokers) -> None:
-        self._brokers, self._reads = brokers, dict[tuple[int, int], asyncio.Task[int | None]]()
+        self._brokers, self._reads = brokers, dict[tuple[int, int], _SharedRead]()
 
     async def times(self, answers: Sequence[Answer]) -> list[int]:
         """Each one's, or that of its answer if no broker serves the receipt at once."""
         reads = [self._read(it.earlier_receipt) if it.earlier_receipt else None for it in answers]
-        return [
-            (read and await asyncio.shield(read)) or answer.timestamp
-            for answer, read in zip(answers, reads, strict=True)
-        ]
+        times = []
+        for n in range(len(answers)):
+            times.append(((read := reads[n]) and await read) or answers[n].timestamp)
+        return times
 
-    def _read(self, at: Ref) -> asyncio.Task[int | None]:
+    def _read(self, at: Ref) -> asyncio.Future[int | None]:
+        """Each call has a future of its own, so one that is given up ends no other's wait."""
         if (commit := (at.group, at.height)) not in self._reads:
-            self._reads[commit] = asyncio.create_task(self._fetch(at))
-            self._reads[commit].add_done_callback(lambda _: self._reads.pop(commit))
-        return self._reads[commit]
+            self._reads[commit] = _SharedRead(asyncio.create_task(self._fetch(at)), [])
+            self._reads[commit].task.add_done_callback(lambda _: self._reads.pop(commit).end())
+        shared = self._reads[commit]
+        shared.waiting.append(own := shared.task.get_loop().create_future())
+        return own
 
     async def _fetch(self, at: Ref) -> int | None:
         def use(read: Read) -> int:
