@@ -73,6 +73,7 @@ _LONG_AGO = 1
 _DATABLE_MS = 22 * 3_600_000 + 50 * 60_000
 _NAMESAKES_WITHIN = 2.0
 _TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
+_SIDES = {side.value: side for side in wire.Side}
 
 
 @learning
@@ -635,9 +636,10 @@ class Client(Reader):
     def _limit(self, order: OrderRequest | Leg) -> wire.Limit:
         market = self.network.market(order.symbol)
         price, lots = market.price.count(order.price), market.size.count(order.amount)
-        with suppress(ValueError):
-            return wire.Limit(market.number, wire.Side(order.side), price, lots)
-        raise BadRequest(f"side must be 'buy' or 'sell', not {order.side!r}")
+        side = _SIDES.get(order.side) if isinstance(order.side, str) else None
+        if side is None:
+            raise BadRequest(f"side must be 'buy' or 'sell', not {order.side!r}")
+        return wire.Limit(market.number, side, price, lots)
 
     def _place(self, order: OrderRequest) -> wire.Place:
         tif = _TIME_IN_FORCE.get(order.time_in_force)
@@ -721,9 +723,12 @@ def _memo(text: str | None) -> list[Extra]:
 
 
 def _order_extras(order: OrderRequest) -> list[Extra]:
-    size: list[Extra] = [wire.FullSize()] * order.full_size
-    size += [wire.KeptSize()] * isinstance(order, Unsized)
-    return [*_extras(order.client_id, order.first_tried), *size]
+    extras = _extras(order.client_id, order.first_tried)
+    if order.full_size:
+        extras.append(wire.FullSize())
+    if isinstance(order, Unsized):
+        extras.append(wire.KeptSize())
+    return extras
 
 
 def _cancellation(answer: Answer) -> Cancellation:

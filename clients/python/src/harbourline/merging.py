@@ -41,13 +41,13 @@ class Merged:
 
 def lane_of(item: Item, may_take: bool) -> Hashable | None:
     """What actions must share to be merged, so that none is answered late for another's sake."""
-    match item[1]:
-        case wire.Place(limit=limit, replaces=old):
-            return item[0], limit.market if may_take else "quote", old is None
-        case wire.Take(limit):
-            return item[0], limit.market, "take", may_take, len(item)
-        case wire.Cancel() | wire.Transfer():
-            return item[0], type(item[1]).__name__
+    group, action = item[0], item[1]
+    if isinstance(action, wire.Place):
+        return group, action.limit.market if may_take else "quote", action.replaces is None
+    if isinstance(action, wire.Take):
+        return group, action.limit.market, "take", may_take, len(item)
+    if isinstance(action, (wire.Cancel, wire.Transfer)):
+        return group, type(action).__name__
     return None
 
 

@@ -19,6 +19,7 @@ from .postcard import encode
 T = TypeVar("T")
 Amount = Decimal | Fraction | int | str
 _DIGITS = 100
+_MARKET_KEY = re.compile(r"id:([0-9]{1,20})")
 _WIDE = Context(prec=_DIGITS)
 
 MOST_NEWCOMERS = 256
@@ -91,9 +92,14 @@ class Scale:
         return above * self._ratio[1], below * self._ratio[0]
 
     def count(self, amount: Amount) -> int:
-        if isinstance(amount, bool) or not isinstance(amount, Amount):
+        value: Decimal | Fraction
+        # A test for `Fraction` that fails is slow, so it comes last.
+        if isinstance(amount, (Decimal, str, int)) and not isinstance(amount, bool):
+            value = self._decimal(amount)
+        elif isinstance(amount, Fraction):
+            value = amount
+        else:
             raise BadRequest(f"{self._name} must be a Decimal, str or int, not {amount!r}")
-        value = amount if isinstance(amount, Fraction) else self._decimal(amount)
         above, below = self.steps_in(value)
         steps = (2 * above + below) // (2 * below)
         if steps * below != above and value != self.show(steps):
@@ -108,7 +114,8 @@ class Scale:
             value = Decimal(amount)
         except InvalidOperation:
             raise BadRequest(f"{self._name} must be a number, not {amount!r:.80}") from None
-        if not value.is_finite() or max(abs(value.adjusted()), len(value.as_tuple()[1])) > _DIGITS:
+        is_long = len(str(value)) > _DIGITS and len(value.as_tuple().digits) > _DIGITS
+        if is_long or not value.is_finite() or abs(value.adjusted()) > _DIGITS:
             raise BadRequest(f"{self._name} must be finite, with at most {_DIGITS} digits")
         return value
 
@@ -220,7 +227,7 @@ class Network:
 
     def market(self, symbol: str) -> Market:
         """The one that has this symbol now, or this `Market.key`."""
-        if (key := re.fullmatch(r"id:([0-9]{1,20})", symbol)) and int(key[1]) < 2**64:
+        if (key := _MARKET_KEY.fullmatch(symbol)) and int(key[1]) < 2**64:
             return self.markets[int(key[1])]
         return _find("market", symbol, self.markets.by_name)
 

@@ -49,6 +49,8 @@ _JITTER_MS = 250
 # Half of the time for which a group remembers a stop (O8).
 _REMEMBERED_MS = 120_000
 _REQUESTS_AT_ONCE = 4
+_CANCELS = wire.Cancel, wire.CancelAll, wire.CancelAllAfter, wire.RevokeKey
+_DISARM = wire.CancelAllAfter(None)
 
 
 @dataclass
@@ -402,21 +404,20 @@ def _tell(calls: Sequence[Call], so_far: Sequence[Outcome | None]) -> None:
 
 
 def _is_cancel(action: Action) -> bool:
-    return isinstance(action, wire.Cancel | wire.CancelAll | wire.CancelAllAfter | wire.RevokeKey)
+    return isinstance(action, _CANCELS)
 
 
 def _protects(action: Action) -> bool:
-    kinds = wire.Cancel | wire.CancelAll | wire.CancelAllAfter | wire.RevokeKey
-    return isinstance(action, kinds) and not _reverses(action)
+    return _is_cancel(action) and not _reverses(action)
 
 
 def _reverses(action: Action) -> bool:
     """Whether it lifts a safeguard, and so must cite the height at which that was set (O5)."""
-    return isinstance(action, wire.KeyGrant) or action == wire.CancelAllAfter(None)
+    return isinstance(action, wire.KeyGrant) or action == _DISARM
 
 
 def _sorted_extras(item: Item) -> list[Extra]:
-    return sorted(item[2:], key=lambda extra: encode(extra, Extra))
+    return sorted(item[2:], key=lambda extra: encode(extra, Extra)) if item[2:] else []
 
 
 def _check(item: Item) -> None:
@@ -426,7 +427,7 @@ def _check(item: Item) -> None:
         raise BadRequest("an action has the same option twice")
     if isinstance(action, wire.Transfer):
         _check_payee(action.to)
-    if isinstance(action, wire.Place | wire.Take | wire.Sweep) and action.fee:
+    if isinstance(action, (wire.Place, wire.Take, wire.Sweep)) and action.fee:
         _check_payee(action.fee.to)
 
 

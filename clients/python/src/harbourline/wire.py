@@ -13,6 +13,7 @@ Digest = bytes
 Signature = bytes
 Tag = bytes
 Name = str
+_ID = re.compile(r"([0-9]{1,4})-([0-9]{1,19})-([0-9a-fA-F]{32})")
 
 
 class Side(StrEnum):
@@ -154,7 +155,7 @@ class Id:
 
     @classmethod
     def parse(cls, text: str) -> Self:
-        found = re.fullmatch(r"([0-9]{1,4})-([0-9]{1,19})-([0-9a-fA-F]{32})", str(text))
+        found = _ID.fullmatch(str(text))
         if not found:
             raise BadRequest(f"{text!r:.80} is not an id, which is GROUP-ADMIT_BY-TAG")
         return cls(int(found[2]), int(found[1]), bytes.fromhex(found[3]))

@@ -1,7 +1,6 @@
 """CCXT's arguments as this package's. A parameter that is not understood is an error."""
 
 from collections.abc import Mapping
-from contextlib import suppress
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any
@@ -22,23 +21,29 @@ class BelowOneStep(ccxt.InvalidOrder):  # type: ignore[misc]
 
 
 def accept(params: Params, *known: str) -> dict[str, Any]:
-    given = {name: value for name, value in (params or {}).items() if value is not None}
-    if unknown := given.keys() - set(known):
+    given = {name: value for name, value in params.items() if value is not None} if params else {}
+    if unknown := given.keys() - known:
         raise ccxt.NotSupported(f"harbourline has no parameter {', '.join(sorted(unknown))} here")
     return given
 
 
 def decimal(value: Any) -> Decimal:
     """A float is the shortest number that gives it, which is how it was written."""
-    with suppress(ArithmeticError, TypeError, ValueError):
+    try:
         number = Decimal(float.__repr__(value) if isinstance(value, float) else value)
         if number.is_finite() and abs(number.adjusted()) < 100 and not isinstance(value, bool):
             return number
+    except (ArithmeticError, TypeError, ValueError):
+        pass
     raise ccxt.BadRequest(f"harbourline needs a number, not {value!r:.80}")
 
 
 def _steps_meant(scale: Scale, value: Any) -> tuple[int, int]:
-    above, below = scale.steps_in(value if isinstance(value, Fraction) else decimal(value))
+    # A test for `Fraction` that fails is slow.
+    is_fraction = not isinstance(value, (float, int, str, Decimal)) and isinstance(value, Fraction)
+    above, below = scale.steps_in(value if is_fraction else decimal(value))
+    if above % below == 0:
+        return above, below
     nearest = (2 * above + below) // (2 * below)
     is_near = abs(above - nearest * below) * _NOISE_IS_ONE_IN <= abs(above)
     is_shown = (
@@ -62,7 +67,7 @@ def rounded(scale: Scale, value: Any, up: bool = False) -> Decimal:
 
 
 def order_options(params: Mapping[str, Any]) -> OrderChanges:
-    options = OrderChanges()
+    options: OrderChanges = {}
     if "timeInForce" in params:
         options["time_in_force"] = str(params["timeInForce"]).upper()  # type: ignore[typeddict-item]
     if params.get("postOnly", False) not in (True, False):
