@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from decimal import Decimal
-from typing import Literal, TypeGuard, TypeVar, Unpack
+from typing import Literal, TypeVar, Unpack
 
 from . import records as r
 from . import views, wire
@@ -254,27 +254,35 @@ class Client(Reader):
         return results
 
     async def _create(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
-        places = [self._place(order) for order in orders]
-        results = await self.batch(
-            [
-                (self._payer(place.limit), place, *_order_extras(order))
-                for order, place in zip(orders, places, strict=True)
-            ]
-        )
+        places = [*map(self._place, orders)]
+        results = await self.batch([*map(self._item, orders, places)])
         times = iter(await self._receipts.times([a for a in results if isinstance(a, Answer)]))
-        placed = [
-            views.placed(self.network, result, place, order.client_id, next(times))
-            if isinstance(result, Answer)
-            else await self._if_still_open(result)
-            for order, place, result in zip(orders, places, results, strict=True)
-        ]
-        self._resting.update((it.id, it) for it in placed if _only_rests(it))
+        placed: list[Order | HarbourlineError] = []
+        for order, place, result in zip(orders, places, results, strict=True):
+            placed.append(
+                views.placed(self.network, result, place, order.client_id, next(times))
+                if isinstance(result, Answer)
+                else await self._if_still_open(result)
+            )
+        if not (ending := self._note_placed(placed)):
+            return placed
+        own = await own_offers(self, ending)
+        return [own.of(it) if isinstance(it, Order) else it for it in placed]
+
+    def _item(self, order: OrderRequest, place: wire.Place) -> Item:
+        return self._payer(place.limit), place, *_order_extras(order)
+
+    def _note_placed(self, placed: Sequence[Order | HarbourlineError]) -> list[str]:
+        """Remembers those that only rest, and gives the own offers that gave way to any."""
+        ending: list[str] = []
+        for it in placed:
+            if isinstance(it, Order):
+                ending += it.ending_own
+                if it.status == "open" and not it.trades:
+                    self._resting[it.id] = it
         while len(self._resting) > _MOST_RESTING:
             self._resting.popitem(last=False)
-        own = await own_offers(
-            self, [id for it in placed if isinstance(it, Order) for id in it.ending_own]
-        )
-        return [own.of(it) if isinstance(it, Order) else it for it in placed]
+        return ending
 
     async def _if_still_open(self, error: HarbourlineError) -> Order | HarbourlineError:
         """A retry whose first answer is no longer kept gets the order as it is now."""
@@ -686,10 +694,6 @@ def _in_all(said: Mapping[str, Outcome]) -> list[Answer]:
 
 def is_delisted(result: object) -> bool:
     return isinstance(result, Refused) and result.reason is wire.Reason.MARKET_DELISTED
-
-
-def _only_rests(result: object) -> TypeGuard[Order]:
-    return isinstance(result, Order) and result.status == "open" and not result.trades
 
 
 def _check_type(type: str) -> None:

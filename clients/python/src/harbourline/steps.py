@@ -1,6 +1,5 @@
 """Fills, and the messages between groups that certify them."""
 
-from collections import Counter
 from collections.abc import Iterator
 from enum import StrEnum, auto
 
@@ -74,10 +73,10 @@ class Terms:
         if self.positions:
             yield from zip(self.positions, self.trades, strict=True)
             return
-        earlier = Counter[int]()
+        earlier: dict[int, int] = {}
         for trade in self.trades:
-            yield earlier[trade.market], trade
-            earlier[trade.market] += 1
+            yield (position := earlier.get(trade.market, 0)), trade
+            earlier[trade.market] = position + 1
 
 
 @deferring("evidence")

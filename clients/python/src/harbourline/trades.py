@@ -24,11 +24,6 @@ def trade_ids(trades: Iterable[tuple[FillId, int]]) -> Iterator[str]:
         earlier[fill, market] += 1
 
 
-def identified(terms: Terms) -> Iterator[tuple[str, steps.Trade]]:
-    """A fill's trades with their ids."""
-    return ((f"{terms.fill}-{it.market}-{position}", it) for position, it in terms.numbered())
-
-
 def payment(network: Network, trade: steps.Trade, side: Side) -> tuple[Asset, int]:
     """What `side` gives in a trade, in atoms."""
     market, listed = network.markets[trade.market], network.markets[trade.market]
@@ -51,29 +46,31 @@ def own_trades(
     rates: Mapping[tuple[Id, int], int],
 ) -> Iterator[Trade]:
     """`rates` has the fees that are known, in parts per million, by order and paying group."""
-    if any(trade.market not in network.markets for trade in terms.trades):
-        raise Forged("a fill names an unknown market")
-    for id, trade in identified(terms):
+    for trade in terms.trades:
+        if trade.market not in network.markets:
+            raise Forged("a fill names an unknown market")
+    fill, place = str(terms.fill), str(at)
+    for position, trade in terms.numbered():
         for party, side in trade.sides():
             if party.owner != account:
                 continue
             market, (asset, paid) = network.markets[trade.market], payment(network, trade, side)
-            rate, is_taker = rates.get((party.order, asset.group)), party == trade.taker
+            rate, taker = rates.get((party.order, asset.group)), trade.taker
             yield Trade(
-                id=id,
-                fill=str(terms.fill),
-                order=str(party.order),
-                symbol=market.symbol,
-                side=side,
-                price=market.price.show(trade.price),
-                amount=market.size.show(trade.lots),
-                cost=market.cost.show(trade.price * trade.lots),
-                fee=None if rate is None else asset.amount.show(fee_on(paid, rate)),
-                fee_asset=asset.symbol,
-                taker_or_maker="taker" if is_taker else "maker",
-                timestamp=trade.time or (settled_at if at.group == market.base.group else None),
-                place=str(at),
-                certificate=certificate,
+                f"{fill}-{trade.market}-{position}",
+                fill,
+                str(party.order),
+                market.symbol,
+                side,
+                market.price.show(trade.price),
+                market.size.show(trade.lots),
+                market.cost.show(trade.price * trade.lots),
+                None if rate is None else asset.amount.show(fee_on(paid, rate)),
+                asset.symbol,
+                "taker" if party is taker or party == taker else "maker",
+                trade.time or (settled_at if at.group == market.base.group else None),
+                place,
+                certificate,
             )
 
 

@@ -36,14 +36,13 @@ def balance(
 def answered_trades(network: Network, answer: Answer, fee: wire.Fee | None) -> list[Trade]:
     if not isinstance(answer.record, r.Completed):
         return []
-    owner = answer.record.owner
-    payers = (network.markets[it.market].payer(it.side) for it in answer.trades())
-    rates = {(answer.id, payer): fee.ppm if fee else 0 for payer in payers}
-    return [
-        trade
-        for at, fill in answer.fills.items()
-        for trade in own_trades(network, owner, fill.terms, at, answer.settled.get(at), fill, rates)
-    ]
+    owner, rates = answer.record.owner, {}
+    for it in answer.trades():
+        rates[answer.id, network.markets[it.market].payer(it.side)] = fee.ppm if fee else 0
+    trades: list[Trade] = []
+    for at, fill in answer.fills.items():
+        trades += own_trades(network, owner, fill.terms, at, answer.settled.get(at), fill, rates)
+    return trades
 
 
 def order(
@@ -61,20 +60,19 @@ def order(
     status: Literal["open", "closed", "canceled"] = (
         "open" if is_open else "closed" if filled >= limit.lots else "canceled"
     )
-    amount, done, left = map(market.size.show, (limit.lots, filled, max(0, limit.lots - filled)))
-    price, counted = market.price.show(limit.price), market.size.show(lots[0])
-    sizes = amount, done, left
+    size = market.size.show
+    rest["counted"], rest["market_key"] = size(lots[0]), market.key
     return Order(
         str(id),
         market.symbol,
         limit.side,
-        price,
-        *sizes,
+        market.price.show(limit.price),
+        size(limit.lots),
+        size(filled),
+        size(max(0, limit.lots - filled)),
         status,
         time,
         as_of or time,
-        counted=counted,
-        market_key=market.key,
         **rest,
     )
 
@@ -118,7 +116,10 @@ def placed(
         resting > 0,
         placed_at,
         answer.timestamp,
-        **_options(action, client_id),
+        client_id=client_id,
+        fee=_broker_fee(action.fee),
+        time_in_force=TIME_IN_FORCE_NAMES[action.tif] if isinstance(action, wire.Place) else "IOC",
+        expires_at=action.expires_at if isinstance(action, wire.Place) else None,
         trades=tuple(answered_trades(network, answer, action.fee)),
         replaced=Replaced(str(old.order), size.show(old.filled), size.show(old.reserved))
         if old
