@@ -31,6 +31,7 @@ from ..results import (
     Cancellation,
     Listed,
     Order,
+    OrderChanges,
     OrderRequest,
     Reduction,
     Ticker,
@@ -349,20 +350,20 @@ class Calls(Connection):
         market, given = self._market(symbol), accept(params, *ORDER_PARAMS)
         size = None if amount is None else rounded(market.size, amount)
         limit = None if price is None else rounded(market.price, price, up=side == "sell")
-        changes = order_options(given)
+        changes, terms = order_options(given), (market.symbol, type, side, size, limit)
         client, name, changes["fee"] = self._signer, changes.get("client_id"), self.settings.fee
-
-        async def edit(old: str, client_id: str | None) -> Order:
-            changes["client_id"] = client_id
-            return await client.edit_order(old, market.symbol, type, side, size, limit, **changes)
-
         if id:
-            new = await edit(id, name)
+            new = await client.edit_order(id, *terms, **changes)
         elif name is None:
             raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
         else:
+            edit = partial(self._edit_under, terms, changes)
             new = await self._named_edits.run(name, market, side, edit)
         return self._orders([new])[0]
+
+    async def _edit_under(self, terms: Any, changes: OrderChanges, old: str, name: str) -> Order:
+        changes["client_id"] = name
+        return await self._signer.edit_order(old, *terms, **changes)
 
     async def reduce_order(self, id: str, symbol: str, amount: Any, params: Params = None) -> Any:
         """CCXT has no such call. Unlike an edit, it keeps the order's id and its place."""

@@ -4,7 +4,6 @@ from collections.abc import Callable, Mapping
 from dataclasses import fields, is_dataclass, replace
 from decimal import Decimal
 from functools import cache, lru_cache
-from operator import attrgetter
 from typing import Any, Literal
 
 from ..network import Asset, Market
@@ -27,20 +26,24 @@ Json = dict[str, Any]
 _PLAIN = {type(None), bool, int, str}
 
 
+def _text(number: Decimal) -> str:
+    return f"{number:f}" if "E" in (text := str(number)) or "e" in text else text
+
+
 @cache
 def _exact_form(kind: Any) -> Callable[[Any], Any]:
     if kind is Decimal:
-        return lambda it: text if "E" not in (text := str(it)).upper() else f"{it:f}"
+        return _text
     if issubclass(kind, tuple | list):
         return lambda it: [*map(exact, it)] if it else []
     if not is_dataclass(kind):
         return str if issubclass(kind, str) else lambda it: it
+    # Written out field by field, it takes half the time of a loop.
     names = [it.name for it in fields(kind) if it.name not in ("trades", "certificate")]
-    parts = attrgetter(*names, "__class__")
-    return lambda value: {
-        name: it if type(it) in _PLAIN else _exact_form(it.__class__)(it)
-        for name, it in zip(names, parts(value), strict=False)
-    }
+    part = "{0!r}: it if type(it := value.{0}) in plain else form(type(it))(it)"
+    source = f"lambda value: {{{', '.join(map(part.format, names))}}}"
+    form: Callable[[Any], Any] = eval(source, {"plain": _PLAIN, "form": _exact_form})
+    return form
 
 
 def exact(value: Any) -> Any:
