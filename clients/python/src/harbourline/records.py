@@ -1,7 +1,7 @@
 """What groups certify. crates/python has the same fields, in the same order."""
 
+from .deferred import deferring
 from .steps import Fill, FillId, Stage, Terms
-from .structs import deferring
 from .wire import (
     Action,
     Digest,

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from enum import StrEnum, auto
 
-from .structs import deferring
+from .deferred import deferring
 from .wire import (
     Digest,
     Extract,

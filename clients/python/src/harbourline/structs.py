@@ -1,10 +1,7 @@
 """Immutable dataclasses that are quick to make."""
 
 import dataclasses
-from collections.abc import Callable
 from typing import Any, TypeVar, dataclass_transform
-
-from ._native import Deferred
 
 T = TypeVar("T")
 
@@ -22,23 +19,3 @@ def struct(cls: type[T]) -> type[T]:
     init.__qualname__ = own.__qualname__
     result: type[T] = made
     return result
-
-
-def deferring(*names: str) -> Callable[[type[T]], type[T]]:
-    """Lets these fields of a struct stay in Rust, already decoded, until they are first read."""
-
-    def decorate(cls: type[T]) -> type[T]:
-        for name in names:
-            setattr(cls, name, _mirroring(getattr(cls, name)))
-        return cls
-
-    return decorate
-
-
-def _mirroring(slot: Any) -> property:
-    def read(self: object) -> object:
-        if type(value := slot.__get__(self)) is Deferred:
-            slot.__set__(self, value := value.mirror())
-        return value
-
-    return property(read, slot.__set__)
