@@ -206,6 +206,25 @@ fn what_e491091_stored_opens_whole_through_crashes_and_trading_goes_on() {
     trade_on_with_three_assets(stored);
 }
 
+#[test]
+fn what_format_5_stored_opens_whole_with_its_joined_asset_and_halted_market() {
+    let stored = Stored { has_tape: true, ..Stored::start("23df2b2", 17608) };
+    let has_filled = the_open_fills_end_on_all_legs_or_none(&stored);
+    keys_switches_and_client_ids_hold(&stored);
+    stored.trade_on();
+
+    stored.has("miner", json!([["EUR", "50.00", "0.00"], ["TIN", "95", "3"]]));
+    stored.ok("verify order-tin.json");
+    let rest = "buy TIN/EUR 3 20 --tif fok --key smith";
+    stored.network.fails(rest, "the market is halted");
+    stored.network.decide("market resume TIN/EUR", &["EUR"]);
+    stored.ok(rest);
+    stored.has("miner", json!([["EUR", "110.00", "0.00"], ["TIN", "95", "0"]]));
+    stored.assert_whole_statement("smith");
+    assert!(stored.saved("smith.csv").contains("invoice-7"));
+    stored.stop_and_audit(20 + usize::from(has_filled));
+}
+
 /// BTC finds no other clock on its wire, and is Ready for a fill that EUR's members may have answered.
 #[test]
 fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill() {
