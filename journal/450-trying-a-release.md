@@ -28,3 +28,7 @@ It runs on a private network, a test network, and one that format 4 founded: abo
 ## The outside checker
 
 `--joining` adds a group amid the faults. The checker takes that group's keys from the proposal that it made, so it judges the new ledger by every promise, but does not verify a charter (L7). The ordinary scenes would fail their checks of liveness before the group exists, so only offers and iocs trade there, and its members are not used as brokers.
+
+## What the new number nearly cost
+
+The [counts that guide a release build](../.cargo/rustc-guided) go by names that hash each crate's version, and were trained at 0.1.0. At 0.5.0 no name of `harbourline-pack` matched, and nothing warned. The wrapper now gives our crates a fixed version.
