@@ -287,7 +287,18 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 406 [The oldest rival gets an attempt to itself](406-the-oldest-rival-gets-an-attempt-to-itself.md)
 - 407 [What sweeps still cost](407-what-sweeps-still-cost.md)
 - 410 [Barring every order that is turned away](410-barring-every-order.md)
+- 415 [How long a match heeds a claim](415-how-long-a-match-heeds-a-claim.md)
+- 416 [An edit that keeps its size](416-an-edit-that-keeps-its-size.md)
+- 419 [The wrong answers of format 4](419-the-wrong-answers-of-format-4.md)
+- 420 [Orders wait for the lease outside the ledger](420-orders-wait-for-the-lease.md)
+- 421 [A second handover that the others have not heard of](421-a-second-unheard-handover.md)
+- 422 [The first seconds of a lie](422-the-first-seconds-of-a-lie.md)
 - 425 [Packing waits for a calm time](425-packing-waits-for-calm.md)
+- 426 [A release build that is guided by counts](426-a-guided-build.md)
+- 427 [What a hub's host waits for](427-what-a-hubs-host-waits-for.md)
+- 435 [A second reading of changed tests](435-a-second-reading-of-changed-tests.md)
 - 440 [A short reference](440-a-short-reference.md)
 - 441 [Runs of the checks](441-runs-of-the-checks.md)
 - 443 [A manual for newcomers](443-a-manual-for-newcomers.md)
+- 450 [Trying a release as its users would](450-trying-a-release.md)
+- 460 [The release on forty machines](460-the-release-on-forty-machines.md)
