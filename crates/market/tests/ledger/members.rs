@@ -350,7 +350,7 @@ fn an_unheard_handover_is_not_followed_by_another_while_a_sweep_is_open() {
 /// A group that has answered a probe counts as in reach, before it has applied the rest (F6).
 #[test]
 fn no_sweep_opens_with_a_group_that_may_lack_two_handovers() {
-    let opens = [8, 11].map(|heard| {
+    let opens = [10, 11].map(|heard| {
         let mut ledger = Ledger::among(3);
         for generation in 1..=12 {
             ledger.approve(&[0, 1, 2], (3, generation));
