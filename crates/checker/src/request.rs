@@ -35,13 +35,16 @@ pub struct Stamp {
 pub enum Extra {
     ClientId(String),
     FullSize,
+    FirstTried(u64),
+    Memo(String),
+    KeptSize,
 }
 
 impl Request {
     pub fn client_id(&self) -> Option<&str> {
         self.extras.iter().find_map(|(_, extra)| match extra {
             Extra::ClientId(id) => Some(id.as_str()),
-            Extra::FullSize => None,
+            _ => None,
         })
     }
 

@@ -188,10 +188,11 @@ fn requests(genesis: &Genesis) -> Value {
         (2, batch.clone(), stamp, extras, citing(&[(1, 300)])),
         (0, sweep.clone(), stamp, Vec::new(), citing(&[(1, 300), (2, 70_000)])),
     ];
+    let edit = (0, batch[..1].to_vec(), stamp, vec![(0, Extra::KeptSize)], citing(&[(1, 300)]));
     let plain = [(0, place.clone()), (2, place), (0, batch), (0, sweep)]
         .map(|(trader, actions)| (trader, actions, None, Vec::new(), Seen::default()));
     let older = plain.into_iter().chain(stamped.clone()).map(|it| vector(Form::Older, it));
-    older.chain(stamped.map(|it| vector(Form::Fifth, it))).collect()
+    older.chain(stamped.into_iter().chain([edit]).map(|it| vector(Form::Fifth, it))).collect()
 }
 
 fn listing_records() -> Vec<Record> {
