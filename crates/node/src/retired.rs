@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 
 /// Each table under `[tuning]`, with the keys that it has lost.
 const RETIRED: &[(&str, &[&str])] = &[
-    ("ordering.pacing", &["signature_hold"]),
+    ("ordering.pacing", &["signature_hold", "wave_gap", "lazy_wait"]),
     ("tempo", &["fill_wait_percent", "hub_check_percent"]),
     ("tempo", &["pressing_gap_percent", "urgent_gap_percent"]),
 ];

@@ -18,10 +18,13 @@ pub struct Pacing {
     /// The least time between two of this member's blocks.
     pub round_gap: u64,
     /// The least time between the starts of two waves. With 0, inputs ride in every round.
+    /// This and `lazy_wait` are not settings: a peer derives them from its beat.
+    #[serde(skip)]
     pub wave_gap: u64,
     /// How many rounds of a wave carry inputs.
     pub wave_rounds: u64,
     /// How long a lazy input or a due timer waits for a ride before it starts a wave.
+    #[serde(skip)]
     pub lazy_wait: u64,
     /// How long to wait for the last slot holder after the third block of a round, on top of the
     /// measured round trip and four times the queueing delay.
