@@ -88,16 +88,12 @@ impl Sealing {
         due
     }
 
+    /// Whether `request` came out of a seal in the last [`Self::sequence`].
     pub fn has_opened(&self, request: &SignedRequest) -> bool {
         self.just_opened.contains_key(&request.signature.0)
     }
 
-    /// Whether `request` came out of a seal in the last [`Self::sequence`]. It says so only once.
-    pub fn take_opened(&mut self, request: &SignedRequest) -> bool {
-        self.just_opened.remove(&request.signature.0).is_some()
-    }
-
-    /// The same, if its block has also made room for it to run at once.
+    /// The same, if its block has also made room for it to run at once. It says so only once.
     pub fn take_place(&mut self, request: &SignedRequest) -> bool {
         self.just_opened.remove(&request.signature.0) == Some(true)
     }

@@ -1,10 +1,7 @@
 //! Answers that three members of a fill's home signed ahead of its commit, under format 2 (N1).
 
-use crate::{Digest, Extract, FillId, Header, Height, Millis, Record, codec};
+use crate::{Digest, Extract, FillId, Header, Height, Record, codec};
 use serde::{Deserialize, Serialize};
-
-/// The seats that countersign. The last seat of a group rests (G7), and never does.
-pub const COUNTERSIGNERS: usize = 3;
 
 /// No commit has this height or a greater one. It leaves every height exact as a JSON number.
 const COUNTERSIGNED: Height = 1 << 52;
@@ -20,16 +17,6 @@ pub fn countersigned_fill(height: Height) -> Option<u64> {
 }
 
 impl Header {
-    /// The header for `records` countersigned records under `root`. `time` is when the fill opened.
-    pub fn ahead_of_commit(
-        (fill, epoch, time): (FillId, u32, Millis),
-        records: u32,
-        root: Digest,
-    ) -> Header {
-        let height = countersigned_height(fill.sequence);
-        Header { group: fill.home, epoch, height, time, records, root, previous: Digest::ZERO }
-    }
-
     /// The fill that it is about, if its records are in no commit but say what one is bound to.
     pub fn countersigned(&self) -> Option<FillId> {
         countersigned_fill(self.height).map(|sequence| FillId { home: self.group, sequence })
@@ -55,7 +42,7 @@ pub fn answer_digest(answer: &Record, terms: Option<Digest>) -> Digest {
     })
 }
 
-/// A member's word on its countersigning, which counts for the seat that orders it.
+/// A member's word on its countersigning under format 2. The ledger passes over it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SignerReport {
     /// Names its record of what it has signed. One that has lost that record takes a new name.

@@ -6,9 +6,6 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Under rules 2, the most fills that a provisional reading named.
-pub const MAX_IN_DOUBT: usize = 16;
-
 /// A question for the group `id.group`. The asker picks `id.tag` at random, so an answer that
 /// carries it is newer than the question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
