@@ -4,26 +4,23 @@ use crate::calls::{Balance, Failure, FailureKind, Line, Outcome, Prepared};
 use crate::desk::Event;
 use crate::drop_copy::{self, Labels};
 use crate::haste::Haste;
-use crate::message::Message;
 use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::state::{Call, Change, State, Step, Task};
 use crate::status::{Head, Questions};
-use crate::tags::{MARKET_DATA_REQUEST, SYMBOL};
 use crate::terms::{Cause, Refusal};
 use crate::trace::{Streak, Trace};
 use crate::turns::{self, Funds};
 use crate::wire::Wire;
 use anyhow::Result;
 use harbourline_client::{AccountCommit, Client, Config, Effect, Trader};
-use harbourline_types::{
-    self as types, Account, Action, ActionId, Genesis, GroupId, Limit, Millis, Reason, Request,
-    SecretKey, Seen, Stamp,
-};
+use harbourline_types::{Account, ActionId, Genesis, GroupId, Millis, Reason, SecretKey};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
+mod assets;
+mod signing;
 #[cfg(test)]
 mod tests;
 
@@ -99,36 +96,24 @@ impl Trading {
         (role, account, key): (Role, Account, Option<SecretKey>),
         events: mpsc::Sender<Event>,
     ) -> Trading {
-        let (
-            funds,
-            to_announce,
-            line,
-            preparing,
-            fresh,
-            unsent,
-            forgotten,
-            untraced,
-            signed_at,
-            haste,
-        ) = Default::default();
         Trading {
             genesis,
             role,
-            funds,
+            funds: Default::default(),
             arriving: Default::default(),
-            to_announce,
+            to_announce: Default::default(),
             account,
             key,
             events,
             client_config,
-            line,
-            preparing,
-            fresh,
-            unsent,
-            forgotten,
-            untraced,
-            signed_at,
-            haste,
+            line: Default::default(),
+            preparing: Default::default(),
+            fresh: Default::default(),
+            unsent: Default::default(),
+            forgotten: Default::default(),
+            untraced: Default::default(),
+            signed_at: Default::default(),
+            haste: Default::default(),
             resumed: 0,
             symbols: Default::default(),
             is_symbol_unconfirmed: false,
@@ -147,57 +132,6 @@ impl Trading {
         let client = reader.map_or(client.clone(), |reader| client.reading_as(&reader));
         let line = Line { client, account: self.account, events: self.events.clone() };
         Ok(self.line.insert(line).clone())
-    }
-
-    pub fn look_up_symbols(&mut self, request: &Message) {
-        self.is_symbol_unconfirmed = false;
-        for symbol in request.all(SYMBOL) {
-            if self.symbols.is_due(symbol)
-                && let Ok(line) = self.line()
-            {
-                let must_wait = request.kind == MARKET_DATA_REQUEST;
-                self.is_symbol_unconfirmed |= !self.symbols.look_up(line.client, symbol, must_wait);
-            }
-        }
-    }
-
-    /// A symbol is called unknown only on a group's word.
-    pub fn unless_unconfirmed(&self, refusal: Refusal) -> Refusal {
-        match refusal.cause {
-            Cause::UnknownSymbol if self.is_symbol_unconfirmed => {
-                Cause::Other.at(SYMBOL, "it could not be looked up in time; try again")
-            }
-            _ => refusal,
-        }
-    }
-
-    /// The journal may name assets that joined after the founding.
-    fn learn_assets(&mut self, state: &State) -> Result<()> {
-        let genesis = self.genesis.clone();
-        let named = || state.cursors.keys().chain(state.steps.values().map(|step| &step.group));
-        let lacking = || named().find(|group| genesis.asset(**group).is_none());
-        if lacking().is_some() {
-            let (client, runtime) = (self.line()?.client, tokio::runtime::Handle::current());
-            if lacking().is_some() {
-                _ = tokio::task::block_in_place(|| runtime.block_on(client.learn_assets()));
-            }
-        }
-        lacking().map_or(Ok(()), |group| anyhow::bail!("the journal names group {group}, which neither the roster file nor the network confirms"))
-    }
-
-    /// A drop copy follows every asset, also one that joins while it runs.
-    pub fn follow_assets(&mut self, state: &State) -> Result<()> {
-        let is_start = self.assets.is_empty();
-        let since = state.copies_since.filter(|_| matches!(self.role, Role::DropCopy(_)));
-        for asset in self.genesis.groups() {
-            match (state.cursors.get(&asset).filter(|_| is_start), since) {
-                _ if !self.assets.insert(asset) => {}
-                (Some(after), _) => drop(tokio::spawn(self.line()?.follow(asset, *after))),
-                (None, Some(since)) => drop(tokio::spawn(self.line()?.begin_copy(asset, since))),
-                (None, None) => {}
-            }
-        }
-        Ok(())
     }
 
     /// Takes up what the last run left.
@@ -386,49 +320,6 @@ impl Trading {
         self.take_outcome(wire, step, outcome.ok_or(Failure { kind: FailureKind::Lost, text }));
     }
 
-    /// Puts the group's ready steps in one request. It goes out once the journal has it.
-    fn sign(
-        &mut self,
-        wire: &mut Wire,
-        group: GroupId,
-        (stamp, seen): (Stamp, Seen),
-        is_for_cancels: bool,
-    ) {
-        let now = wall_clock();
-        self.reject_overdue(wire, now);
-        self.skip_cancelled(wire, now);
-        let Some(key) = &self.key else { return };
-        let lanes = self.ready_lanes(&wire.state);
-        let ready = if is_for_cancels { lanes.cancels } else { lanes.first() }.remove(&group);
-        let admit_by =
-            stamp.time + self.genesis.timings.admit_within(self.client_config.valid_for_ms);
-        let signer = Some(key.public()).filter(|signer| *signer != self.account);
-        let plain = Request::new(self.account, group, admit_by, Vec::new());
-        let (mut request, mut steps) =
-            (Request { signer, stamp: Some(stamp), seen, ..plain }, Vec::new());
-        for step in ready.unwrap_or_default() {
-            let number = rand::random();
-            let cost = turns::cost(&self.genesis, &wire.state, &wire.state.steps[&step]);
-            let identify = |action: &Action| request.id_for(number, action, []);
-            let Some(action) = action_for(wire, step, identify) else {
-                wire.change(Change::Step(step, None));
-                continue;
-            };
-            if let Action::Place(_) = &action {
-                self.funds.promised.insert(identify(&action), cost);
-                self.signed_at.insert(group, now);
-            }
-            request.actions.push((number, action));
-            steps.push(step);
-        }
-        if !steps.is_empty() {
-            let request = Arc::new(request.sign(self.genesis.id(), key));
-            let call = Call { request, steps, is_admitted: false };
-            self.unsent.push(call.clone());
-            wire.change(Change::Call(wire.state.serial, call));
-        }
-    }
-
     pub fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }
@@ -500,41 +391,4 @@ fn note_admitted(wire: &mut Wire, action: ActionId) {
     if let Some((key, ..)) = wire.state.unadmitted_call(action) {
         wire.change(Change::Admitted(key));
     }
-}
-
-/// The action for a step, which is to have the id `id`. `None` if its order has ended meanwhile.
-fn action_for(
-    wire: &mut Wire,
-    step: u64,
-    identify: impl Fn(&Action) -> ActionId,
-) -> Option<Action> {
-    let (number, replaces) = match wire.state.steps.get(&step)?.task {
-        Task::CancelAll { market, .. } => return Some(Action::CancelAll { market }),
-        Task::Cancel { order } => {
-            return Some(Action::Cancel { order: wire.state.open_order(order)?.actions().last()? });
-        }
-        Task::CancelReplaced { order } => {
-            return Some(Action::Cancel { order: wire.state.open_order(order)?.parts.last()?.0 });
-        }
-        Task::Place { order, replaces, .. } => (order, replaces),
-    };
-    let mut order = wire.state.open_order(number)?.clone();
-    let (terms, replaces) = match replaces {
-        true => (&order.replacement.as_ref()?.terms, Some(order.parts.last()?.0)),
-        false => (&order.terms, None),
-    };
-    let limit = Limit { lots: terms.limit.lots.saturating_add(order.aborted), ..terms.limit };
-    let placed = Action::Place(types::Order {
-        expires_at: terms.expires_at,
-        replaces,
-        ..types::Order::new(limit, terms.tif)
-    });
-    let placed = order.reduction().filter(|_| replaces.is_some()).unwrap_or(placed);
-    let id = identify(&placed);
-    match order.replacement.as_mut().filter(|_| replaces.is_some()) {
-        Some(replacement) => replacement.id = Some(id),
-        None => (order.id, order.parts) = (Some(id), vec![(id, order.terms.limit.lots)]),
-    }
-    wire.change(Change::Order(order.into()));
-    Some(placed)
 }

@@ -6,7 +6,8 @@ use crate::message::time_text;
 use crate::orders::Execution;
 use crate::session::tests::{assert_sent, connected, frame_of};
 use harbourline_types::{
-    CloseCause, Closed, Completed, Escrowed, Lots, Reason, Record, RecordRef, Side, Ticks, fixture,
+    self as types, Action, CloseCause, Closed, Completed, Escrowed, Limit, Lots, Reason, Record,
+    RecordRef, Seen, Side, Stamp, Ticks, fixture,
 };
 use std::future::ready;
 

@@ -1,0 +1,61 @@
+//! How a session learns of markets and assets that came after the founding.
+
+use super::{Role, Trading};
+use crate::message::Message;
+use crate::state::State;
+use crate::tags::{MARKET_DATA_REQUEST, SYMBOL};
+use crate::terms::{Cause, Refusal};
+use anyhow::Result;
+
+impl Trading {
+    pub fn look_up_symbols(&mut self, request: &Message) {
+        self.is_symbol_unconfirmed = false;
+        for symbol in request.all(SYMBOL) {
+            if self.symbols.is_due(symbol)
+                && let Ok(line) = self.line()
+            {
+                let must_wait = request.kind == MARKET_DATA_REQUEST;
+                self.is_symbol_unconfirmed |= !self.symbols.look_up(line.client, symbol, must_wait);
+            }
+        }
+    }
+
+    /// A symbol is called unknown only on a group's word.
+    pub fn unless_unconfirmed(&self, refusal: Refusal) -> Refusal {
+        match refusal.cause {
+            Cause::UnknownSymbol if self.is_symbol_unconfirmed => {
+                Cause::Other.at(SYMBOL, "it could not be looked up in time; try again")
+            }
+            _ => refusal,
+        }
+    }
+
+    /// The journal may name assets that joined after the founding.
+    pub(super) fn learn_assets(&mut self, state: &State) -> Result<()> {
+        let genesis = self.genesis.clone();
+        let named = || state.cursors.keys().chain(state.steps.values().map(|step| &step.group));
+        let lacking = || named().find(|group| genesis.asset(**group).is_none());
+        if lacking().is_some() {
+            let (client, runtime) = (self.line()?.client, tokio::runtime::Handle::current());
+            if lacking().is_some() {
+                _ = tokio::task::block_in_place(|| runtime.block_on(client.learn_assets()));
+            }
+        }
+        lacking().map_or(Ok(()), |group| anyhow::bail!("the journal names group {group}, which neither the roster file nor the network confirms"))
+    }
+
+    /// A drop copy follows every asset, also one that joins while it runs.
+    pub fn follow_assets(&mut self, state: &State) -> Result<()> {
+        let is_start = self.assets.is_empty();
+        let since = state.copies_since.filter(|_| matches!(self.role, Role::DropCopy(_)));
+        for asset in self.genesis.groups() {
+            match (state.cursors.get(&asset).filter(|_| is_start), since) {
+                _ if !self.assets.insert(asset) => {}
+                (Some(after), _) => drop(tokio::spawn(self.line()?.follow(asset, *after))),
+                (None, Some(since)) => drop(tokio::spawn(self.line()?.begin_copy(asset, since))),
+                (None, None) => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,310 @@
+//! Fills the gaps in this member's history, or in its chronicle, from the other members (K5, K11).
+//!
+//! It takes commits from the top of each gap down. So each is the one that a header of its own points
+//! back to, whoever holds the keys of that time. It asks for lower stripes meanwhile, but only what
+//! members say of the top can make it give anything up.
+
+mod answers;
+mod asking;
+
+use super::lanes::Lanes;
+use super::pace::{Pace, TIMEOUT};
+use super::{ANCHOR, Shelf, read_header};
+use crate::context::Context;
+use harbourline_market::Exchange;
+use harbourline_replica::Replica;
+use harbourline_types::io::{DiskOp, Holdings, Space};
+use harbourline_types::{Digest, Header, Height, Micros, SEATS, Seat};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// How soon history that was given up, or that there was no room for, is asked for again.
+const RETRY: Micros = 20_000_000;
+/// Gaps that a status lists.
+const SHOWN: usize = 16;
+
+/// What a member has of its group's history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// From this height up it has all commits but the missing ones.
+    pub first_height: Height,
+    /// Commits that it lacks, and that its retention has room for.
+    pub missing_commits: u64,
+    /// The first and last height of each of its newest gaps.
+    pub missing: Vec<(Height, Height)>,
+    /// Whether it is still looking. If not, no member that answers has what is missing.
+    pub repairing: bool,
+    /// Commits of which it lacks even the header (K11).
+    #[serde(default)]
+    pub missing_headers: u64,
+    /// Commits fetched, and files found damaged or gone, since the peer started.
+    pub repaired_commits: u64,
+    pub damaged_files: u64,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    /// The disk is looking for gaps: at the start of a pass, or at its end.
+    Surveying {
+        is_last: bool,
+    },
+    /// The disk is reading the header above the gap.
+    Anchoring,
+    Fetching,
+    Mending,
+}
+
+/// What this pass has learned of another member.
+#[derive(Default)]
+struct Source {
+    /// It has said that it lacks the heights from here up to where the pass then was.
+    lacks_from: Option<Height>,
+    /// The height and digest of a header that it sent where there was no anchor.
+    sent: Option<(Height, Digest)>,
+    /// What it has sent of a large commit at the top of the gap.
+    parts: Vec<u8>,
+    /// When it first said that it cannot read a commit, since it last gave one.
+    unread_since: Option<Micros>,
+    misses: u32,
+    /// The first request that it has missed since it last answered.
+    overdue: Option<u64>,
+    free_at: Micros,
+    top_only_until: Micros,
+}
+
+pub struct Pass {
+    me: Seat,
+    shelf: Shelf,
+    step: Step,
+    /// The gaps that this pass has yet to fill. It works at the top of the last.
+    holdings: Holdings,
+    given_up: Vec<Range<Height>>,
+    /// A height and the digest of its header, if known: at the top of the gap, and when the pass began.
+    anchor: Option<(Height, Digest)>,
+    head: (Height, Digest),
+    lanes: Lanes,
+    sources: [Source; SEATS],
+    paces: [Pace; SEATS],
+    token: u64,
+    /// When it last looked for something to ask.
+    polled_at: Micros,
+    /// The last height that went to the disk.
+    appended: Height,
+    /// The height that the next pass waits for.
+    executed: Option<Height>,
+    /// Whether there may be gaps that no pass has seen.
+    is_stale: bool,
+    is_settled: bool,
+    retry_at: Option<Micros>,
+    is_due: bool,
+    repaired_commits: u64,
+    damaged_files: u64,
+    /// The bytes that the disk had above its reserve at the last look, and that have been fetched since
+    /// the last survey, which may not show in that yet.
+    room: Option<u64>,
+    unsurveyed: u64,
+    /// A member has given commits that there was no room for. It is not asked again until then.
+    put_off_until: Option<Micros>,
+}
+
+impl Pass {
+    pub fn new(me: Seat, shelf: Shelf) -> Pass {
+        Pass {
+            me,
+            shelf,
+            step: Step::Idle,
+            holdings: Holdings::default(),
+            given_up: Vec::new(),
+            anchor: None,
+            head: (0, Digest::ZERO),
+            lanes: Lanes::default(),
+            sources: Default::default(),
+            paces: Default::default(),
+            token: 0,
+            polled_at: 0,
+            appended: 0,
+            executed: None,
+            is_stale: true,
+            is_settled: false,
+            retry_at: None,
+            is_due: false,
+            repaired_commits: 0,
+            damaged_files: 0,
+            room: None,
+            unsurveyed: 0,
+            put_off_until: None,
+        }
+    }
+
+    /// Whether this member has all the history that it has room for and can get.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled && !self.is_stale
+    }
+
+    fn first(&self) -> Height {
+        self.holdings.first.unwrap_or(self.head.0 + 1)
+    }
+
+    fn holes(&self) -> impl Iterator<Item = &Range<Height>> {
+        self.given_up.iter().chain(&self.holdings.gaps).chain(&self.holdings.unwanted)
+    }
+
+    /// The height from which this member lacks nothing.
+    pub fn whole_from(&self) -> Height {
+        self.holes().map(|hole| hole.end).fold(self.first(), Height::max)
+    }
+
+    /// The first height from `height` up that this member has, or is yet to make.
+    pub fn held_from(&self, height: Height) -> Height {
+        let height = height.max(self.first());
+        self.holes().find(|hole| hole.contains(&height)).map_or(height, |hole| hole.end)
+    }
+
+    /// As [`crate::wire::DiskReport::keeps_from`].
+    pub fn keeps_from(&self) -> Height {
+        let unread_from = self.holdings.unread_from.unwrap_or(Height::MAX);
+        if self.is_settled() { self.held_from(1).min(unread_from) } else { 0 }
+    }
+
+    pub fn status(&self) -> HistoryStatus {
+        let gaps = || self.given_up.iter().chain(self.holdings.gaps.iter().rev());
+        let unlisted_to = self.holdings.unwanted.last().map_or(0, |hole| hole.end);
+        HistoryStatus {
+            first_height: self.first().max(unlisted_to),
+            missing_commits: gaps().map(|gap| gap.end - gap.start).sum(),
+            missing: gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
+            repairing: !self.is_settled(),
+            missing_headers: 0,
+            repaired_commits: self.repaired_commits,
+            damaged_files: self.damaged_files,
+        }
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        let rests = self.sources.iter().flat_map(|it| [it.free_at, it.top_only_until]);
+        let rests = rests.chain(self.put_off_until).filter(|until| *until > self.polled_at);
+        let deadlines = self.lanes.requests().filter_map(|(_, request)| request.deadline);
+        match self.step {
+            Step::Fetching | Step::Mending => rests.chain(deadlines).min(),
+            _ => self.retry_at,
+        }
+    }
+
+    /// The commit at `height` has gone to the disk.
+    pub fn appended(&mut self, height: Height) {
+        self.is_stale |= std::mem::replace(&mut self.appended, height) + 1 != height;
+    }
+
+    pub fn lost(&mut self) {
+        (self.is_stale, self.damaged_files) = (true, self.damaged_files + 1);
+    }
+
+    /// More headers have come, which may prove what it has given up.
+    pub fn try_again(&mut self) {
+        self.is_stale |= self.holdings.gaps.len() + self.given_up.len() > 0;
+    }
+
+    pub fn trimmed(&mut self, first: Height) {
+        self.holdings.first = Some(first);
+    }
+
+    /// It keeps clear of the reserve, so that fetching never makes the member short.
+    pub fn measured(&mut self, space: &Space) {
+        let kept = space.reserve_bytes.saturating_add(space.reserve_bytes / 4);
+        let has_size = space.free_bytes > 0 || kept > 0;
+        self.room = has_size.then(|| space.free_bytes.saturating_sub(kept));
+    }
+
+    fn has_room(&self) -> bool {
+        self.room.is_none_or(|room| self.unsurveyed < room)
+    }
+
+    /// A member that comes back may have what the others lack.
+    pub fn link_up(&mut self, seat: Seat, now: Micros) {
+        self.retry_at = self.retry_at.map(|at| at.min(now + TIMEOUT));
+        let source = &mut self.sources[seat.index()];
+        source.free_at = source.free_at.min(now + TIMEOUT);
+    }
+
+    /// A pass starts only while the member is caught up, since until then it may jump again. The commits
+    /// that it had decided by then must be in its history too, once they are executed and certified.
+    fn can_start(&mut self, replica: &Replica<Exchange>) -> bool {
+        let at_rest = (!replica.is_executing()).then(|| replica.height());
+        self.executed = self.executed.or(at_rest).filter(|_| replica.is_caught_up());
+        self.executed.take_if(|height| *height <= replica.certified_height()).is_some()
+    }
+
+    pub fn poll(&mut self, replica: &Replica<Exchange>, cx: &mut Context) {
+        let height = replica.certified_height();
+        self.is_stale |= std::mem::replace(&mut self.appended, height) != height;
+        self.is_due |= self.retry_at.take_if(|at| *at <= cx.now.monotonic).is_some();
+        let starts = (self.is_stale || self.is_due) && self.can_start(replica);
+        match self.step {
+            Step::Idle if starts => {
+                self.is_settled &= !std::mem::take(&mut self.is_stale);
+                (self.head, self.retry_at) = ((height, replica.certified_digest()), None);
+                self.is_due = false;
+                self.survey(false, cx);
+            }
+            Step::Fetching | Step::Mending => {
+                self.polled_at = cx.now.monotonic;
+                self.note_misses(cx.now.monotonic);
+                while matches!(self.step, Step::Fetching) && self.work_at_top(cx) {}
+                self.ask_below(cx);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether what the lane asks for ends where the gap does.
+    fn is_top(&self, lane: usize) -> bool {
+        self.holdings.gaps.last().is_some_and(|gap| gap.end == self.lanes.all[lane].heights.end)
+    }
+
+    fn survey(&mut self, is_last: bool, cx: &mut Context) {
+        (self.step, self.lanes) = (Step::Surveying { is_last }, Lanes::default());
+        self.shelf.disk(cx, DiskOp::FindGaps { end: self.head.0 + 1 });
+    }
+
+    pub fn surveyed(&mut self, holdings: Holdings, cx: &mut Context) {
+        let Step::Surveying { is_last } = self.step else { return };
+        (self.holdings, self.given_up) = (holdings, Vec::new());
+        let written = std::mem::take(&mut self.unsurveyed);
+        self.room = self.room.map(|room| room.saturating_sub(written));
+        if is_last || self.holdings.gaps.is_empty() {
+            let HistoryStatus { missing_commits, missing, .. } = self.status();
+            if missing_commits > 0 && !self.is_settled && self.shelf == Shelf::History {
+                tracing::warn!(?missing, "some of the group's history could not be fetched");
+            }
+            (self.step, self.is_settled) = (Step::Idle, true);
+            self.retry_at = (missing_commits > 0).then_some(cx.now.monotonic + RETRY);
+        } else {
+            self.sources = Default::default();
+            self.start_gap(cx);
+        }
+    }
+
+    fn start_gap(&mut self, cx: &mut Context) {
+        let Some(gap) = self.holdings.gaps.last() else { return self.survey(true, cx) };
+        self.lanes = Lanes::of(gap.clone());
+        if gap.end > self.head.0 {
+            (self.anchor, self.step) = (Some(self.head), Step::Fetching);
+        } else {
+            read_header(cx, ANCHOR + self.shelf as u64, gap.end);
+            self.step = Step::Anchoring;
+        }
+    }
+
+    /// Takes the header above the gap. If that is damaged too, the disk will say so.
+    pub fn anchored(&mut self, above: Option<Header>, now: Micros) {
+        let is_below_hole = self.given_up.last().map(|hole| hole.start)
+            == self.holdings.gaps.last().map(|gap| gap.end);
+        if above.is_none() && !is_below_hole {
+            return (self.step, self.retry_at) = (Step::Idle, Some(now + TIMEOUT));
+        }
+        self.anchor = above.map(|header| (header.height.saturating_sub(1), header.previous));
+        self.step = Step::Fetching;
+    }
+}
