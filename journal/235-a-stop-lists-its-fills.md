@@ -11,7 +11,7 @@ for nothing, and a ration for switches that skipped the grace. The ration refuse
 | Option | Result |
 |---|---|
 | Keep all four, and add a list | Right, but a trader can still back out of a claim once it has seen where the price went. |
-| The list alone (chosen) | A stop means "no new fill". The brief's "must not back out" holds for takers too. |
+| The list alone (chosen) | A stop means "no new fill". The requirement that nobody backs out holds for takers too. |
 | A new record for the list | The firing would take two records. A last field costs nothing when it is empty ([238](238-old-bytes-stay.md)). |
 | A `SwitchDone` for every firing | Most firings find no fill, and accounts with no funds could then fill history. It comes only after a list. |
 

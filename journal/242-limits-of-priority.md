@@ -80,7 +80,7 @@ The home then matches each order at once, on the whole book, and its grant is fi
 - No claim waits. M6, M7, matches, ladders, rests, rings, chains and kept places all go, and with them the open faults but those of sweeps.
 - An order that is paid at the home needs no trip before its trades are fixed. Any other needs one. A large order's fills need no round trip between them.
 - A cancel of an offer that is paid away from the home needs a round trip, where it now needs none unless a line waits. Its funds stay locked while the home is cut off.
-  That is the price, and the brief's 10 s must be met by a lease on the pledge, which the panel ends.
+  That is the price, and the required 10 s must be met by a lease on the pledge, which the panel ends.
 
 A smaller step keeps two halves. Both groups publish each commit's new orders, and both run the same merge of the two streams by the groups' times.
 Each order then waits for one trip, once, however many others there are. But a quiet half must send heartbeats, and a slow clock delays the market.

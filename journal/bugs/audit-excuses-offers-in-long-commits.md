@@ -1,6 +1,6 @@
 # The audit let any long commit pass over some offers
 
-**Found by** a second reading of this round's changes to the audit. No release had it.
+**Found by** a second reading of changes to the audit. No release had it.
 
 **How it showed.** A doctored history served a worse offer at record 1,025 of a commit, and the audit passed it.
 

@@ -44,7 +44,7 @@ The script's `--one-room` mode shows capacity that has been lost since `bc3b83e`
 
 With both fixes the script passed four times of four, with none of 97,000 takers failed. The longest wait was 5.2 to 5.7 s.
 
-[`brief-cases.sh`](../trials/brief-cases.sh) runs the brief's cases on 240 peers. These are one run each on 32 quiet cores, in a `quick` build. Every action was answered, and every audit passed.
+[`required-cases.sh`](../trials/required-cases.sh) runs the required cases on 240 peers. These are one run each on 32 quiet cores, in a `quick` build. Every action was answered, and every audit passed.
 
 | Case | Actions a second | Longest lock, s | Takers that the network failed |
 |---|---|---|---|
@@ -57,9 +57,9 @@ With both fixes the script passed four times of four, with none of 97,000 takers
 
 The host held back the machine's processors for 72 s in all in the last run, and for 13 s in the one before. The refusals after healing were counted by reason and second, and not traced one by one.
 
-## The brief's cases on format 4
+## The required cases on format 4
 
-Each ran once with `trials/brief-cases.sh`, on 240 peers of one quiet 32-core machine, `dd38be1` and then `1993558` on the same seed. Every action was answered, and every audit passed.
+Each ran once with `trials/required-cases.sh`, on 240 peers of one quiet 32-core machine, `dd38be1` and then `1993558` on the same seed. Every action was answered, and every audit passed.
 
 | Case | Actions a second | Takers | Failed by the network, format 3 | Format 4 | Longest lock, format 3 | Format 4 |
 |---|---|---|---|---|---|---|

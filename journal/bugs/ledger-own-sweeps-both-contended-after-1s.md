@@ -1,6 +1,6 @@
 # Two sweeps of one trader kept each other's funds, and both lost
 
-**Found by** an independent test of this round's fixes (`ledger-own-sweeps-both-contended-after-1s`).
+**Found by** an independent test of other fixes (`ledger-own-sweeps-both-contended-after-1s`).
 
 **How it showed.** A trader with the funds for one sweep sent two, with different homes. Both were `contended` after 1.3 s, and after 5.4 s once [slow sweeps were retried](slow-sweep-given-up-early.md).
 

@@ -6,11 +6,11 @@ By design (journal 145). An independent test showed it with the script `record-k
 
 ## How it showed
 
-In a network of two assets, 16 s after its order a buyer still had its funds in escrow. The brief wants a fill with no certificate released within 10 s.
+In a network of two assets, 16 s after its order a buyer still had its funds in escrow. A fill with no certificate should be released within 10 s.
 
 ## Cause
 
-The brief also wants a fill that has a certificate completed on every leg, and a group that is cut off cannot tell the two apart.
+A fill that has a certificate must also be completed on every leg, and a group that is cut off cannot tell the two apart.
 
 Take a maker group that has granted and said Ready, and then hears nothing. In one run its message arrived, and the home settled and gave the trader a certificate. In the other it was lost, and the home aborted.
 The maker group's state is the same in both, byte for byte. If it releases, the first run loses an asset; if it pays, the second does.

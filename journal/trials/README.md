@@ -93,8 +93,8 @@ group then countersigns the other's pledge. Two records alone are not enough: a 
 
 - A lying member can reserve offers for nothing, which the trial does not limit. Ids from a seat's own range break the
   single high-water mark, and a restored seat reuses them.
-- A notice passes the home's stream, so, by argument, a liar who has opened a sealed order can get ahead of it. The brief puts not
-  jumping first. Notices ship only in a form that keeps the table below, such as one sealed to both groups, which is untried.
+- A notice passes the home's stream, so, by argument, a liar who has opened a sealed order can get ahead of it. Safety from
+  jumping comes first. Notices ship only in a form that keeps the table below, such as one sealed to both groups, which is untried.
 
 ## No jumping
 

@@ -444,8 +444,8 @@ fn a_lost_proposal_is_not_signed_again_though_its_only_hearer_is_silent() {
     restore_a_snapshot(1);
 }
 
-/// KB6, which has no fix. Seat 1 has lost a vote, and sees just what it would after a power cut that
-/// seat 2 did not survive.
+/// Seat 1 has lost a vote, and sees just what it would after a power cut that seat 2 did not survive.
+/// There is no fix (journal `bugs/kb6-snapshot-signs-twice`).
 #[test]
 #[should_panic(expected = "a round is signed twice")]
 fn a_restored_snapshot_waits_for_the_only_member_that_knows_better() {

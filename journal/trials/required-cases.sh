@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the brief's cases on 240 peers of this machine, and prints what the network failed in each.
-# Usage: brief-cases.sh PROGRAM FOLDER SEED RATE CASE...   A case is pause, kill, contest or cut.
+# Runs the required cases on 240 peers of this machine, and prints what the network failed in each.
+# Usage: required-cases.sh PROGRAM FOLDER SEED RATE CASE...   A case is pause, kill, contest or cut.
 set -euo pipefail
 program=$1 folder=$2 seed=$3 rate=$4
 shift 4
