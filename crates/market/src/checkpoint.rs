@@ -34,7 +34,7 @@ pub(crate) const CHUNK_BYTES: usize = (1 << 20) - (1 << 16);
 /// Starts a chunk, and says what the rest of it holds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Section {
-    /// The next bytes of the encoded [`Head`]. The sections of tables hold whole cells.
+    /// The next bytes of the encoded `Head`. The sections of tables hold whole cells.
     Head,
     Accounts,
     Offers,
