@@ -23,3 +23,5 @@ The choice also waits until each silent group is out of reach. That is not for s
 
 The bar has no row for an upgrade, since fills with a group start again only after its notice, which pins its handovers.
 A group that joins meanwhile needs no bar. It judges only the pledges of groups with which it shares a market, and their listing of that market pins their epoch.
+
+With each of the three conditions taken out in turn, a test failed. A bar one handover too low passed, so its test now tries the acknowledgement on each side of it.
