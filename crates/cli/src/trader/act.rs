@@ -1,16 +1,16 @@
 //! The commands that place, cancel and transfer.
 
-use super::files::Save;
+use super::files::{NewFile, Save};
 use super::options::{Online, duration, granted};
 use super::repeat::{Rebuild, Try};
 use super::report::Report;
 use super::show;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::{Client, Edit, Effect, Error, Options};
+use harbourline_client::{Answer, Client, Edit, Effect, Error, Options};
 use harbourline_console::eprintln;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Memo, Order, Side, SweepLeg,
+    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Memo, Order, Reason, Side, SweepLeg,
     TimeInForce, limits,
 };
 use serde_json::json;
@@ -49,6 +49,13 @@ enum Intent<'a> {
     Recall { groups: BTreeSet<GroupId>, rebuild: Rebuild<'a>, error: anyhow::Error },
 }
 
+/// An outcome that has yet to be shown.
+struct Attempt {
+    result: Result<Answer, Error>,
+    cancelled: Option<ActionId>,
+    file: Option<NewFile>,
+}
+
 impl Acting {
     /// An order that is no longer open, if it may be this command's first try that ended it, and
     /// history shows it to this key. The repeat then signs what that did.
@@ -70,6 +77,15 @@ impl Acting {
     }
 
     async fn carry_out(&self, client: &Client, intent: Intent<'_>, options: Options) -> Result<()> {
+        self.show(client, self.attempt(client, intent, options).await?).await
+    }
+
+    async fn attempt(
+        &self,
+        client: &Client,
+        intent: Intent<'_>,
+        options: Options,
+    ) -> Result<Attempt> {
         let (trader, file) = (self.online.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
         let Acting { client_id, first_tried, seal, quote, .. } = *self;
@@ -87,6 +103,11 @@ impl Acting {
                 this.recall(groups, rebuild).await.ok_or(error)?
             }
         };
+        Ok(Attempt { result, cancelled, file })
+    }
+
+    async fn show(&self, client: &Client, attempt: Attempt) -> Result<()> {
+        let Attempt { result, cancelled, file } = attempt;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),
             Err(Error::Refused { answer, .. }) => (**answer).clone(),
@@ -268,16 +289,25 @@ impl EditOrder {
             Action::Place(first) => change(first.clone()).ok(),
             _ => None,
         };
-        let intent = match self.unchanged(&client).await? {
-            Some(same) => Intent::Sign(change(same)?, None),
-            None => Intent::Recall {
-                groups: [self.order.group].into(),
-                rebuild: &rebuild,
-                error: Error::NotOpen(self.order).into(),
-            },
-        };
         let options = Options { kept_size: self.size.is_none(), ..Options::default() };
-        self.acting.carry_out(&client, intent, options).await
+        let try_once = async || {
+            let intent = match self.unchanged(&client).await? {
+                Some(same) => Intent::Sign(change(same)?, None),
+                None => Intent::Recall {
+                    groups: [self.order.group].into(),
+                    rebuild: &rebuild,
+                    error: Error::NotOpen(self.order).into(),
+                },
+            };
+            self.acting.attempt(&client, intent, options).await
+        };
+        for _ in 1..Edit::TRIES {
+            let attempt = try_once().await?;
+            if !matches!(attempt.result, Err(Error::Refused { reason: Reason::Superseded, .. })) {
+                return self.acting.show(&client, attempt).await;
+            }
+        }
+        self.acting.show(&client, try_once().await?).await
     }
 }
 

@@ -1,6 +1,7 @@
 //! A command that is run again under its client id, where others' orders are private.
 
 use crate::*;
+use std::io::Write;
 
 #[test]
 fn a_take_that_used_up_its_offer_is_repeated_without_reading_the_makers_order() {
@@ -43,4 +44,36 @@ fn an_edit_of_a_reduced_order_is_repeated() {
     let edit = format!("edit {id} --price 63000 --client-id last");
     run(&format!("{edit} --size 0.5"));
     network.fails(&format!("{edit} --key seller --json"), "client_id_used");
+}
+
+#[test]
+fn an_edit_that_a_reduction_overtakes_reads_the_size_again() {
+    let mut network = Network::found(17525);
+    network.start_all();
+    let order = network.json("sell BTC/EUR 0.1 60000 --key seller --json");
+    let (id, key) = (order["id"].as_str().unwrap(), network.path("slow"));
+    // The command waits whenever it reads its key, as it does between reading the order and signing.
+    let stall =
+        || assert!(Command::new("mkfifo").arg("-m600").arg(&key).status().unwrap().success());
+    stall();
+    let edit = format!("edit {id} --price 61000 --client-id a --key slow --json");
+    let edited = std::thread::scope(|scope| {
+        let command = scope.spawn(|| network.json(&format!("{edit} --save edit.json")));
+        for size in (2..=5).rev() {
+            let path = key.clone();
+            let open = std::thread::spawn(|| fs::File::create(path).unwrap());
+            eventually("the command to read its key", || open.is_finished().then_some(()));
+            network.ok(&format!("reduce {id} 0.0{size} --key seller"));
+            fs::remove_file(&key).unwrap();
+            match size {
+                2 => fs::hard_link(network.path("seller"), &key).unwrap(),
+                _ => stall(),
+            }
+            open.join().unwrap().write_all(&fs::read(network.path("seller")).unwrap()).unwrap();
+        }
+        command.join().unwrap()
+    });
+    assert_eq!(edited["resting"].as_str().unwrap().parse(), Ok(0.02));
+    assert_eq!(network.json(&edit)["id"], edited["id"]);
+    assert!(network.ok("verify edit.json").contains("61000"));
 }
