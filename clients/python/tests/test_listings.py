@@ -13,7 +13,7 @@ from typing import Any
 
 import pytest
 from aiohttp import web
-from conftest import BINARY, Dev, NewTrader, run
+from conftest import BINARY, Dev, NewTrader, run, start_dev
 from liar import Json, Liar
 
 import harbourline as hl
@@ -258,3 +258,15 @@ async def test_a_new_assets_market_is_traded_halted_and_delisted(
     assert (await issuer.fetch_balance(["TIN"]))["TIN"].free == 97
     assert "audit ok" in run("audit", "--from", dev.urls[0], "--genesis", dev.genesis)
     assert "100.00" in run("audit", "--from", dev.urls[0], "--genesis", dev.genesis, "--asset=TIN")
+
+
+def test_a_halt_reaches_a_successor_that_a_member_had_not_yet_seen(tmp_path: Path) -> None:
+    with start_dev(tmp_path / "net") as dev:
+        late, *others = [dev.folder / f"setup/{peer}.toml" for peer in range(4, 8)]
+        successor = "market open BTC/EUR --size-step 0.5 --price-step 100"
+        decide(successor, configs(dev, BTC) + others[:2])
+        for peer in range(5, 8):
+            dev.inject(peer, {"delay": {"to": [4], "ms": 300}})
+        decide(successor, others[2:])
+        decide("market halt BTC/EUR", [late, *others[:2]])
+        assert "is halted by EUR" in run("market", "list", "--config", others[1])

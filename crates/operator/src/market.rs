@@ -107,7 +107,16 @@ fn change(Named { market: name, own }: Named, change: MarketChange) -> Result<St
     };
     let market = own.unopened_markets().find(has_name).filter(|_| !is_live).map_or(found, Ok)?;
     own.check_holds_half(&name, genesis.pair(market))?;
-    own.move_market(market, change)
+    let told = own.move_market(market, change)?;
+    // A peer that lags may hear of a successor only as it waits for this motion.
+    let is_successor = |id: &MarketId| *id != market && genesis.market_state(*id) != Delisted;
+    match genesis.find_market(&name).ok().map(|(id, _)| id).filter(is_successor) {
+        None => Ok(told),
+        Some(_) if change == MarketChange::Delist => {
+            bail!("{told} But {name} now has a successor; run this again to delist that")
+        }
+        Some(successor) => own.move_market(successor, change),
+    }
 }
 
 impl OwnPeer {
