@@ -7,14 +7,13 @@ use crate::book::owners::{Owners, Pick};
 use crate::checkpoint::{Section, read_table, table};
 use crate::context::Context;
 use crate::money;
-use crate::tables::{ByKey, Key, Links, Mark, Paged, merge};
+use crate::tables::{ByKey, Key, Links, Mark, Paged, Sorted, merge};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{
     Account, ActionId, Atoms, Bytes, Genesis, GroupId, MarketId, Millis, Party,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
 use std::sync::Arc;
 
 /// The owner of a claim, and where to find its number.
@@ -74,7 +73,7 @@ pub struct Offers {
     by_id: ByKey,
     by_owner: Owners,
     /// Only offers that are not yet closing.
-    by_expiry: BTreeMap<Expiry, Slot>,
+    by_expiry: Sorted<Expiry, Slot>,
     books: BTreeMap<MarketId, Book>,
     /// Stands for the book of a market that has had no offer.
     no_book: Book,
@@ -100,7 +99,7 @@ impl Offers {
             stored: stored.clone(),
             by_id: ByKey::default(),
             by_owner: Owners::default(),
-            by_expiry: BTreeMap::new(),
+            by_expiry: Sorted::default(),
             books: BTreeMap::new(),
             no_book: Book::default(),
             queued: Links::default(),
@@ -276,14 +275,12 @@ impl Offers {
 
     /// The offer that expires first, and when.
     pub fn next_expiry(&self) -> Option<(Millis, Slot)> {
-        self.by_expiry.first_key_value().map(|((time, _), slot)| (*time, *slot))
+        self.by_expiry.first().map(|((time, _), slot)| (time, slot))
     }
 
     /// The offers that have expired by `now`, and are neither closing nor withdrawn.
     pub fn expired(&self, now: Millis) -> impl Iterator<Item = (Expiry, Slot)> {
-        let from = self.withdrawn_through.map_or(Bound::Unbounded, Bound::Excluded);
-        let later = self.by_expiry.range((from, Bound::Unbounded));
-        later.map(|(expiry, slot)| (*expiry, *slot)).take_while(move |(expiry, _)| expiry.0 <= now)
+        self.by_expiry.after(self.withdrawn_through).take_while(move |(expiry, _)| expiry.0 <= now)
     }
 
     /// The next of those, which are to be withdrawn now (O11).

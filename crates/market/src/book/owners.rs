@@ -4,11 +4,10 @@
 use crate::accounts::AccountNo;
 use crate::book::offer::Slot;
 use crate::tables::Key;
-use crate::tables::{Links, List, merge, warm};
+use crate::tables::{Links, List, Sorted, merge, warm};
 use harbourline_types::MarketId;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::Bound::{Excluded, Unbounded};
 
 /// The offers in one account's list. Any more are kept in order.
 const LISTED: u32 = 32;
@@ -35,7 +34,7 @@ impl Pick {
     }
 }
 
-type Ordered = BTreeMap<Key, Slot>;
+type Ordered = Sorted<Key, Slot>;
 
 #[derive(Clone, Default)]
 pub struct Owners {
@@ -100,10 +99,7 @@ impl Owners {
         };
         let mut listed: Vec<_> = self.links.iter(list).map(Slot).filter_map(wanted).collect();
         listed.sort_unstable();
-        let from = after.map_or(Unbounded, Excluded);
-        let runs = self.shelves(owner, pick).map(|(_, offers)| {
-            offers.range((from, Unbounded)).map(|(key, slot)| (*key, *slot)).peekable()
-        });
+        let runs = self.shelves(owner, pick).map(|(_, offers)| offers.after(after).peekable());
         let mut runs: Vec<_> = runs.collect();
         let unlisted = std::iter::from_fn(move || {
             let heads = runs.iter_mut().filter_map(|run| Some((run.peek()?.0, run)));

@@ -8,6 +8,7 @@ mod lists;
 mod lookup;
 mod paged;
 mod short;
+mod sorted;
 
 pub use by_key::ByKey;
 pub use expiring::{Expiring, Keyed};
@@ -17,6 +18,7 @@ pub use lists::{Links, List, merge};
 pub use lookup::Lookup;
 pub use paged::Paged;
 pub use short::{Key, Mark};
+pub use sorted::Sorted;
 
 /// Entries to warm at a time: enough to overlap their misses, and few enough to stay in cache.
 pub const WINDOW: usize = 32;
