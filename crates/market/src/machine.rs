@@ -284,7 +284,10 @@ impl Machine for Exchange {
     }
 
     fn may_guess(&self) -> bool {
-        !self.members.is_electing() && !self.upgrade.has_ended()
+        // The next commit may withdraw millions (O11), and a wrong guess would do that twice.
+        let is_withdrawing = self.offers.expired(self.cx.now).next().is_some()
+            || self.purges.all().any(|purge| purge.withdrawing);
+        !self.members.is_electing() && !self.upgrade.has_ended() && !is_withdrawing
     }
 
     fn fork(&self) -> Exchange {

@@ -164,7 +164,7 @@ pub trait Machine: Sized + Send + 'static {
     }
 
     /// Whether the next commit may be executed before it is decided (R5). Not if its result could
-    /// lead a member to sign anything but its header.
+    /// lead a member to sign anything but its header, or if it may change much of the state.
     fn may_guess(&self) -> bool {
         true
     }

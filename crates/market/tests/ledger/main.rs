@@ -23,6 +23,7 @@ mod endings;
 mod gone;
 
 mod fences;
+mod forks;
 mod harness;
 mod instant;
 mod listings;

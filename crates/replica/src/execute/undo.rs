@@ -29,6 +29,8 @@ impl<M: Machine> Undo<M> {
         self.0.take_if(|Earlier { commits, .. }| {
             commits.len() >= MOST_COMMITS || commit.time >= commits[0].time + COPY_LIFE
         });
+        // A commit that is too dear to guess is too dear to replay, or to copy pages for.
+        self.0.take_if(|_| !machine.may_guess());
         if is_guess && self.0.is_none() {
             self.0 = Some(Earlier { machine: machine.fork(), height, commits: Vec::new() });
         }
@@ -40,5 +42,59 @@ impl<M: Machine> Undo<M> {
         let mut earlier = self.0.take().expect("a guess is made on a copy's heels");
         earlier.commits.pop();
         earlier
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbourline_types::codec::DecodeError;
+    use harbourline_types::{Bytes, Input, Output, Seat};
+
+    use super::*;
+
+    struct MayGuess(bool);
+
+    impl Machine for MayGuess {
+        type Origin = bool;
+
+        fn new(origin: &bool) -> Self {
+            MayGuess(*origin)
+        }
+
+        fn apply<'a>(&mut self, _: impl Iterator<Item = (Seat, &'a Input)>, _: &mut Output) {}
+
+        fn next_timer(&self) -> Option<Millis> {
+            None
+        }
+
+        fn may_guess(&self) -> bool {
+            self.0
+        }
+
+        fn fork(&self) -> Self {
+            MayGuess(self.0)
+        }
+
+        fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
+            Box::new(std::iter::empty())
+        }
+
+        fn restore(origin: &bool, _: &[Bytes]) -> Result<Self, DecodeError> {
+            Ok(MayGuess(*origin))
+        }
+    }
+
+    #[test]
+    fn a_commit_that_could_not_be_guessed_is_never_replayed() {
+        for (may_guess, way_back) in [(true, (0, 2)), (false, (2, 0))] {
+            let (mut undo, inputs) = (Undo::new(), Vec::new());
+            let commit =
+                Commit { round: (0, 0), time: 0, decided_at: 0, inputs, bytes: 0, split: None };
+            undo.note((&MayGuess(true), 0), &commit, true);
+            undo.note((&MayGuess(may_guess), 1), &commit, false);
+            undo.note((&MayGuess(true), 2), &commit, true);
+            let earlier = undo.take();
+            assert_eq!((earlier.height, earlier.commits.len()), way_back);
+        }
     }
 }

@@ -17,8 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// As a peer has.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+#[cfg_attr(not(test), global_allocator)]
+pub static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 pub const START: Millis = 1_700_000_000_000;
 
