@@ -14,7 +14,9 @@
 
 **The margin is thin.** The script wants about ten quiet cores. On four shared ones, an optimised `85f8891e` aborted 2 of 230 takers in one run of five, as a debug build had once.
 Its longest waits were 1,339 to 3,072 ms, and its longest commits 195 to 545 ms in the two runs that timed them. `e491091` passed two runs of two, with 1,548 and 1,864 ms, and commits of 150 to 441.
-Those runs are too few and too noisy to tell whether format 5 is slower here.
+
+**It came back** with guessed commits (R5): 5 of 230 takers failed on a quiet machine, and 20 on a busy one. Members copied their indexes of offers every 2 s, and a wrong guess could run the large commit twice.
+[Entry 462](../462-forks-of-a-large-book.md) has the fix and every run. Its tests are in `market`'s `forks`.
 
 **Still open.** Messages from other groups have no budget, so a partition's backlog can arrive in one commit. Holding some back would let a deadline pass before the grant that it waits for, and a group must apply all that it acknowledges (R2).
 `crowds::known_issue_one_commit_applies_all_the_messages_that_it_is_given` is expected to fail. It shows 10,240 claims in one commit, and no stall.
