@@ -2,7 +2,7 @@
 
 **Open.** The trader's answer and escrow waited 11.7 s, against a limit of 10. No one attempt took over 3.2 s at its home.
 
-**Found by** the simulator, at seed 7111086, in [20,000 fresh ones](../462-the-last-seeds.md). One of the sweep's four groups forges with all its keys.
+**Found by** the simulator, at seed 7111086, in [20,000 fresh ones](../463-the-last-seeds.md). One of the sweep's four groups forges with all its keys.
 
 | Time, in ms | At the sweep's home |
 |---|---|

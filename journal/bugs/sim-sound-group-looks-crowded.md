@@ -2,7 +2,7 @@
 
 **Open.** The answer is true, since the order was never signed, and nothing is lost.
 
-**Found by** the simulator, at seeds 7100710 and 7115533, in [20,000 fresh ones](../462-the-last-seeds.md).
+**Found by** the simulator, at seeds 7100710 and 7115533, in [20,000 fresh ones](../463-the-last-seeds.md).
 
 **How it showed.** An order for a group that was working waited 1.9 s for room, and ended as not sent. The client knew brokers in that very group that reported no crowd.
 
@@ -11,6 +11,6 @@
 - In 7100710 brokers 10 and 11 were behind slow links, and broker 7 was cut off from its own group. That is two mates and an outsider, which is enough. The client asked 10 and 7, though it held 1, 2 and 3 to be sound. It gave the reason as `overloaded`.
 - In 7115533 nothing that group 0 sent reached group 1, so all four of its brokers said so. An outsider must agree only if the client has a sound one, and it held none of group 1's to be sound. Why it did not was not traced.
 
-**Why it is not fixed.** The cause was found as the release closed. The same choice of broker sheds load in a real surge, so a change needs the surge tests and a new run of seeds.
+**Why it is not fixed.** The cause was found as the release closed. [A trial](../trials/ask-an-uncrowded-broker.patch) of two lines asks an uncrowded broker second, and passes both seeds. The same choice of broker sheds load in a real surge, so a change needs the surge tests and a new run of seeds.
 
 **Test.** `sim` `a_group_takes_orders_while_its_partner_is_down` and `a_group_takes_orders_while_it_cannot_hear_its_partner` are expected to fail.
