@@ -4,7 +4,7 @@ The release's bar was that 20,000 fresh seeds pass with no new excuse, and that 
 
 ## Fresh seeds
 
-At `655150b0`, seeds 7100000 to 7119999 ran with the default kinds of fault, each in its own process. **19,997 passed and 3 failed.** None of the failures is a loss or a false answer, but a seed stops at its first failed check. All three fail in the same way at `f0969d72`. The range was not run on later code.
+At `655150b0`, seeds 7100000 to 7119999 ran with the default kinds of fault, each in its own process. **19,997 passed and 3 failed.** None of the failures is a loss or a false answer, but a seed stops at its first failed check. All three fail in the same way at `f0969d72`. This range was not run on later code.
 
 | Seed | Failure | Cause |
 |---|---|---|
@@ -69,3 +69,12 @@ At `fdc124ca`, `crates/sim/planted/run` found **all 48**. Each finding seed pass
 | T2-believe-retired-keys | 1 |
 | T2-hear-retired-keys | 0 |
 | T3-ask-no-other-group | 0 |
+
+## A second reading of `5c197128`
+
+That commit has the auditor hold a client id for a day until its group has had a million. The question was whether it can fail an honest history. It was read against the ledger, and nothing was run.
+
+- Commits of earlier rules are judged as before, since they already heeded the whole day. Format 4's dated orders still hold their ids for a minute only.
+- Its 45 s for a fresh date is the ledger's own bound, 60 s less 15.
+- A replay starts at a group's first commit, and its count never falls. So it has counted a million by the time the ledger holds a million, if history shows them all.
+- **One doubt is left.** The ledger keeps for a day the id of a cancel that is dated over 15 s ahead, and history drops most requests of owners with no funds (K9). If those include such cancels, up to a million could crowd a group unseen. A cancel or transfer that then took an order's id after a minute would be wrongly reported.
