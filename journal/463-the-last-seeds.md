@@ -77,4 +77,4 @@ That commit has the auditor hold a client id for a day until its group has had a
 - Commits of earlier rules are judged as before, since they already heeded the whole day. Format 4's dated orders still hold their ids for a minute only.
 - Its 45 s for a fresh date is the ledger's own bound, 60 s less 15.
 - A replay starts at a group's first commit, and its count never falls. So it has counted a million by the time the ledger holds a million, if history shows them all.
-- **One doubt is left.** The ledger keeps for a day the id of a cancel that is dated over 15 s ahead, and history drops most requests of owners with no funds (K9). If those include such cancels, up to a million could crowd a group unseen. A cancel or transfer that then took an order's id after a minute would be wrongly reported.
+- **It can in one contrived case.** The ledger keeps for a day the id of a cancel that is dated over 15 s ahead, and history drops most requests of owners with no funds (K9). Those include such cancels (`pass_if_idle`), so about a million of them in a day could crowd a group unseen. A cancel or transfer that then took an order's id after a minute would be wrongly reported.
