@@ -17,7 +17,9 @@ const GROUP: GroupId = GroupId(0);
 fn send(net: &mut Net, actions: Vec<Action>) -> Vec<ActionId> {
     let mut ids = Vec::new();
     for batch in actions.chunks(limits::MAX_ACTIONS) {
-        let (owner, actions) = (net.opening.accounts[0], (0..).zip(batch.to_vec()).collect());
+        // A cancel-all spares the orders whose numbers are not below its own (O8).
+        let first = net.now * limits::MAX_ACTIONS as u64;
+        let (owner, actions) = (net.opening.accounts[0], (first..).zip(batch.to_vec()).collect());
         let request = fixture::stamped(Request::new(owner, GROUP, net.now + 10_000, actions));
         ids.extend(request.identified().map(|(id, _)| id));
         let request = Arc::new(SignedRequest::new(request, Signature([0; 64])));
