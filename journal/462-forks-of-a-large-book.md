@@ -27,7 +27,9 @@ The script's runs, on eight cores of a shared machine, with the `timing` profile
 The runs are few, and the load varied. **They show no gain from the second change by itself.** It is kept because it rules out the replay, which only some runs meet. It costs those few commits their early signatures.
 
 In the `load` example an action took 7.2 and 7.6 us before, and 5.6 and 7.2 after. In `storms`, expiring an offer took 453 and 530 ns before, and 472 and 712 after.
-That example's cancel-all did not finish in 50 s, before or after, so stops were not timed.
+That example's cancel-all did not finish in 50 s, before or after, because it gave every request the same number, and a stop spares those. With that mended, a million offers closed in 978 commits of at most 57 ms, in a debug build.
+
+On an idle machine the mass expiry failed 5 of 230 takers before the change, with a longest wait of 3,162 ms. After it none failed, and the longest was 1,432. Each ran once.
 
 ## Not done
 

@@ -301,4 +301,9 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 441 [Runs of the checks](441-runs-of-the-checks.md)
 - 443 [A manual for newcomers](443-a-manual-for-newcomers.md)
 - 450 [Trying a release as its users would](450-trying-a-release.md)
+- 455 [What a Python call costs](455-what-a-python-call-costs.md)
+- 458 [What could still go before the release](458-what-could-still-go.md)
 - 460 [The release on forty machines](460-the-release-on-forty-machines.md)
+- 461 [The outside check of format 5](461-the-outside-check-of-format-5.md)
+- 462 [Forks of a large book](462-forks-of-a-large-book.md)
+- 463 [The last seeds](463-the-last-seeds.md)
