@@ -89,6 +89,7 @@ formats! {
         GrantViewingKey { key: Key },
         GrantRights { key: Key, rights: Rights },
         Reduce { order: Id, market: u64, lots: u64 },
+        CancelSessionAt { at: u64 },
     }
     pub struct Rights {
         pub trade: bool, pub name_offers: bool, pub fee: Option<Fee>, pub withdraw: bool, pub daily_limit: u64,

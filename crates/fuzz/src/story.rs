@@ -43,6 +43,7 @@ pub fn story(net: &mut Net) {
         (0, Action::grant(key, Rights { fee, daily_limit: 5, expires_at, ..Rights::default() })),
         (0, Action::RevokeKey { key }),
         (2, Action::CancelAllAfter { after_ms: Some(200) }),
+        (2, Action::CancelSessionAt { at: net.now().wall + 300 }),
         (3, Action::CancelAll { market: Some(market) }),
     ];
     for (trader, action) in actions {

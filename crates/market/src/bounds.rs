@@ -69,6 +69,8 @@ impl Room {
 pub const MAX_ORDERS_PER_ACCOUNT: u32 = 1_000_000;
 /// Trading keys of one account in one group.
 pub const MAX_KEYS: usize = 16;
+/// Sessions of one account that have a switch of their own in one group (O18).
+pub const MAX_SESSION_SWITCHES: usize = 128;
 /// Claims queued on one offer.
 pub const MAX_QUEUE: usize = 4096;
 /// Offers that one claim queues on.

@@ -192,6 +192,7 @@ impl Exchange {
         self.end_idle_takers(out);
         self.fire_timers(out);
         self.fire_switches(out);
+        self.fire_session_switches(out);
         self.continue_purges(out);
         self.clear_delisted(out);
         self.accounts.tend_room(&self.cx, out);

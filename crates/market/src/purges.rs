@@ -74,7 +74,15 @@ impl Purge {
 
     /// Whether it ends this order of its owner's, which is in the markets that `is_in` picks.
     pub fn covers(&self, order: Placed, is_in: impl Fn(MarketId) -> bool) -> bool {
-        order.receipt < self.began && self.market.is_none_or(is_in) && !self.is_overtaken_by(order)
+        order.receipt < self.began && self.market.is_none_or(is_in) && !self.spares(order)
+    }
+
+    /// A session's switch has a serial and no id. It ends only what that session had signed (O18).
+    fn spares(&self, order: Placed) -> bool {
+        match self.id.is_none() && self.signed.serial != Serial::default() {
+            true => self.signed.serial.follows(order.serial) != Some(true),
+            false => self.is_overtaken_by(order),
+        }
     }
 
     /// Whether the order was signed after the cancel-all, though it came first. One that was escrowed

@@ -64,6 +64,7 @@ union! { wire: Action {
     GrantViewingKey { key } => GrantViewingKey,
     GrantRights { key, rights } => GrantRights,
     Reduce { order, market, lots } => Reduce,
+    CancelSessionAt { at } => CancelSessionAt,
 } {
     Place as wire.Place,
 }}

@@ -154,6 +154,12 @@ pub enum Action {
         market: MarketId,
         lots: Lots,
     },
+    /// The switch of the request's session: at this group time, unless set for later, it cancels the
+    /// orders that the session has signed so far. As a request's first action, it also keeps that
+    /// request's orders from running unguarded (O18).
+    CancelSessionAt {
+        at: Millis,
+    },
 }
 
 impl Action {
@@ -173,13 +179,14 @@ impl Action {
     /// revocation or a setting of the switch. Whatever sheds load refuses these last, since an offer
     /// binds its owner until it is cancelled, and a switch fires unless it is renewed.
     pub fn is_protective(&self) -> bool {
-        use Action::{Cancel, CancelAll, CancelAllAfter, Reduce, RevokeKey};
+        use Action::{Cancel, CancelAll, CancelAllAfter, CancelSessionAt, Reduce, RevokeKey};
         matches!(
             self,
             Cancel { .. }
                 | Reduce { .. }
                 | CancelAll { .. }
                 | CancelAllAfter { .. }
+                | CancelSessionAt { .. }
                 | RevokeKey { .. }
         )
     }

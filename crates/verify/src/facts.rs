@@ -316,8 +316,10 @@ fn allows(demands: &[Demand], party: Party, trade: &Trade) -> bool {
 }
 
 fn is_setting(action: &Action) -> bool {
-    matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. })
-        || action.changed_key().is_some()
+    matches!(
+        action,
+        Action::CancelAll { .. } | Action::CancelAllAfter { .. } | Action::CancelSessionAt { .. }
+    ) || action.changed_key().is_some()
 }
 
 fn may_rest(action: &Action) -> bool {

@@ -254,6 +254,11 @@ class CancelAllAfter:
 
 
 @struct
+class CancelSessionAt:
+    at: int
+
+
+@struct
 class GrantKey:
     key: PublicKey
 
@@ -292,6 +297,7 @@ Action = (
     | Transfer
     | CancelAll
     | CancelAllAfter
+    | CancelSessionAt
     | GrantKey
     | RevokeKey
     | GrantViewingKey

@@ -237,6 +237,7 @@ impl Render {
             Action::CancelAllAfter { after_ms } => {
                 json!({ "type": "cancel_all_after", "after_ms": after_ms })
             }
+            Action::CancelSessionAt { at } => json!({ "type": "cancel_session_at", "at": at }),
             Action::GrantKey { key } => json!({ "type": "grant_key", "key": key }),
             Action::GrantRights { key, rights } => {
                 json!({ "type": "grant_key", "key": key, "rights": self.rights(group, rights) })

@@ -339,12 +339,16 @@ impl Replay {
 
     pub(super) fn acknowledged(&mut self, id: ActionId, owner: Account) -> Check {
         let actions = &mut self.actions;
-        match actions.run(id, &owner, self.time)?.action {
+        let Signed { action, stamp, .. } = actions.run(id, &owner, self.time)?;
+        match action {
             Action::GrantKey { key } => actions.grant(owner, key, Rights::default()),
             Action::GrantRights { key, rights } => actions.grant(owner, key, *rights),
             Action::GrantViewingKey { .. } => {}
             Action::RevokeKey { key } => actions.keys.revoke(owner, key),
             Action::CancelAllAfter { after_ms } => self.switch_set(owner, after_ms)?,
+            Action::CancelSessionAt { at } => {
+                self.session_switch_set(owner, stamp.unwrap_or_default(), at)
+            }
             Action::CancelAll { .. } => self.stops.acknowledge(&owner, id),
             _ => return Err(fault!(TrueRecords, "{id} is acknowledged, but was not carried out")),
         }

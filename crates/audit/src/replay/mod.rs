@@ -13,6 +13,7 @@ mod orders;
 mod replacing;
 mod requests;
 mod rule;
+mod session_switches;
 mod settling;
 mod shares;
 mod stops;
@@ -48,6 +49,7 @@ pub(crate) struct Replay {
     bonds: crate::Map<ActionId, bonds::Bond>,
     stops: stops::Stops,
     switches: switches::Switches,
+    session_switches: session_switches::SessionSwitches,
     under_way: under_way::UnderWay,
     vacated: crate::Map<ActionId, replacing::Vacated>,
     fills: fills::Fills,
@@ -76,6 +78,7 @@ impl Replay {
             bonds: Default::default(),
             stops: Default::default(),
             switches: Default::default(),
+            session_switches: Default::default(),
             under_way: Default::default(),
             vacated: Default::default(),
             fills: Default::default(),

@@ -214,7 +214,7 @@ impl Replay {
         loop {
             let (&first, &other) = self.orders.servable.range((rank.0, 0, 0)..rank).next()?;
             let order = &self.orders.open[&other];
-            if !self.is_dead(order) && !self.switch_may_be_overdue(&order.owner) {
+            if !self.may_be_dead(order) {
                 return Some(other);
             }
             self.orders.servable.remove(&first);
@@ -228,7 +228,7 @@ impl Replay {
         let last_heeded = self.fills.first_wait_in(rank.0).max(rank.2);
         self.orders.servable.range((rank.0, 0, 0)..rank).all(|(ahead, other)| {
             let order = &self.orders.open[other];
-            ahead.2 > last_heeded || self.is_dead(order) || self.switch_may_be_overdue(&order.owner)
+            ahead.2 > last_heeded || self.may_be_dead(order)
         })
     }
 
@@ -237,14 +237,20 @@ impl Replay {
         let Some(rank) = self.orders.get(id).and_then(Order::rank) else { return Vec::new() };
         let ahead = self.orders.giving_way.range((rank.0, 0, 0)..rank).take(MAX_GIVING_WAY);
         let orders = ahead.map(|(_, other)| (*other, &self.orders.open[other]));
-        let live =
-            orders.filter(|(_, it)| !self.is_dead(it) && !self.switch_may_be_overdue(&it.owner));
+        let live = orders.filter(|(_, it)| !self.may_be_dead(it));
         live.map(|(other, order)| (other, order.owner)).collect()
     }
 
     /// Whether the order has expired or been stopped. It may be some commits until it is closed.
     fn is_dead(&self, order: &Order) -> bool {
         order.expires_at <= self.time || self.stops.cover(order)
+    }
+
+    /// The same, or a switch may have ended it with no record so far.
+    fn may_be_dead(&self, order: &Order) -> bool {
+        self.is_dead(order)
+            || self.switch_may_be_overdue(&order.owner)
+            || self.session_has_lapsed(order)
     }
 
     /// Checks that the order may take on another fill.
@@ -404,6 +410,7 @@ impl Replay {
         let justified = match cause {
             _ if order.closing => true,
             CloseCause::Expired => order.expires_at <= self.time,
+            CloseCause::DeadMansSwitch if self.session_has_lapsed(order) => true,
             CloseCause::DeadMansSwitch => {
                 order.arrival.is_some_and(|at| self.switch_covers(owner, at))
             }

@@ -219,6 +219,7 @@ impl<'a> Names<'a> {
                 }
             }
             Action::CancelAllAfter { after_ms: Some(ms) } => format!("cancel all after {ms} ms"),
+            Action::CancelSessionAt { at } => format!("cancel its session's orders at {at}"),
             Action::CancelAllAfter { after_ms: None } => "disarm the switch".to_owned(),
             Action::GrantKey { key } => format!("grant the key {}", key.checksummed()),
             Action::GrantRights { key, ref rights } => {

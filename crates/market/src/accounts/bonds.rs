@@ -96,7 +96,12 @@ impl Accounts {
 
     /// When a bond next comes back or a switch fires.
     pub fn next_timer(&self) -> Option<Millis> {
-        self.bonds.next_end().into_iter().chain(self.next_switch()).min()
+        self.bonds
+            .next_end()
+            .into_iter()
+            .chain(self.next_switch())
+            .chain(self.next_session_switch())
+            .min()
     }
 
     /// Returns the bonds whose time is up, and frees what settings need no longer.

@@ -11,6 +11,7 @@ mod revoked;
 pub mod rights;
 mod rows;
 mod saving;
+pub mod session_switches;
 mod settings;
 pub mod stops;
 mod usable;
@@ -60,6 +61,8 @@ pub struct Accounts {
     settings_kept: u32,
     /// The armed dead man's switches, by when they fire. It follows from the settings.
     switches: BTreeSet<(Millis, AccountNo)>,
+    /// The same for the first of each account's sessions' switches.
+    session_switches: BTreeSet<(Millis, AccountNo)>,
     /// The last account whose settings were cleared of stale changes.
     tidied: u32,
     stops: Stops,
@@ -83,6 +86,7 @@ impl Accounts {
             settings,
             settings_kept: 0,
             switches,
+            session_switches: BTreeSet::new(),
             tidied: 0,
             stops,
             bonds,
@@ -107,7 +111,8 @@ impl Accounts {
     fn push(&mut self, saved: Saved) -> AccountNo {
         let Saved { account, balance, open_orders, settings, tally } = saved;
         let name = self.directory.file(&account, AccountNo(self.len()));
-        self.settings_kept += settings.as_ref().map_or(0, |it| 1 + it.granted() as u32);
+        self.settings_kept +=
+            settings.as_ref().map_or(0, |it| (1 + it.granted() + it.session_switches.len()) as u32);
         self.settings.push(settings);
         AccountNo(self.table.push(Some(Holder { name, open_orders, balance, tally })))
     }

@@ -3,6 +3,7 @@
 use crate::accounts::bonds::Bond;
 use crate::accounts::dust::Pool;
 use crate::accounts::rights::TradingKey;
+use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::settings::Settings;
 use crate::accounts::{AccountNo, Accounts, Saved};
 use crate::rows::{Holder, Row, SettingsRow};
@@ -53,6 +54,10 @@ impl Accounts {
                     None => revoked.dropped = Some(at),
                 }
             }
+            Row::SessionSwitch { owner, through, due } if owner < self.len() => {
+                let switch = SessionSwitch { through: through.into(), due };
+                self.set_session_switch(AccountNo(owner), switch);
+            }
             Row::Bond { action, owner, amount, until } if owner < self.len() => {
                 let bond = Bond { key: (&action).into(), owner: AccountNo(owner), amount };
                 self.bonds.put(until, bond);
@@ -80,6 +85,7 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         keys: trading,
         viewers,
         switch,
+        session_switches,
         grants_owed_until,
         passes_withdrawn,
         revoked,
@@ -97,10 +103,16 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
     let revocations = named
         .chain(revoked.dropped.map(|at| (None, at)))
         .map(|(key, Withdrawal { height, time })| Row::Revocation { owner, key, height, time });
+    let session_switches = (session_switches.into_iter()).map(|it| Row::SessionSwitch {
+        owner,
+        through: it.through.into(),
+        due: it.due,
+    });
     [Row::Settings(row.into())]
         .into_iter()
         .chain(rights)
         .chain(withdrawal)
         .chain(revocations)
+        .chain(session_switches)
         .collect()
 }

@@ -30,6 +30,9 @@ impl Accounts {
     pub fn restored(self, tidied: u32) -> Accounts {
         let switches =
             self.settings.iter().filter_map(|(at, it)| Some((it.switch?, AccountNo(at)))).collect();
-        Accounts { switches, tidied, ..self }
+        let session_switches = (self.settings.iter())
+            .filter_map(|(at, it)| Some((it.session_switches.first()?.due, AccountNo(at))))
+            .collect();
+        Accounts { switches, session_switches, tidied, ..self }
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::accounts::revoked::Revoked;
 use crate::accounts::rights::TradingKey;
+use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::stops::{Serial, Signing};
 use harbourline_types::{Height, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ pub struct Settings {
     switch_set: SwitchSet,
     /// Where another session set the switch, if the last one has renewed it without having seen that.
     unseen_setting: Height,
+    /// Soonest first.
+    pub session_switches: Vec<SessionSwitch>,
     /// Each session's latest change of each key, in the order in which they ran. One session's are
     /// ordered exactly, so another's must not stand in for them.
     changes: Vec<Change>,

@@ -86,6 +86,7 @@ impl Exchange {
                 return Err(Reason::CancelledFirst);
             }
             self.check_stops(&party.owner, action, signing)?;
+            self.check_guarded(request)?;
         }
         // These come last, since a library signs again by itself after a stale citation.
         if request.must_be_fresh(position) {
@@ -119,6 +120,7 @@ impl Exchange {
                 self.cancel_all(party, *market, (request, position), out)
             }
             Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, request, out),
+            Action::CancelSessionAt { at } => self.set_session_switch(party, (serial, *at), out),
             Action::GrantKey { key }
             | Action::GrantRights { key, .. }
             | Action::GrantViewingKey { key } => {

@@ -11,6 +11,7 @@ mod reducing;
 pub mod replacing;
 mod retries;
 mod room;
+mod session_switches;
 mod stopping;
 mod sweep;
 mod switches;

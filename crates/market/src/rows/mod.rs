@@ -159,6 +159,12 @@ pub enum Row {
     },
     /// The candles of the market whose [`Row::Feed`] came before (M8).
     Charts(MarketId, Box<crate::feeds::charts::Charts>),
+    /// When a session's switch fires, and its last request that set that (O18).
+    SessionSwitch {
+        owner: Holder,
+        through: Session,
+        due: Millis,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -44,6 +44,7 @@ mod requests;
 mod rights;
 mod room;
 mod script;
+mod session_switches;
 mod shelter;
 mod signing;
 mod stops;

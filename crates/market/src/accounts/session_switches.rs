@@ -1,0 +1,62 @@
+//! The switches that each guard the orders of one signing session (O18).
+
+use crate::accounts::stops::Serial;
+use crate::accounts::{AccountNo, Accounts};
+use harbourline_types::{Account, Millis};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionSwitch {
+    /// The session's last request that set it.
+    pub through: Serial,
+    pub due: Millis,
+}
+
+impl SessionSwitch {
+    fn is_of(&self, session: Serial) -> bool {
+        self.through.follows(session).is_some()
+    }
+}
+
+impl Accounts {
+    pub fn session_switches(&self, owner: &Account) -> &[SessionSwitch] {
+        self.settings_of(owner).map_or(&[], |it| &it.session_switches)
+    }
+
+    pub fn session_switch(&self, owner: &Account, session: Serial) -> Option<&SessionSwitch> {
+        self.session_switches(owner).iter().find(|it| it.is_of(session))
+    }
+
+    /// A setting never brings a switch forward, so settings give the same in any order.
+    pub fn set_session_switch(&mut self, account: AccountNo, new: SessionSwitch) {
+        self.change_session_switches(account, |all| {
+            let old = all.extract_if(.., |it| it.is_of(new.through)).next().unwrap_or(new);
+            let (through, due) = (new.through.or_later(old.through), new.due.max(old.due));
+            all.insert(all.partition_point(|it| it.due <= due), SessionSwitch { through, due });
+        })
+    }
+
+    pub fn next_session_switch(&self) -> Option<Millis> {
+        self.session_switches.first().map(|(due, _)| *due)
+    }
+
+    /// Removes the one that has been due for longest.
+    pub fn pop_session_switch(&mut self, now: Millis) -> Option<(AccountNo, SessionSwitch)> {
+        let (_, account) = *self.session_switches.first().filter(|(due, _)| *due <= now)?;
+        Some((account, self.change_session_switches(account, |all| all.remove(0))))
+    }
+
+    fn change_session_switches<T>(
+        &mut self,
+        account: AccountNo,
+        change: impl FnOnce(&mut Vec<SessionSwitch>) -> T,
+    ) -> T {
+        let summary = |all: &[SessionSwitch]| (all.len() as u32, all.first().map(|it| it.due));
+        let all = &mut self.settings_mut(account).session_switches;
+        let ((had, was_due), result, (has, due)) = (summary(all), change(all), summary(all));
+        self.settings_kept = self.settings_kept + has - had;
+        was_due.into_iter().for_each(|due| _ = self.session_switches.remove(&(due, account)));
+        self.session_switches.extend(due.map(|due| (due, account)));
+        result
+    }
+}

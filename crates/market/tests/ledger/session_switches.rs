@@ -1,0 +1,147 @@
+//! O18: a session's switch ends that session's orders, wherever they are, and no others.
+
+use crate::script::*;
+use harbourline_market::bounds::MAX_SESSION_SWITCHES;
+use harbourline_types::*;
+
+const LAPSED: CloseCause = CloseCause::DeadMansSwitch;
+
+/// Trader 0's `order`, behind a setting for `after_ms` from now.
+fn guarded(s: &mut Script, order: Order, after_ms: Millis) -> Request {
+    let (group, setting) =
+        (s.payer(&order.limit), Action::CancelSessionAt { at: s.now + after_ms });
+    s.request(0, group, vec![setting, Action::Place(order)])
+}
+
+fn send(s: &mut Script, request: &Request) -> ActionId {
+    s.submit(0, request);
+    s.run_for(40);
+    request.id_at(1)
+}
+
+fn rest(s: &mut Script, price: Ticks, after_ms: Millis) -> ActionId {
+    let request = guarded(s, Order::new(sell(price, 1), Gtc), after_ms);
+    send(s, &request)
+}
+
+fn cause(s: &Script, order: ActionId) -> Option<CloseCause> {
+    s.closed(order).map(|it| it.0)
+}
+
+#[test]
+fn it_ends_its_own_sessions_offers_and_no_others() {
+    let mut s = Script::new(2, 2);
+    let own = rest(&mut s, 100, 1_000);
+    s.session = Some(2);
+    let longer = rest(&mut s, 101, 60_000);
+    s.session = Some(3);
+    let unguarded = s.rest(0, sell(102, 1));
+    let held = s.request(0, BASE, vec![Action::Place(Order::new(sell(103, 1), Gtc))]);
+    s.run_for(800);
+    assert_eq!(cause(&s, own), None);
+    s.run_for(300);
+    let held = s.submit(0, &held);
+    s.finish();
+    assert_eq!(s.outcome(held), Ok(0));
+    let causes = [own, longer, unguarded, held].map(|it| cause(&s, it));
+    assert_eq!(causes, [Some(LAPSED), None, None, None]);
+}
+
+#[test]
+fn a_renewal_that_is_held_back_neither_puts_it_off_nor_brings_it_forward() {
+    let mut s = Script::new(2, 2);
+    let (start, offer) = (s.now, rest(&mut s, 100, 1_000));
+    let [held, last] = [2_000, 3_000]
+        .map(|ms| s.request(0, BASE, vec![Action::CancelSessionAt { at: start + ms }]));
+    s.submit(0, &last);
+    s.run_until(start + 1_900);
+    s.submit(0, &held);
+    s.run_until(start + 2_990);
+    assert_eq!(cause(&s, offer), None);
+    s.run_for(200);
+    assert_eq!(cause(&s, offer), Some(LAPSED));
+    s.finish();
+}
+
+#[test]
+fn an_order_that_comes_after_its_switch_was_due_is_refused() {
+    let mut s = Script::new(2, 2);
+    s.rest(1, buy(100, 1));
+    let late = guarded(&mut s, Order::new(sell(100, 1), Ioc), 1_000);
+    s.run_for(1_000);
+    let late = send(&mut s, &late);
+    assert_eq!(s.outcome(late), Err(Reason::Stopped));
+    s.finish();
+}
+
+#[test]
+fn a_firing_passes_no_earlier_order_and_spares_the_sessions_next() {
+    let mut s = Script::delaying((2, 2), 200);
+    let due = s.now + 1_000;
+    let (taken, left) = (rest(&mut s, 100, 1_000), rest(&mut s, 101, 500));
+    s.run_until(due - 1);
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    s.run_for(50);
+    let next = rest(&mut s, 102, 60_000);
+    assert_eq!(cause(&s, left), None);
+    s.finish();
+    assert_eq!(s.outcome(ioc), Ok(1));
+    assert_eq!([taken, left, next].map(|it| cause(&s, it)), [None, Some(LAPSED), None]);
+}
+
+#[test]
+fn no_replacement_slips_past_a_firing() {
+    for sent_before in (0..400).step_by(20) {
+        let mut s = Script::delaying((2, 2), 200);
+        let (due, old) = (s.now + 1_000, rest(&mut s, 100, 1_000));
+        let new = Order { replaces: Some(old), ..Order::new(sell(101, 1), Gtc) };
+        let new = guarded(&mut s, new, 960);
+        s.run_until(due - sent_before);
+        send(&mut s, &new);
+        s.finish();
+        assert_eq!(s.holds(0, BASE), (0, 0), "{sent_before}");
+    }
+}
+
+#[test]
+fn a_taker_passes_the_offers_that_a_long_firing_has_yet_to_close() {
+    let mut s = Script::new(2, 2);
+    s.conditions.restores = 0.02;
+    s.flood(0, Order::new(sell(100, 1), Gtc), 20_000);
+    rest(&mut s, 100, 500);
+    s.session = Some(2);
+    s.rest(0, sell(101, 1));
+    while !s.records(BASE).rev().take(2_000).any(|it| matches!(it, Record::Closed(_))) {
+        s.run_for(1);
+    }
+    s.place(1, buy(101, 1), Ioc);
+    s.finish();
+    assert_eq!(Vec::from_iter(s.settled(BASE).iter().map(|it| it.price)), [101]);
+}
+
+#[test]
+fn an_order_whose_setting_is_refused_is_refused_for_the_same_reason() {
+    let mut s = Script::new(2, 2);
+    for session in 0..=MAX_SESSION_SWITCHES {
+        s.session = Some(session as u32);
+        let order = rest(&mut s, 100, 60_000);
+        let expected =
+            if session < MAX_SESSION_SWITCHES { Ok(0) } else { Err(Reason::TooManyOpen) };
+        assert_eq!(s.outcome(order), expected);
+    }
+    s.act(0, QUOTE, Action::Transfer { to: account(1), amount: FUNDS });
+    s.run_for(40);
+    let unfunded = guarded(&mut s, Order::new(buy(1, 1), Gtc), 1_000);
+    let unfunded = send(&mut s, &unfunded);
+    assert_eq!(s.outcome(unfunded), Err(Reason::InsufficientFunds));
+    s.finish();
+}
+
+#[test]
+fn it_outlasts_an_upgrade() {
+    let mut s = Script::new(2, 2);
+    let offer = rest(&mut s, 100, 1_000);
+    s.groups[BASE.index()].import(|row| row);
+    s.run_for(2_000);
+    assert_eq!(cause(&s, offer), Some(LAPSED));
+}
