@@ -21,3 +21,5 @@ A client gets its Logout first, and the Canceled reports after its next Logon. K
 **Cost.** Nothing on an order's path. One idle process, only if a session has `cancel_on_disconnect`. A stop takes one round trip, or 10 s if a group is out.
 
 **Not covered.** A gateway that is frozen, or that dies together with its warden, as in a power cut or a killed container. Only the ledger can act then. A switch for each signing key would make that a safe default, and is a change to the ledger.
+
+The warden has since given way to [a switch in the ledger](530-a-switch-for-one-session.md).

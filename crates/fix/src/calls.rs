@@ -124,12 +124,13 @@ impl Line {
     pub async fn call(self, call: Call, mut author: Option<Trader>) {
         let Call { request, steps, .. } = call;
         let first = request.request.identified().take(1);
-        let _probe: JoinSet<_> = first.map(|it| self.clone().await_admission(it.0)).collect();
+        let mut probe: JoinSet<_> = first.map(|it| self.clone().await_admission(it.0)).collect();
         let mut open: HashMap<_, _> =
             request.request.identified().map(|it| it.0).zip(steps).collect();
         let mut endings: JoinSet<_> = (request.request.identified())
             .map(|(id, action)| self.clone().await_forgetting(id, action.clone()))
             .collect();
+        let mut has_looked = false;
         while !open.is_empty() {
             let mut answers = JoinSet::new();
             let options = options_for(&request.request);
@@ -146,6 +147,11 @@ impl Line {
                     answer = answers.join_next() => {
                         let Some(Ok((id, result))) = answer else { break };
                         if let Some(outcome) = certain(result) && let Some(step) = open.remove(&id) {
+                            if is_delisted(&outcome) && !std::mem::replace(&mut has_looked, true) {
+                                // It may be signed again, so nothing must follow it as if it had run.
+                                probe.abort_all();
+                                self.learn_successors(id.group).await;
+                            }
                             self.tell(News::Outcome(step, id, outcome)).await;
                         }
                     }
@@ -159,6 +165,12 @@ impl Line {
             if !open.is_empty() {
                 sleep(RETRY_GAP).await;
             }
+        }
+    }
+
+    async fn learn_successors(&self, group: GroupId) {
+        while self.client.listings(group).await.is_err() {
+            sleep(RETRY_GAP).await;
         }
     }
 
@@ -200,6 +212,10 @@ impl Line {
 /// An order that can take is sealed, so that no member or broker can buy ahead of it (J8).
 pub fn options_for(request: &Request) -> Options {
     Options { seal: request.actions.iter().any(|it| may_take(&it.1, false)), ..Options::default() }
+}
+
+fn is_delisted(outcome: &Outcome) -> bool {
+    matches!(outcome, Err(it) if it.kind == FailureKind::Refused(Reason::MarketDelisted))
 }
 
 /// `None` if the action may have run, or may yet.

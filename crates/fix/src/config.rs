@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A process that is dying, or a warden, holds the lock on `data_dir` for far less than all these.
+/// A process that is dying holds the lock on `data_dir` for far less than all these.
 const LOCK_TRIES: u32 = 50;
 const LOCK_GAP: Duration = Duration::from_millis(20);
 

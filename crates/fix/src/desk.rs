@@ -42,19 +42,14 @@ pub struct Desk {
     journal: Journal,
     trading: Trading,
     subscriptions: Subscriptions,
-    cancels_on_disconnect: bool,
     /// The number of the connection that is logged on.
     connection: Option<u64>,
 }
 
 impl Desk {
-    pub fn new(
-        (session, journal): (Session, Journal),
-        trading: Trading,
-        cancels_on_disconnect: bool,
-    ) -> Desk {
+    pub fn new((session, journal): (Session, Journal), trading: Trading) -> Desk {
         let (subscriptions, connection) = Default::default();
-        Desk { session, journal, trading, subscriptions, cancels_on_disconnect, connection }
+        Desk { session, journal, trading, subscriptions, connection }
     }
 
     /// Ends at [`Event::Stop`], or when the session cannot go on.
@@ -88,6 +83,9 @@ impl Desk {
                 self.notice_disconnect();
                 self.trading.tick(&mut self.session.wire);
                 self.trading.follow_assets(&self.session.wire.state)?;
+                if self.connection.is_some() {
+                    self.trading.renew_switch(&self.session.wire.state)?;
+                }
             }
             self.session.wire.catch_up();
             self.trading.advance(&self.session.wire.state)?;
@@ -104,7 +102,7 @@ impl Desk {
             tokio::task::block_in_place(|| self.journal.append(&wire.changes, &wire.state))?;
             wire.changes.clear();
         }
-        self.trading.dispatch()?;
+        self.trading.dispatch(&wire.state)?;
         wire.unsent.drain(..).for_each(Run::send);
         self.notice_disconnect();
         Ok(())
@@ -162,7 +160,7 @@ impl Desk {
 
     fn client_left(&mut self) {
         self.subscriptions.clear();
-        if self.cancels_on_disconnect {
+        if self.trading.switch.is_some() {
             self.trading.cancel_open_orders(&mut self.session.wire);
         }
     }

@@ -64,9 +64,12 @@ impl Trading {
 
     fn place(&mut self, wire: &mut Wire, name: &str, request: &Message) -> Result<(), Refusal> {
         check_new(&wire.state, name, request)?;
-        let terms = Terms::read(&self.genesis, wire.state.account, request);
+        let terms = Terms::read(&self.genesis, wire.state.account, request, None);
         let terms = terms.map_err(|refusal| self.unless_unconfirmed(refusal))?;
         let (by, order) = (deadline(&wire.state, request)?, Order::new(wire.state.serial, terms));
+        if terms::has_symbol_of(&self.genesis, request, order.terms.limit.market) {
+            self.by_symbol.insert(order.number);
+        }
         self.begin(wire, name, Task::Place { order: order.number, replaces: false, by }, order);
         Ok(())
     }
@@ -133,7 +136,8 @@ impl Trading {
             order.cancel = Some(Cancel { name: Some(name.into()), is_announced: false });
             Task::Cancel { order: order.number }
         } else {
-            let terms = Terms::read(&self.genesis, wire.state.account, request)?;
+            let market = Some(order.terms.limit.market);
+            let terms = Terms::read(&self.genesis, wire.state.account, request, market)?;
             if terms.tif == TimeInForce::Fok {
                 return Err(Cause::Unsupported.at(TIME_IN_FORCE, "a FOK cannot replace an order"));
             }
@@ -153,8 +157,12 @@ impl Trading {
     ) -> Result<(), Refusal> {
         terms::account(request, state.account)?;
         let is_its_id = |id: &str| id == "NONE" || id == order.order_id();
+        // The symbol may stand for another market by now, or as far as the session has heard.
+        let market = order.terms.limit.market;
+        let is_its_market = terms::has_symbol_of(&self.genesis, request, market)
+            || terms::market(&self.genesis, request).ok() == Some(market);
         let checks = [
-            (SYMBOL, terms::market(&self.genesis, request).ok() == Some(order.terms.limit.market)),
+            (SYMBOL, is_its_market),
             (SIDE, terms::side(request).ok() == Some(order.terms.limit.side)),
             (ORDER_ID, request.get(ORDER_ID).is_none_or(is_its_id)),
         ];
@@ -162,7 +170,8 @@ impl Trading {
         wrong.map_or(Ok(()), |(tag, _)| Err(Cause::Other.at(tag, "it is not the order's")))
     }
 
-    /// Cancels the session's own orders, in the order in which they came.
+    /// Cancels the session's own orders, in the order in which they came. Their client has gone, so none
+    /// that is still here is placed first.
     pub fn cancel_open_orders(&mut self, wire: &mut Wire) {
         let is_left = |order: &&Order| order.end.is_none() && order.cancel.is_none();
         let mut open: Vec<_> = wire.state.orders.values().filter(is_left).cloned().collect();
@@ -172,6 +181,8 @@ impl Trading {
             add_step(wire, self.payer(&order.terms.limit), Task::Cancel { order: order.number });
             wire.change(Change::Order(order.into()));
         }
+        self.hasten_all(wire);
+        self.withhold_calls(&wire.state);
     }
 }
 

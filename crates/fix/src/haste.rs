@@ -4,6 +4,7 @@
 //! A session that cancels and places faster than each can wait for the last would stay that second
 //! behind, and place only stale orders. So once it is behind, it sends no order that it has cancelled.
 
+use crate::message::wall_clock;
 use crate::orders::End;
 use crate::state::{Change, Named, Step, Task};
 use crate::terms::Cause;
@@ -31,7 +32,7 @@ impl Haste {
         self.ticks.push_back((now, serial));
         let is_over = |(time, _): &mut (Millis, u64)| time.abs_diff(now) >= PENDING_AFTER_MS;
         while let Some((_, serial)) = self.ticks.pop_front_if(is_over) {
-            self.below = serial;
+            self.below = self.below.max(serial);
         }
         before..self.below
     }
@@ -40,6 +41,16 @@ impl Haste {
 impl Trading {
     pub fn hasten_cancels(&mut self, wire: &mut Wire, now: Millis) {
         let due = self.haste.tick(now, wire.state.serial);
+        self.hasten(wire, due, now);
+    }
+
+    /// Lets no cancel so far wait at all.
+    pub fn hasten_all(&mut self, wire: &mut Wire) {
+        let before = std::mem::replace(&mut self.haste.below, wire.state.serial);
+        self.hasten(wire, before..self.haste.below, wall_clock());
+    }
+
+    fn hasten(&mut self, wire: &mut Wire, due: Range<u64>, now: Millis) {
         let is_waiting = |(_, step): &(&u64, &Step)| step.sent.is_none();
         let (mut orders, mut halves) = (HashMap::new(), HashMap::new());
         for (&number, Step { group, task, .. }) in
@@ -50,7 +61,8 @@ impl Trading {
                 Task::CancelAll { name, market } => {
                     halves.insert((*group, *market), (number, name.clone()));
                 }
-                Task::Place { .. } | Task::CancelReplaced { .. } => {}
+                Task::Place { .. } | Task::CancelReplaced { .. } | Task::CancelUnreduced { .. } => {
+                }
             }
         }
         if orders.is_empty() && halves.is_empty() {

@@ -1,6 +1,7 @@
-//! Cancels what `cancel_on_disconnect` sessions leave open when the gateway ends.
+//! Cancels what `cancel_on_disconnect` sessions leave open when the gateway stops, sooner than their
+//! switches would.
 //!
-//! It only reads their journals, so it also works after a crash or on a full disk. The next run
+//! It only reads their journals, so it also works on a full disk. The next run
 //! finds the closes in the account's history, and reports them.
 
 use crate::calls::RETRY_GAP;
@@ -78,7 +79,10 @@ pub async fn cancel(config: &Config, found: Vec<Result<Leftovers>>) -> Result<()
     let ends = JoinSet::from_iter(found.into_iter().map(cancel)).join_all().await;
     let troubles = ends.into_iter().filter_map(|end| Some(format!("{:#}", end.err()?)));
     let troubles = Vec::from_iter(troubles).join("; ");
-    ensure!(troubles.is_empty(), "orders may stay open until the gateway runs again. {troubles}");
+    ensure!(
+        troubles.is_empty(),
+        "orders may stay open until their groups can fire the sessions' switches. {troubles}"
+    );
     Ok(())
 }
 

@@ -28,13 +28,13 @@ mod server;
 mod session;
 mod state;
 mod status;
+mod switch;
 mod symbols;
 mod tags;
 mod terms;
 mod trace;
 mod trading;
 mod turns;
-mod warden;
 mod wire;
 
 pub use config::{Config, SessionConfig};
@@ -46,23 +46,13 @@ pub struct Args {
     /// The gateway's config file
     #[arg(long, value_name = "FILE")]
     config: std::path::PathBuf,
-    /// Wait for the gateway that started this process to die, and cancel what it leaves
-    #[arg(long, hide = true)]
-    warden: bool,
 }
 
 /// Runs the `fix` command until it is told to stop, or a session cannot go on.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
-    if args.warden {
-        return warden::watch(&config);
-    }
-    let needs_warden = config.guarded_sessions().next().is_some();
-    let gateway = Gateway::open(config)?;
-    let warden = needs_warden.then(|| warden::Warden::start(&args.config)).transpose()?;
+    let gateway = Gateway::open(Config::load(&args.config)?)?;
     harbourline_console::println!("The FIX gateway listens on {}", gateway.address()?);
     let served = gateway.serve();
-    warden.into_iter().for_each(warden::Warden::dismiss);
     harbourline_console::queue::drain();
     served
 }

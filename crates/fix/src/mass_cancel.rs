@@ -107,6 +107,7 @@ impl Trading {
         let echo = echo.fold(Message::new(""), |echo, tag| echo.with_any(tag, request.get(tag)));
         match self.scope(&wire.state, name, request).map_err(|it| self.unless_unconfirmed(it)) {
             Ok((market, groups)) => {
+                self.stop_moving(wire, market);
                 let (number, groups_left) =
                     (wire.state.serial, groups.len() + usize::from(market.is_none()));
                 if market.is_none() {

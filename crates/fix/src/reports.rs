@@ -30,9 +30,6 @@ impl Trading {
                 let OwnTrade { id, order, price, lots, is_taker, .. } = trade;
                 let time = trade.time.unwrap_or(time);
                 let fill = Execution::Fill { id: id.to_string(), price, lots, is_taker, time };
-                if self.arriving.remove(&order) {
-                    self.report_new(wire, order, time);
-                }
                 self.take_execution(wire, order, fill);
             }
         }
@@ -72,7 +69,6 @@ impl Trading {
                 return self.note_vacated(wire, *order);
             }
             Record::Completed(completed) => {
-                self.arriving.remove(&completed.id);
                 if completed.resting > 0 {
                     self.report_new(wire, completed.id, time);
                 }
@@ -103,7 +99,7 @@ impl Trading {
         let Some(replacement) = order.replacement_by(receipt.id) else {
             order.is_escrowed = true;
             if receipt.claiming && receipt.offer.is_some() {
-                self.arriving.insert(receipt.id);
+                wire.change(Change::Arriving(order.number));
             } else {
                 wire.report(order.report(&self.genesis, '0', &format!("N-{}", receipt.id), time));
             }
@@ -115,6 +111,7 @@ impl Trading {
         }
         replacement.escrowed = Some(receipt.offer.unwrap_or(replacement.terms.limit).lots);
         let name = replacement.terms.name.clone();
+        self.report_new(wire, receipt.id, time);
         if is_old_open {
             wire.change(Change::Order(order.into()));
             self.announce(wire, &name);
@@ -123,11 +120,16 @@ impl Trading {
         }
     }
 
-    /// An order that claims first is on offer only from its answer (O3). So it is new then, or at its first fill.
-    fn report_new(&self, wire: &mut Wire, id: ActionId, time: Millis) {
-        let is_due = |it: &Order| it.id == Some(id) && it.filled == 0 && !it.terms.is_immediate();
-        if let Some(order) = wire.state.holding(id).filter(is_due) {
-            wire.report(order.report(&self.genesis, '0', &format!("N-{id}"), time));
+    /// An order that claims first is on offer only from its answer (O3). So it is new then, or just
+    /// before its first fill or change.
+    pub fn report_new(&self, wire: &mut Wire, part: ActionId, time: Millis) {
+        if wire.state.arriving.is_empty() {
+            return;
+        }
+        let order = wire.state.holding(part).filter(|it| wire.state.arriving.contains(&it.number));
+        if let Some(order) = order {
+            wire.change(Change::Arrived(order.number));
+            wire.report(order.report(&self.genesis, '0', &format!("N-{}", order.order_id()), time));
         }
     }
 
@@ -179,6 +181,7 @@ impl Trading {
                 return self.end_part(wire, order, part, (end, Cause::Other.because(why)), time);
             }
         };
+        self.report_new(wire, part, time);
         order.filled += lots;
         order.value += u128::from(price) * u128::from(lots);
         let mut is_spent = false;
@@ -307,7 +310,7 @@ impl Trading {
     /// Tells the client, once, that the request with this ClOrdID is pending, if it is.
     pub fn announce(&self, wire: &mut Wire, name: &str) {
         let Some(mut order) = wire.state.named(name).cloned() else { return };
-        let is_new = order.is_escrowed && order.id.is_none_or(|id| !self.arriving.contains(&id));
+        let is_new = order.is_escrowed && !wire.state.arriving.contains(&order.number);
         if order.terms.name == name && order.end.is_none() && !is_new {
             order.is_escrowed = false;
             let report = order.report(&self.genesis, PENDING_NEW, &wire.exec_id(), wall_clock());

@@ -10,6 +10,7 @@ use crate::message::{Message, wall_clock};
 use crate::outlet;
 use crate::session::{Session, is_timely};
 use crate::state::State;
+use crate::switch::Switch;
 use crate::tags::*;
 use crate::trading::{Role, Trading};
 use crate::wire::Wire;
@@ -86,10 +87,11 @@ impl Gateway {
             let role =
                 if settings.key.is_some() { Role::Trader } else { Role::DropCopy(labels.clone()) };
             let network = (genesis.clone(), config.client());
-            let trading = Trading::new(network, (role, state.account, key), sender.clone());
+            let mut trading = Trading::new(network, (role, state.account, key), sender.clone());
+            trading.switch = settings.cancel_on_disconnect.then(Switch::default);
             let session =
                 Session::new(Wire::new(state, (&config.comp_id, name)), genesis.test_network);
-            let desk = Desk::new((session, journal), trading, settings.cancel_on_disconnect);
+            let desk = Desk::new((session, journal), trading);
             sessions.push((desk, events));
             let password = settings.password.as_ref().map(|text| blake3::hash(text.as_bytes()));
             doors.sessions.insert(name.clone(), (password, sender));
@@ -133,7 +135,7 @@ impl Gateway {
 }
 
 /// Ends at SIGTERM or SIGINT, which no longer end the process once this has returned.
-pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+fn stop_signal() -> Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {

@@ -11,11 +11,13 @@ use harbourline_types::{
     SignedRequest,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 /// Reports that can be sent again. A client that asks for an older one is logged out.
 pub const MOST_KEPT: usize = 200_000;
+/// Stands for the step of a setting of the switch, whose outcome shows in its orders'.
+pub const NO_STEP: u64 = u64::MAX;
 /// ClOrdIDs of what is over that still cannot be used again. An ended order goes with its last.
 const MOST_RETIRED: usize = if cfg!(test) { 50 } else { 300_000 };
 
@@ -56,6 +58,8 @@ pub struct State {
     pub streaks: BTreeMap<u64, Vec<Streak>>,
     /// The client has shown that it has read all messages with lower numbers.
     pub read_below: u64,
+    /// The orders that claim before they rest, and have yet to be reported as new.
+    pub arriving: BTreeSet<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -109,12 +113,16 @@ pub enum Task {
     CancelReplaced {
         order: u64,
     },
+    /// Stands in for a change to a smaller size that the ledger has refused.
+    CancelUnreduced {
+        order: u64,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Call {
     pub request: Arc<SignedRequest>,
-    /// The step of each of its actions.
+    /// The step of each of its actions, or [`NO_STEP`].
     pub steps: Vec<u64>,
     /// Whether its group is known to have admitted it and run its cancels. Its orders may still wait.
     pub is_admitted: bool,
@@ -143,6 +151,8 @@ pub enum Change {
     ReadBelow(u64),
     /// The reports that the client may not have read are held again, ahead of the rest.
     UnreadHeld,
+    Arriving(u64),
+    Arrived(u64),
 }
 
 impl Call {
@@ -179,6 +189,7 @@ impl State {
             swept: BTreeMap::new(),
             streaks: BTreeMap::new(),
             read_below: 1,
+            arriving: BTreeSet::new(),
         }
     }
 
@@ -236,6 +247,10 @@ impl State {
         self.by_action.values().filter_map(|number| self.orders.get(number))
     }
 
+    pub fn has_signed_order_in(&self, group: GroupId) -> bool {
+        self.by_action.keys().any(|action| action.group == group)
+    }
+
     pub fn open_order(&self, number: u64) -> Option<&Order> {
         self.orders.get(&number).filter(|order| order.end.is_none())
     }
@@ -262,6 +277,8 @@ impl State {
                 let again = Vec::from_iter(self.unread().rev().map(Message::resent));
                 again.into_iter().for_each(|report| self.held.push_front(report));
             }
+            Change::Arriving(order) => _ = self.arriving.insert(order),
+            Change::Arrived(order) => _ = self.arriving.remove(&order),
             Change::Held(report) => self.held.push_back(report),
             Change::Released => self.held.clear(),
             Change::Cursor(asset, sequence) => _ = self.cursors.insert(asset, sequence),
@@ -339,10 +356,14 @@ impl State {
         let next = order.replacement.as_ref().and_then(|it| Some((it.id?, &it.terms.name)));
         for (action, text) in own.into_iter().chain(next) {
             if let Some(name) = self.names.get_mut(text)
-                && name.placed.replace(action).is_none()
+                && name.placed != Some(action)
             {
+                name.placed.replace(action).into_iter().for_each(|old| self.labels.remove(old));
                 self.labels.add(action, order.id.unwrap_or(action), text);
             }
+        }
+        if order.end.is_some() {
+            self.arriving.remove(&order.number);
         }
         self.orders.insert(order.number, order);
         over.into_iter().for_each(|name| self.retire(name));

@@ -1,5 +1,6 @@
 //! An order's status is given only once the session has read the account's history up to a point
-//! later than the question. Otherwise the answer says that it is not known.
+//! later than the question. Otherwise a status request is told that it is not known. A request that
+//! has come again waits on, since a reject of it would say that it never ran.
 
 use crate::calls::{Line, READ_TIMEOUT};
 use crate::entry::{MOST_STEPS, NOT_AVAILABLE, about_no_order, business_reject, unknown_order};
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A question that has waited this long is told that the status is not known.
 const ANSWER_WITHIN_MS: Millis = 5_000;
+const ASK_AGAIN_MS: Millis = 1_000;
 /// What a question keeps of its request.
 const ECHOED: [u32; 5] = [MSG_SEQ_NUM, CL_ORD_ID, SYMBOL, SIDE, ORD_STATUS_REQ_ID];
 
@@ -26,6 +28,8 @@ pub type Head = Result<u64, String>;
 pub struct Questions {
     groups: BTreeMap<GroupId, Queue>,
     count: u64,
+    /// By ClOrdID, the requests that have come again and must be asked about anew, and when.
+    put_off: BTreeMap<String, (Millis, Message)>,
 }
 
 #[derive(Default)]
@@ -88,16 +92,23 @@ impl Trading {
         let Some(action) = subject(&wire.state, request).and_then(|it| it.actions().next()) else {
             return self.answer_status(wire, request, Ok(()));
         };
+        let fields = request.fields.iter().filter(|(tag, _)| ECHOED.contains(tag)).cloned();
+        let request = Message { kind: request.kind.clone(), fields: fields.collect() };
         let queue = self.questions.groups.entry(action.group).or_default();
         if queue.waiting.len() >= MOST_STEPS {
-            return self.answer_status(wire, request, Err("too many questions wait".into()));
+            return self.answer_status(wire, &request, Err("too many questions wait".into()));
         }
         self.questions.count += 1;
         let (number, due) = (self.questions.count, wall_clock() + ANSWER_WITHIN_MS);
-        let fields = request.fields.iter().filter(|(tag, _)| ECHOED.contains(tag)).cloned();
-        let request = Message { kind: request.kind.clone(), fields: fields.collect() };
         queue.waiting.push_back(Question { number, request, due, head: None });
         Ok(())
+    }
+
+    pub fn ask_again(&mut self, wire: &mut Wire, now: Millis) {
+        let again = self.questions.put_off.extract_if(.., |_, (due, _)| *due <= now);
+        for (_, (_, request)) in Vec::from_iter(again) {
+            self.status(wire, &request).unwrap_or_else(|flaw| wire.reject(&request, flaw));
+        }
     }
 
     /// Answers the questions that need wait no longer.
@@ -116,7 +127,7 @@ impl Trading {
     }
 
     fn answer_status(
-        &self,
+        &mut self,
         wire: &mut Wire,
         request: &Message,
         verdict: Result<(), String>,
@@ -132,16 +143,19 @@ impl Trading {
         let doubt = verdict.err().filter(|_| order.end.is_none());
         let doubt = doubt.map(|why| format!("the order's present status is not known: {why}"));
         let report = match doubt {
-            // A reject of an order that is sent again would say that it never ran.
             Some(doubt) if request.kind == ORDER_STATUS_REQUEST => {
                 business_reject(request, NOT_AVAILABLE, &doubt).with(BUSINESS_REJECT_REF_ID, name)
             }
-            doubt => {
+            Some(_) => {
+                let again = (wall_clock() + ASK_AGAIN_MS, request.clone());
+                self.questions.put_off.insert(name.into(), again);
+                return Ok(());
+            }
+            None => {
                 let was_rejected = wire.state.named(name).is_none();
                 let is_former = name != order.terms.name && order.live_names().all(|it| it != name);
-                let notes = was_rejected.then(|| format!("{name} was rejected")).into_iter();
-                let text = notes.chain(doubt).reduce(|first, next| format!("{first}; {next}"));
-                (self.status_of(order.clone()))
+                let text = was_rejected.then(|| format!("{name} was rejected"));
+                (self.status_of(&wire.state, order.clone()))
                     .with_any(ORIG_CL_ORD_ID, (is_former && !was_rejected).then_some(name))
                     .with_any(TEXT, text)
                     .with_any(ORD_STATUS_REQ_ID, request.get(ORD_STATUS_REQ_ID))
@@ -151,10 +165,10 @@ impl Trading {
         Ok(())
     }
 
-    fn status_of(&self, mut order: Order) -> Message {
+    fn status_of(&self, state: &State, mut order: Order) -> Message {
         order.cancel.iter_mut().for_each(|it| it.is_announced = true);
         order.replacement.iter_mut().for_each(|it| it.is_announced = true);
-        order.is_escrowed &= order.id.is_none_or(|id| !self.arriving.contains(&id));
+        order.is_escrowed &= !state.arriving.contains(&order.number);
         order.report(&self.genesis, 'I', "0", wall_clock())
     }
 }

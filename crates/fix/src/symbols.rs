@@ -14,8 +14,8 @@ const SPAN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Symbols {
-    /// When each was last looked up.
-    fresh: HashMap<String, Instant>,
+    /// When each was last looked up, and whether the session waited for that.
+    fresh: HashMap<String, (Instant, bool)>,
     /// When the present span began, and how long the session has waited in it.
     span: Option<(Instant, Duration)>,
 }
@@ -25,8 +25,9 @@ fn is_live(genesis: &Genesis, symbol: &str) -> bool {
 }
 
 impl Symbols {
-    pub fn is_due(&self, symbol: &str) -> bool {
-        self.fresh.get(symbol).is_none_or(|at| at.elapsed() >= FRESH_FOR)
+    pub fn is_due(&self, symbol: &str, must_wait: bool) -> bool {
+        let last = self.fresh.get(symbol);
+        last.is_none_or(|(at, has_waited)| at.elapsed() >= FRESH_FOR || must_wait && !has_waited)
     }
 
     /// An order in a known market does not wait, since a ledger refuses it if that has a successor.
@@ -46,8 +47,8 @@ impl Symbols {
             tokio::spawn(look);
         }
         let is_known = is_answered || genesis.find_market(symbol).is_ok();
-        self.fresh.retain(|_, at| at.elapsed() < FRESH_FOR);
-        self.fresh.extend(is_known.then(|| (symbol.to_owned(), Instant::now())));
+        self.fresh.retain(|_, (at, _)| at.elapsed() < FRESH_FOR);
+        self.fresh.extend(is_known.then(|| (symbol.to_owned(), (Instant::now(), must_wait))));
         is_known
     }
 }

@@ -133,30 +133,65 @@ pub fn market(genesis: &Genesis, request: &Message) -> Result<MarketId, Refusal>
     found.map(|(id, _)| id).map_err(|error| Cause::UnknownSymbol.at(SYMBOL, error))
 }
 
+/// Whether the request gives the name that `market` shares with its successors.
+pub fn has_symbol_of(genesis: &Genesis, request: &Message, market: MarketId) -> bool {
+    let both = genesis.market_name(market).zip(request.get(SYMBOL));
+    both.is_some_and(|(name, symbol)| name.to_uppercase() == symbol.trim().to_uppercase())
+}
+
+/// The limit for an OrderQty and a Price.
+fn limit(
+    genesis: &Genesis,
+    (market, side): (MarketId, Side),
+    [size, price]: [Option<&str>; 2],
+) -> Result<Limit, Refusal> {
+    let scales = genesis.scales(genesis.pair(market));
+    let fields = [
+        (ORDER_QTY, size, scales.size, Cause::Quantity),
+        (PRICE, price, scales.price, Cause::Other),
+    ];
+    let [lots, price] =
+        fields.map(|(tag, text, scale, cause)| match text.map(|it| scale.parse(it)) {
+            None => Err(cause.at(tag, "it is missing")),
+            Some(Ok(0)) => Err(cause.at(tag, "it must be above 0")),
+            Some(steps) => steps.map_err(|error| cause.at(tag, error)),
+        });
+    Ok(Limit { market, side, lots: lots?, price: price? })
+}
+
 impl Terms {
-    pub fn read(genesis: &Genesis, own: Account, request: &Message) -> Result<Terms, Refusal> {
+    /// A replacement is in its order's market, which is then `known`.
+    pub fn read(
+        genesis: &Genesis,
+        own: Account,
+        request: &Message,
+        known: Option<MarketId>,
+    ) -> Result<Terms, Refusal> {
         allow_only(request, &[&NAMING, &TERMS])?;
         if request.get(ORD_TYPE) != Some("2") {
             let text = "every order has a limit; for a market order use an IOC";
             return Err(Cause::Unsupported.at(ORD_TYPE, text));
         }
-        let (market, side) = (market(genesis, request)?, side(request)?);
-        let scales = genesis.scales(genesis.pair(market));
-        let [lots, price] =
-            [(ORDER_QTY, scales.size, Cause::Quantity), (PRICE, scales.price, Cause::Other)].map(
-                |(tag, scale, cause)| match request.get(tag).map(|text| scale.parse(text)) {
-                    None => Err(cause.at(tag, "it is missing")),
-                    Some(Ok(0)) => Err(cause.at(tag, "it must be above 0")),
-                    Some(steps) => steps.map_err(|error| cause.at(tag, error)),
-                },
-            );
+        let market = known.map_or_else(|| market(genesis, request), Ok)?;
         Ok(Terms {
             name: request.get(CL_ORD_ID).unwrap_or_default().into(),
-            limit: Limit { market, side, lots: lots?, price: price? },
+            limit: limit(
+                genesis,
+                (market, side(request)?),
+                [ORDER_QTY, PRICE].map(|it| request.get(it)),
+            )?,
             tif: time_in_force(request)?,
             expires_at: request.time(EXPIRE_TIME),
             account: account(request, own)?.map(String::from),
         })
+    }
+
+    /// The same size and price, in the steps of another market.
+    pub fn moved_to(&self, genesis: &Genesis, market: MarketId) -> Result<Terms, Refusal> {
+        let (old, scales) = (self.limit, genesis.scales(genesis.pair(self.limit.market)));
+        let (size, price) = (scales.size.format(old.lots), scales.price.format(old.price));
+        let limit = limit(genesis, (market, old.side), [Some(&size), Some(&price)])?;
+        Ok(Terms { limit, ..self.clone() })
     }
 
     pub fn is_immediate(&self) -> bool {

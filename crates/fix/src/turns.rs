@@ -137,7 +137,7 @@ pub fn awaits_receipt(state: &State, step: &Step) -> bool {
     })
 }
 
-fn is_admitted(state: &State, step: &Step) -> bool {
+pub fn is_admitted(state: &State, step: &Step) -> bool {
     step.sent.and_then(|(key, _)| state.calls.get(&key)).is_some_and(|call| call.is_admitted)
 }
 
@@ -171,7 +171,9 @@ impl Earlier {
                 }
                 return;
             }
-            Task::Cancel { order } | Task::CancelReplaced { order } => {
+            Task::Cancel { order }
+            | Task::CancelReplaced { order }
+            | Task::CancelUnreduced { order } => {
                 price_of(order).into_iter().for_each(|it| self.withdrawn.add(it));
             }
             // It frees funds for as long as it closes orders, which may take many commits.
@@ -237,7 +239,9 @@ impl Earlier {
                 self.unadmitted.contains(&order)
                     || replacement.is_some_and(|it| it.awaits_receipt())
             }
-            Task::Place { .. } | Task::CancelReplaced { .. } => false,
+            Task::Place { .. } | Task::CancelReplaced { .. } | Task::CancelUnreduced { .. } => {
+                false
+            }
         }
     }
 }

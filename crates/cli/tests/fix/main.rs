@@ -4,6 +4,7 @@ mod faults;
 mod plain;
 mod quickfix;
 mod stops;
+mod successors;
 mod turns;
 
 use plain::Plain;
@@ -139,7 +140,7 @@ fn each_request_gets_the_reports_that_the_dictionary_allows() {
     alice.expect(&format!("150=5|39=1|37={id}|11=a2|41=a|14=0.400|151=0.600|44=60010"));
     bob.send("35=V|262=m|263=1|264=5|265=0|267=2|269=0|269=1|146=1|55=BTC/EUR");
     bob.expect("35=W|262=m|268=1|269=1|270=60010|271=0.600");
-    alice.send(&format!("35=G|41=a2|{}", terms("a3", SELL, "0.4", 60010)));
+    alice.send(&format!("35=G|41=a2|{}", terms("a3", SELL, "999999", 60010)));
     alice.expect("35=9|11=a3|41=a2|434=2|39=1");
     network.ask("buy BTC/EUR 0.2 60010", "carol");
     alice.expect("150=F|11=a2|14=0.600|6=60003.3333333");
@@ -166,6 +167,13 @@ fn each_request_gets_the_reports_that_the_dictionary_allows() {
         alice.send(&bad);
         alice.expect("35=8|150=8|39=8");
     }
+    alice.send(&order("large", SELL, "1", 60000));
+    alice.expect("11=large|150=0");
+    network.ask("buy BTC/EUR 0.4 60000", "carol");
+    alice.expect("11=large|150=F");
+    alice.send(&format!("35=G|41=large|{}", terms("less", SELL, "0.4", 60000)));
+    alice.expect("11=large|150=4|14=0.400|151=0.000");
+    alice.expect("35=9|11=less|41=large|434=2|39=4");
     let soon = (jiff::Timestamp::now() + Duration::from_secs(3)).strftime("%Y%m%d-%H:%M:%S%.3f");
     alice.send(&format!("{}|59=6|126={soon}", order("dated", SELL, "1", 70000)));
     alice.until("11=dated|150=C|39=C");

@@ -12,10 +12,10 @@ pub const MAGIC: &[u8] = b"harbourline fix 2\n";
 const SECTOR: usize = 512;
 
 pub fn read(bytes: &[u8]) -> Result<State> {
-    // Its state ended before `copies_since`, `swept`, `streaks` and `read_below`.
+    // Its state ended before `copies_since`, `swept`, `streaks`, `read_below` and `arriving`.
     let empty = BTreeMap::<u64, u32>::new();
     let (state, whole) =
-        read_marked(bytes, &codec::encode(&(None::<Millis>, &empty, &empty, 0u64)))?;
+        read_marked(bytes, &codec::encode(&(None::<Millis>, &empty, &empty, 0u64, &empty)))?;
     ensure!(is_torn(&bytes[whole..], whole), DAMAGED);
     Ok(state)
 }

@@ -7,16 +7,20 @@
 mod format1;
 mod format2;
 
-use crate::state::{Change, State};
+use crate::state::{Change, State, Task};
+use crate::tags::{CL_ORD_ID, EXEC_TYPE};
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_types::codec;
 use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-const MAGIC: &[u8] = b"harbourline fix 4\n";
+const MAGIC: &[u8] = b"harbourline fix 5\n";
+/// Its state ended before `arriving`.
+const MAGIC_4: &[u8] = b"harbourline fix 4\n";
 /// Its state ended before `read_below`.
 const MAGIC_3: &[u8] = b"harbourline fix 3\n";
 /// A frame starts with its length, and a part of its hash.
@@ -43,15 +47,17 @@ impl Journal {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => bytes?,
         };
+        let arriving = BTreeSet::<u64>::new();
         let mut state = match bytes.split_at_checked(MAGIC.len()) {
             Some((MAGIC, _)) => return Ok(Some(read_marked(&bytes, &[])?.0)),
-            Some((MAGIC_3, _)) => read_marked(&bytes, &codec::encode(&0u64))?.0,
+            Some((MAGIC_4, _)) => read_marked(&bytes, &codec::encode(&arriving))?.0,
+            // These gateways never asked what the client had read, so no report counts as read.
+            Some((MAGIC_3, _)) => read_marked(&bytes, &codec::encode(&(0u64, arriving)))?.0,
             Some((format2::MAGIC, _)) => format2::read(&bytes)?,
             Some((format1::MAGIC, frames)) => format1::read(frames)?,
             _ => bail!("it is no journal of this version"),
         };
-        // Older gateways never asked, and a client must not get months of reports again.
-        state.read_below = state.next_out;
+        state.arriving = arriving_in(&state);
         Ok(Some(state))
     }
 
@@ -78,6 +84,19 @@ impl Journal {
         }
         Ok(add_batch(&mut self.file, &frame, self.length)?)
     }
+}
+
+/// For an older journal: the new orders that have a receipt, but no answer and no report of either.
+fn arriving_in(state: &State) -> BTreeSet<u64> {
+    let reports = state.kept.values().map(|(_, report)| report).chain(&state.held);
+    let news = reports.filter(|it| it.get(EXEC_TYPE) == Some("0"));
+    let reported = BTreeSet::from_iter(news.filter_map(|it| it.get(CL_ORD_ID)));
+    let unanswered = state.steps.values().filter_map(|step| match step.task {
+        Task::Place { order, replaces: false, .. } => state.open_order(order),
+        _ => None,
+    });
+    let escrowed = unanswered.filter(|it| it.is_escrowed && it.filled == 0);
+    escrowed.filter(|it| !reported.contains(&*it.terms.name)).map(|it| it.number).collect()
 }
 
 /// A file, whose writes may each be lost until it is synced.
@@ -172,10 +191,18 @@ mod tests {
 
     /// The released program wrote it: a resting order with one fill, and no Logout.
     #[test]
-    fn a_stored_journal_of_format_3_opens_with_its_reports_taken_as_read() {
+    fn a_stored_journal_of_format_3_opens_with_no_report_taken_as_read() {
         let state = Journal::read(Path::new("src/journal/format3.journal")).unwrap().unwrap();
-        assert_eq!((state.kept.len(), state.unread().count()), (2, 0));
+        assert_eq!((state.kept.len(), state.unread().count()), (2, 2));
         assert_eq!(state.named("a").unwrap().filled, 400);
+    }
+
+    /// The released program wrote it: one order that rests, and one between its receipt and its fill.
+    #[test]
+    fn a_stored_journal_of_format_4_opens_with_the_order_that_is_not_yet_new() {
+        let state = Journal::read(Path::new("src/journal/format4.journal")).unwrap().unwrap();
+        assert_eq!(state.named("low").unwrap().status(), '0');
+        assert_eq!(state.arriving, [state.named("bid").unwrap().number].into());
     }
 
     #[test]

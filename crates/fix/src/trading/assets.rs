@@ -3,18 +3,24 @@
 use super::{Role, Trading};
 use crate::message::Message;
 use crate::state::State;
-use crate::tags::{MARKET_DATA_REQUEST, SYMBOL};
-use crate::terms::{Cause, Refusal};
+use crate::tags::{MARKET_DATA_REQUEST, NEW_ORDER_SINGLE, ORDER_MASS_CANCEL_REQUEST, SYMBOL};
+use crate::terms::{Cause, Refusal, Terms};
 use anyhow::Result;
 
 impl Trading {
     pub fn look_up_symbols(&mut self, request: &Message) {
         self.is_symbol_unconfirmed = false;
+        let must_wait = match &*request.kind {
+            MARKET_DATA_REQUEST => true,
+            // Its size and price may be in the steps of a successor.
+            NEW_ORDER_SINGLE => Terms::read(&self.genesis, self.account, request, None).is_err(),
+            ORDER_MASS_CANCEL_REQUEST => false,
+            _ => return,
+        };
         for symbol in request.all(SYMBOL) {
-            if self.symbols.is_due(symbol)
+            if self.symbols.is_due(symbol, must_wait)
                 && let Ok(line) = self.line()
             {
-                let must_wait = request.kind == MARKET_DATA_REQUEST;
                 self.is_symbol_unconfirmed |= !self.symbols.look_up(line.client, symbol, must_wait);
             }
         }

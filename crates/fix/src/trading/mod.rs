@@ -8,6 +8,7 @@ use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::state::{Call, Change, State, Step, Task};
 use crate::status::{Head, Questions};
+use crate::switch::{self, Switch};
 use crate::terms::{Cause, Refusal};
 use crate::trace::{Streak, Trace};
 use crate::turns::{self, Funds};
@@ -21,6 +22,7 @@ use tokio::sync::mpsc;
 
 mod assets;
 mod signing;
+mod successors;
 #[cfg(test)]
 mod tests;
 
@@ -56,8 +58,10 @@ pub struct Trading {
     pub genesis: Arc<Genesis>,
     pub role: Role,
     pub funds: Funds,
-    /// The orders that claim before they rest, and have yet to be reported as new.
-    pub arriving: std::collections::BTreeSet<ActionId>,
+    /// Set if the session's orders must not outlast its client.
+    pub switch: Option<Switch>,
+    /// The new orders that may yet follow their symbols to successors.
+    pub by_symbol: HashSet<u64>,
     /// ClOrdIDs, each with the time at which it is reported as pending if it still is.
     pub to_announce: VecDeque<(Millis, String)>,
     account: Account,
@@ -72,8 +76,10 @@ pub struct Trading {
     pub fresh: HashSet<GroupId>,
     /// Calls that wait for the journal.
     unsent: Vec<Call>,
-    /// How many of those the last run left.
-    resumed: usize,
+    /// Calls that the last run left, or a client that has gone.
+    resumed: Vec<Call>,
+    /// Their orders go only once the cancels among the steps below this have barred them.
+    withheld_below: u64,
     /// Forgotten orders, each with its step and the change up to which history must first be read.
     forgotten: Vec<(u64, ActionId, u64)>,
     /// Forgotten mass cancels, each with its step, that have yet to be looked for in history.
@@ -100,7 +106,8 @@ impl Trading {
             genesis,
             role,
             funds: Default::default(),
-            arriving: Default::default(),
+            switch: None,
+            by_symbol: HashSet::new(),
             to_announce: Default::default(),
             account,
             key,
@@ -114,7 +121,8 @@ impl Trading {
             untraced: Default::default(),
             signed_at: Default::default(),
             haste: Default::default(),
-            resumed: 0,
+            resumed: Vec::new(),
+            withheld_below: 0,
             symbols: Default::default(),
             is_symbol_unconfirmed: false,
             widenings: Vec::new(),
@@ -128,8 +136,7 @@ impl Trading {
             return Ok(line.clone());
         }
         let client = Client::connect(self.genesis.clone(), self.client_config.clone())?;
-        let reader = self.key.clone().map(|key| Trader::delegated(key, self.account));
-        let client = reader.map_or(client.clone(), |reader| client.reading_as(&reader));
+        let client = self.trader().map_or(client.clone(), |reader| client.reading_as(&reader));
         let line = Line { client, account: self.account, events: self.events.clone() };
         Ok(self.line.insert(line).clone())
     }
@@ -139,8 +146,7 @@ impl Trading {
         self.learn_assets(state)?;
         self.follow_assets(state)?;
         self.resume_widenings(state);
-        self.unsent.extend(state.calls.values().cloned());
-        self.resumed = self.unsent.len();
+        self.resumed.extend(state.calls.values().cloned());
         let due = wall_clock() + PENDING_AFTER_MS;
         let names = state.orders.values().flat_map(Order::live_names);
         self.to_announce.extend(names.map(|name| (due, name.clone())));
@@ -195,7 +201,9 @@ impl Trading {
         self.reject_overdue(wire, now);
         self.hasten_cancels(wire, now);
         self.skip_cancelled(wire, now);
+        self.ask_again(wire, now);
         self.answer_questions(wire, now);
+        self.by_symbol.retain(|it| wire.state.open_order(*it).is_some_and(|it| !it.is_escrowed));
         while let Some((_, name)) = self.to_announce.pop_front_if(|(due, _)| *due <= now) {
             self.announce(wire, &name);
         }
@@ -324,12 +332,43 @@ impl Trading {
         !self.unsent.is_empty()
     }
 
-    pub fn dispatch(&mut self) -> Result<()> {
-        let resumed = std::mem::take(&mut self.resumed);
-        for (position, call) in std::mem::take(&mut self.unsent).into_iter().enumerate() {
-            let key = self.key.clone().filter(|_| position >= resumed);
-            let author = key.map(|key| Trader::delegated(key, self.account));
-            tokio::spawn(self.line()?.call(call, author));
+    /// A request that has not left by now is sent only to learn its fate.
+    pub fn withhold_calls(&mut self, state: &State) {
+        self.resumed.append(&mut self.unsent);
+        self.withheld_below = state.serial;
+    }
+
+    fn release_calls(&mut self, state: &State) -> Vec<Call> {
+        let is_free = |call: &mut Call| {
+            let request = &call.request.request;
+            let must_precede = |(_, step): (_, &Step)| {
+                let is_cancel = !matches!(step.task, Task::Place { .. });
+                is_cancel && step.group == request.group && !turns::is_admitted(state, step)
+            };
+            request.is_protective() || !state.steps.range(..self.withheld_below).any(must_precede)
+        };
+        self.resumed.extract_if(.., is_free).collect()
+    }
+
+    fn trader(&self) -> Option<Trader> {
+        self.key.clone().map(|key| Trader::delegated(key, self.account))
+    }
+
+    pub fn renew_switch(&mut self, state: &State) -> Result<()> {
+        let Some(switch) = &mut self.switch else { return Ok(()) };
+        for group in switch.start_renewals(state) {
+            let Some(trader) = self.trader() else { break };
+            tokio::spawn(switch::renew(self.line()?.client, trader, group));
+        }
+        Ok(())
+    }
+
+    pub fn dispatch(&mut self, state: &State) -> Result<()> {
+        for call in self.release_calls(state) {
+            tokio::spawn(self.line()?.call(call, None));
+        }
+        for call in std::mem::take(&mut self.unsent) {
+            tokio::spawn(self.line()?.call(call, self.trader()));
         }
         for (step, streaks) in std::mem::take(&mut self.untraced) {
             tokio::spawn(self.line()?.trace(step, streaks));
@@ -363,6 +402,11 @@ impl Trading {
             // A cancel is as good late, so it is signed again, and keeps its turn.
             return wire.change(Change::Step(number, Some(Step { sent: None, ..step })));
         }
+        if refused == Some(Reason::MarketDelisted)
+            && let Some(again) = self.retry_in_successor(wire, &step)
+        {
+            return wire.change(Change::Step(number, Some(again)));
+        }
         wire.change(Change::Step(number, None));
         let result = match outcome {
             Ok(Effect::Acknowledged { closed }) => Ok(closed),
@@ -374,7 +418,14 @@ impl Trading {
             (Task::CancelAll { name, .. }, result) => {
                 self.take_mass_cancel(wire, name, step.group, result)
             }
-            (Task::Place { .. }, Err(failure)) => self.take_failure(wire, id, failure),
+            (Task::Place { .. }, Err(failure)) => {
+                if !self.cancel_unreduced(wire, id, refused) {
+                    self.take_failure(wire, id, failure)
+                }
+            }
+            (Task::CancelUnreduced { order }, Err(failure)) => {
+                self.leave_unreduced(wire, order, &failure.text)
+            }
             (Task::Cancel { order }, Err(failure)) => {
                 self.refuse_cancel(wire, order, &failure.text)
             }

@@ -2,10 +2,12 @@
 
 use super::Trading;
 use crate::message::wall_clock;
-use crate::state::{Call, Change, Task};
+use crate::state::{Call, Change, NO_STEP, Task};
 use crate::turns;
 use crate::wire::Wire;
-use harbourline_types::{self as types, Action, ActionId, GroupId, Limit, Request, Seen, Stamp};
+use harbourline_types::{
+    self as types, Action, ActionId, GroupId, Limit, Request, Seen, Stamp, limits,
+};
 use std::sync::Arc;
 
 impl Trading {
@@ -29,11 +31,17 @@ impl Trading {
         let plain = Request::new(self.account, group, admit_by, Vec::new());
         let (mut request, mut steps) =
             (Request { signer, stamp: Some(stamp), seen, ..plain }, Vec::new());
-        for step in ready.unwrap_or_default() {
+        let most = limits::MAX_ACTIONS - usize::from(self.switch.is_some());
+        for step in ready.into_iter().flatten().take(most) {
+            self.move_to_successor(wire, step);
             let number = rand::random();
             let cost = turns::cost(&self.genesis, &wire.state, &wire.state.steps[&step]);
             let identify = |action: &Action| request.id_for(number, action, []);
-            let Some(action) = action_for(wire, step, identify) else {
+            // Its replacement may have taken effect since, which leaves one order to cancel.
+            let is_spare = matches!(wire.state.steps[&step].task, Task::CancelReplaced { .. });
+            let is_needed =
+                |it: &Action| !is_spare || request.actions.iter().all(|(_, had)| had != it);
+            let Some(action) = action_for(wire, step, identify).filter(is_needed) else {
                 wire.change(Change::Step(step, None));
                 continue;
             };
@@ -43,6 +51,10 @@ impl Trading {
             }
             request.actions.push((number, action));
             steps.push(step);
+        }
+        if let Some(switch) = self.switch.as_mut().filter(|_| !request.is_protective()) {
+            request.actions.insert(0, (rand::random(), switch.set(group, stamp)));
+            steps.insert(0, NO_STEP);
         }
         if !steps.is_empty() {
             let request = Arc::new(request.sign(self.genesis.id(), key));
@@ -64,7 +76,7 @@ fn action_for(
         Task::Cancel { order } => {
             return Some(Action::Cancel { order: wire.state.open_order(order)?.actions().last()? });
         }
-        Task::CancelReplaced { order } => {
+        Task::CancelReplaced { order } | Task::CancelUnreduced { order } => {
             return Some(Action::Cancel { order: wire.state.open_order(order)?.parts.last()?.0 });
         }
         Task::Place { order, replaces, .. } => (order, replaces),
@@ -84,7 +96,9 @@ fn action_for(
     let id = identify(&placed);
     match order.replacement.as_mut().filter(|_| replaces.is_some()) {
         Some(replacement) => replacement.id = Some(id),
-        None => (order.id, order.parts) = (Some(id), vec![(id, order.terms.limit.lots)]),
+        None => {
+            (order.id, order.parts) = (order.id.or(Some(id)), vec![(id, order.terms.limit.lots)])
+        }
     }
     wire.change(Change::Order(order.into()));
     Some(placed)

@@ -12,6 +12,7 @@ use harbourline_types::{
 use std::future::ready;
 
 mod status;
+mod taking_back;
 
 /// Sells in A0/A1 pay this group, and buys the next.
 const BASE: GroupId = GroupId(0);
@@ -105,6 +106,10 @@ impl Rig {
 
     #[track_caller]
     fn sign_for<const N: usize>(&mut self, group: GroupId, is_for_cancels: bool) -> [Sent; N] {
+        self.sign_any(group, is_for_cancels).try_into().unwrap()
+    }
+
+    fn sign_any(&mut self, group: GroupId, is_for_cancels: bool) -> Vec<Sent> {
         self.sequence += 1;
         let stamp = Stamp { time: self.sequence, session: 7, sequence: self.sequence };
         self.trading.sign(&mut self.wire, group, (stamp, Seen::default()), is_for_cancels);
@@ -113,7 +118,7 @@ impl Rig {
             let actions = request.request.identified().zip(steps);
             sent.extend(actions.map(|((id, action), step)| Sent(step, id, action.clone())));
         }
-        sent.try_into().unwrap()
+        sent
     }
 
     /// Signs one action, which its group then admits.
@@ -1019,7 +1024,7 @@ async fn an_order_that_is_turned_away_once_signed_is_rejected_before_its_admit_b
     rig.ask(&order("a", 2, "1", 60));
     while !rig.wire.state.steps.is_empty() {
         rig.trading.advance(&rig.wire.state).unwrap();
-        rig.trading.dispatch().unwrap();
+        rig.trading.dispatch(&rig.wire.state).unwrap();
         let news = tokio::time::timeout(std::time::Duration::from_secs(60), news.recv());
         let Ok(Some(Event::Network(news))) = news.await else { panic!("it has no outcome") };
         rig.trading.take(&mut rig.wire, *news).unwrap();

@@ -40,9 +40,17 @@ fn a_status_that_cannot_be_learnt_is_said_to_be_unknown() {
     let unknown = "58=the order's present status is not known: it is away";
     rig.only_ask(STATUS).start_read().head(Err("it is away".into()));
     rig.expect(&[&format!("35=j|372=H|379=a|380=4|45=2|{unknown}")]);
-    rig.only_ask(&with_header(&order("a", 2, "1", 60), "97=Y")).start_read();
-    rig.head(Err("it is away".into())).expect(&[&format!("150=I|11=a|{unknown}")]);
     rig.only_ask(STATUS).start_read().head(Ok(7)).wait(6).expect(&["35=j|379=a"]);
 
     rig.fill(&sent, 10, 600).only_ask(STATUS).expect(&["150=F", "150=I|39=2"]);
+}
+
+#[test]
+fn an_order_that_is_sent_again_gets_no_status_until_that_is_certain() {
+    let (mut rig, sent) = Rig::resting();
+    rig.only_ask(&with_header(&order("a", 2, "1", 60), "97=Y")).start_read();
+    rig.head(Err("it is away".into())).expect(&[]).wait(1).start_read();
+    rig.head(Ok(7)).wait(6).expect(&[]).wait(1).start_read();
+    rig.fill(&sent, 4, 600).wire.change(Change::Cursor(BASE, 7));
+    rig.head(Ok(7)).expect(&["150=F", "150=I|11=a|39=1|14=0.4"]);
 }
