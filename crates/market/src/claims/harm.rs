@@ -114,7 +114,8 @@ impl Desk<'_> {
                 let worst = trades().map(|trade| rank(trade.price)).max().filter(|_| is_whole);
                 worst.unwrap_or(rank(leg.limit.price).saturating_add(1))
             });
-            ties.into_iter().flatten().filter(move |(_, tie)| tie.best < beyond).map(|(id, _)| *id)
+            let ties = ties.into_iter().flatten();
+            ties.filter(move |(_, tie)| tie.best().is_some_and(|it| it < beyond)).map(|(id, _)| *id)
         })
     }
 }

@@ -10,6 +10,7 @@ use crate::tables::Mark;
 use harbourline_types::{
     ClaimResult, Claimed, FillId, FillKind, GiveWay, MarketId, Note, Open, Output, Reason, Record,
 };
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub enum Judged {
@@ -46,6 +47,9 @@ impl Desk<'_> {
         }
         let is_queued = hold.wait_until.is_some();
         let may_wait = may_wait && hold.open.kind != FillKind::Match && !hold.goes_on;
+        let markets = hold.open.legs.iter().map(|leg| leg.limit.market);
+        let tied = BTreeSet::from_iter(markets.filter(|market| self.claims.has_ties(*market)));
+        tied.into_iter().for_each(|market| self.loosen_ties(market));
         let mut planned = self.plan_past_own_offers(fill, out);
         if let Err((market, Wait::Cross)) = planned {
             self.match_now(market, out);

@@ -44,9 +44,15 @@ pub struct Shelter {
 pub struct Tie {
     pub turn: u64,
     pub since: Millis,
-    /// The rank of the best price among its offers.
-    pub best: u64,
-    pub offers: Vec<Key>,
+    /// Its offers, each with the rank of its price.
+    offers: BTreeSet<(u64, Key)>,
+}
+
+impl Tie {
+    /// The rank of its best price. With none, all its offers have ended and it is in nobody's way.
+    pub fn best(&self) -> Option<u64> {
+        self.offers.first().map(|(rank, _)| *rank)
+    }
 }
 
 /// A claim that holds nothing here, and waits for the ties that came before it.
@@ -82,29 +88,46 @@ impl Claims {
         self.shelters.entry(market).or_default()
     }
 
+    fn ties(&self, market: MarketId) -> impl Iterator<Item = &Tie> {
+        let ties = self.shelter(market).into_iter().flat_map(|shelter| shelter.ties.values());
+        ties.filter(|tie| tie.best().is_some())
+    }
+
     pub(super) fn has_ties(&self, market: MarketId) -> bool {
-        self.shelter(market).is_some_and(|shelter| !shelter.ties.is_empty())
+        self.ties(market).next().is_some()
     }
 
     /// The turn of the market's oldest tie, or one after every turn.
     pub fn first_tie(&self, market: MarketId) -> u64 {
-        let ties = self.shelter(market).into_iter().flat_map(|shelter| shelter.ties.values());
-        ties.map(|tie| tie.turn).min().unwrap_or(u64::MAX)
+        self.ties(market).map(|tie| tie.turn).min().unwrap_or(u64::MAX)
     }
 }
 
 impl Desk<'_> {
+    /// Makes each tie's best offer a live one. One that has ended cannot come back, whatever its fill does (O11).
+    pub fn loosen_ties(&mut self, market: MarketId) {
+        let Some(shelter) = self.claims.shelters.get_mut(&market) else { return };
+        let mut ties = std::mem::take(&mut shelter.ties);
+        let is_live = |key| self.offers.find(&key).is_some_and(|it| self.is_live(&self.offers[it]));
+        for tie in ties.values_mut() {
+            while tie.offers.first().is_some_and(|(_, key)| !is_live(*key)) {
+                tie.offers.pop_first();
+            }
+        }
+        self.claims.shelter_mut(market).ties = ties;
+    }
+
     /// The rank of the best price that a claim could get by waiting, if the market is sheltered.
     pub(super) fn best_tied(&self, market: MarketId) -> Option<u64> {
         let shelter = self.claims.shelter(market)?;
         let is_sheltered = shelter.debt_until > self.cx.now + ALLOWANCE_MS;
-        is_sheltered.then(|| shelter.ties.values().map(|tie| tie.best).min())?
+        is_sheltered.then(|| shelter.ties.values().filter_map(Tie::best).min())?
     }
 
     /// The rank of the first price that is far beyond an offer which a fill other than `own` ties.
     pub(super) fn far_from_ties(&self, market: MarketId, own: Option<FillId>) -> Option<u64> {
         let ties = self.claims.shelter(market)?.ties.iter().filter(|(it, _)| Some(**it) != own);
-        let best = ties.map(|(_, tie)| tie.best).min()?;
+        let best = ties.filter_map(|(_, tie)| tie.best()).min()?;
         best.checked_add(rank(self.cx.half(market).0, best) / FAR_PART + 1)
     }
 
@@ -287,13 +310,11 @@ impl Desk<'_> {
             plan.offers.iter().filter(|(_, lots)| *lots > 0 || decision == Decision::Queue)
         {
             let offer = &self.offers[slot];
-            let (market, best, key) = (offer.market, offer.priority().0, offer.key);
+            let (market, rank, key) = (offer.market, offer.priority().0, offer.key);
             let shelter = self.claims.shelter_mut(market);
             let turn = shelter.next_turn();
-            let tie =
-                shelter.ties.entry(fill).or_insert(Tie { turn, since, best, offers: Vec::new() });
-            tie.best = tie.best.min(best);
-            tie.offers.push(key);
+            let tie = Tie { turn, since, offers: BTreeSet::new() };
+            shelter.ties.entry(fill).or_insert(tie).offers.insert((rank, key));
         }
     }
 
@@ -319,7 +340,7 @@ impl Desk<'_> {
                 shelter.debt_until = (shelter.debt_until.max(now) + cost).min(now + MOST_DEBT_MS);
                 shelter.charged_at = now;
                 if let Some(last) = self.cx.waits.waiters(ForTies(market)).next_back() {
-                    shelter.kept.extend(tie.offers.iter().map(|key| (*key, last.turn)));
+                    shelter.kept.extend(tie.offers.iter().map(|(_, key)| (*key, last.turn)));
                 }
             }
         }

@@ -116,6 +116,7 @@ impl Exchange {
     /// Serves, in order, the waiters whose ties are over or whose time is up.
     pub(crate) fn serve_waiters(&mut self, out: &mut Output) {
         for line @ ForTies(market) in self.cx.waits.causes().collect::<Vec<_>>() {
+            self.desk().loosen_ties(market);
             let (first_tie, now) = (self.claims.first_tie(market), self.cx.now);
             while let Some(waiter) =
                 self.cx.waits.pop_if(line, |it| it.turn < first_tie || it.until <= now)

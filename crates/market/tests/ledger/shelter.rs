@@ -227,3 +227,27 @@ fn contest_beside_waiters(waiters: usize) -> usize {
 fn one_of_two_rival_sweeps_wins_in_a_market_under_siege() {
     assert_eq!(contest_beside_waiters(10), 1);
 }
+
+#[test]
+fn an_offer_that_has_ended_is_in_nobodys_way_though_a_sweep_still_holds_it() {
+    // Only an expiry ends an offer that a claim already waits for (J7).
+    for (way, is_early) in [(0, false), (0, true), (1, false), (2, false)] {
+        let mut s = Script::new(3, 4);
+        s.rest(2, sell(120, 1));
+        let expires_at = (way == 0).then_some(s.now + 200);
+        let order = s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
+        s.answer(order);
+        crate::endings::hold_in_vain(&mut s, order, 1);
+        let early = is_early.then(|| s.place(3, buy(120, 1), Ioc));
+        s.run_for(50);
+        let ends = [None, Some(Action::Cancel { order }), Some(Action::CancelAll { market: None })];
+        ends[way].clone().map(|end| s.act(0, BASE, end));
+        s.run_for(400);
+        let quote = s.place(3, buy(110, 1), TimeInForce::PostOnly);
+        let ioc = early.unwrap_or_else(|| s.place(3, buy(120, 1), Ioc));
+        s.run_for(200);
+        assert!(s.answers.contains_key(&ioc), "the ioc waits, by way {way}");
+        assert_eq!([quote, ioc].map(|id| s.outcome(id)), [Ok(0), Ok(1)], "way {way}");
+        s.finish();
+    }
+}
