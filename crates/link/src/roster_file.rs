@@ -7,10 +7,15 @@ use harbourline_types::{
     group_of,
 };
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+const LONGEST_TURN: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -103,9 +108,7 @@ pub fn save_dated(
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let directory = directory.unwrap_or(Path::new("."));
         fs::create_dir_all(directory)?;
-        // Not the directory's own lock, which `dev` holds for as long as it runs.
-        let lock = File::create(path.with_extension("lock"))?;
-        lock.lock()?;
+        let (_turn, before) = (take_turn(path)?, fs::read(path).ok());
         let (stored, stored_at) = load_dated(path, genesis)?;
         let mut merged = stored.clone();
         let news = roster.lineages().filter(|each| stored.kinship(each) == Kinship::Later);
@@ -121,17 +124,33 @@ pub fn save_dated(
         writeln!(draft, "{text}")?;
         draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
         draft.as_file().sync_all()?;
+        if fs::read(path).ok() != before {
+            return Ok(false);
+        }
         draft.persist(path)?;
-        File::open(directory)?.sync_all()
+        File::open(directory)?.sync_all().map(|()| true)
     };
     let as_stored = Arc::new(genesis.as_founded());
     let (stored, stored_at) = load_dated(path, &as_stored)?;
     let is_new = |group| genesis.charter(group).is_some() && as_stored.asset(group).is_none();
     let has_grown = genesis.groups().any(is_new)
         || roster.lineages().any(|each| stored.kinship(each) == Kinship::Later);
-    match has_grown || confirmed_at.is_some_and(|at| Some(at) != stored_at) {
-        true => write().map_err(|error| about(path, &error)),
-        false => Ok(()),
+    let has_news = has_grown || confirmed_at.is_some_and(|at| Some(at) != stored_at);
+    // It is merged again if another program has meanwhile written out of turn.
+    while has_news && !write().map_err(|error| about(path, &error))? {}
+    Ok(())
+}
+
+/// Takes the file's lock, or else goes on without it: its holder may be paused, and a cancel may be waiting.
+fn take_turn(path: &Path) -> io::Result<File> {
+    // Not the directory's own lock, which `dev` holds for as long as it runs.
+    let (lock, began) = (File::create(path.with_extension("lock"))?, Instant::now());
+    loop {
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) if began.elapsed() < LONGEST_TURN => sleep(LOOK_EVERY),
+            Err(TryLockError::Error(error)) => return Err(error),
+            _ => return Ok(lock),
+        }
     }
 }
 
@@ -172,6 +191,18 @@ mod tests {
 
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("peer", "beer")).unwrap();
         assert!(load(&path, &genesis).unwrap_err().to_string().contains("does not verify"));
+    }
+
+    #[test]
+    fn a_program_that_is_paused_in_its_turn_keeps_no_other_from_saving() {
+        let (folder, genesis) = (tempfile::tempdir().unwrap(), fixture::small_network(2, 1, 1).0);
+        let path = folder.path().join("roster.json");
+        let (_paused, (saved, saving)) = (take_turn(&path).unwrap(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            save_dated(&path, &genesis, (&Roster::default(), Some(7))).unwrap();
+            saved.send(load_dated(&path, &genesis).unwrap().1)
+        });
+        assert_eq!(saving.recv_timeout(Duration::from_secs(60)), Ok(Some(7)));
     }
 }
 
