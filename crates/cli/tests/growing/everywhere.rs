@@ -61,6 +61,24 @@ fn a_stop_that_outlasts_a_stall_covers_a_new_asset_or_fails() {
 }
 
 #[test]
+fn a_cancel_reaches_a_new_asset_though_its_trader_cannot_confirm_the_members() {
+    let mut network = Network::found(17691);
+    network.start_all();
+    network.list_tin("");
+    network.ok("sell TIN/EUR 1 20 --key seller");
+    let path = network.path("genesis.roster.json");
+    let mut roster: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    roster.as_object_mut().unwrap().remove("confirmed_at");
+    let lapsed = network.newcomer("lapsed");
+    fs::write(network.path("lapsed.roster.json"), roster.to_string()).unwrap();
+
+    network.signal_btc("STOP");
+    network.fails(&format!("cancel-all --key seller {lapsed}"), "members unconfirmed");
+    network.signal_btc("CONT");
+    assert!(!network.ok("orders --key seller").contains("TIN"));
+}
+
+#[test]
 fn fix_finds_a_new_market_just_after_a_mistyped_symbol() {
     let mut network = Network::found(17579);
     network.start_all();

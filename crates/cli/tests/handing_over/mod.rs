@@ -80,7 +80,7 @@ impl Network {
     }
 
     /// The option for a client that has the genesis file and has never seen the network.
-    fn newcomer(&self, name: &str) -> String {
+    pub(crate) fn newcomer(&self, name: &str) -> String {
         fs::copy(self.path("genesis.json"), self.path(&format!("{name}.json"))).unwrap();
         format!("--genesis {name}.json")
     }

@@ -20,7 +20,7 @@ impl Core {
         let is_out_of_reach = |job| {
             let job = self.jobs.table.get(&job)?;
             is_silent(job).then(|| match self.has_broker() {
-                true if self.is_surveying() && self.has_heard(job.group) => Delay::Unconfirmed,
+                true if self.is_unconfirmed(job.group) => Delay::Unconfirmed,
                 true => Delay::GroupUnreachable,
                 false => Delay::NoBroker,
             })

@@ -83,9 +83,12 @@ impl Core {
         (self.survey.witnesses, self.survey.is_wanted) = (None, true);
     }
 
-    /// Whether `group` has answered in the survey that is under way.
-    pub fn has_heard(&self, group: GroupId) -> bool {
-        self.survey.round.as_ref().is_some_and(|round| round.heard.contains_key(&group))
+    /// Whether `group` may be in reach, and seem silent only because there is no lease to read its
+    /// answers under. A survey shows that of a founder. It does not ask a newcomer.
+    pub fn is_unconfirmed(&self, group: GroupId) -> bool {
+        let is_heard = |round: &Round| round.heard.contains_key(&group);
+        let is_unasked = !self.genesis.is_founder(group) && self.has_broker();
+        self.is_surveying() && (is_unasked || self.survey.round.as_ref().is_some_and(is_heard))
     }
 
     /// Whether answers wait because some groups answer, but too few to confirm who the members are.

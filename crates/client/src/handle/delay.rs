@@ -88,8 +88,14 @@ impl Client {
         let timeout = self.read_timeout.min(self.explain_after);
         let Err(error) = self.with_timeout(timeout).health(group).await else { return Ok(()) };
         let is_cut_off = match error {
-            Error::Unconfirmed => !self.call(move |hub| hub.driver.core().has_heard(group)).await?,
-            Error::Unserved(Unserved::Rejected(Reason::GroupUnreachable)) => true,
+            Error::Unconfirmed | Error::Timeout
+                if self.call(move |hub| hub.driver.core().is_unconfirmed(group)).await? =>
+            {
+                return Err(Error::Unconfirmed);
+            }
+            Error::Unconfirmed | Error::Unserved(Unserved::Rejected(Reason::GroupUnreachable)) => {
+                true
+            }
             Error::Timeout if timeout >= Duration::from_micros(OUT_OF_REACH) => {
                 self.call(|hub| hub.driver.core().has_broker()).await?
             }
