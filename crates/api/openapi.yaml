@@ -923,7 +923,8 @@ components:
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
         unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old, key_may_trade,
-        offers_not_granted, fee_not_granted, over_daily_limit, too_small, stale_citation, refused_meanwhile, market_halted, market_delisted, wrong_market]
+        offers_not_granted, fee_not_granted, over_daily_limit, too_small, stale_citation, refused_meanwhile, market_halted, market_delisted, wrong_market,
+        hidden_character]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -1067,7 +1068,7 @@ components:
           required: [to, ppm]
           properties: {to: {$ref: "#/components/schemas/Account"}, ppm: {type: integer, minimum: 0, maximum: 50000}}
         withdraw: {type: boolean, default: false, description: Transfer any amount to the asset's reserve.}
-        daily_limit: {$ref: "#/components/schemas/Decimal", description: How much else it may transfer in a day by UTC. It needs the request's `asset`.}
+        daily_limit: {$ref: "#/components/schemas/Decimal", description: How much else it may transfer in any 24 hours of the clock. It needs the request's `asset`.}
         expires_at: {type: [integer, "null"], minimum: 0, maximum: 9007199254740991, description: The group time from which it may only cancel.}
     Limit:
       type: object

@@ -1,6 +1,6 @@
 //! What a request may say of an action besides its own fields.
 
-use crate::{Digest, Memo, Millis, limits::MAX_CLIENT_ID};
+use crate::{Digest, Memo, Millis, hidden, limits::MAX_CLIENT_ID};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +87,14 @@ pub struct BadClientId;
 impl ClientId {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// Whether a new action may take it. Any other looks like a second id, as one does that was read
+    /// with its file's line ending or byte order mark.
+    pub fn is_plain(&self) -> bool {
+        use hidden::{controls, has_no_width, is_space, marks_direction};
+        !self.0.contains(|it| controls(it) || marks_direction(it) || has_no_width(it))
+            && self.0.trim_matches(is_space) == self.as_str()
     }
 
     /// An action's number that follows from this id: a decimal number stands for itself.

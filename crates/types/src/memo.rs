@@ -1,5 +1,6 @@
 //! The text that a payer gives a transfer, such as a bank's reference (O16).
 
+use crate::hidden;
 use crate::limits::MAX_MEMO;
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
@@ -15,15 +16,16 @@ pub struct Memo(ArrayString<MAX_MEMO>);
 #[error("a memo has 1 to {MAX_MEMO} bytes, with no semicolon or control character")]
 pub struct BadMemo;
 
-/// Ledgers go by this, so it must not change with the version of Unicode.
 fn is_barred(character: char) -> bool {
-    matches!(
-        character,
-        ..' ' | ';' | '\x7f'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
-    )
+    character == ';' || hidden::controls(character)
 }
 
 impl Memo {
+    /// Whether a new transfer may have it. History before format 6 has others.
+    pub fn is_plain(&self) -> bool {
+        !self.0.contains(hidden::marks_direction)
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

@@ -32,7 +32,9 @@ pub enum Reason {
     Overflow,
     #[error("the free balance is too small")]
     InsufficientFunds,
-    #[error("the signing key has no grant to do this for the owner, or its grant has expired")]
+    #[error(
+        "the signing key has no grant to do this for the owner, its grant has expired, or it may have signed this before it was last revoked"
+    )]
     NotAuthorised,
     #[error("the fee is above the limit")]
     FeeTooHigh,
@@ -128,4 +130,8 @@ pub enum Reason {
     MarketDelisted,
     #[error("the order to reduce is in another market")]
     WrongMarket,
+    #[error(
+        "the client id or memo has a character that cannot be seen, such as a file's line ending or byte order mark, or the id has a space at either end"
+    )]
+    HiddenCharacter,
 }

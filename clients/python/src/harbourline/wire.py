@@ -81,6 +81,7 @@ class Reason(StrEnum):
     MARKET_HALTED = auto()
     MARKET_DELISTED = auto()
     WRONG_MARKET = auto()
+    HIDDEN_CHARACTER = auto()
 
 
 @struct

@@ -137,6 +137,8 @@ impl Exchange {
     ) -> Verdict {
         if amount == 0 {
             return Err(Reason::ZeroAmount);
+        } else if !memo.is_none_or(Memo::is_plain) {
+            return Err(Reason::HiddenCharacter);
         }
         self.accounts.check_usable(Some(to))?;
         let payer = self.funded(&party.owner, amount)?;

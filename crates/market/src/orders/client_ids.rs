@@ -75,6 +75,7 @@ impl Exchange {
                 self.refuse(party, reason, out);
                 return false;
             }
+            let is_plain = text.is_plain() || asked.is_protective();
             let (key, text) = ((&id).into(), text.as_str().into());
             let alias = (own != name).then_some(own);
             let mut named =
@@ -83,6 +84,7 @@ impl Exchange {
                 // At once, since the key could gain the right during a wait, and pay under its own name.
                 _ if is_forbidden => Err(Reason::NotAuthorised),
                 true => Err(Reason::RetryTooOld),
+                false if !is_plain => Err(Reason::HiddenCharacter),
                 false => self.find_room(party, &mut named, (request, position), out),
             };
             if let Err(reason) = verdict {

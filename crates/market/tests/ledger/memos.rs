@@ -29,3 +29,14 @@ fn no_other_action_has_one() {
     request.extras.push((0, Extra::Memo("RF18".parse().unwrap())));
     assert!(!request.within_limits());
 }
+
+#[test]
+fn one_that_changes_the_direction_of_writing_is_refused() {
+    let mut s = Script::new(2, 2);
+    for mark in ['\u{61c}', '\u{200e}', '\u{200f}'] {
+        let answer = pay(&mut s, None, &format!("12{mark}-34"));
+        assert!(matches!(answer, Record::Refused { reason: Reason::HiddenCharacter, .. }));
+    }
+    assert!(pay(&mut s, None, "חשבונית 12").memo().is_some());
+    s.finish();
+}

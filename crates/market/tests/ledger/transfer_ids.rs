@@ -176,3 +176,37 @@ fn a_transfer_that_waits_for_funds_keeps_its_id_from_its_keys_order() {
     assert!(matches!(others, Record::Escrowed(_)));
     s.finish();
 }
+
+fn deposit_as(s: &mut Script, text: &str) -> Record {
+    let extras = vec![(0, Extra::ClientId(text.parse().unwrap()))];
+    let request = Request { extras, ..s.request(OWNER, QUOTE, vec![pay(100)]) };
+    let id = s.submit(OWNER, &request);
+    s.answer(id)
+}
+
+#[test]
+fn an_id_with_its_files_line_ending_or_mark_does_not_pay_again() {
+    let mut s = Script::new(2, 4);
+    deposit_as(&mut s, "sepa 4711");
+    for text in ["sepa 4711\r", "sepa 4711\n", "\u{feff}sepa 4711", " sepa 4711", "sepa 4711\u{a0}"]
+    {
+        let answer = deposit_as(&mut s, text);
+        assert!(matches!(answer, Record::Refused { reason: Reason::HiddenCharacter, .. }));
+    }
+    s.finish();
+    assert_eq!(s.holds(PAYEE, QUOTE), (100, 0));
+}
+
+#[test]
+fn such_an_id_that_paid_before_an_upgrade_keeps_its_answer() {
+    let mut s = Script::new(2, 4);
+    deposit_as(&mut s, "sepa");
+    let name = *Digest::of(&[&account(OWNER).0[..], b"sepa\r"].concat()).0.first_chunk().unwrap();
+    s.groups[QUOTE.index()].import(|row| match row {
+        Row::EndedId { action, term, answer, at, .. } => {
+            Row::EndedId { name, action, term, answer, at }
+        }
+        other => other,
+    });
+    assert!(is_repeat(deposit_as(&mut s, "sepa\r")));
+}
