@@ -59,6 +59,11 @@ impl Citations {
         self.recent.back().map_or(0, |last| last.uptime)
     }
 
+    /// That of the commit which has begun last.
+    pub fn height(&self) -> Height {
+        self.recent.back().unwrap_or(&self.floor).height
+    }
+
     /// Every recent citation covers what happened before this uptime.
     pub fn covers_before(&self) -> Millis {
         self.floor.uptime

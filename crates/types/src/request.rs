@@ -295,10 +295,12 @@ impl Request {
     }
 
     /// Whether any of its actions may be refused for what it cites. An arming need cite nothing only
-    /// while no other session has set the switch (O5).
+    /// while no other session has set the switch, and a granted key only if it was never revoked (O5).
     pub fn needs_heights(&self) -> bool {
         self.actions.iter().enumerate().any(|(position, (_, action))| {
-            self.must_cite(position) || matches!(action, Action::CancelAllAfter { .. })
+            self.must_cite(position)
+                || self.signer.is_some_and(|key| key != self.owner) && !action.is_protective()
+                || matches!(action, Action::CancelAllAfter { .. })
         })
     }
 

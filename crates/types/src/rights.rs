@@ -3,7 +3,7 @@
 use crate::{Action, Atoms, Fee, Millis, PublicKey, Scale};
 use serde::{Deserialize, Serialize};
 
-/// A daily limit starts afresh at each multiple of this: midnight UTC, by the group's time.
+/// A transfer counts against a daily limit for this long, from the start of its hour.
 pub const LIMIT_DAY_MS: Millis = 86_400_000;
 
 /// Every granted key may read the account. None may grant or revoke.
@@ -62,7 +62,7 @@ impl Rights {
 pub struct Grant {
     pub key: PublicKey,
     pub rights: Rights,
-    /// How much of its daily limit it has used today.
+    /// How much of its daily limit it has used, in this hour and the 23 before.
     pub transferred: Atoms,
 }
 

@@ -330,10 +330,11 @@ impl Replay {
         amount: Atoms,
         shown: Option<Box<Memo>>,
     ) -> Check {
-        let Signed { action, delegate, memo, .. } = self.actions.run(id, &from, self.time)?;
-        require!(shown == memo, Signed, "{id} was signed with another memo");
-        require!(action == Action::Transfer { to, amount }, Signed, "{id} is not this transfer");
-        self.check_rights(id, (from, delegate), &action)?;
+        let signed = self.actions.run(id, &from, self.time)?;
+        require!(shown == signed.memo, Signed, "{id} was signed with another memo");
+        let is_signed = signed.action == Action::Transfer { to, amount };
+        require!(is_signed, Signed, "{id} is not this transfer");
+        self.check_rights(id, from, &signed)?;
         self.check_payee(id, &to)
     }
 
@@ -344,7 +345,9 @@ impl Replay {
             Action::GrantKey { key } => actions.grant(owner, key, Rights::default()),
             Action::GrantRights { key, rights } => actions.grant(owner, key, *rights),
             Action::GrantViewingKey { .. } => {}
-            Action::RevokeKey { key } => actions.keys.revoke(owner, key),
+            Action::RevokeKey { key } => {
+                actions.keys.revoke(owner, key, (self.rules, self.at.height))
+            }
             Action::CancelAllAfter { after_ms } => self.switch_set(owner, after_ms)?,
             Action::CancelSessionAt { at } => {
                 self.session_switch_set(owner, stamp.unwrap_or_default(), at)

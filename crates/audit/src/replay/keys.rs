@@ -1,20 +1,25 @@
 //! A trading key does only what its grant allows (O7).
 
-use super::Replay;
+use super::rule::{Has, Rule};
+use super::{Replay, actions::Signed};
 use crate::{
     Map,
     violation::{Check, fault, require},
 };
-use harbourline_types::{Account, Action, ActionId, Atoms, PublicKey, Rights, Rules};
+use harbourline_types::{Account, Action, ActionId, Atoms, Height, PublicKey, Rights, Rules};
+use std::collections::BTreeMap;
 
 /// Under earlier rules any key could name offers and give any fee. Those keys then got the default rights.
 pub const SINCE: Rules = Rules(5);
-const DAY_MS: u64 = 86_400_000;
+const HOUR_MS: u64 = 3_600_000;
 
+#[derive(Default)]
 struct Held {
-    rights: Rights,
-    /// A day's number, and what counted against the limit in it.
-    spent: (u64, Atoms),
+    /// `None` while it is revoked.
+    rights: Option<Rights>,
+    revoked_at: Height,
+    /// By the hour's number, what has counted against the limit.
+    spent: BTreeMap<u64, Atoms>,
 }
 
 /// By owner and key.
@@ -23,39 +28,43 @@ pub(super) struct Keys(Map<(Account, PublicKey), Held>);
 
 impl Keys {
     pub fn rights(&self, owner: Account, key: PublicKey) -> Option<Rights> {
-        self.0.get(&(owner, key)).map(|held| held.rights)
+        self.0.get(&(owner, key))?.rights
     }
 
     pub fn grant(&mut self, owner: Account, key: PublicKey, rights: Rights) {
-        self.0.entry((owner, key)).or_insert(Held { rights, spent: (0, 0) }).rights = rights;
+        self.0.entry((owner, key)).or_default().rights = Some(rights);
     }
 
-    pub fn revoke(&mut self, owner: Account, key: PublicKey) {
-        self.0.remove(&(owner, key));
+    pub fn revoke(&mut self, owner: Account, key: PublicKey, (rules, height): (Rules, Height)) {
+        if !rules.has(Rule::LastingRevocations) {
+            self.0.remove(&(owner, key));
+        } else if let Some(held) = self.0.get_mut(&(owner, key)) {
+            (held.rights, held.revoked_at) = (None, height);
+        }
     }
 }
 
 impl Replay {
-    /// Checks an order or a transfer as it runs. `key` is the one that signed it in the owner's place.
-    pub(super) fn check_rights(
-        &mut self,
-        id: ActionId,
-        (owner, key): (Account, Option<PublicKey>),
-        action: &Action,
-    ) -> Check {
-        let Some(key) = key.filter(|_| self.rules >= SINCE) else { return Ok(()) };
-        let held = self.actions.keys.0.get_mut(&(owner, key));
-        let held = held.filter(|it| it.rights.expires_at.is_none_or(|end| self.time < end));
-        let Held { rights, spent } =
-            held.ok_or_else(|| fault!(Signed, "{id} runs, though its key is no longer granted"))?;
-        let (named, fee) = match action {
+    /// Checks an order or a transfer as it runs.
+    pub(super) fn check_rights(&mut self, id: ActionId, owner: Account, signed: &Signed) -> Check {
+        let Some(key) = signed.delegate.filter(|_| self.rules >= SINCE) else { return Ok(()) };
+        let Held { rights, revoked_at, spent } =
+            self.actions.keys.0.entry((owner, key)).or_default();
+        let rights = rights.filter(|it| it.expires_at.is_none_or(|end| self.time < end));
+        let rights = rights
+            .ok_or_else(|| fault!(Signed, "{id} runs, though its key is no longer granted"))?;
+        require!(signed.seen >= *revoked_at, Signed, "{id} outlives the revocation of its key");
+        let (named, fee) = match &signed.action {
             Action::Transfer { to, amount } => {
                 let reserve = self.genesis[self.group].reserve;
                 if !(rights.withdraw && reserve == Some(*to)) {
-                    let day = self.time / DAY_MS;
-                    let before = if spent.0 == day { spent.1 } else { 0 };
-                    *spent = (day, before.saturating_add(*amount));
-                    require!(spent.1 <= rights.daily_limit, Signed, "{id} is past its key's limit");
+                    let hour = self.time / HOUR_MS;
+                    let rolls = self.rules.has(Rule::LastingRevocations);
+                    spent.retain(|then, _| hour < then + 24);
+                    let sum = spent.entry(if rolls { hour } else { hour - hour % 24 }).or_default();
+                    *sum = sum.saturating_add(*amount);
+                    let total = spent.values().copied().fold(0, Atoms::saturating_add);
+                    require!(total <= rights.daily_limit, Signed, "{id} is past its key's limit");
                 }
                 return Ok(());
             }

@@ -289,7 +289,7 @@ impl Replay {
         let mut signed = self.actions.run(id, &owner, self.time)?;
         // Only a replacement that is not placed escrows nothing.
         if amount > 0 {
-            self.check_rights(id, (owner, signed.delegate), &signed.action)?;
+            self.check_rights(id, owner, &signed)?;
         }
         if self.actions.is_barred(id, owner) {
             let fault = fault!(CancelIsFinal, "{id} runs after its cancel was acknowledged");

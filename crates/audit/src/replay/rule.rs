@@ -35,6 +35,8 @@ pub(super) enum Rule {
     AbridgedIds,
     /// A transfer's client id is the paying account's, whichever key signs (O9).
     PayersIds,
+    /// A revocation and a daily limit hold across a new grant, and that limit across midnight (O5, O7).
+    LastingRevocations,
 }
 
 pub(super) trait Has {
@@ -49,6 +51,7 @@ impl Has for Rules {
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
             AbridgedIds | PayersIds => 5,
+            LastingRevocations => 6,
         };
         self >= Rules(since)
     }

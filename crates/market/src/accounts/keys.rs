@@ -1,7 +1,7 @@
 //! Who may act for an account: its trading keys, its stops and its dead man's switch (O5, O8).
 
 use crate::accounts::rights::TradingKey;
-use crate::accounts::settings::{Change, Settings, SwitchSet};
+use crate::accounts::settings::{Change, Settings, SwitchSet, Viewer};
 use crate::accounts::stops::Signing;
 use crate::accounts::{AccountNo, Accounts};
 use crate::actions::Verdict;
@@ -50,7 +50,9 @@ impl Accounts {
         let is_new = is_added || rights != held.map(|it| it.rights);
         let of_its_kind = if may_trade { known.keys.len() } else { known.viewers.len() };
         let last = held.or(known.revoked.as_it_was(key)).filter(|it| Some(it.rights) != rights);
-        if may_trade && last.is_some_and(|it| !it.was_granted_before(signed)) {
+        let is_overtaken = last.is_some_and(|it| !it.was_granted_before(signed))
+            || known.viewer(key).is_some_and(|it| !it.was_granted_before(signed));
+        if may_trade && is_overtaken {
             return Err(Reason::Superseded);
         }
         if trades && !may_trade {
@@ -77,21 +79,26 @@ impl Accounts {
     ) -> Action {
         self.settings_kept += u32::from(is_added);
         let is_unpaid = is_new && !self.has_funds(self.key(account));
+        let revoked_at = self.last_revocation(self.key(account), key);
         let settings = self.settings_mut(account);
         if is_unpaid {
             settings.use_free_grant(cx.now);
         }
         let action = if let Some(rights) = rights {
-            settings.viewers.retain(|viewer| viewer != key);
+            settings.viewers.retain(|viewer| viewer.key != *key);
             if settings.trading_key(key).is_none() {
                 let before = settings.revoked.as_it_was(key).cloned();
-                settings.keys.push(before.unwrap_or(TradingKey::new(*key)));
+                let before = before.unwrap_or(TradingKey::new(*key));
+                settings.keys.push(TradingKey { revoked_at, ..before });
             }
             let held = settings.keys.iter_mut().filter(|it| it.key == *key);
             held.for_each(|it| it.grant(rights, signed, height));
             Action::grant(*key, rights)
         } else {
-            settings.viewers.extend(is_new.then_some(*key));
+            settings.viewers.extend(is_new.then(|| Viewer::new(*key)));
+            let is_older = |it: &&mut Viewer| it.key == *key && it.was_granted_before(signed);
+            let held = settings.viewers.iter_mut().filter(is_older);
+            held.for_each(|it| it.granted = (signed.serial, height));
             Action::GrantViewingKey { key: *key }
         };
         self.note_change(cx, account, Change { key: *key, by: signed.serial, revoked_at: 0 });

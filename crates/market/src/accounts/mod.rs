@@ -13,6 +13,7 @@ mod rows;
 mod saving;
 pub mod session_switches;
 mod settings;
+mod spending;
 pub mod stops;
 mod usable;
 

@@ -4,10 +4,10 @@ use crate::accounts::bonds::Bond;
 use crate::accounts::dust::Pool;
 use crate::accounts::rights::TradingKey;
 use crate::accounts::session_switches::SessionSwitch;
-use crate::accounts::settings::Settings;
+use crate::accounts::settings::{Settings, Viewer};
 use crate::accounts::{AccountNo, Accounts, Saved};
 use crate::rows::{Holder, Row, SettingsRow};
-use harbourline_types::{GroupId, Withdrawal};
+use harbourline_types::{Atoms, GroupId, LIMIT_DAY_MS, PublicKey, Withdrawal};
 
 impl Accounts {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
@@ -33,25 +33,30 @@ impl Accounts {
             }
             Row::Settings(row) if row.owner < self.len() => self.import_settings(*row),
             Row::Rights { owner, key, rights, transferred } if owner < self.len() => {
-                let held =
-                    self.settings_mut(AccountNo(owner)).keys.iter_mut().find(|it| it.key == key);
-                held.into_iter()
-                    .for_each(|it| (it.rights, it.transferred) = (*rights, transferred));
+                let settings = self.settings_mut(AccountNo(owner));
+                let held = settings.keys.iter_mut().filter(|it| it.key == key);
+                held.for_each(|it| it.rights = *rights);
+                import_day(settings, key, transferred);
+            }
+            Row::Spent { owner, key, hour, amount } if owner < self.len() => {
+                self.settings_mut(AccountNo(owner)).spending.add(key, hour, amount);
             }
             Row::Withdrawal { owner, height, time } if owner < self.len() => {
                 let withdrawal = Withdrawal { height, time };
                 self.settings_mut(AccountNo(owner)).passes_withdrawn = Some(withdrawal);
             }
             Row::Revocation { owner, key, height, time } if owner < self.len() => {
-                let (revoked, at) =
-                    (&mut self.settings_mut(AccountNo(owner)).revoked, Withdrawal { height, time });
+                let (settings, at) =
+                    (self.settings_mut(AccountNo(owner)), Withdrawal { height, time });
                 match key.as_deref() {
                     Some(&(key, transferred)) => {
-                        let mut key = TradingKey::new(key);
-                        key.transferred = transferred;
-                        revoked.keys.push((key, at));
+                        import_day(settings, key, transferred);
+                        settings.revoked.keys.push((TradingKey::new(key), at));
                     }
-                    None => revoked.dropped = Some(at),
+                    None => settings.revoked.dropped = Some(at),
+                }
+                for held in &mut settings.keys {
+                    held.revoked_at = settings.revoked.of(&held.key).map_or(0, |it| it.height);
                 }
             }
             Row::SessionSwitch { owner, through, due } if owner < self.len() => {
@@ -74,9 +79,16 @@ impl Accounts {
         let SettingsRow { owner, keys, viewers, switch, grants_owed_until } = row;
         self.settings_kept += (keys.len() + viewers.len()) as u32;
         let settings = self.settings_mut(AccountNo(owner));
-        (settings.keys, settings.viewers) =
-            (keys.into_iter().map(TradingKey::new).collect(), viewers);
+        settings.keys = keys.into_iter().map(TradingKey::new).collect();
+        settings.viewers = viewers.into_iter().map(Viewer::new).collect();
         (settings.switch, settings.grants_owed_until) = (switch, grants_owed_until);
+    }
+}
+
+/// A total for a UTC day counts until that day ends.
+fn import_day(settings: &mut Settings, key: PublicKey, (day, amount): (u64, Atoms)) {
+    if amount > 0 {
+        settings.spending.add(key, day.saturating_mul(LIMIT_DAY_MS), amount);
     }
 }
 
@@ -89,17 +101,21 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         grants_owed_until,
         passes_withdrawn,
         revoked,
+        spending,
         ..
     } = settings;
     let keys = trading.iter().map(|it| it.key).collect();
+    let viewers = viewers.iter().map(|it| it.key).collect();
     let row = SettingsRow { owner, keys, viewers, switch, grants_owed_until };
-    let rights = trading.into_iter().map(|TradingKey { key, rights, transferred, .. }| {
-        Row::Rights { owner, key, rights: rights.into(), transferred }
+    let rights = trading.into_iter().map(|TradingKey { key, rights, .. }| Row::Rights {
+        owner,
+        key,
+        rights: rights.into(),
+        transferred: (0, 0),
     });
     let withdrawal =
         passes_withdrawn.map(|Withdrawal { height, time }| Row::Withdrawal { owner, height, time });
-    let named =
-        revoked.keys.into_iter().map(|(it, at)| (Some((it.key, it.transferred).into()), at));
+    let named = revoked.keys.into_iter().map(|(it, at)| (Some((it.key, (0, 0)).into()), at));
     let revocations = named
         .chain(revoked.dropped.map(|at| (None, at)))
         .map(|(key, Withdrawal { height, time })| Row::Revocation { owner, key, height, time });
@@ -114,5 +130,11 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         .chain(withdrawal)
         .chain(revocations)
         .chain(session_switches)
+        .chain(spending.into_sums().map(|(key, hour, amount)| Row::Spent {
+            owner,
+            key,
+            hour,
+            amount,
+        }))
         .collect()
 }

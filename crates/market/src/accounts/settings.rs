@@ -3,6 +3,7 @@
 use crate::accounts::revoked::Revoked;
 use crate::accounts::rights::TradingKey;
 use crate::accounts::session_switches::SessionSwitch;
+use crate::accounts::spending::Spending;
 use crate::accounts::stops::{Serial, Signing};
 use harbourline_types::{Height, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -25,12 +26,30 @@ pub struct Settings {
     /// When the last change ran.
     changed_at: Millis,
     /// Keys that may only read (A2). None of them is in `keys`.
-    pub viewers: Vec<PublicKey>,
+    pub viewers: Vec<Viewer>,
     /// When it will have earned back the grants that it made with no funds.
     pub grants_owed_until: Millis,
     /// The owner's last withdrawal of the passes that its own key has signed (A2).
     pub passes_withdrawn: Option<harbourline_types::Withdrawal>,
     pub revoked: Revoked,
+    pub spending: Spending,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Viewer {
+    pub key: PublicKey,
+    /// Who signed its last grant, and where that ran. Any rights must be signed later (O5).
+    pub granted: (Serial, Height),
+}
+
+impl Viewer {
+    pub fn new(key: PublicKey) -> Viewer {
+        Viewer { key, granted: Default::default() }
+    }
+
+    pub fn was_granted_before(&self, signed: Signing) -> bool {
+        signed.follows(self.granted.0, self.granted.1)
+    }
 }
 
 /// The switch's last setting.
@@ -72,17 +91,21 @@ impl Settings {
     }
 
     pub fn has_granted(&self, key: &PublicKey) -> bool {
-        self.trading_key(key).is_some() || self.viewers.contains(key)
+        self.trading_key(key).is_some() || self.viewer(key).is_some()
     }
 
     pub fn trading_key(&self, key: &PublicKey) -> Option<&TradingKey> {
         self.keys.iter().find(|it| it.key == *key)
     }
 
+    pub fn viewer(&self, key: &PublicKey) -> Option<&Viewer> {
+        self.viewers.iter().find(|it| it.key == *key)
+    }
+
     /// Whether `key` has a grant of either kind that has not expired.
     pub fn lets_read(&self, key: &PublicKey, now: Millis) -> bool {
         self.trading_key(key).is_some_and(|it| !it.rights.have_expired(now))
-            || self.viewers.contains(key)
+            || self.viewer(key).is_some()
     }
 
     /// The upgrade from format 2 gave a height to every account with settings, so that shows nothing.
@@ -120,12 +143,18 @@ impl Settings {
             || self.changes_of(key).any(|change| !signed.follows(change.by, change.revoked_at))
     }
 
+    /// The height of the last revocation that may have been of `key`, or zero.
+    pub fn last_revocation(&self, key: &PublicKey) -> Height {
+        let heights = self.changes_of(key).map(|change| change.revoked_at);
+        heights.chain(self.revoked.of(key).map(|it| it.height)).fold(self.dropped_through, Ord::max)
+    }
+
     /// Takes a granted key off both lists.
     pub fn revoke(&mut self, key: &PublicKey, at: harbourline_types::Withdrawal, is_backed: bool) {
         let held = self.keys.extract_if(.., |it| it.key == *key).next();
         // A viewing key may have been a trading key earlier in the day.
         let held = held.or_else(|| self.revoked.as_it_was(key).cloned());
-        self.viewers.retain(|it| it != key);
+        self.viewers.retain(|it| it.key != *key);
         let most = if is_backed { MAX_REMEMBERED } else { MAX_REMEMBERED_UNBACKED };
         self.revoked.note(held.unwrap_or(TradingKey::new(*key)), at, most);
     }

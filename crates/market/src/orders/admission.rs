@@ -101,7 +101,8 @@ impl Exchange {
             Action::Place(order) => {
                 let extras = request.extras_of(position);
                 let (counts_fills, keeps_size) = (!extras.is_full_size(), extras.is_kept_size());
-                let manner = Manner { serial, signer: request.signer, counts_fills, keeps_size };
+                let (signer, seen) = (request.signer, signing.seen);
+                let manner = Manner { serial, signer, seen, counts_fills, keeps_size };
                 self.place(party, order, manner, out)
             }
             Action::Cancel { order } => self.cancel(party, order, out),

@@ -9,8 +9,8 @@ use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
-    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Limit, Lots, Open, Order,
-    Output, Party, PublicKey, Reason, Record, Replaced, TimeInForce,
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Height, Limit, Lots, Open,
+    Order, Output, Party, PublicKey, Reason, Record, Replaced, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Manner {
     pub serial: Serial,
     /// The trading key that signed it, if any.
     pub signer: Option<PublicKey>,
+    /// The height that it cites.
+    pub seen: Height,
     /// Whether its size includes what the order that it replaces has filled (O3).
     pub counts_fills: bool,
     /// Whether its size was read from that order, so that it may undo no reduction (O17).

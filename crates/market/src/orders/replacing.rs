@@ -278,8 +278,8 @@ impl Exchange {
         }
         self.check_expiry(order)?;
         self.cx.check_open(order.limit.market)?;
-        let signer = (&party.owner, manner.signer);
-        self.accounts.authorise_key(&self.cx, signer, &Action::Place(order.clone()))?;
+        let (signer, seen) = ((&party.owner, manner.signer), manner.seen);
+        self.accounts.authorise_key(&self.cx, signer, seen, &Action::Place(order.clone()))?;
         let order = Order { limit: Limit { lots, ..order.limit }, ..*order };
         let bond = if order.tif == TimeInForce::Ioc { 0 } else { bond };
         let amount = self.escrow_of(&order, 0);

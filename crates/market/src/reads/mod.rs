@@ -81,7 +81,12 @@ impl Exchange {
                 Reading::Grants(self.accounts.grants(owner, self.cx.now).collect())
             }
             Query::ViewingKeys(owner) => Reading::Keys(
-                self.accounts.settings_of(owner).map(|it| it.viewers.clone()).unwrap_or_default(),
+                self.accounts
+                    .settings_of(owner)
+                    .iter()
+                    .flat_map(|it| &it.viewers)
+                    .map(|it| it.key)
+                    .collect(),
             ),
             Query::Orders { owner, which } => Reading::Orders(
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),

@@ -165,6 +165,13 @@ pub enum Row {
         through: Session,
         due: Millis,
     },
+    /// What a key transferred against its daily limit in the hour that starts at this time (O7).
+    Spent {
+        owner: Holder,
+        key: PublicKey,
+        hour: Millis,
+        amount: Atoms,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -156,6 +156,102 @@ fn no_change_of_a_key_restarts_its_day() {
     s.finish();
 }
 
+fn by_owner(s: &mut Script, actions: Vec<Action>) {
+    let request = s.request(OWNER, QUOTE, actions);
+    s.submit(OWNER, &request);
+    (0..request.actions.len()).for_each(|at| assert_eq!(s.outcome(request.id_at(at)), Ok(0)));
+}
+
+#[test]
+fn no_number_of_other_keys_revocations_restarts_its_day() {
+    let (mut s, limited) = (with_issuer(2), Rights { daily_limit: 100, ..Rights::default() });
+    assert_eq!((grant(&mut s, QUOTE, limited), by_key(&mut s, pay(MAKER, 100))), (Ok(0), Ok(0)));
+    by_owner(&mut s, vec![Action::RevokeKey { key: account(KEY) }]);
+    grant_and_revoke_others(&mut s, 70);
+    assert_eq!(grant(&mut s, QUOTE, limited), Ok(0));
+    assert_eq!(by_key(&mut s, pay(MAKER, 1)), Err(Reason::OverDailyLimit));
+    s.finish();
+}
+
+fn upgrade(s: &mut Script) {
+    [BASE, QUOTE].into_iter().for_each(|group| s.stage(group, &[0, 1, 2], Some(1)));
+    s.run_for(9_000);
+    assert!(s.groups.iter().all(|group| group.upgraded_at.is_some()));
+}
+
+fn grant_and_revoke_others(s: &mut Script, count: u64) {
+    for key in (100..100 + count).map(account) {
+        by_owner(s, vec![Action::GrantKey { key }, Action::RevokeKey { key }]);
+    }
+}
+
+#[test]
+fn neither_midnight_nor_an_upgrade_restarts_its_day() {
+    let (mut s, limited) = (with_issuer(2), Rights { daily_limit: 100, ..Rights::default() });
+    let to_midnight = LIMIT_DAY_MS - s.now % LIMIT_DAY_MS;
+    wait(&mut s, to_midnight - 60_000);
+    assert_eq!((grant(&mut s, QUOTE, limited), by_key(&mut s, pay(MAKER, 100))), (Ok(0), Ok(0)));
+    upgrade(&mut s);
+    let over = Err(Reason::OverDailyLimit);
+    for (minutes, outcome) in [(2, over), (23 * 60 - 2, over), (2, Ok(0))] {
+        wait(&mut s, minutes * 60_000);
+        assert_eq!(by_key(&mut s, pay(MAKER, 100)), outcome, "after {minutes} more minutes");
+    }
+    s.finish();
+}
+
+#[test]
+fn a_new_grant_revives_nothing_that_a_revocation_barred() {
+    let (key, limited) = (account(KEY), Rights { daily_limit: 900, ..Rights::default() });
+    let (quote, arm) = (Order::new(buy(1, 1), Gtc), Action::CancelAllAfter { after_ms: Some(9) });
+    for (was_granted, others, is_upgraded) in
+        [(true, 0, false), (false, 0, false), (true, 70, false), (true, 0, true)]
+    {
+        let mut s = with_issuer(2);
+        by_owner(&mut s, vec![if was_granted { Action::grant(key, limited) } else { pay(KEY, 1) }]);
+        let actions = vec![pay(MAKER, 100), Action::Place(quote.clone()), arm.clone()];
+        let held_up = Request { signer: Some(key), ..s.request(OWNER, QUOTE, actions) };
+        let uncited = Request { seen: Seen::default(), ..held_up.clone() };
+        by_owner(&mut s, vec![Action::RevokeKey { key }]);
+        grant_and_revoke_others(&mut s, others);
+        by_owner(&mut s, vec![Action::grant(key, limited)]);
+        is_upgraded.then(|| upgrade(&mut s));
+        s.submit(KEY, &held_up);
+        for id in (0..3).map(|at| held_up.id_at(at)).chain([s.submit(KEY, &uncited)]) {
+            assert_eq!(s.outcome(id), Err(Reason::NotAuthorised));
+        }
+        assert_eq!(by_key(&mut s, pay(MAKER, 100)), Ok(0));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_cancel() {
+    let (mut s, key) = (Script::delaying((2, 3), 200), account(KEY));
+    let granting = Action::grant(key, Rights { daily_limit: 900, ..Rights::default() });
+    by_owner(&mut s, vec![granting.clone()]);
+    let (other, old) = (s.rest(OWNER, buy(1, 1)), s.rest(OWNER, buy(1, FUNDS - 1)));
+    let actions = vec![crate::endings::replacing(old, buy(2, 1), Gtc), pay(MAKER, 100)];
+    let [waiting, cancel] = [actions, vec![Action::Cancel { order: other }]]
+        .map(|actions| Request { signer: Some(key), ..s.request(OWNER, QUOTE, actions) });
+    s.submit(KEY, &waiting);
+    s.run_for(30);
+    by_owner(&mut s, vec![Action::RevokeKey { key }, granting]);
+    s.submit(KEY, &cancel);
+    s.finish();
+    assert_eq!(s.holds(OWNER, QUOTE), (0, 0));
+}
+
+#[test]
+fn an_expired_key_reads_no_order_by_reducing_it() {
+    let mut s = with_issuer(2);
+    let (order, expires_at) = (s.rest(OWNER, buy(1, 7)), Some(s.now + 5_000));
+    assert_eq!(grant(&mut s, QUOTE, Rights { expires_at, ..Rights::default() }), Ok(0));
+    s.run_for(5_000);
+    let probe = Action::Reduce { order, market: MarketId(0), lots: 1_000 };
+    assert_eq!(by_key(&mut s, probe), Err(Reason::NotAuthorised));
+}
+
 #[test]
 fn a_key_places_nothing_once_its_grant_has_expired() {
     let mut s = with_issuer(2);
@@ -202,17 +298,21 @@ fn a_key_that_could_trade_cancels_after_its_expiry_until_it_is_revoked() {
 #[test]
 fn a_withheld_grant_does_not_widen_the_rights_of_a_later_one() {
     let wide = Action::grant(account(KEY), Rights { daily_limit: 9, ..Rights::default() });
-    for (is_repeat, session) in [(false, 7), (true, 7), (false, 8), (true, 8)] {
+    let key = account(KEY);
+    let cases = [(false, 7), (true, 7), (false, 8), (true, 8)].into_iter().flat_map(|case| {
+        [Action::GrantKey { key }, Action::GrantViewingKey { key }].map(|narrow| (case, narrow))
+    });
+    for ((is_repeat, session), narrow) in cases {
         let mut s = with_issuer(2);
         let sign = |s: &mut Script, action, session, sequence| {
             let request = s.request(OWNER, QUOTE, vec![action]);
             Request { stamp: request.stamp.map(|it| Stamp { session, sequence, ..it }), ..request }
         };
         if is_repeat {
-            assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
+            by_owner(&mut s, vec![narrow.clone()]);
         }
         let withheld = sign(&mut s, wide.clone(), 7, 1);
-        let narrow = sign(&mut s, Action::GrantKey { key: account(KEY) }, session, 2);
+        let narrow = sign(&mut s, narrow, session, 2);
         let outcomes = [narrow, withheld].map(|request| {
             let id = s.submit(OWNER, &request);
             s.outcome(id)
