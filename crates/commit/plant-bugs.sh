@@ -71,9 +71,11 @@ plant 'P7: one panel group vouches for a mark' commit/src/leads.rs \
 plant 'P7: no number of groups vouches for a mark' commit/src/leads.rs \
     '.nth(liars)' '.nth(liars + 9)'
 plant 'V4: an agreement ends before all are heard out' commit/src/carried/crossing.rs \
-    'self.awaited.contains(group));' 'self.awaited.contains(group) && false);' upgrade
-plant "V4: a party's certificate is ignored" commit/src/carried/crossing.rs \
-    'Word::Committed(its, proof) if Some(*its) == digest' 'Word::Committed(_, proof) if false' upgrade
-plant 'V4: a promised stance is not awaited' commit/src/carried/crossing.rs \
+    '.find(may_say_more);' '.find(may_say_more).filter(|_| false);' upgrade
+plant "V4: a party's certificate is ignored" commit/src/carried/fill.rs \
+    'Word::Committed(its, proof) if *its == digest' 'Word::Committed(_, proof) if false' upgrade
+plant 'V4: a promised stance is not awaited' commit/src/carried/fill.rs \
     'is_none() && is_promised(*group)' 'is_none() && is_promised(*group) && false' upgrade
+plant "V4: an urged partner's answer is not awaited" commit/src/carried/crossing.rs \
+    '|asked| answered < asked' '|_| false' upgrade
 exit $missed

@@ -3,6 +3,7 @@
 use crate::{
     Event,
     bundles::Bundles,
+    carried::outlasts_formats,
     enclosures::{self, Worth},
     inbox::Inbox,
     outbox::Outbox,
@@ -21,6 +22,8 @@ pub(crate) struct Link {
     pub inbox: Inbox,
     /// The group is out of reach until it has acknowledged this message (T5).
     pub must_hear: u64,
+    /// While the group may run an earlier format, it is out of reach, and the ledger's messages wait here (V4).
+    pub held: Option<Vec<Message>>,
     /// The prices that are yet to be sent.
     tops: BTreeMap<MarketId, Option<Ticks>>,
     /// Empty between commits.
@@ -49,6 +52,7 @@ impl Link {
             self.say(to, sequence, message, out);
         }
         while self.outbox.flows(now)
+            && self.held.is_none()
             && let Some((market, price)) = self.tops.pop_first()
         {
             self.send(to, Message::Top { market, price }, out);
@@ -81,7 +85,9 @@ impl Links {
     }
 
     pub fn reach(&self, to: GroupId, now: Millis) -> bool {
-        let is_open = |link: &Link| link.outbox.flows(now) && link.outbox.acked() >= link.must_hear;
+        let is_open = |link: &Link| {
+            link.outbox.flows(now) && link.outbox.acked() >= link.must_hear && link.held.is_none()
+        };
         self.each.get(&to).is_none_or(is_open) && !self.doubted.contains(&to)
     }
 
@@ -106,7 +112,11 @@ impl Links {
     }
 
     pub fn send(&mut self, to: GroupId, message: Message, out: &mut Output) {
-        self.with(to).send(to, message, out);
+        let link = self.with(to);
+        match &mut link.held {
+            Some(held) if !outlasts_formats(&message) => held.push(message),
+            _ => _ = link.send(to, message, out),
+        }
     }
 
     /// Sends `message`, and gives its sequence number.
@@ -207,6 +217,12 @@ impl World for Live<'_> {
 
     fn is_draining(&self) -> bool {
         self.is_draining
+    }
+
+    fn resume(&mut self, with: GroupId) {
+        for message in self.links.with(with).held.take().unwrap_or_default() {
+            self.send(with, message);
+        }
     }
 
     fn emit(&mut self, event: Event) {

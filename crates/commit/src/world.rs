@@ -28,6 +28,8 @@ pub(crate) trait World {
     fn is_draining(&self) -> bool {
         false
     }
+    /// `with` runs this format, so fills with it may open (V4).
+    fn resume(&mut self, _with: GroupId) {}
     fn emit(&mut self, event: Event);
     /// Checks an extract that came inside a message.
     fn judge(&mut self, witness: &Extract) -> Worth;

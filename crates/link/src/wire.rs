@@ -4,7 +4,7 @@
 //! the *notice*: a server that shares no version or network with its caller picks that, sends one
 //! [`Notice`] and closes.
 
-use harbourline_types::{NetworkId, codec, version::WIRE};
+use harbourline_types::{NetworkId, Rules, codec, version::WIRE};
 use rustls::CommonState;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub enum Mismatch {
         "it runs a newer Harbourline (wire {0}, and this one has {WIRE}); upgrade this program"
     )]
     Newer(u16),
+    #[error("it runs format {0} and this one {own}, and a group's members must run the same", own = Rules::NEWEST)]
+    Format(Rules),
     #[error("it belongs to another network, {0}")]
     OtherNetwork(NetworkId),
     #[error("it does not speak Harbourline's protocol")]

@@ -165,7 +165,7 @@ impl Exchange {
             out.keep_private(self.salts.next(inputs.iter().map(|(_, input)| *input), out.height()));
         }
         self.name_rules(out);
-        self.cx.engine.give_notice(out);
+        self.cx.engine.hail(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx, out);
         self.claims.begin_commit();
@@ -229,7 +229,11 @@ impl Machine for Exchange {
     type Origin = Origin;
 
     fn new(origin: &Origin) -> Exchange {
-        Parts::new(origin).assemble(origin)
+        let mut ledger = Parts::new(origin).assemble(origin);
+        if !origin.genesis.is_founder(origin.group) {
+            ledger.cx.engine.begin_crossing();
+        }
+        ledger
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {

@@ -139,7 +139,7 @@ impl Node {
         let result = self.driver.run();
         self.api.inspect(harbourline_api::Serving::say_goodbye);
         let result = result.and_then(|export| match export {
-            Some(export) => match self.onward.leave(&export)? {},
+            Some(export) => self.onward.leave(&export),
             None => Ok(()),
         });
         match &result {

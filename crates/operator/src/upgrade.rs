@@ -43,18 +43,18 @@ pub fn run(args: Args) -> Result<String> {
          first, or stop all peers and start them with the new program"
     );
     ensure!(!upgrade.is_signed(), "the group has already upgraded to format {next}");
-    let (Some(program), Some(at)) = (args.program, args.at) else {
-        upgrade.withdraw()?;
-        return Ok("Nothing is staged. That counts only if the group has yet to begin.".into());
-    };
-    let time = Millis::try_from(at.as_millisecond()).ok().filter(|time| *time != AT_ONCE);
-    let time = time.context("the time must be after 1970")?;
     let owner = |path: &Path| path.metadata().map(|it| it.uid()).ok();
     ensure!(
         owner(&data) == owner("/proc/self".as_ref()),
         "run this as the user who owns {}, or the peer could not read what is staged",
         data.display()
     );
+    let (Some(program), Some(at)) = (args.program, args.at) else {
+        upgrade.withdraw()?;
+        return Ok("Nothing is staged. That counts only if the group has yet to begin.".into());
+    };
+    let time = Millis::try_from(at.as_millisecond()).ok().filter(|time| *time != AT_ONCE);
+    let time = time.context("the time must be after 1970")?;
     upgrade.stage((&program, time), |copy| {
         let its = format_of_program(copy).with_context(|| program.display().to_string())?;
         ensure!(

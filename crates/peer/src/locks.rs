@@ -4,12 +4,12 @@ use crate::outbox::links::Priority;
 use crate::peer::Peer;
 use crate::routing::pairing::{usual_counterparts, usual_seat};
 use crate::wire::PeerMessage;
-use harbourline_types::{GroupId, PeerId, SignedLocks};
+use harbourline_types::{GroupId, PeerId, Rules, SignedLocks};
 
 impl Peer {
     pub(crate) fn seek_locks(&mut self) {
         let replica = &self.member.replica;
-        if self.broker.seals.lacks(self.cx.group()) && !replica.is_executing() {
+        if self.broker.seals.wants(self.cx.group(), Rules::NEWEST) && !replica.is_executing() {
             let own = replica.machine().sealing().locks(replica.committee());
             own.into_iter().for_each(|signed| self.locks_arrived(self.cx.id, signed));
         }
@@ -21,7 +21,8 @@ impl Peer {
         let is_detour = group != ours && usual_seat(ours, group) != seat;
         if let Some(signed) = self.broker.seals.locks(group) {
             self.cx.send(to, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
-        } else if self.cx.is_mate(to) && is_detour && self.broker.seals.lacks(group) {
+        }
+        if self.cx.is_mate(to) && is_detour && self.broker.seals.wants(group, Rules::NEWEST) {
             // This peer's usual route may be the one that withholds them.
             let counterpart = PeerId::new(group, seat);
             self.cx.send(counterpart, Priority::Now, &PeerMessage::WantLocks(group));
@@ -41,12 +42,15 @@ impl Peer {
     /// for a handshake.
     pub(crate) fn locks_arrived(&mut self, from: PeerId, signed: SignedLocks) {
         let (group, verifier) = (signed.locks.group, self.member.replica.verifier());
-        let is_news = self.broker.seals.lacks(group)
-            && (verifier.committee(group, self.roster.lineage(group)))
-                .is_some_and(|committee| signed.verify(self.cx.genesis.id(), &committee));
-        if !is_news {
+        let mut is_news = |rules: &Rules| {
+            self.broker.seals.wants(group, *rules)
+                && (*rules == Rules::NEWEST || group != self.cx.group())
+                && (verifier.committee(group, self.roster.lineage(group)))
+                    .is_some_and(|it| signed.verify_under((self.cx.genesis.id(), *rules), &it))
+        };
+        let Some(rules) = [Rules::NEWEST, Rules::PREVIOUS].into_iter().find(&mut is_news) else {
             return;
-        }
+        };
         let message = PeerMessage::Locks(Box::new(signed.clone()));
         if group == self.cx.group() {
             for counterpart in usual_counterparts(self.cx.id, &self.cx.genesis) {
@@ -55,7 +59,7 @@ impl Peer {
         } else if !self.cx.is_mate(from) {
             self.cx.tell_group(Priority::Lazy, &message);
         }
-        self.broker.seals.learn(signed);
+        self.broker.seals.learn(signed, rules);
         self.broker.send_kept(&mut self.cx, &mut self.shared, group);
     }
 }

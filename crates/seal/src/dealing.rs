@@ -4,7 +4,7 @@
 //! every honest holder can take the secret from the ledger, even with an empty disk.
 
 use harbourline_types::{
-    Committee, Deal, Locks, NetworkId, PublicKey, SEATS, Seat, Signature, SignedLocks,
+    Committee, Deal, Locks, NetworkId, PublicKey, Rules, SEATS, Seat, Signature, SignedLocks,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,7 @@ impl Dealing {
     pub fn vouch(&mut self, network: &NetworkId, committee: &Committee, signed: (Seat, Signature)) {
         let Some(locks) = self.locks(committee).filter(|_| !self.is_done()) else { return };
         if !std::mem::replace(&mut self.has_vouched[signed.0.index()], true)
-            && locks.is_by(network, committee, &signed)
+            && locks.is_by((network, Rules::NEWEST), committee, &signed)
         {
             self.signatures.push(signed);
         }

@@ -1,10 +1,10 @@
 //! Takes sole use of a data directory, and checks that it is this peer's.
 
 use crate::error::{At, Result, StoreError};
-use crate::files;
 use crate::unread::patiently;
 use crate::upgrade::Upgrade;
-use harbourline_types::{Digest, NetworkId, PeerId, codec, version};
+use crate::{checkpoint, files, log};
+use harbourline_types::{Digest, Export, NetworkId, PeerId, Rules, codec, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 /// The file that names the disk's version and its owner.
 const IDENTITY: &str = "identity";
+/// Starts the name of an empty file that gives the version again, from format 6 on.
+const FORMAT: &str = "format-";
 
 /// Holds the status time of the last `identity` while a log's fingerprints may still rest on that.
 const EARLIER: &str = "earlier-identity";
@@ -39,6 +41,7 @@ impl Claim {
     /// the directory as it was, so the next is judged alike.
     pub fn label(&mut self) -> Result<()> {
         let Some((path, text)) = self.label.take() else { return Ok(()) };
+        files::replace(&path.with_file_name(format!("{FORMAT}{}", version::DISK)), [Ok("")])?;
         let earlier = codec::encode(&self.first_labelled_at);
         files::replace(&path.with_file_name(EARLIER), [Ok(earlier)])?;
         files::replace(&path, [Ok(text)])?;
@@ -89,38 +92,57 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
             Err(error) if files::is_unreadable(&error) => Vec::new(),
             text => text.at(&path)?,
         };
-    let label = match checked_line(&text).and_then(version_and_owner) {
-        Some((found, _)) if found > newest => {
+    let labelled = checked_line(&text).and_then(version_and_owner);
+    match (labelled.map(|(format, _)| format).or_else(|| format_by_contents(directory)), labelled) {
+        (Some(found), _) if found > newest => {
             return Err(StoreError::Newer { path: directory.into(), found });
         }
-        Some((_, found)) if found != owner => {
+        (_, Some((_, found))) if found != owner => {
             let (path, found) = (directory.into(), found.into());
             return Err(StoreError::Foreign { path, found, expected: owner });
         }
-        Some((found, _)) if found == newest => None,
-        Some((found, _)) if !Upgrade::to_this(directory).is_signed() => {
-            return Err(StoreError::Older { path: directory.into(), found });
-        }
-        // A damaged label must not keep a peer down: all else here is signed for its network.
-        _ => {
-            let line = format!("format {newest}, {owner}");
-            Some((path, format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))))
-        }
-    };
-    if format_of(directory).is_some_and(|found| u16::from(found.0) < newest) {
-        Upgrade::to_this(directory).take_over(directory)?;
+        (Some(found), _) if found < newest => match Upgrade::to_this(directory) {
+            upgrade if upgrade.is_signed() => upgrade.take_over(directory)?,
+            _ => return Err(StoreError::Older { path: directory.into(), found }),
+        },
+        _ => {}
     }
+    // A damaged label must not keep a peer down: all else here is signed for its network.
+    let label = labelled.is_none_or(|(found, _)| found < newest).then(|| {
+        let line = format!("format {newest}, {owner}");
+        (path, format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes())))
+    });
     let owner = Digest::of(owner.as_bytes());
     let earlier = fs::read(directory.join(EARLIER)).ok().filter(|_| label.is_none());
     let first_labelled_at = earlier.and_then(|it| codec::decode(&it).ok()).unwrap_or(labelled_at);
     Ok(Claim { lock, owner, labelled_at, first_labelled_at, label })
 }
 
-/// The format that the directory is labelled with. It changes nothing.
-pub fn format_of(directory: &Path) -> Option<harbourline_types::Rules> {
-    let text = fs::read(directory.join(IDENTITY)).ok()?;
-    let (format, _) = version_and_owner(checked_line(&text)?)?;
-    Some(harbourline_types::Rules(format.try_into().unwrap_or(u8::MAX)))
+/// The directory's format, unless it holds nothing that depends on one. It changes nothing.
+pub fn format_of(directory: &Path) -> Option<Rules> {
+    let text = fs::read(directory.join(IDENTITY)).unwrap_or_default();
+    let labelled = checked_line(&text).and_then(version_and_owner).map(|(format, _)| format);
+    let format = labelled.or_else(|| format_by_contents(directory))?;
+    Some(Rules(format.try_into().unwrap_or(u8::MAX)))
+}
+
+/// For a directory whose label is damaged or gone. Format 5 was the first to keep a chronicle, and
+/// format 4's program reads all before it.
+fn format_by_contents(directory: &Path) -> Option<u16> {
+    let names = |part| {
+        let entries = fs::read_dir(directory.join(part)).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().into_string().ok())
+    };
+    let named = names("").filter_map(|name| name.strip_prefix(FORMAT)?.parse().ok()).max();
+    let has_state =
+        names(log::DIRECTORY).chain(names(checkpoint::DIRECTORY)).any(|name| name.starts_with('0'));
+    let is_of_format_5 = |name: String| {
+        let id = name.split('.').next().and_then(|id| id.parse().ok());
+        id >= Some(Export::checkpoint_for(Rules(5)))
+    };
+    let is_format_5 = names("").any(|name| name == "chronicle")
+        || names(checkpoint::DIRECTORY).any(is_of_format_5);
+    named.or(has_state.then_some(if is_format_5 { 5 } else { 4 }))
 }
 
 fn version_and_owner(line: &str) -> Option<(u16, &str)> {

@@ -3,6 +3,7 @@
 //! | Path | Holds |
 //! |---|---|
 //! | `identity` | The disk's version, the network and the peer. |
+//! | `format-N` | Nothing; its name gives the version if `identity` is damaged. |
 //! | `lock` | Nothing; it is locked while a peer runs. |
 //! | `doubt` | Nothing; it exists while the directory may lack something that the peer signed. |
 //! | `log/` | What the peer signed and must not forget, since its checkpoint. |

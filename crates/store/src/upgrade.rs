@@ -5,7 +5,7 @@
 //! | Path | Holds |
 //! |---|---|
 //! | `program` | The staged program. |
-//! | `time` | When to switch, in milliseconds since 1970. |
+//! | `time` | When to switch, in milliseconds since 1970. It is empty once that is withdrawn. |
 //! | `checkpoints/` | This member's rows, as a checkpoint with no manifest, until format N takes them. |
 //! | `signed` | The group's signed export. From then on the directory is format N's. |
 //! | `before/` | The last format's log and checkpoints, until format N has a checkpoint of its own. |
@@ -78,11 +78,15 @@ impl Upgrade {
 
     /// The program stays, since the group may have begun without this member's word.
     pub fn withdraw(&self) -> Result<()> {
-        let path = self.directory.join(TIME);
-        match fs::remove_file(&path) {
-            Ok(()) => files::sync_directory(&self.directory),
-            Err(error) => files::unless_gone(error).at(&path),
-        }
+        files::make_directory(&self.directory)?;
+        files::replace(&self.directory.join(TIME), [Ok("")])
+    }
+
+    /// Whether the operator has staged or withdrawn anything. Release 0.5.0 withdrew by deleting the time.
+    pub fn has_word(&self) -> bool {
+        [TIME, PROGRAM]
+            .iter()
+            .any(|name| !matches!(self.directory.join(name).try_exists(), Ok(false)))
     }
 
     pub(crate) fn save_rows(&self, owner: Owner, chunks: Vec<Bytes>) -> Result<()> {
@@ -129,10 +133,11 @@ impl Upgrade {
         Ok(())
     }
 
-    /// Deletes the last format's files, if checkpoint `id` is one that this format has made.
+    /// Deletes the earlier formats' files, if checkpoint `id` is one that this format has made.
+    /// A format that was only passed through has made none.
     pub(crate) fn tidy(&self, id: u64) -> Result<()> {
-        let before = self.directory.join(BEFORE);
-        if id > Export::checkpoint_for(self.format) {
+        for format in (1..=self.format.0).filter(|_| id > Export::checkpoint_for(self.format)) {
+            let before = self.directory.with_file_name(format.to_string()).join(BEFORE);
             fs::remove_dir_all(&before).or_else(files::unless_gone).at(&before)?;
         }
         Ok(())

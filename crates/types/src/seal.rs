@@ -2,7 +2,7 @@
 
 use crate::{
     Action, ActionId, Bytes, Checks, Committee, Digest, Domain, GroupId, NetworkId, PublicKey,
-    Request, SEATS, Seat, Signature, Tag, Verifiable, limits,
+    Request, Rules, SEATS, Seat, Signature, Tag, Verifiable, limits,
 };
 use harbourline_flow::Derived;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -178,24 +178,38 @@ pub struct SignedLocks {
 
 impl Locks {
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
-        Domain::Locks.message(network, self)
+        self.message_under(network, Rules::NEWEST)
+    }
+
+    /// Each format deals its own, within one epoch. Format 5 did not name its rules.
+    fn message_under(&self, network: &NetworkId, rules: Rules) -> Vec<u8> {
+        match rules {
+            Rules(..=5) => Domain::Locks.message(network, self),
+            _ => Domain::Locks.message(network, &(self, rules)),
+        }
     }
 
     pub fn is_by(
         &self,
-        network: &NetworkId,
+        (network, rules): (&NetworkId, Rules),
         committee: &Committee,
         (seat, signature): &(Seat, Signature),
     ) -> bool {
+        let message = self.message_under(network, rules);
         (self.group, self.epoch) == (committee.group(), committee.epoch())
-            && committee.key(*seat).is_some_and(|key| key.verify(&self.message(network), signature))
+            && committee.key(*seat).is_some_and(|key| key.verify(&message, signature))
     }
 }
 
 impl SignedLocks {
+    /// Whether they are this format's.
     pub fn verify(&self, network: &NetworkId, committee: &Committee) -> bool {
+        self.verify_under((network, Rules::NEWEST), committee)
+    }
+
+    pub fn verify_under(&self, format: (&NetworkId, Rules), committee: &Committee) -> bool {
         self.signatures[0].0 != self.signatures[1].0
-            && self.signatures.iter().all(|signed| self.locks.is_by(network, committee, signed))
+            && self.signatures.iter().all(|signed| self.locks.is_by(format, committee, signed))
     }
 }
 

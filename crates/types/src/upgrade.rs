@@ -24,7 +24,7 @@ pub struct Export {
     pub time: Millis,
     /// See [`Export::digest_of`].
     pub rows: Digest,
-    /// What the ordering keeps besides. Format 4 keeps nothing.
+    /// What the ordering keeps besides. No format has kept anything yet.
     pub ordering: Vec<u8>,
 }
 
@@ -61,7 +61,7 @@ impl SignedExport {
     }
 }
 
-/// A group's first word to another under a new format. A long one comes in several parts.
+/// A group's notice that all which follows in its stream is for a new format. A long one comes in several parts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Upgraded {
     pub rules: Rules,
@@ -73,6 +73,11 @@ pub struct Upgraded {
 }
 
 impl Upgraded {
+    /// Says that its sender has upgraded, in a way that the format before passes over.
+    pub fn hail() -> Upgraded {
+        Upgraded { rules: Rules::PREVIOUS, is_last: false, ..Upgraded::empty() }
+    }
+
     /// The only part, if no fill is undecided.
     pub fn empty() -> Upgraded {
         let (readies, stances_to_come) = Default::default();

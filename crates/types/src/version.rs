@@ -4,10 +4,11 @@
 use serde::{Deserialize, Serialize};
 
 /// The format that this build runs. The feature makes a stand-in for the next release, to test upgrades.
-const FORMAT: u8 = if cfg!(feature = "next-format") { 6 } else { 5 };
+const FORMAT: u8 = if cfg!(feature = "next-format") { 7 } else { 6 };
 
-/// The version of the messages, which peers and clients must share.
-pub const WIRE: u16 = FORMAT as u16;
+/// The version of the messages, which peers and clients must share. Formats 5 and 6 have the same, so
+/// what passes between groups or to clients may only gain variants. Mates must also share their rules.
+pub const WIRE: u16 = 5;
 /// The layout of a data directory. An older one is left to the program of the format before (V5).
 pub const DISK: u16 = FORMAT as u16;
 
@@ -25,6 +26,8 @@ impl Rules {
     pub const FIRST: Rules = Rules(1);
     /// The only rules that this build runs.
     pub const NEWEST: Rules = Rules(FORMAT);
+    /// Those of a group that has yet to upgrade.
+    pub const PREVIOUS: Rules = Rules(FORMAT - 1);
 }
 
 impl Default for Rules {

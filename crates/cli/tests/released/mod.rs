@@ -3,6 +3,7 @@
 
 use crate::*;
 use harbourline_store::format_of;
+use harbourline_types::Rules;
 use std::net::UdpSocket;
 use std::path::Path;
 
@@ -15,7 +16,7 @@ struct Stored {
     _turn: UdpSocket,
 }
 
-/// Puts `harbourline-format-4` beside the programs under test. Only the first call takes long.
+/// Puts the earlier formats' programs beside those under test, and gives the last. Only the first call takes long.
 pub fn build_previous() -> PathBuf {
     build("build-previous")
 }
@@ -28,7 +29,7 @@ pub fn build(script: &str) -> PathBuf {
     script.env("PROFILE", profile).env("CARGO_TARGET_DIR", out.parent().unwrap());
     let output = script.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap().trim().into()
+    String::from_utf8(output.stdout).unwrap().lines().last().unwrap().into()
 }
 
 impl Stored {
@@ -60,6 +61,7 @@ impl Stored {
     }
 
     fn await_all(&self) {
+        self.await_format("", Rules::NEWEST.0);
         eventually("every member to be ready", || {
             let groups: Value =
                 serde_json::from_str(&self.network.run("status --json").ok()?).ok()?;
@@ -195,12 +197,12 @@ fn what_e491091_stored_opens_whole_through_crashes_and_trading_goes_on() {
     stored.launch("");
     eventually("a drain", || {
         let status = stored.network.run("status --local --config EUR-0/node.toml").ok()?;
-        (status.contains("\"draining\"") || status.contains("\"disk\": 5")).then_some(())
+        (status.contains("\"draining\"") || !status.contains("\"disk\": 4")).then_some(())
     });
-    for _ in 0..2 {
+    for format in [5, 5, 6, 6] {
         stored.crash();
         stored.launch("");
-        stored.await_format("", 5);
+        stored.await_format("", format);
     }
     stored.await_all();
     trade_on_with_three_assets(stored);
@@ -208,7 +210,15 @@ fn what_e491091_stored_opens_whole_through_crashes_and_trading_goes_on() {
 
 #[test]
 fn what_format_5_stored_opens_whole_with_its_joined_asset_and_halted_market() {
-    let stored = Stored { has_tape: true, ..Stored::start("23df2b2", 17608) };
+    trade_on_with_a_joined_asset(Stored { has_tape: true, ..Stored::start("23df2b2", 17608) });
+}
+
+#[test]
+fn what_d29a487_stored_opens_whole_with_its_joined_asset_and_halted_market() {
+    trade_on_with_a_joined_asset(Stored { has_tape: true, ..Stored::start("d29a487", 17609) });
+}
+
+fn trade_on_with_a_joined_asset(stored: Stored) {
     let has_filled = the_open_fills_end_on_all_legs_or_none(&stored);
     keys_switches_and_client_ids_hold(&stored);
     stored.trade_on();
@@ -232,7 +242,7 @@ fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill(
     for asset in ["EUR", "GOLD"] {
         stored.launch(asset);
     }
-    ["EUR", "GOLD"].into_iter().for_each(|asset| stored.await_format(asset, 5));
+    ["EUR", "GOLD"].into_iter().for_each(|asset| stored.await_format(asset, 6));
     stored.launch("BTC");
     stored.await_all();
     trade_on_with_three_assets(stored);
@@ -251,7 +261,7 @@ fn without_the_previous_program_a_node_changes_nothing_and_says_what_to_run() {
     let refusal = output_of(node.args(["--config", "BTC-0/node.toml"]));
     let text = String::from_utf8(refusal.stderr).unwrap();
     assert!(
-        text.contains("harbourline-format-4") && text.contains("scripts/build-previous"),
+        text.contains("harbourline-format-5") && text.contains("scripts/build-previous"),
         "{text}"
     );
     assert!(refusal.status.code() == Some(1) && files() == before);

@@ -36,11 +36,11 @@ pub struct Programs {
 
 impl Programs {
     pub fn from_the_last_format() -> Programs {
-        Programs { old: released::build_previous(), new: BINARY.into(), format: 5 }
+        Programs { old: released::build_previous(), new: BINARY.into(), format: 6 }
     }
 
     pub fn to_the_next_format() -> Programs {
-        Programs { old: BINARY.into(), new: released::build("build-next-format"), format: 6 }
+        Programs { old: BINARY.into(), new: released::build("build-next-format"), format: 7 }
     }
 }
 
@@ -143,11 +143,18 @@ impl Rig {
         ended.iter_mut().for_each(|(_, child)| drop(child.wait()));
     }
 
-    pub fn await_ready(&self, program: &Path, ready: [u64; 4]) {
+    /// Waits until each group has so many members that are ready, and of the program's format.
+    pub fn await_ready(&self, program: &Path, ready: [usize; 4]) {
+        let format = self.programs.format - u8::from(program == self.programs.old);
         let are_ready = || {
             let text = run(program, self.root(), "status --json").ok()?;
             let groups: Value = serde_json::from_str(&text).ok()?;
-            (0..4).all(|group| groups[group]["ready"] == ready[group]).then_some(())
+            let is_ready = |group: usize| {
+                let members = groups[group]["peers"].as_array().unwrap().iter();
+                let of_format = members.filter(|it| it["status"]["versions"]["rules"] == format);
+                groups[group]["ready"] == ready[group] && of_format.count() == ready[group]
+            };
+            (0..4).all(is_ready).then_some(())
         };
         if in_time(are_ready).is_none() {
             let (Ok(status) | Err(status)) = run(program, self.root(), "status");

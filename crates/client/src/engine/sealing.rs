@@ -5,16 +5,20 @@ use super::broker::Broker;
 use super::jobs::{Body, Purpose, Wait, Work};
 use harbourline_seal::Sealer;
 use harbourline_types::{
-    Action, ClientMessage, GroupId, Locks, PeerId, Query, Reading, SignedLocks, TimeInForce,
+    Action, ClientMessage, GroupId, Locks, Micros, PeerId, Query, Reading, SignedLocks, TimeInForce,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One may be faulty.
 const BROKERS_ASKED: usize = 2;
+/// How long a seal goes unanswered before its locks are read again, and the least gap between such reads.
+const DOUBT_AFTER: Micros = 1_000_000;
 
 #[derive(Default)]
 pub struct Sealers {
     known: BTreeMap<GroupId, Sealer>,
+    /// The locks of each, and when they were last learnt.
+    learnt: BTreeMap<GroupId, (Locks, Micros)>,
     /// Groups that have been asked for their locks.
     asked: BTreeSet<GroupId>,
     /// What a broker has given, unchecked until a group's are first needed.
@@ -72,6 +76,10 @@ impl Core {
     }
 
     fn learn_locks(&mut self, group: GroupId, locks: Locks) {
+        let before = self.sealers.learnt.insert(group, (locks.clone(), self.now.monotonic));
+        if before.is_some_and(|(before, _)| before == locks) {
+            return;
+        }
         let seed = blake3::hash([self.random.bytes(), self.random.bytes()].as_flattened());
         let sealer = Sealer::new(*self.genesis.id(), locks, seed.as_bytes());
         self.sealers.known.extend(sealer.map(|sealer| (group, sealer)));
@@ -85,13 +93,20 @@ impl Core {
     /// could read a seal for their locks, so none is made until the members are confirmed (T3).
     pub(super) fn awaits_locks(&mut self, number: u64) -> bool {
         let job = &self.jobs.table[&number];
-        let group = job.group;
+        let (group, sent_at) =
+            (job.group, (job.sends > 0 && job.turned_away.is_none()).then_some(job.first_sent));
         if !matches!(job.work, Work::Request { body: Body::ToSeal(_), .. }) {
             return false;
         }
         self.use_offered_locks(group);
         let is_surveying = self.is_surveying();
         if self.sealer(group).is_some() && !is_surveying {
+            // An upgrade brings new locks with no handover, and its group drops what it cannot open (V3).
+            let since = sent_at.map(|sent_at| sent_at.max(self.sealers.learnt[&group].1));
+            let is_doubted = since.is_some_and(|since| since + DOUBT_AFTER <= self.now.monotonic);
+            if is_doubted && self.sealers.asked.insert(group) {
+                self.ask(group, Query::Locks, Purpose::Locks, None);
+            }
             return false;
         }
         self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Locks);

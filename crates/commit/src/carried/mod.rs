@@ -3,12 +3,18 @@
 //! Two releases read these types, so their encoding never changes.
 
 mod crossing;
+mod fill;
 
 pub(crate) use crossing::Crossing;
 
-use harbourline_types::{Digest, FillId, GroupId, Millis, Open, RecordRef, Trade};
+use harbourline_types::{Digest, FillId, GroupId, Message, Millis, Open, RecordRef, Trade};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+
+/// Whether a message counts whichever formats its sender and its receiver run.
+pub(crate) fn outlasts_formats(message: &Message) -> bool {
+    matches!(message, Message::Ack | Message::Listing(..) | Message::Newcomer(_))
+}
 
 /// How far the two streams with one group have come.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,9 +53,11 @@ pub struct Agreement {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Word {
-    /// It has refused, given up or aborted.
+    /// It has given up. Format 5 also wrote this for [`Word::Aborted`].
     No,
     Ready(Digest, RecordRef),
     /// It holds a certificate for these terms, in these records.
     Committed(Digest, Vec<RecordRef>),
+    /// It has refused, or has told of an abort.
+    Aborted,
 }

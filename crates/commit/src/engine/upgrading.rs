@@ -39,7 +39,10 @@ impl Engine {
             let ends = StreamEnds { with, acknowledged, applied, epoch, last_fill };
             (ends, link.outbox.unacknowledged().cloned().collect())
         };
-        self.state.links.all().map(carry).collect()
+        let is_used = |(ends, messages): &(StreamEnds, Vec<_>)| {
+            ends.acknowledged > 0 || ends.applied > 0 || ends.epoch > 0 || !messages.is_empty()
+        };
+        self.state.links.all().map(carry).filter(is_used).collect()
     }
 
     pub fn fills_to_carry(&self) -> Vec<CarriedFill> {
@@ -68,15 +71,23 @@ impl Engine {
         self.state.protocol.crossing.insert(fill);
     }
 
-    /// Comes once all has been carried over.
+    /// Comes once all has been carried over, or as a group starts that joins a running network.
     pub fn begin_crossing(&mut self) {
-        self.state.protocol.crossing.begin(self.verifier.genesis(), self.me);
+        let (me, genesis) = (self.me, self.verifier.genesis().clone());
+        genesis.groups().filter(|group| *group != me).for_each(|group| self.meet(group));
+    }
+
+    /// Opens no fill with `group` until each knows that the other runs this format.
+    pub fn meet(&mut self, group: GroupId) {
+        self.state.protocol.crossing.meet(group);
+        self.state.links.with(group).held.get_or_insert_default();
     }
 
     /// The ledger calls it first in each commit.
-    pub fn give_notice(&mut self, out: &mut Output) {
-        if self.state.protocol.crossing.owes_notice() {
-            self.run(out, |protocol, live| protocol.crossing.give_notice(live));
+    pub fn hail(&mut self, out: &mut Output) {
+        if self.state.protocol.crossing.must_hail() {
+            self.say_again(out);
+            self.run(out, |protocol, live| protocol.crossing.hail(live));
         }
     }
 

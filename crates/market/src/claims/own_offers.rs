@@ -67,6 +67,19 @@ impl Desk<'_> {
         self.record_claim(fill, slot, None, ClaimResult::Refused(Reason::SelfTrade), out);
     }
 
+    /// Rows say which offers a fill has put out of its way, and not that they give way (V3).
+    pub fn give_way_again(&mut self, fill: FillId) {
+        let hold = &self.claims.holds[&fill];
+        let gives_way = |slot: &Slot| {
+            hold.reserved.iter().all(|(reserved, _)| reserved != slot)
+                && self.cause_of_aside(fill, *slot) == CloseCause::SelfTrade
+        };
+        let own = hold.own.iter().filter_map(|key| self.offers.find(key));
+        for slot in Vec::from_iter(own.filter(gives_way)) {
+            self.offers.update(slot, |offer| offer.activity_mut().gives_way_to.push(fill));
+        }
+    }
+
     /// The open offers that `fill` has put out of its way, in the markets shared `with` one group.
     pub fn evicted_by(&self, fill: FillId, with: GroupId) -> Vec<Slot> {
         let open = self.claims.holds[&fill].own.iter().filter_map(|key| self.offers.find(key));

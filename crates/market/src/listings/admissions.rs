@@ -95,6 +95,7 @@ impl Exchange {
         admissions.heard.remove(&newcomer.group);
         admissions.approved.retain(|it| it.check(&genesis).is_ok());
         self.members.note_newcomer();
+        self.cx.engine.meet(newcomer.group);
         self.drop_spent_motions();
         out.push(Record::Joined(newcomer.clone().into()));
         if genesis.is_founder(self.cx.group) {

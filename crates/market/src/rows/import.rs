@@ -157,6 +157,7 @@ impl Exchange {
             }
             self.desk().reserve(fill, slot, lots);
         }
+        self.desk().give_way_again(fill);
         Some(())
     }
 

@@ -19,6 +19,8 @@ fn await_upgrades(s: &mut Script) {
         assert!(s.now < deadline, "a group has not upgraded");
         s.run_for(1);
     }
+    // A hail and a notice travel each way.
+    s.run_for(20);
 }
 
 fn is_trading(s: &Script, group: GroupId) -> bool {

@@ -6,20 +6,31 @@
 
 use super::{Id, Network, Role, links::Stage};
 use harbourline_link::tls;
-use harbourline_link::wire::{Agreement, Notice};
+use harbourline_link::wire::{Agreement, Mismatch, Notice};
 use harbourline_types::{
-    Committee, GroupId, Handover, Kinship, Member, PeerId, Seat, codec, io::Event, kinship,
+    Committee, GroupId, Handover, Kinship, Member, PeerId, Rules, Seat, codec, io::Event, kinship,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// Bytes in a frame from someone who is not yet known. The largest handover fits.
 pub const MAX_BYTES: usize = 1024;
+/// The rules of a mate that does not state its own.
+const UNSTATED: Rules = Rules(5);
 
 #[derive(Serialize, Deserialize)]
 enum Greeting {
     Handover(Box<Handover>),
-    Hello { peer: PeerId, run: u64 },
+    Hello {
+        peer: PeerId,
+        run: u64,
+    },
+    /// The hello between members of one group, who must run the same rules (V6).
+    Mate {
+        peer: PeerId,
+        run: u64,
+        rules: Rules,
+    },
 }
 
 impl Network {
@@ -77,7 +88,12 @@ impl Network {
 
     pub(super) fn say_hello(&mut self, id: Id, to: PeerId) {
         self.say_handovers(id, to);
-        self.say(id, &Greeting::Hello { peer: self.settings.id, run: self.run });
+        let (peer, run) = (self.settings.id, self.run);
+        let hello = match to.group() == peer.group() {
+            true => Greeting::Mate { peer, run, rules: Rules::NEWEST },
+            false => Greeting::Hello { peer, run },
+        };
+        self.say(id, &hello);
     }
 
     fn say_handovers(&mut self, id: Id, to: PeerId) {
@@ -103,16 +119,25 @@ impl Network {
             self.close(id, &mismatch);
             return self.note_mismatch(peer, mismatch);
         }
-        match codec::decode(frame) {
-            Ok(Greeting::Handover(handover)) => self.take_handover(id, &handover),
-            Ok(Greeting::Hello { peer, run }) if self.holds_seat(id, peer) => {
-                self.take_hello(id, peer, run);
-            }
-            Ok(Greeting::Hello { peer, .. }) if open.role == Role::Accepted => {
-                self.say_handovers(id, peer);
-                self.end_session(id);
-            }
-            _ => self.close(id, &"its key does not hold the seat"),
+        let is_accepted = open.role == Role::Accepted;
+        let (peer, run, rules) = match codec::decode(frame) {
+            Ok(Greeting::Handover(handover)) => return self.take_handover(id, &handover),
+            Ok(Greeting::Hello { peer, run }) => (peer, run, UNSTATED),
+            Ok(Greeting::Mate { peer, run, rules }) => (peer, run, rules),
+            Err(_) => return self.close(id, &"its greeting makes no sense"),
+        };
+        let holds_seat = self.holds_seat(id, peer);
+        if holds_seat && (peer.group() != self.mates.group() || rules == Rules::NEWEST) {
+            return self.take_hello(id, peer, run);
+        }
+        if holds_seat {
+            self.note_mismatch(peer, Mismatch::Format(rules));
+        }
+        if is_accepted {
+            self.say_handovers(id, peer);
+            self.end_session(id);
+        } else {
+            self.close(id, &"its key does not hold the seat, or it runs another format");
         }
     }
 

@@ -1,18 +1,21 @@
 //! Finds out, for a member that still runs the format before, whether its group has upgraded (V6).
 
 use crate::Config;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use harbourline_link::{blocking::Session, keyfile, roster_file};
-use harbourline_peer::Status;
 use harbourline_types::{
-    BrokerMessage, ClientMessage, Kinship, Member, PeerId, Roster, Rules, Seat, SignedExport,
+    BrokerMessage, ClientMessage, Kinship, PeerId, PublicKey, Roster, Rules, Seat, SignedExport,
     Verifier, codec, kinship,
 };
+use rand::seq::IteratorRandom;
+use serde_json::Value;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The peers of other groups that are asked for handovers. Each try takes others.
+const GUIDES: usize = 3;
 
 struct Asker<'a> {
     config: &'a Config,
@@ -24,10 +27,18 @@ struct Asker<'a> {
 /// One mate can prove it by the export. Otherwise it takes two, of whom one is honest.
 pub fn ask_mates(config: &Config) -> Result<()> {
     let genesis = Arc::new(config.network()?);
-    let me = config.find_seat(&genesis, keyfile::load(&config.key)?.public())?;
+    let key = keyfile::load(&config.key)?.public();
+    let me = config.find_seat(&genesis, key)?;
     let roster = roster_file::load(&roster_file::beside(&config.genesis), &genesis);
     let (verifier, roster) = (Verifier::new(genesis.clone()), roster.unwrap_or_default());
     let mut asker = Asker { config, verifier, roster };
+    // The mates may have moved since the roster file was written. Its own peer knows, and so do others.
+    _ = asker.ask(&config.listen_address(&genesis, key)?.to_string());
+    let others = genesis.peers().filter(|peer| peer.group() != me.group());
+    for peer in others.choose_multiple(&mut rand::rng(), GUIDES) {
+        let address = asker.roster.member(&genesis, peer).map(|it| it.address.clone());
+        address.into_iter().for_each(|address| drop(asker.ask(&address)));
+    }
     let mates = Seat::ALL.into_iter().filter(|seat| *seat != me.seat());
     let mut answers = Vec::new();
     loop {
@@ -37,15 +48,20 @@ pub fn ask_mates(config: &Config) -> Result<()> {
         let Some(next) = present.into_iter().find(|it| answers.iter().all(|(m, _)| m != it)) else {
             break;
         };
-        answers.push((next.clone(), asker.status_of(&next).ok()));
+        let answer = asker.ask(&next.address).ok().filter(|(key, _)| *key == Some(next.key));
+        answers.push((next, answer.map(|(_, status)| status)));
     }
+    // A mate may run any format from this one on, so only these fields of its status are read.
     let statuses = || answers.iter().filter_map(|(_, status)| status.as_ref());
-    if let Some(export) =
-        statuses().map(|it| &it.upgrade.began_with).find(|it| asker.proves(me, it))
-    {
-        return Ok(std::io::stdout().write_all(export)?);
+    let export = |it: &Value| serde_json::from_value(it["upgrade"]["began_with"].clone()).ok();
+    if let Some(export) = statuses().filter_map(export).find(|it: &Vec<u8>| asker.proves(me, it)) {
+        return Ok(std::io::stdout().write_all(&export)?);
     }
-    ensure!(statuses().filter(|it| it.height > 0).count() >= 2, "the group has not upgraded");
+    let has_upgraded = |it: &&Value| {
+        it["versions"]["rules"].as_u64() >= Some(Rules::NEWEST.0.into())
+            && it["height"].as_u64() > Some(0)
+    };
+    ensure!(statuses().filter(has_upgraded).count() >= 2, "the group has not upgraded");
     Ok(())
 }
 
@@ -62,19 +78,18 @@ impl Asker<'_> {
         })
     }
 
-    /// Learns the handovers that it is told on the way, whoever tells them.
-    fn status_of(&mut self, member: &Member) -> Result<Status> {
-        let address = self.config.addresses.get(&member.address).unwrap_or(&member.address);
+    /// Gives the key and the status of whoever is at `address`, and learns the handovers that it tells.
+    fn ask(&mut self, address: &str) -> Result<(Option<PublicKey>, Value)> {
+        let address = self.config.addresses.get(address).map_or(address, String::as_str);
         let mut session = Session::open(address, self.verifier.genesis().id(), PATIENCE)?;
         session.send(&codec::encode(&[ClientMessage::Status][..]))?;
         loop {
             for message in codec::decode::<Vec<BrokerMessage>>(&session.receive()?)? {
                 match message {
                     BrokerMessage::Lineage(it) => _ = self.roster.learn(&mut self.verifier, &it),
-                    BrokerMessage::Status(json) if session.key() == Some(member.key) => {
-                        return Ok(serde_json::from_str(&json)?);
+                    BrokerMessage::Status(json) => {
+                        return Ok((session.key(), serde_json::from_str(&json)?));
                     }
-                    BrokerMessage::Status(_) => bail!("another key is at its address"),
                     _ => {}
                 }
             }

@@ -11,15 +11,19 @@ use crate::{Args, Config, logging};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harbourline_store::{Upgrade, format_of};
 use harbourline_types::{AT_ONCE, Millis, Rules};
+use rustix::process::Signal;
+use signal_hook::flag;
 use std::convert::Infallible;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
 /// How often the staged time is read.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// How long after that time the member first asks whether it has been left behind, and the longest gap.
+/// The gaps between a member's questions whether it has been left behind.
 const FIRST_GAP: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(4);
 
@@ -28,8 +32,11 @@ const LONGEST_GAP: Duration = Duration::from_secs(4);
 pub struct Onward {
     files: Upgrade,
     args: Args,
-    /// Set if a later program has started this one, which stages it at once if no time is staged.
+    /// Set if a later program has started this one, which then agrees to any time, unless its operator has spoken.
     caller: Option<PathBuf>,
+    /// Whether a signal has asked this process to stop, and whether the next one ends it at once.
+    is_stopped: Arc<AtomicBool>,
+    is_leaving: Arc<AtomicBool>,
 }
 
 impl Onward {
@@ -38,7 +45,8 @@ impl Onward {
         let mut args = args.clone();
         let (caller, files) =
             (args.upgrade_to.pop(), Upgrade::after(&config.data_dir, Rules::NEWEST));
-        let onward = Onward { files, args, caller };
+        let (is_stopped, is_leaving) = Default::default();
+        let onward = Onward { files, args, caller, is_stopped, is_leaving };
         let found = format_of(&config.data_dir);
         let is_newer = found.is_some_and(|found| found > Rules::NEWEST);
         if onward.files.is_signed() || is_newer && onward.program().exists() {
@@ -61,10 +69,13 @@ impl Onward {
         self.caller.clone().unwrap_or_else(|| self.files.program())
     }
 
-    /// Gives the directory to the next program. The store must have been closed.
-    pub fn leave(&self, export: &[u8]) -> Result<Infallible> {
+    /// Gives the directory to the next program, and runs that unless this one has been told to stop.
+    /// The store must have been closed.
+    pub fn leave(&self, export: &[u8]) -> Result<()> {
         self.files.sign_over(export)?;
-        self.go()
+        // `exec` would forget a signal that a handler had only noted.
+        self.is_leaving.store(true, SeqCst);
+        if self.is_stopped.load(SeqCst) { Ok(()) } else { match self.go()? {} }
     }
 
     fn go(&self) -> Result<Infallible> {
@@ -78,22 +89,41 @@ impl Onward {
         run(&program, &self.args)
     }
 
-    /// Tells the peer of each change in what is staged. Once that time has come, it has the next
-    /// program ask the mates now and then, since they may speak only its wire by now.
+    fn staged(&self) -> Option<Millis> {
+        let agrees_to_any = || self.caller.is_some() && !self.files.has_word();
+        self.files.time().or_else(|| agrees_to_any().then_some(AT_ONCE))
+    }
+
+    /// Tells the peer of each change in what is staged. If its group may have gone on without it, it has
+    /// the next program ask the mates now and then, since they would no longer link with this one.
     pub fn watch(&self, handle: Handle) -> Result<()> {
+        for signal in [Signal::TERM, Signal::INT].map(Signal::as_raw) {
+            flag::register(signal, self.is_stopped.clone())?;
+            flag::register_conditional_shutdown(signal, 0, self.is_leaving.clone())?;
+        }
+        if self.caller.is_some() && self.staged().is_none() {
+            tracing::warn!("the upgrade was withdrawn, and waits for `harbourline member upgrade`");
+        }
         let onward = self.clone();
         let (mut told, mut gap, mut asked_at) = (None, FIRST_GAP, Instant::now());
         let mut look = move || {
-            let time = onward.files.time().or(onward.caller.as_ref().map(|_| AT_ONCE));
+            let time = onward.staged();
             if std::mem::replace(&mut told, time) != time {
                 handle.send(Message::Stage(time));
             }
-            if time.is_none_or(|time| time > wall_clock()) {
-                (gap, asked_at) = (FIRST_GAP, Instant::now());
-            } else if asked_at.elapsed() >= gap {
-                onward.ask_mates().into_iter().for_each(|it| handle.send(Message::LeftBehind(it)));
-                (gap, asked_at) = ((2 * gap).min(LONGEST_GAP), Instant::now());
+            if asked_at.elapsed() < gap {
+                return;
             }
+            let is_idle = || handle.status().is_ok_and(|status| !status.peer.working);
+            if time.is_some_and(|time| time <= wall_clock())
+                || onward.program().exists() && is_idle()
+            {
+                onward.ask_mates().into_iter().for_each(|it| handle.send(Message::LeftBehind(it)));
+                gap = (2 * gap).min(LONGEST_GAP);
+            } else {
+                gap = FIRST_GAP;
+            }
+            asked_at = Instant::now();
         };
         look();
         std::thread::Builder::new().name("upgrade".into()).spawn(move || {
@@ -116,7 +146,7 @@ impl Onward {
 /// Has the program of the format before finish with a directory of the format `found`.
 fn run_previous(mut args: Args, config: &Config, found: Rules) -> Result<Infallible> {
     let own = std::env::current_exe().context("finding this program's own file")?;
-    let previous = own.with_file_name(format!("harbourline-format-{}", Rules::NEWEST.0 - 1));
+    let previous = own.with_file_name(format!("harbourline-format-{}", Rules::PREVIOUS));
     ensure!(
         previous.is_file(),
         "the data directory {} is of format {found}, and upgrading it takes the program {}. \

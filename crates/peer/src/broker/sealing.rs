@@ -6,7 +6,7 @@ use crate::outbox::links::Priority;
 use crate::routing::pairing::{ROUTES, next_hop, route_after, usual_counterparts, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_seal::Sealer;
-use harbourline_types::{GroupId, Input, Micros, NetworkId, SignedLocks};
+use harbourline_types::{GroupId, Input, Micros, NetworkId, Rules, SignedLocks};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,11 +17,14 @@ const LONGEST_GAP: Micros = 2_000_000;
 /// Requests that wait for one group's locks. Older ones are left to their clients.
 const MAX_KEPT: usize = 16_384;
 
+/// Most clients seal for themselves, so a sealer is made only when it is needed.
+type Known = (SignedLocks, OnceCell<Option<Sealer>>, Rules);
+
 pub struct Seals {
     network: NetworkId,
     seed: [u8; 32],
-    /// By group. Most clients seal for themselves, so a sealer is made only when it is needed.
-    known: Vec<Option<(SignedLocks, OnceCell<Option<Sealer>>)>>,
+    /// By group.
+    known: Vec<Option<Known>>,
     /// The requests that wait for locks.
     kept: BTreeMap<GroupId, VecDeque<Outgoing>>,
     tries: usize,
@@ -41,17 +44,23 @@ impl Seals {
     }
 
     pub fn locks(&self, group: GroupId) -> Option<&SignedLocks> {
-        self.known.get(group.index())?.as_ref().map(|(signed, _)| signed)
+        self.known.get(group.index())?.as_ref().map(|(signed, ..)| signed)
     }
 
     pub fn lacks(&self, group: GroupId) -> bool {
         self.known.get(group.index()).is_some_and(Option::is_none)
     }
 
+    /// Whether locks of these `rules` would be news. An upgrade ends those of the format before (V3).
+    pub fn wants(&self, group: GroupId, rules: Rules) -> bool {
+        let known = self.known.get(group.index());
+        known.is_some_and(|known| known.as_ref().is_none_or(|(.., its)| *its < rules))
+    }
+
     /// Keeps locks that their group's present members have signed.
-    pub fn learn(&mut self, signed: SignedLocks) {
+    pub fn learn(&mut self, signed: SignedLocks, rules: Rules) {
         let group = signed.locks.group;
-        self.known[group.index()] = Some((signed, OnceCell::new()));
+        self.known[group.index()] = Some((signed, OnceCell::new(), rules));
     }
 
     /// A handover has ended the group's locks.
@@ -72,7 +81,7 @@ impl Seals {
         let other = self.tries.checked_rem(counterparts.len()).map(|turn| counterparts[turn]);
         self.tries += 1;
         let gap = if self.kept.is_empty() { LONGEST_GAP } else { ASK_GAP * self.tries as u64 };
-        for group in genesis.groups().filter(|group| self.known[group.index()].is_none()) {
+        for group in Vec::from_iter(genesis.groups().filter(|it| self.wants(*it, Rules::NEWEST))) {
             let steps = 0..if self.kept.contains_key(&group) { ROUTES } else { 1 };
             let seats = steps.map(|step| route_after((ours, group), usual_seat(ours, group), step));
             for peer in seats.map(|seat| next_hop(me, group, seat)).chain(other) {
@@ -98,7 +107,7 @@ impl Seals {
             other => return Some(other.clone()),
         };
         let group = signed.request.group;
-        if let Some((known, sealer)) = &self.known[group.index()]
+        if let Some((known, sealer, _)) = &self.known[group.index()]
             && let Some(sealer) =
                 sealer.get_or_init(|| Sealer::new(self.network, known.locks.clone(), &self.seed))
         {

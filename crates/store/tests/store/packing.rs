@@ -39,6 +39,7 @@ fn a_power_cut_in_any_sync_spares_all_earlier_ones() {
         let (after, cut) = (contents(&log), tempdir().unwrap());
         let (mut written, copy) = (0, cut.path().join("log"));
         fs::create_dir(&copy).unwrap();
+        fs::copy(directory.path().join("identity"), cut.path().join("identity")).unwrap();
         for (path, mut bytes) in after.clone() {
             if !path.extension().is_some_and(|it| it == "log" || it == "tail") {
                 continue;

@@ -213,7 +213,6 @@ impl Net {
 
     fn commit(&mut self, id: GroupId) {
         let restore = self.rng.random_bool(self.conditions.restores);
-        self.drop_later_formats(id);
         let group = &mut self.groups[id.index()];
         let mut records = group.apply(self.now + group.ahead);
         group.blank_repeated_rules(&mut records);

@@ -12,16 +12,6 @@ impl Net {
             self.order_block(group, Seat(*seat), vec![word]);
         }
     }
-
-    /// Drops what the group could not read yet. What an earlier format said may still come, by a liar.
-    pub(super) fn drop_later_formats(&mut self, id: GroupId) {
-        let upgraded_at = Vec::from_iter(self.groups.iter().map(|group| group.upgraded_at));
-        let is_later = |it: &Header| upgraded_at[it.group.index()].is_some_and(|at| it.height > at);
-        if upgraded_at[id.index()].is_none() {
-            let inbox = &mut self.groups[id.index()].inbox;
-            inbox.retain(|(_, it)| !matches!(it, Input::Stream(it) if is_later(&it.header.header)));
-        }
-    }
 }
 
 impl Group {
