@@ -97,6 +97,9 @@ export function isOnScreen(element) {
   return !document.hidden && element.contains(document.elementFromPoint(left + width / 2, top + height / 2));
 }
 
+/** An answer can come between the two presses of a double click, so a button stays off for this long. */
+export const DOUBLE_CLICK_MS = 500;
+
 /** @param {string} text */
 export const empty = (text) => el("p", "empty", text);
 

@@ -41,10 +41,10 @@ function addUpTo(sizes, total) {
  * What has become of an order since its answer. `isFinal` once that can no longer change.
  * @param {{account: string, asset: string}} whose The asset is the one that the order pays.
  * @param {Answer} answer
- * @returns {Promise<{text: string, isFinal: boolean}>}
+ * @returns {Promise<{text: string, isFinal: boolean, isAsAnswered?: boolean}>}
  */
 export async function sequel(whose, { id, record, result }) {
-  if (result?.status !== "resting") return { text: "", isFinal: true };
+  if (result?.status !== "resting") return { text: "", isFinal: true, isAsAnswered: true };
   const place = (/** @type {string} */ at) => at.split("-").map(Number);
   const [, height = 0, index = 0] = place(record?.at ?? "");
   const isLater = (/** @type {number[]} */ [, later = 0, within = 0]) => later > height || (later === height && within > index);
@@ -55,7 +55,7 @@ export async function sequel(whose, { id, record, result }) {
     const named = own.length > TRADES_NAMED ? `${own.length} trades` : own.map(({ size, price }) => `${size} at ${price}`).join(", ");
     if (addUpTo(own.map(({ size }) => size), result.resting ?? "0")) return { text: ` It has since filled: ${named}.`, isFinal: true };
     const traded = named && ` It has since traded ${named}.`;
-    if (fate.open) return { text: `${traded} ${named ? "The rest" : "It"} is resting in the book now.`, isFinal: false };
+    if (fate.open) return { text: `${traded} ${named ? "The rest" : "It"} is resting in the book now.`, isFinal: false, isAsAnswered: !named };
     if (!isWhole) return { text: `${traded} It is no longer open, and how much of it filled is not known.`, isFinal: false };
     return { text: `${traded} It was then closed, and ${result.trades.length + own.length > 0 ? "the rest" : "it"} did not fill.`, isFinal: true };
   } catch {

@@ -9,6 +9,8 @@ import { sign } from "./signing.js";
 const WAIT_MS = "5000";
 /** An answer that one tab has dismissed is kept this long for the others. */
 const KEPT_MS = 86_400_000;
+/** How long a tab waits to hear of the same order from the tab that is signing it. */
+const OTHER_TAB_MS = 15_000;
 /** A request that gets one of these errors cannot be admitted by anyone. */
 const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
 
@@ -22,6 +24,8 @@ const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
  * @property {Answer} [answer] Its outcome, once that is known.
  * @property {number} [seenAt] When some tab first dismissed that answer.
  */
+
+/** @typedef {{key: string, letter: Letter, answer: Answer, isEarlier: boolean}} Sent */
 
 /**
  * An order is sealed anew for each try, since a handover changes the locks.
@@ -129,32 +133,71 @@ export class Outbox extends EventTarget {
 
   /**
    * Runs an action, unless an earlier one that asks the same is unanswered, or has an answer that is not dismissed.
-   * That one is then given as `earlier`, with its answer, and nothing new is sent. Either answer stays until it is dismissed.
+   * Then `isEarlier` is set, that one's answer is given, and nothing new is sent. Either answer stays until it is dismissed.
    * @param {DemoTrader} trader
    * @param {Action} action
    * @param {string} what The action in words. Two with the same words ask the same.
-   * @returns {Promise<{key: string, answer: Answer, earlier?: Letter}>}
+   * @returns {Promise<Sent>}
    */
   async send(trader, action, what) {
     const label = `Trader ${trader.number}'s ${what}`;
-    const [key = `${this.#network} ${Date.now()} ${label}`, earlier] =
-      this.#current().find(([, letter]) => letter.what === label && !didNothing(letter.answer)) ?? [];
-    /** @type {Awaited<ReturnType<typeof sign>>} */
-    const { signed, locks } =
-      earlier ??
-      (await sign(this.#network, trader, action).catch((error) => {
-        throw new Error(`Nothing was sent: ${reason(error)}`);
-      }));
-    if (!earlier) this.#new.add(key);
+    const send = async (/** @type {unknown} */ isAlone) => {
+      const earlier = this.#current().find(([, letter]) => letter.what === label && !didNothing(letter.answer));
+      if (isAlone && !earlier) return this.#sendNew(trader, action, label);
+      const [key, letter] = earlier ?? (await this.#fromOtherTab(label));
+      return { key, letter, answer: letter.answer ?? (await this.#post(key, letter)), isEarlier: true };
+    };
+    // An order has no letter until it is signed, so a lock stands for it. The browser frees that of a tab that closes.
+    if (action.type !== "place" || !isSecureContext) return send(true);
+    return navigator.locks.request(`${this.#network} ${label}`, { ifAvailable: true }, send);
+  }
+
+  /**
+   * @param {string} label
+   * @returns {Promise<[key: string, letter: Letter]>}
+   */
+  #fromOtherTab(label) {
+    const signal = AbortSignal.timeout(OTHER_TAB_MS);
+    return new Promise((resolve, reject) => {
+      const hear = (/** @type {StorageEvent} */ { key, newValue }) => {
+        const letter = key?.startsWith(this.#network) && newValue && JSON.parse(newValue);
+        if (key && letter?.what === label && !letter.seenAt) resolve([key, letter]);
+      };
+      addEventListener("storage", hear, { signal });
+      signal.onabort = () => reject(new Error("Nothing new was sent. Another tab was sending the same, and says what became of it."));
+    });
+  }
+
+  /**
+   * @param {DemoTrader} trader
+   * @param {Action} action
+   * @param {string} label
+   * @returns {Promise<Sent>}
+   */
+  async #sendNew(trader, action, label) {
+    const { signed, locks } = await sign(this.#network, trader, action).catch((error) => {
+      throw new Error(`Nothing was sent: ${reason(error)}`);
+    });
+    const letter = { what: label, account: trader.account, sentAt: Date.now(), signed };
+    const key = `${this.#network} ${letter.sentAt} ${label}`;
+    this.#new.add(key);
     try {
-      const letter = earlier ?? { what: label, account: trader.account, sentAt: Date.now(), signed };
-      if (!earlier) this.#store(key, letter);
-      const answer = earlier?.answer ?? (await post(this.#network, signed, locks));
-      if (!answer.might_run) this.#store(key, { ...letter, answer: { ...answer, fills: [] } });
-      return { key, answer, earlier };
+      this.#store(key, letter);
+      return { key, letter, answer: await this.#post(key, letter, locks), isEarlier: false };
     } finally {
       this.#new.delete(key);
       this.dispatchEvent(new Event("change"));
     }
+  }
+
+  /**
+   * @param {string} key
+   * @param {Letter} letter
+   * @param {Locks} [locks]
+   */
+  async #post(key, letter, locks) {
+    const answer = await post(this.#network, letter.signed, locks);
+    if (!answer.might_run) this.#store(key, { ...letter, answer: { ...answer, fills: [] } });
+    return answer;
   }
 }

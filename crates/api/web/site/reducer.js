@@ -1,7 +1,8 @@
 // A form that lowers an open order's size.
 
 /** @import { OpenOrder } from "./types.js" */
-import { el } from "./dom.js";
+import { sleep } from "./broker.js";
+import { DOUBLE_CLICK_MS, el } from "./dom.js";
 
 /** @param {(id: string, size: string) => Promise<unknown>} reduce */
 export function reducer(reduce) {
@@ -11,9 +12,15 @@ export function reducer(reduce) {
   // The choice falls back to this when its order closes, and never to another order.
   orders.add(new Option("Choose an order", ""));
   const form = el("form", "", orders, size, el("button", "", "Reduce"));
-  form.addEventListener("submit", (event) => {
+  /** @type {Set<string>} */
+  const underWay = new Set();
+  form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    void reduce(orders.value, size.value.trim());
+    const [id, to] = [orders.value, size.value.trim()];
+    if (underWay.has(`${id} ${to}`)) return;
+    underWay.add(`${id} ${to}`);
+    await Promise.all([reduce(id, to), sleep(DOUBLE_CLICK_MS)]);
+    underWay.delete(`${id} ${to}`);
   });
   return {
     element: el("details", "", el("summary", "", "Reduce an order"), form),

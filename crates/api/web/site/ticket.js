@@ -4,7 +4,7 @@
 /** @import { Letter, Outbox } from "./outbox.js" */
 /** @import { Action, Answer, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
 import { call, paced, sleep } from "./broker.js";
-import { byId, clock, el, field, isOnScreen, onPress, reason, row, staleMarker, table } from "./dom.js";
+import { DOUBLE_CLICK_MS, byId, clock, el, field, isOnScreen, onPress, reason, row, staleMarker, table } from "./dom.js";
 import { TRADES_NAMED, sequel, showOwnTrades } from "./history.js";
 import { OrderList } from "./orders.js";
 
@@ -12,8 +12,6 @@ import { OrderList } from "./orders.js";
 const SEQUEL_MS = 2000;
 /** An account's orders are listed this many at a time, over all the markets of an asset. */
 const ORDERS_PAGE = "500";
-/** An answer can come between the two presses of a double click, so the buttons stay off for this long. */
-const DOUBLE_CLICK_MS = 500;
 
 /** @type {Record<string, (result: Result, isFresh: boolean) => string>} */
 const ENDINGS = {
@@ -58,11 +56,42 @@ function summary({ status, result, might_run, error }, isFresh) {
  */
 const sequelOf = ({ account, signed }, answer) => sequel({ account, asset: "asset" in signed ? signed.asset : "" }, answer);
 
+/** @param {string} which */
+const removeLines = (which) => document.querySelectorAll(`#result > ${which}`).forEach((line) => line.remove());
+
 /**
- * @param {string} state
- * @param {string} text
+ * Gives a press a line of its own, in place of those that have had their say. Once an order's answer has been shown,
+ * nothing else keeps the trader from sending it twice, so only the next order takes its line away.
+ * @param {"order" | "other"} kind
  */
-const say = (state, text) => byId("result").replaceChildren(el("span", state, text));
+function newLine(kind) {
+  removeLines(kind === "order" ? ":not([data-waits])" : ":not([data-waits], [data-kind=order])");
+  const line = el("span", "");
+  line.dataset.kind = kind;
+  byId("result")[kind === "order" ? "prepend" : "append"](line);
+  return line;
+}
+
+/**
+ * @param {string} className
+ * @param {string} textContent
+ */
+const say = (className, textContent) => void Object.assign(newLine("other"), { className, textContent });
+
+/**
+ * Keeps the line of an order that went into the book true, for as long as it is on the page.
+ * @param {HTMLElement} line
+ * @param {() => ReturnType<typeof sequel>} look
+ * @param {(since: Awaited<ReturnType<typeof sequel>>) => void} show
+ */
+async function followOrder(line, look, show) {
+  do {
+    const since = await look();
+    show(since);
+    if (since.isFinal) return;
+    await sleep(SEQUEL_MS);
+  } while (line.isConnected);
+}
 
 /**
  * The line of a letter that has its answer. It follows an order that rests, for as long as it is on the page.
@@ -74,12 +103,9 @@ function answeredLine(outbox, letter, answer) {
   const [since, button] = [el("span", ""), Object.assign(el("button", "", "Dismiss"), { type: "button" })];
   const line = el("li", "", `${letter.what}, sent at ${clock(letter.sentAt)}, got this answer: ${summary(answer, false)}`, since, " ", button);
   onPress(button, () => outbox.dismiss(letter.key, { isLate: true }));
-  const follow = async () => {
-    const { text, isFinal } = await sequelOf(letter, answer);
+  followOrder(line, () => sequelOf(letter, answer), ({ text }) => {
     if (since.textContent !== text) since.textContent = text;
-    if (!isFinal) setTimeout(() => line.isConnected && follow(), SEQUEL_MS);
-  };
-  follow();
+  });
   return line;
 }
 
@@ -100,7 +126,7 @@ export function showOutbox(outbox) {
       lines.set(name, before.get(name) ?? make());
     }
     if ([...lines.keys()].join() !== [...before.keys()].join()) byId("outbox").replaceChildren(...lines.values());
-    if (letters.every((letter) => letter.answer)) document.querySelector("#result .open")?.remove();
+    if (letters.every((letter) => letter.answer)) removeLines(".open");
   };
   outbox.addEventListener("change", draw);
   draw();
@@ -114,21 +140,34 @@ export function showOutbox(outbox) {
  */
 async function send(outbox, [trader, action, what], until) {
   const isCancel = "order" in action;
-  const tell = (/** @type {string} */ state, /** @type {string} */ text) =>
-    say(state, until.aborted || isCancel ? `Trader ${trader.number}'s ${what}: ${text}` : text);
+  const line = newLine(isCancel ? "other" : "order");
+  const tell = (/** @type {string} */ state, /** @type {string} */ text) => {
+    const whole = until.aborted || isCancel ? `Trader ${trader.number}'s ${what}: ${text}` : text;
+    line.className = state;
+    if (line.textContent !== whole) line.textContent = whole;
+    // On a phone, the list of orders is a screen away.
+    if (isCancel && state) line.scrollIntoView({ block: "nearest" });
+  };
+  line.dataset.waits = "";
   tell("", "Signing and sending…");
   try {
-    const { key, answer, earlier } = await outbox.send(trader, action, what);
-    const text = summary(answer, !earlier) + (earlier ? (await sequelOf(earlier, answer)).text : "");
+    const { key, answer, letter, isEarlier } = await outbox.send(trader, action, what);
     const again = answer.might_run ? "" : " Press again to send another.";
-    const state = answer.might_run ? "open" : answer.result?.status === "refused" ? "bad" : "";
-    tell(state, earlier ? `Nothing new was sent. You sent the same at ${clock(earlier.sentAt)}. ${text}${again}` : text);
-    if (earlier) byId("result").scrollIntoView({ block: "nearest" });
-    if (isOnScreen(byId("result")) || isCancel) outbox.dismiss(key, { isLate: Boolean(earlier) });
+    const state = answer.might_run ? "open" : !answer.result || answer.result.status === "refused" ? "bad" : "";
+    const show = (/** @type {string} */ text) =>
+      tell(state, isEarlier ? `Nothing new was sent. You sent the same at ${clock(letter.sentAt)}. ${text}${again}` : text);
+    show(summary(answer, !isEarlier) + (isEarlier ? (await sequelOf(letter, answer)).text : ""));
+    if (isEarlier) line.scrollIntoView({ block: "nearest" });
+    if (isOnScreen(line) || isCancel) outbox.dismiss(key, { isLate: isEarlier });
+    followOrder(line, () => sequelOf(letter, answer), ({ text, isAsAnswered }) =>
+      show(isAsAnswered && !isEarlier ? summary(answer, true) : summary(answer, false) + text),
+    );
     if (answer.fills[0]) location.hash = answer.fills[0].at;
     return answer;
   } catch (error) {
     tell("bad", reason(error));
+  } finally {
+    delete line.dataset.waits;
   }
 }
 
@@ -220,7 +259,7 @@ export function showTicket(broker, market, trader, until) {
   byId("size-label").textContent = `Size (${market.base})`;
   field("price").placeholder = `in steps of ${market.price_step}`;
   field("size").placeholder = `in steps of ${market.size_step}`;
-  until.addEventListener("abort", () => say("", ""));
+  until.addEventListener("abort", () => removeLines(":not([data-waits])"));
   showAccount(broker, market, trader, until);
   // Enter must not guess a side.
   for (const id of ["price", "size"]) {

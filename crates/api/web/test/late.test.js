@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { act, call, freeze, open, place, shows, textOf } from "./harness.js";
+import { act, call, freeze, open, place, shows, textOf, url } from "./harness.js";
 
 const PHONE = { width: 390, height: 600 };
 
@@ -112,4 +112,79 @@ test("on a phone a side is named, Cancel is large, and a certificate fits", asyn
   await page.press("#size", "Enter");
   await shows(page, "#result", "Press Buy or Sell");
   await page.screenshot({ path: "screenshots/phone-late.png", fullPage: true });
+});
+
+test("a cancel's answer leaves an order's on the screen", async (context) => {
+  await act(0, [order("sell", "1", "30000")]);
+  await act(1, [order("buy", "0.1", "500"), order("buy", "0.1", "510")]);
+  const page = await open(context);
+  const cancel = (price) => page.locator("#orders tr", { hasText: new RegExp(`buy\\s*${price}`) }).getByText("Cancel").click();
+  const releaseOrder = await holdAnswer(page);
+  await startBuying(page, "0.1", "30000");
+  const releaseCancel = await holdAnswer(page);
+  await Promise.all([page.waitForRequest(/v1\/requests/), cancel(500)]);
+  releaseOrder();
+  await shows(page, "#result", "Filled 0.100 at 30000");
+  releaseCancel();
+  await shows(page, "#result", /at 500 .*Cancelled/);
+  assert.match(await textOf(page, "#messages"), /Filled 0.100 at 30000/);
+  await cancel(510);
+  await shows(page, "#result", /at 510 .*Cancelled/);
+  assert.match(await textOf(page, "#messages"), /Filled 0.100 at 30000/);
+});
+
+test("an order that one tab is still signing is not placed again by another", async (context) => {
+  await act(0, [order("sell", "1", "20000")]);
+  const first = await open(context);
+  const second = await first.context().newPage();
+  await second.goto(url);
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  await first.context().route(/v1\/locks/, (route) => released.then(() => route.continue()));
+  for (const page of [first, second]) {
+    await page.selectOption("#trader", "1");
+    await page.fill("#price", "20000");
+    await page.fill("#size", "0.1");
+    await page.click("#buy");
+    await shows(page, "#result", "Signing and sending");
+  }
+  release();
+  for (const page of [first, second]) await shows(page, "#result", "Filled 0.100 at 20000");
+  assert.equal(await offered("20000"), "0.900");
+  assert.match(await textOf(second, "#result"), /^Nothing new was sent/);
+});
+
+test("an order is not called resting once it has filled or been cancelled", async (context) => {
+  const page = await open(context);
+  await place(page, 1, "buy", "0.1", "9000");
+  await shows(page, "#result", "resting in the book");
+  await act(0, [order("sell", "0.1", "9000", "ioc")]);
+  await shows(page, "#result", "It has since filled: 0.100 at 9000.");
+  await place(page, 1, "buy", "0.1", "9010");
+  await shows(page, "#result", "resting in the book");
+  await act(1, [{ type: "cancel_all" }], "EUR");
+  await shows(page, "#result", "It was then closed");
+  assert.doesNotMatch(await textOf(page, "#result"), /resting/);
+});
+
+test("a double click on Reduce reduces once, and a failed cancel is seen on a phone", async (context) => {
+  const [{ id }] = await act(1, [order("buy", "0.5", "600")]);
+  const page = await open(context);
+  await page.setViewportSize({ ...PHONE, height: 300 });
+  await page.selectOption("#trader", "1");
+  await page.getByText("Reduce an order").click();
+  await page.getByLabel("Order to reduce").selectOption(id);
+  await page.getByLabel("New size").fill("0.2");
+  let prepared = 0;
+  page.on("request", (request) => (prepared += request.url().includes("v1/prepare")));
+  await page.getByRole("button", { name: "Reduce" }).dblclick();
+  await shows(page, "#result", "Reduced, in its place");
+  assert.equal(prepared, 1);
+
+  await page.route(/v1\/prepare/, (route) => route.abort());
+  const cancel = page.locator("#orders tr", { hasText: /buy\s*600/ }).getByText("Cancel");
+  await cancel.evaluate((button) => button.scrollIntoView());
+  await cancel.click();
+  await shows(page, "#result", "Nothing was sent");
+  assert.ok((await page.locator("#result .bad").boundingBox()).y > -1);
 });
