@@ -63,6 +63,44 @@ async def test_a_cancel_has_its_own_markets_sizes(exchange: Any) -> None:
         assert [(it["symbol"], it["remaining"]) for it in done] == [(s, 0.3) for s in maker.symbols]
 
 
+async def test_a_cancel_has_its_sizes_though_a_watch_hears_of_it_first(
+    exchange: Any, liar: Liar
+) -> None:
+    async def answer_after_the_watch(request: web.Request) -> web.Response:
+        answer = await liar.relay(request)
+        await asyncio.shield(watching)
+        return answer
+
+    maker = await exchange(brokers=[liar.url])
+    order = await maker.create_order(MARKET, "limit", "sell", 0.5, 1000)
+    watching = asyncio.ensure_future(
+        until(maker.watch_orders, lambda told: any(it["status"] == "canceled" for it in told))
+    )
+    await maker.fetch_balance()
+    liar.instead["/requests"] = answer_after_the_watch
+    done = await maker.cancel_order(order["id"])
+    assert (done["symbol"], sizes(done)) == (MARKET, [0.5, 0, 0.5])
+
+
+async def test_a_watch_since_some_time_shows_the_end_of_an_older_order(exchange: Any) -> None:
+    maker = await exchange()
+    order = await maker.create_order(MARKET, "limit", "sell", 0.5, 1000)
+    watching = asyncio.ensure_future(maker.watch_orders(MARKET, order["lastUpdateTimestamp"] + 1))
+    await maker.fetch_balance()
+    await maker.cancel_order(order["id"])
+    assert [it["status"] for it in await asyncio.wait_for(watching, 30)] == ["canceled"]
+
+
+async def test_an_orders_cost_is_what_its_trades_cost(exchange: Any) -> None:
+    maker, taker = await exchange(), await exchange()
+    await maker.create_order(MARKET, "limit", "sell", 0.001, 60_000)
+    await maker.create_order(MARKET, "limit", "sell", 0.002, 60_010)
+    taker.number = D
+    order = await taker.create_market_buy_order(MARKET, 0.003)
+    for view in (order, await taker.fetch_order(order["id"])):
+        assert view["cost"] == D(view["info"]["cost"]) == D("180.02")
+
+
 async def test_a_market_order_that_is_retried_gets_its_first_answer(exchange: Any) -> None:
     maker, taker = await exchange(), await exchange()
     with pytest.raises(ccxt.OrderNotFillable):

@@ -2,10 +2,13 @@
 
 import asyncio
 import gc
+import inspect
+import itertools
 import json
+import re
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from decimal import Decimal as D
 from typing import Any
 
@@ -18,6 +21,7 @@ from liar import Liar
 import harbourline as hl
 import harbourline.ccxt
 from harbourline.ccxt import settings
+from harbourline.ccxt.exchange import unified
 
 MARKET = "BTC/EUR"
 
@@ -102,6 +106,85 @@ async def test_an_edit_pays_the_fee_that_is_set_now(exchange: Any) -> None:
         venue.options["fee"] = fee
         order = await venue.edit_order(order["id"], MARKET, "limit", "sell", 0.1, 5000)
         assert order["info"]["fee"] == fee
+
+
+async def test_an_edit_keeps_the_fee_and_the_expiry_unless_they_are_named(exchange: Any) -> None:
+    venue = await exchange(fee=(fee := {"to": hl.Key.generate().public, "ppm": 2000}))
+    ends = {"expiresAt": venue.milliseconds() + 3_600_000}
+    order = await venue.create_order(MARKET, "limit", "sell", 0.1, 5000, ends)
+    del venue.options["fee"]
+    for params, expiry in (({}, ends["expiresAt"]), ({"expiresAt": None}, None)):
+        order = await venue.edit_order(order["id"], MARKET, "limit", "sell", 0.1, 5000, params)
+        assert (order["info"]["fee"], order["info"]["expires_at"]) == (fee, expiry)
+
+
+@pytest.mark.parametrize("value", [False, True])
+@pytest.mark.parametrize("side", ["Buy", "Sell"])
+async def test_an_amount_that_may_be_a_cost_is_refused(
+    exchange: Any, side: str, value: bool
+) -> None:
+    venue = await exchange()
+    venue.options[f"createMarket{side}OrderRequiresPrice"] = value
+    with pytest.raises(ccxt.NotSupported):
+        await venue.create_order(MARKET, "market", side.lower(), 1)
+
+
+def test_no_option_that_ccxt_itself_reads_is_ignored(dev: Dev) -> None:
+    source = "".join(inspect.getsource(it) for it in ccxt.async_support.Exchange.__mro__[:-1])
+    read = {*re.findall(r"self\.options(?:, |\[)'(\w+)'", source), "recvWindow"}
+    accepted = set()
+    for name, value in itertools.product(read, (False, "other")):
+        options = {"genesis": str(dev.genesis), "brokers": dev.urls}
+        venue = harbourline.ccxt.harbourline({"options": options})
+        venue.options[name] = value
+        with suppress(ccxt.NotSupported):
+            settings.read(venue, venue.session)
+            accepted.add(name)
+    ccxts_own = {"networksById", "cachedCurrencies", "limitsLoaded", "lastNonce"}
+    assert accepted == {"sandbox", "withdrawTagRequiredCurrencies", *ccxts_own}
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        {"account": "00" * 32},
+        {"fee": {"to": "00" * 32, "ppm": 1}},
+        {"commonCurrencies": {"GOLD": "XAU"}},
+        {"precisionMode": ccxt.DECIMAL_PLACES},
+        {"rateLimiterAlgorithm": "rollingWindow"},
+    ],
+)
+def test_a_setting_beside_the_options_is_not_ignored(dev: Dev, setting: dict[str, Any]) -> None:
+    config = {"options": {"genesis": str(dev.genesis), "brokers": dev.urls}}
+    with pytest.raises(ccxt.NotSupported, match=next(iter(setting))):
+        harbourline.ccxt.harbourline(config | setting)
+    with closing(harbourline.ccxt.harbourline(config)) as venue:
+        vars(venue).update(setting)
+        with pytest.raises(ccxt.NotSupported, match=next(iter(setting))):
+            venue.fetch_order_book(MARKET)
+
+
+async def test_every_call_refuses_a_parameter_that_it_does_not_know(exchange: Any) -> None:
+    venue = await exchange()
+    given = {"symbol": MARKET, "type": "limit", "side": "buy", "amount": 1, "price": 10}
+    given |= {"id": "1", "ids": [], "orders": [], "timeout": 0, "params": {"unheardOf": 1}}
+    given |= {"code": "EUR", "fromAccount": "spot", "toAccount": hl.Key.generate().public}
+    for name in unified(type(venue)._kind):
+        takes = inspect.signature(call := getattr(venue, name)).parameters
+        with pytest.raises(ccxt.NotSupported, match="unheardOf"):
+            await call(**{it: given[it] for it in takes if it in given})
+    with pytest.raises(ccxt.InvalidOrder):
+        await venue.create_limit_buy_order(MARKET, 1, 10, {"timeInForce": "PO", "postOnly": False})
+
+
+async def test_ccxts_own_helpers_give_right_numbers(exchange: Any) -> None:
+    venue = await exchange()
+    assert venue.fee_to_precision(MARKET, 1.2) == "1.2"
+    for price in (9000, 10_000):
+        await venue.create_order(MARKET, "limit", "sell", 1, price)
+    venue.number = str
+    asks = (await venue.fetch_l2_order_book(MARKET))["asks"]
+    assert [[*map(D, level)] for level in asks] == [[9000, 1], [10_000, 1]]
 
 
 async def test_what_cannot_be_honoured_is_refused(exchange: Any) -> None:

@@ -1,6 +1,8 @@
 """Calls over all assets, once one has joined that the client or its key's grants do not know."""
 
 import asyncio
+import shutil
+import sys
 from collections.abc import AsyncIterator, Iterator
 from contextlib import ExitStack, aclosing
 from functools import partial
@@ -163,3 +165,31 @@ async def test_a_watched_balance_takes_in_an_asset_that_it_began_without(
         assert (await bot.watch_balance())["TIN"]["used"] == 0
         await sell_tin(owner)
         assert (await bot.watch_balance())["TIN"]["used"] == 1
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+async def test_a_new_ccxt_program_cancels_in_an_asset_that_it_has_not_heard_of(
+    dev: Dev, owner: hl.Client, tmp_path: Path, is_batch: bool
+) -> None:
+    order = await sell_tin(owner)
+    settings = ccxt_config(dev, owner, genesis=shutil.copy(dev.genesis, tmp_path))
+    async with harbourline.ccxt.pro.harbourline(settings) as bot:
+        await (bot.cancel_orders([order.id]) if is_batch else bot.cancel_order(order.id))
+    assert await owner.fetch_open_orders() == []
+
+
+async def test_the_example_maker_quotes_a_market_that_was_listed_later(
+    dev: Dev, owner: hl.Client
+) -> None:
+    example = Path(__file__).parents[1] / "examples/market_maker.py"
+    words = ["--genesis", dev.genesis, "--key", dev.key("carol"), "--brokers", *dev.urls]
+    words += ["--market", "TIN/EUR", "--price", "90", "--size", "1"]
+    maker = await asyncio.create_subprocess_exec(sys.executable, example, *words)
+    try:
+        async with asyncio.timeout(60):
+            while not await owner.fetch_open_orders("TIN/EUR"):
+                assert maker.returncode is None
+    finally:
+        if maker.returncode is None:
+            maker.terminate()
+        await maker.wait()

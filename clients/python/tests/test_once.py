@@ -1,6 +1,7 @@
 """A retry runs once, a stop ends every earlier order, and an answer tells all that it did."""
 
 import asyncio
+import pickle
 import subprocess
 import time
 from collections import Counter
@@ -16,6 +17,7 @@ import harbourline as hl
 from harbourline import wire
 from harbourline.answers import Outcome
 from harbourline.facts import Answer
+from harbourline.postcard import decode, encode
 from harbourline.submitting import Submission
 
 MARKET = "BTC/EUR"
@@ -409,6 +411,15 @@ async def test_asking_again_gives_a_call_only_its_own_outcome(
     liar.instead.clear()
     assert [type(it) for it in await client.submit(paid.request)] == [Answer]
     assert [type(it) for it in await client.submit(refused.request)] == [hl.InsufficientFunds]
+    async with hl.Client(client.network, [liar.url], client._sender._key, timeout=4) as restarted:
+        for error, kind in ((paid, Answer), (refused, hl.InsufficientFunds)):
+            saved = decode(wire.SignedRequest, encode(error.request))
+            for request in (error.request, saved, pickle.loads(pickle.dumps(error)).request):
+                assert [type(it) for it in await restarted.submit(request)] == [kind]
+        hide_answers(liar, "unavailable")
+        (unknown,) = await restarted.submit(paid.request)
+        liar.instead.clear()
+        assert [type(it) for it in await restarted.submit(unknown.request)] == [Answer]
 
 
 @pytest.mark.parametrize("name", [None, "named"])

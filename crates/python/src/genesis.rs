@@ -20,6 +20,11 @@ impl Genesis {
         Ok(Genesis(types::Genesis::from_json(text).map_err(bad_request)?.into()))
     }
 
+    /// A copy knows no newcomer.
+    fn __getnewargs__(&self) -> (String,) {
+        (self.0.to_json(),)
+    }
+
     #[getter]
     fn id(&self) -> Mirrored<Digest> {
         Mirrored(*self.0.id())

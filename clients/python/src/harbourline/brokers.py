@@ -141,6 +141,7 @@ class Brokers:
         return fault
 
     async def close(self) -> None:
+        self.transport.shut()
         self._decoding.close()
         await self._vouching.close()
         await self._survey.close()
@@ -194,8 +195,7 @@ class Brokers:
             raise Forged("too few groups say which assets have joined")
 
         while await self.race(learn_next, kind="newcomers"):
-            with suppress(OSError):
-                self._roster.save()
+            self._survey.save()
 
     async def confirm(self, extracts: Sequence[Extract]) -> None:
         """Raises unless each group's present members stand behind these signed headers."""
@@ -269,6 +269,7 @@ class Brokers:
         called = time.monotonic()
         deadline, slow_after = called + self.timeout, self.patience * _GIVEN_UP_AFTER
         self.transport.check_home()
+        self.transport.check_open()
         if set(self.urls) != set(self._shared_urls):
             self.urls[:] = self._shared_urls
         self._survey.refresh()

@@ -6,11 +6,13 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from decimal import Decimal
+from functools import partial
 from typing import Literal, TypeVar, Unpack
 
 from . import records as r
 from . import views, wire
 from .answers import Answer, Outcome
+from .brokers import FIRST_PAUSE
 from .errors import (
     AlreadyRan,
     BadRequest,
@@ -33,6 +35,7 @@ from .grants import granting
 from .keys import Key, parse_key
 from .lapsed_ids import old_order
 from .listings import every_asset, learn_markets, learning, look_up
+from .loose_ends import narrow
 from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
 from .orders import read_orders
@@ -54,6 +57,7 @@ from .results import (
     Unsized,
 )
 from .sending import Item, Sender
+from .shares import Share
 from .stops import Stop
 from .switch import Switch
 from .tasks import running
@@ -175,13 +179,42 @@ class Client(Reader):
         old order stays.
         """
         _check_type(type)
-        for _ in range(_EDIT_TRIES - 1):
-            try:
-                return await self._edit(id, symbol, side, amount, price, changes)
-            except Refused as refusal:
-                if refusal.reason is not wire.Reason.SUPERSEDED:
+        once = partial(self._edit, id, symbol, side, amount, price, changes)
+
+        async def edit() -> Order:
+            for _ in range(_EDIT_TRIES - 1):
+                try:
+                    return await once()
+                except Refused as refusal:
+                    if refusal.reason is not wire.Reason.SUPERSEDED:
+                        raise
+            return await once()
+
+        return await self._once_placed(id, edit, changes.get("client_id"))
+
+    async def _once_placed(
+        self, id: str, change: Callable[[], Awaitable[T]], client_id: str | None = None
+    ) -> T:
+        """Unlike a cancel, a change that overtakes its order does not bar it. So it is repeated."""
+        has_rested = id in self._resting
+        try:
+            return await change()
+        except OrderNotFound:
+            if has_rested:
+                raise
+            with self._preparing(self._action_id(id).group, client_id):
+                await self._until_decided(id)
+                if not await self.fetch_open_orders_by_id([id]):
                     raise
-        return await self._edit(id, symbol, side, amount, price, changes)
+        return await change()
+
+    async def _until_decided(self, id: str) -> None:
+        try:
+            async with asyncio.timeout(self._brokers.timeout):
+                while isinstance(await self.fetch_fate(id), r.NotYet | r.Pending):  # noqa: ASYNC110
+                    await asyncio.sleep(FIRST_PAUSE)
+        except TimeoutError:
+            raise Unavailable(f"{id} has not been placed, and still may be") from None
 
     async def _edit(
         self,
@@ -332,9 +365,7 @@ class Client(Reader):
         async def held_in(market: Market, side: wire.Side) -> list[Order]:
             # The holder of a client id is no retry, so with no receipt it is no order.
             with suppress(OrderNotFound, OrderForgotten):
-                # The first question lets this client's own tries end, before the second bars any.
-                holder = await self._holder(client_id, market, side)
-                if holder := holder or await self._holder(client_id, market, side, bars=True):
+                if holder := await self._last_holder(client_id, market, side):
                     order = await self.fetch_order(holder, symbol)
                     return [order] if not wanted or order.symbol == wanted.symbol else []
             return []
@@ -342,15 +373,34 @@ class Client(Reader):
         found = await _any_found([held_in(*halves[group]) for group in near])
         # A sweep's client id is held by its home, which need be no part of the market.
         if not found:
-            strange = [it for it in await every_asset(self._brokers) if it.group not in halves]
-            await asyncio.gather(*(learn_markets(self._brokers, [asset]) for asset in strange))
-            far = (half for group, half in self._halves().items() if group not in near)
+            far = (half for group, half in (await self._all_halves()).items() if group not in near)
             found = await _any_found([held_in(*half) for half in far])
         if len(found) > 1:
             raise BadRequest(f"{len(found)} orders have the client id {client_id!r}")
         if not found:
             raise OrderNotFound(f"no order of the last day has the client id {client_id!r}")
         return found[0]
+
+    async def _order_to_change(self, client_id: str, symbol: str | None) -> Order:
+        """As `fetch_open_order`, but after `OrderNotFound` no order on its way can come to rest."""
+        with suppress(OrderNotFound):
+            return await self.fetch_open_order(client_id, symbol)
+
+        async def settle(market: Market, side: wire.Side) -> list[Order]:
+            with suppress(OrderNotFound):
+                if holder := await self._holder(client_id, market, side, bars=True):
+                    await self._until_decided(holder)
+            return []
+
+        halves = [(self.network.market(symbol), side) for side in wire.Side] if symbol else None
+        await _any_found([settle(*it) for it in halves or (await self._all_halves()).values()])
+        return await self.fetch_open_order(client_id, symbol)
+
+    async def _all_halves(self) -> dict[int, tuple[Market, wire.Side]]:
+        known = self._halves()
+        strange = [it for it in await every_asset(self._brokers) if it.group not in known]
+        await asyncio.gather(*(learn_markets(self._brokers, [asset]) for asset in strange))
+        return self._halves()
 
     def _halves(self) -> dict[int, tuple[Market, wire.Side]]:
         """For each group that is known to have one, some half of a book that it holds."""
@@ -361,9 +411,13 @@ class Client(Reader):
         if isinstance(fate, r.Answered) or not (name := self._sender.client_id_of(id)):
             return await super()._first_try(id, fate)
         market, side = self._halves()[id.group]
-        holder = await self._holder(name, market, side)
-        holder = holder or await self._holder(name, market, side, bars=True)
+        holder = await self._last_holder(name, market, side)
         return None if holder == str(id) else holder
+
+    async def _last_holder(self, client_id: str, market: Market, side: wire.Side) -> str | None:
+        """The first question lets the tries that are being sent end, before the second bars any."""
+        holder = await self._holder(client_id, market, side)
+        return holder or await self._holder(client_id, market, side, bars=True)
 
     async def _holder(
         self, client_id: str, market: Market, side: wire.Side, *, bars: bool = False
@@ -373,6 +427,8 @@ class Client(Reader):
         refused as any try may be, and so `bars` those."""
         limit, group = wire.Limit(market.number, side, 1, 0), market.payer(side)
         question = wire.Place(limit, wire.TimeInForce.IOC, None if bars else _LONG_AGO, None, None)
+        if bars:
+            self._sender.withdrawals.add(group, client_id)
         with self._preparing(group, client_id):
             since = await self._sender.group_time(group) - _DATABLE_MS if bars else None
         (said,) = await self.batch([(group, question, *_extras(client_id, since))])
@@ -394,13 +450,16 @@ class Client(Reader):
 
         The order is cancelled instead if fills have used that much up. A repeat changes nothing.
         """
+        return await self._once_placed(id, partial(self._reduce, id, symbol, amount))
+
+    async def _reduce(self, id: str, symbol: str, amount: Amount) -> Reduction | Cancellation:
         order, market = self._action_id(id), self.network.market(symbol)
         action = wire.Reduce(order, market.number, market.size.count(amount))
         (said,) = await self.batch([(order.group, action)])
         if isinstance(said, Refused) and said.reason is wire.Reason.WRONG_MARKET:
             await look_up(self._brokers, market.symbol)
             if self.network.market(symbol).number != market.number:
-                return await self.reduce_order(id, symbol, amount)
+                return await self._reduce(id, symbol, amount)
             raise BadRequest(f"{id} is no order in {symbol}")
         if isinstance(said, Refused) and said.reason is wire.Reason.NOTHING_TO_REPLACE:
             raise OrderNotFound(f"{id} is not an open order of this account")
@@ -605,9 +664,16 @@ class Client(Reader):
         """Sends the same bytes through brokers until each action's outcome is proved.
 
         It is safe to call again with the same request, also after a restart (O1). Calls may share
-        a request, so for the `request` of this client's error it gives only that call's outcomes.
+        a request, so for the `request` of an error it gives only that call's outcomes.
         """
-        return (await self._sender.submit(signed))[self._sender.loose_ends.span_of(signed)]
+        if not isinstance(signed, Share):
+            return await self._sender.submit(signed)
+        span = slice(signed.first, signed.last + 1)
+        outcomes = (await self._sender.submit(signed.whole))[span]
+        for unknown in (it for it in outcomes if isinstance(it, OutcomeUnknown)):
+            # An earlier try's error has another request.
+            narrow(unknown, span if unknown.request == signed.whole else None)
+        return outcomes
 
     async def _one(self, group: int, action: Action, client_id: str | None) -> Answer:
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])

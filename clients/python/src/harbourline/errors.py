@@ -12,6 +12,14 @@ if TYPE_CHECKING:
 class HarbourlineError(Exception):
     """The base of every error here."""
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The default would call `__init__` with the message, which few of these take."""
+        return _restored, (type(self), self.args), vars(self)
+
+
+def _restored(kind: type[HarbourlineError], args: tuple[object, ...]) -> HarbourlineError:
+    return kind.__new__(kind, *args)
+
 
 class BadRequest(HarbourlineError, ValueError):
     """The arguments are wrong. Nothing was sent."""

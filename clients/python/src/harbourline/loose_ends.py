@@ -2,41 +2,26 @@
 
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
 
 from .answers import Outcome, action_ids
 from .errors import OrderBarred, OrderNotFound, OutcomeUnknown
+from .shares import Share
 from .wire import Id, SignedRequest
 
-K = TypeVar("K")
-V = TypeVar("V")
 _MOST_KEPT = 65_536
 
 
 class LooseEnds:
     def __init__(self) -> None:
-        # By the identity of an error's own copy of its request.
-        self._spans = OrderedDict[int, tuple[SignedRequest, slice]]()
         # By order, the outcome of the cancel that was meant to bar it, and may have closed it.
         self._cancels = OrderedDict[Id, Outcome]()
-
-    def narrow(self, outcome: object, span: slice | None = None) -> None:
-        """Has an error's request stand for its own call's `span`, or else for its one action."""
-        if isinstance(outcome, OutcomeUnknown) and id(outcome.request) not in self._spans:
-            at = _position(outcome)
-            own = outcome.request = SignedRequest(
-                outcome.request.request, outcome.request.signature
-            )
-            if at is not None:
-                _keep(self._spans, id(own), (own, span or slice(at, at + 1)))
-
-    def span_of(self, signed: SignedRequest) -> slice:
-        return self._spans.get(id(signed), (signed, slice(None)))[1]
 
     def note_cancels(self, orders: Sequence[Id], outcomes: Sequence[Outcome]) -> None:
         for order, outcome in zip(orders, outcomes, strict=True):
             if not isinstance(outcome, OrderBarred):
-                _keep(self._cancels, order, outcome)
+                self._cancels[order] = outcome
+        while len(self._cancels) > _MOST_KEPT:
+            self._cancels.popitem(last=False)
 
     def has_cancels(self, signed: SignedRequest) -> bool:
         return any(it in self._cancels for it in action_ids(signed.request))
@@ -60,7 +45,10 @@ def _position(error: OutcomeUnknown) -> int | None:
     return ids.index(error.id) if error.id in ids else None
 
 
-def _keep(kept: OrderedDict[K, V], key: K, value: V) -> None:
-    kept[key] = value
-    if len(kept) > _MOST_KEPT:
-        kept.popitem(last=False)
+def narrow(outcome: object, span: slice | None = None) -> None:
+    """Has an error's request stand for its own call's `span`, or else for its one action."""
+    if isinstance(outcome, OutcomeUnknown) and not isinstance(signed := outcome.request, Share):
+        at = _position(outcome)
+        if at is not None and signed.request.actions[1:]:
+            first, last = (span.start, span.stop - 1) if span else (at, at)
+            outcome.request = Share(signed.request, signed.signature, first, last)

@@ -8,7 +8,7 @@ from enum import StrEnum, auto
 from fractions import Fraction
 from functools import lru_cache
 from pathlib import Path
-from typing import Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 from . import wire
 from ._native import Genesis, digest
@@ -176,6 +176,23 @@ class Network:
         for number, founded in enumerate(genesis.markets):
             market = self.markets.by_number[number] = Market(number, founded, self.assets)
             self.markets.by_name[market.symbol.upper()] = market
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy knows what this one has learnt, and shares nothing with it."""
+        assets = {asset.group: asset.founded for asset in self.assets}
+        markets = {number: (it.state, it.since) for number, it in self.markets.by_number.items()}
+        names = {name: market.number for name, market in self.markets.by_name.items()}
+        learnt = assets, markets, names, self.charters, self.first_lineages, self.roster_file
+        return type(self), (self.genesis,), learnt
+
+    def __setstate__(self, learnt: tuple[Any, ...]) -> None:
+        assets, markets, names, self.charters, self.first_lineages, self.roster_file = learnt
+        for numbered in assets.items():
+            self.learn_asset(*numbered)
+        for number, listed in markets.items():
+            market = self.markets.by_number[number] = self.markets[number]
+            market.state, market.since = listed
+        self.markets.by_name = {name: self.markets[number] for name, number in names.items()}
 
     def _stated_market(self, number: int) -> Market | None:
         terms = self.genesis.market(number)

@@ -1,5 +1,6 @@
 """Fixes a call's place among its client's stops (O8) as it begins, whatever it then waits for."""
 
+from collections import Counter
 from contextlib import suppress
 from contextvars import ContextVar, Token
 from typing import Any
@@ -7,14 +8,21 @@ from typing import Any
 _kept = ContextVar[tuple["Places", int] | None]("place", default=None)
 # The calls that stop orders or change a setting, and those that have no one place.
 _DIVIDE = "cancel_all", "grant", "revoke", "withdraw_passes"
-_HAVE_NONE = "fetch", "watch", "batch", "sign"
+_READ, _HAVE_NONE = ("fetch", "watch"), ("batch", "sign")
+# The lowest number that a call can sign with, and what restores its context.
+Begun = tuple[int, Token[Any] | None] | None
 
 
 class Places:
     """One session's sequence numbers. The orders between two stops share one."""
 
     def __init__(self) -> None:
-        self.present = 1
+        self.present, self._under_way = 1, Counter[int]()
+
+    @property
+    def oldest(self) -> int:
+        """No order will be signed with a lower number."""
+        return min(self._under_way, default=self.present)
 
     @property
     def kept(self) -> int | None:
@@ -27,14 +35,23 @@ class Places:
         self.present += 2
         return self.present - 1
 
-    def begin(self, call: str) -> Token[Any] | None:
+    def begin(self, call: str) -> Begun:
         """Fixes the place of the call with this name, until `end`."""
-        if self.kept or call.startswith(_HAVE_NONE):
+        if self.kept or call.startswith(_READ):
             return None
-        return _kept.set((self, self.divide() if call.startswith(_DIVIDE) else self.present))
+        self._under_way[lowest := self.present] += 1
+        if call.startswith(_HAVE_NONE):
+            return lowest, None
+        return lowest, _kept.set((self, self.divide() if call.startswith(_DIVIDE) else lowest))
 
-    def end(self, begun: Token[Any] | None) -> None:
-        if begun is not None:
+    def end(self, begun: Begun) -> None:
+        if begun is None:
+            return
+        lowest, token = begun
+        self._under_way[lowest] -= 1
+        if not self._under_way[lowest]:
+            del self._under_way[lowest]
+        if token:
             # A call that is dropped unfinished is closed from another context.
             with suppress(ValueError):
-                _kept.reset(begun)
+                _kept.reset(token)

@@ -21,7 +21,7 @@ async def wait_for_room(brokers: Brokers, group: int, actions: int) -> None:
     """Raises `Unavailable` if two brokers refuse, and no other that is asked has room."""
     urls, assets = brokers.urls[:_MOST_ASKED], brokers.network.assets
     crowded = brokers.transport.crowded.get(urls[0], ())
-    if not (0 <= group < len(assets) and assets[group].symbol in crowded):
+    if not (group in assets and assets[group].symbol in crowded):
         return
     query: Query = {"asset": assets[group].symbol, "actions": actions}
     refusals, failed = list[str](), [asyncio.Event() for _ in urls]

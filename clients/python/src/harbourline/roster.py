@@ -113,7 +113,10 @@ class Roster:
         return {header for header, warrant in warrants if warrant is Warrant.RETIRED}
 
     def save(self) -> None:
-        """Durably adds what it knows beyond the file. Many programs may do so at once."""
+        """Durably adds what it knows beyond the file. It never waits for another program.
+
+        If one has the file's lock, this raises `BlockingIOError`.
+        """
         path = self._network.roster_file
         if path is None or not (self.lineages or self.confirmed_at):
             return
@@ -181,10 +184,12 @@ def _locked(path: Path) -> Iterator[None]:
     lock = os.open(path.with_suffix(".lock"), os.O_RDONLY | os.O_CREAT, 0o644)
     directory = os.open(path.parent, os.O_RDONLY)
     try:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         yield
         os.fsync(directory)
     finally:
+        # Closing would leave it locked if another thread has forked meanwhile.
+        fcntl.flock(lock, fcntl.LOCK_UN)
         os.close(lock)
         os.close(directory)
 

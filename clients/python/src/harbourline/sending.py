@@ -13,32 +13,36 @@ from . import records as r
 from ._native import is_usable
 from .answers import Answer, Outcome
 from .balances import read_balances
-from .brokers import Brokers
+from .brokers import LONGEST_PAUSE, Brokers
 from .clock import Instant
 from .errors import (
     BadRequest,
+    Conflict,
     CutOff,
     Forgotten,
     HarbourlineError,
     NeverRan,
+    OrderBarred,
     OutcomeUnknown,
     Private,
     Refused,
     Unavailable,
 )
+from .facts import legs_of
 from .keys import Key
-from .loose_ends import LooseEnds
+from .loose_ends import LooseEnds, narrow
 from .merging import MOST_MERGED, Call, Merged, Merger, lane_of
 from .merging import Item as Item
-from .network import Asset, Domain
+from .network import Asset, Domain, Market
 from .overtaking import Overtaking
 from .postcard import encode
 from .room import wait_for_room
 from .sealing import Sealers
 from .submitting import Progress, Submission
 from .tasks import running
-from .tries import Name, Tries
+from .tries import Name, Tries, names_in
 from .wire import Action, Extra, SignedRequest
+from .withdrawals import Withdrawals
 
 _ADMIT_WITHIN_MS = 15_000
 _OTHER_PAYERS_WITHIN = 2.0
@@ -79,7 +83,9 @@ class Sender:
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._places = brokers.places
         self._overtaking, self.loose_ends = Overtaking(), LooseEnds()
-        self._merger = Merger(self._run_merged)
+        self._merger, self.withdrawals = Merger(self._run_merged), Withdrawals(self._places)
+        # Seconds for which an order or transfer with no client id is followed, though cut off.
+        self.follow_for = 0.0
         self._tries = Tries(lambda signed: Submission(brokers, signed, self.sealers).run())
 
     @cached_property
@@ -96,7 +102,7 @@ class Sender:
             sequence = self._places.kept or self._places.present
             outcomes = await self._merger.run(lanes.pop(), sequence, items)
             if len(items) == 1:
-                self.loose_ends.narrow(outcomes[0])
+                narrow(outcomes[0])
             return list(map(self._if_retried, items, outcomes))
         return await self._run_in_parts(items)
 
@@ -118,7 +124,7 @@ class Sender:
                 for it in outcomes[span] if calls[1:] else ():
                     # An earlier try's error has another request.
                     if isinstance(it, OutcomeUnknown) and _holds(it.request, items):
-                        self.loose_ends.narrow(it, span)
+                        narrow(it, span)
                 if not (call.outcomes.done() or all(again[span])):
                     call.outcomes.set_result(outcomes[span])
             if not any(again):
@@ -187,6 +193,20 @@ class Sender:
         """Whether a try under `client_id` has been sent, and has no outcome."""
         return Name(self._owner, self.signer, group, client_id) in self._tries
 
+    def unanswered(self, client_id: str, market: Market | None) -> list[str]:
+        """The orders that this client has signed under `client_id`, and that have no outcome."""
+        network = self._brokers.network
+        names = (Name(self._owner, self.signer, it.group, client_id) for it in network.assets)
+        return [
+            str(id)
+            for name in names
+            for id, action in self._tries.orders_under(name)
+            if not market
+            or any(
+                network.markets[it.limit.market].symbol == market.symbol for it in legs_of(action)
+            )
+        ]
+
     def client_id_of(self, id: wire.Id) -> str | None:
         """The client id of an order that this key has sent, and that has no outcome."""
         name = self._tries.name_of_order(id)
@@ -195,7 +215,7 @@ class Sender:
     def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
         """It is not safe to sign anew while an earlier try under `client_id` may have run."""
         meant = self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)
-        self.loose_ends.narrow(meant)
+        narrow(meant)
         return meant
 
     async def submit(
@@ -244,9 +264,10 @@ class Sender:
         """Each action's outcome, and whether it may be signed again."""
         try:
             signed, signed_at = await self._sign(items, sequence), Instant.now()
-            if not any(_is_cancel(item[1]) for item in items):
-                # It is as if on its way, so a stop or a refusal that comes meanwhile bars it (O8).
-                with self._tries.holding(signed):
+            # It is as if on its way, so a stop or a refusal that comes meanwhile bars it (O8).
+            with self._tries.holding(signed):
+                await self._bar(self.withdrawals.among(signed.request, sequence))
+                if not any(_is_cancel(item[1]) for item in items):
                     await wait_for_room(self._brokers, signed.request.group, len(items))
             # From here on, no error may say that nothing was sent.
             self._brokers.transport.check_home()
@@ -254,6 +275,8 @@ class Sender:
         except HarbourlineError as unsent:
             return [unsent] * len(items), [False] * len(items)
         outcomes = await self.submit(signed, signed_at, progress)
+        if self.follow_for and _cannot_be_repeated(signed, outcomes):
+            await self._follow(signed, signed_at, outcomes, progress)
         reasons = {it.reason for it in outcomes if isinstance(it, Refused)}
         if reasons & {wire.Reason.STOPPED, wire.Reason.STALE_CITATION}:
             # The refusal shows the home's height, but what it missed may be in another payer.
@@ -274,6 +297,29 @@ class Sender:
             self._lacked_only_a_citation(signed, *it, signed_at) for it in enumerate(outcomes)
         )
         return outcomes, [tries < _MOST_TRIES and it for it in lacked]
+
+    async def _bar(self, withdrawn: Sequence[wire.Id]) -> None:
+        """Their request may hold other orders, so it is sent once the group will refuse these."""
+        for said in await self._cancel(withdrawn) if withdrawn else ():
+            if not isinstance(said, OrderBarred):
+                raise Unavailable(
+                    f"nothing was sent: its request has a cancelled order, and {said}"
+                )
+
+    async def _follow(
+        self, signed: SignedRequest, at: Instant, outcomes: list[Outcome], progress: Progress | None
+    ) -> None:
+        """Fills in those of `outcomes` that become known within `follow_for` of the signing."""
+        left = self.follow_for - (Instant.now().monotonic - at.monotonic) / 1000
+        with suppress(TimeoutError):
+            async with asyncio.timeout(left):
+                while _cannot_be_repeated(signed, outcomes):
+                    if progress:
+                        progress(outcomes)
+                    await asyncio.sleep(LONGEST_PAUSE)
+                    for n, said in enumerate(await self.submit(signed)):
+                        if isinstance(outcomes[n], OutcomeUnknown):
+                            outcomes[n] = said
 
     def _lacked_only_a_citation(
         self, signed: SignedRequest, position: int, outcome: Outcome, signed_at: Instant
@@ -382,6 +428,17 @@ class Sender:
             {"asset": asset.symbol},
             lambda read: read.reading(asset.group, r.LocksQuery(), r.LocksReading),
         )
+
+
+def _cannot_be_repeated(signed: SignedRequest, outcomes: Sequence[Outcome]) -> bool:
+    """Whether an action that would run twice if it were signed anew has no outcome yet."""
+    return any(
+        isinstance(said, OutcomeUnknown)
+        and not isinstance(said, Conflict)
+        and isinstance(signed.request.actions[at][1], wire.Place | wire.Transfer)
+        and at not in dict(names_in(signed.request))
+        for at, said in enumerate(outcomes)
+    )
 
 
 def _holds(signed: SignedRequest, items: Sequence[Item]) -> bool:

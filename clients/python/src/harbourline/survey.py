@@ -35,6 +35,8 @@ _BROKERS_ASKED, _BETWEEN_BROKERS = 12, 0.125
 _AT_ONCE, _TURN_SECONDS = 16, 0.5
 # How long a question may take, a renewal rests after it has failed, and the groups' clocks serve.
 _QUESTION_MS, _REST_MS, _CLOCKS_MS = 60_000, 10_000, 600_000
+# Seconds between tries for the lock of the roster's file, and for which closing waits for it.
+_BETWEEN_SAVES, _LAST_SAVE_WITHIN = 0.05, 1.0
 _UNCONFIRMED = "members unconfirmed: no more than half of the groups answer"
 log = logging.getLogger("harbourline")
 Ask = Callable[[str, Query], Awaitable[Read]]
@@ -65,6 +67,7 @@ class Survey:
         # The answers since the lease was last renewed, each with when it was asked for.
         self._heard: dict[int, _Answer] = {}
         self._round: asyncio.Task[None] | None = None
+        self._saving: asyncio.Task[None] | None = None
         # For each group, a question that outlived its round. Its answer counts in a later one.
         self._late: dict[int, _Question] = {}
 
@@ -99,6 +102,12 @@ class Survey:
             self._round.cancel()
             await asyncio.wait([self._round])
         await _end(self._late.values())
+        if saving := self._saving:
+            self._saving = None
+            try:
+                await asyncio.wait_for(saving, _LAST_SAVE_WITHIN)
+            except TimeoutError:
+                log.warning("the roster could not be saved: another program keeps it locked")
 
     def _start(self) -> asyncio.Task[None]:
         if self._round is None or self._round.done():
@@ -119,7 +128,7 @@ class Survey:
         self._began, self._has_asked = began if heard else self._began, True
         if len(present := self._present(heard)) >= majority and not is_young:
             self._roster.confirm(min(answer.asked for answer in present.values()))
-            self._save()
+            self.save()
         # A lease from the roster's file has told no time, so a slow broker's answers are still due.
         if heard and self._roster.is_confirmed_within(self._renewal):
             late, self._late, self._heard = self._late, {}, {}
@@ -206,13 +215,26 @@ class Survey:
             with suppress(Forged):
                 self._roster.learn(lineage)
         if self._roster.lineages != known:
-            self._save()
+            self.save()
 
-    def _save(self) -> None:
+    def save(self) -> None:
+        """Saves the roster now, or once another program has let its file go."""
+        if not self._try_to_save() and (self._saving is None or self._saving.done()):
+            self._saving = asyncio.create_task(self._save_later())
+
+    async def _save_later(self) -> None:
+        while not self._try_to_save():  # noqa: ASYNC110
+            await asyncio.sleep(_BETWEEN_SAVES)
+
+    def _try_to_save(self) -> bool:
+        """Returns false if it is worth another try."""
         try:
             self._roster.save()
+        except BlockingIOError:
+            return False
         except OSError as error:
             log.warning("the roster could not be saved: %s", error)
+        return True
 
 
 def _is_within(instant: Instant | None, milliseconds: int) -> bool:

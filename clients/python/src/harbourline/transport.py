@@ -97,7 +97,7 @@ class Transport:
 
     def __init__(self) -> None:
         self._session: aiohttp.ClientSession | None = None
-        self.route = Route()
+        self.route, self._is_closed = Route(), False
         # The assets for which each broker last said that orders wait for room.
         self.crowded: dict[str, list[str]] = {}
         self._pulses = defaultdict[str, _Pulse](_Pulse)
@@ -115,11 +115,12 @@ class Transport:
             raise BadRequest("a client serves one process and one event loop, so make another")
 
     def check_open(self) -> None:
-        if self._session is not None and self._session.closed:
+        if self._is_closed:
             raise BadRequest("the client is closed")
 
     @property
     def session(self) -> aiohttp.ClientSession:
+        self.check_open()
         if self._session is None:
             connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=5)
             hooks = aiohttp.TraceConfig()
@@ -127,10 +128,14 @@ class Transport:
             self._session = aiohttp.ClientSession(
                 connector=connector, auto_decompress=False, trace_configs=[hooks]
             )
-        self.check_open()
         return self._session
 
+    def shut(self) -> None:
+        """Nothing more is sent, though the connections have yet to be closed."""
+        self._is_closed = True
+
     async def close(self) -> None:
+        self.shut()
         if self._session is not None:
             await self._session.close()
 

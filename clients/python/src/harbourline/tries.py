@@ -24,6 +24,7 @@ from .errors import (
     Refused,
     Unavailable,
 )
+from .facts import legs_of
 from .wire import SignedRequest
 
 # As long as an order's client id holds.
@@ -50,6 +51,8 @@ class _Try:
     sent: float = field(default_factory=time.monotonic)
     outcome: Outcome | None = None
     is_given_out: bool = False
+    # How many calls are sending it now.
+    senders: int = 0
 
     @property
     def id(self) -> wire.Id:
@@ -71,6 +74,13 @@ class _Try:
         is_old = stamp is not None and stamp.time > until + 1000 * _ADMITTED_WITHIN_SECONDS
         return is_old and isinstance(retry.outcome, Refused)
 
+    def may_send(self, earlier: "_Try") -> bool:
+        """A question places no order that its caller has given up. It may have barred it."""
+        action = self.asked[0]
+        if not isinstance(action, wire.Place) or is_order(action) or earlier.senders:
+            return True
+        return action.expires_at is None and isinstance(self.outcome, Refused)
+
 
 class Tries:
     """The named actions that have been sent and have no outcome. `send` runs one request."""
@@ -85,7 +95,7 @@ class Tries:
     @contextmanager
     def holding(self, signed: SignedRequest) -> Iterator[None]:
         """Meanwhile `signed` has not been sent, but may yet be."""
-        tries = [_Try(name, signed, position) for position, name in _names(signed.request)]
+        tries = [_Try(name, signed, position) for position, name in names_in(signed.request)]
         for it in tries:
             self._held.setdefault(it.name, []).append(it)
         try:
@@ -106,15 +116,26 @@ class Tries:
         orders = (it for it in near if isinstance(it.asked[0], wire.Place | wire.Take | wire.Sweep))
         return next((it.name for it in orders if it.id == id), None)
 
+    def orders_under(self, name: Name) -> list[tuple[wire.Id, wire.Action]]:
+        """The orders that were signed under `name`, and have no outcome."""
+        tries = *self._unknown.get(name, ()), *self._held.get(name, ())
+        return [(it.id, it.asked[0]) for it in tries if is_order(it.asked[0])]
+
     async def run(self, signed: SignedRequest, sending: Awaitable[list[Outcome]]) -> list[Outcome]:
         """The outcomes of `sending`, but for a failure that another try may undo or has undone."""
-        tries = [self._enter(name, signed, position) for position, name in _names(signed.request)]
+        tries = [self._enter(name, signed, position) for position, name in names_in(signed.request)]
         others = {it: [o for o in self._unknown[it.name] if o.signed != signed] for it in tries}
         self._forget_old()
-        outcomes = await sending
+        for it in tries:
+            it.senders += 1
+        try:
+            outcomes = await sending
+        finally:
+            for it in tries:
+                it.senders -= 1
         self._note(tries, outcomes)
         rivals = {
-            it: [other for other in others[it] if not other.is_stale_for(it)]
+            it: [other for other in others[it] if it.may_send(other) and not other.is_stale_for(it)]
             for it in tries
             if isinstance(outcomes[it.position], _FAILED)
         }
@@ -173,7 +194,12 @@ class Tries:
         await asyncio.gather(*map(settle, by_request.values()))
 
 
-def _names(request: wire.Request) -> Iterator[tuple[int, Name]]:
+def is_order(action: wire.Action) -> bool:
+    """One for nothing is only a question about its client id."""
+    return any(leg.limit.lots for leg in legs_of(action))
+
+
+def names_in(request: wire.Request) -> Iterator[tuple[int, Name]]:
     for position, extra in request.extras:
         if isinstance(extra, wire.ClientId) and position < len(request.actions):
             # A transfer's client id is the account's.
@@ -196,4 +222,4 @@ def _in_view_of(others: Sequence[_Try], retry: _Try) -> Outcome | None:
 
 
 def named_ids(request: wire.Request, client_id: str) -> list[wire.Id]:
-    return [action_ids(request)[at] for at, name in _names(request) if name.text == client_id]
+    return [action_ids(request)[at] for at, name in names_in(request) if name.text == client_id]

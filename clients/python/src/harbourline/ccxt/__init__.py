@@ -11,14 +11,18 @@ Settings are read at each call. A new `secret`, `account` or `genesis` ends the 
 - Set `number = Decimal` for exact results. `info` always has them as text.
 - `apiKey` and `walletAddress`, if set, must be the account or the key's public half.
 - Sandbox mode needs a test network.
-- Other proxies, credentials and options raise `NotSupported`, as do `session`, `urls`, `hostname`
-  and `newUpdates = False`.
+- Every other setting and option raises `NotSupported`. That includes `session`, `urls`,
+  `newUpdates = False`, `recvWindow` and `createMarketBuyOrderRequiresPrice`: an amount is never a
+  cost.
 
 An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`, `firstTried` and
 `slippage`. A transfer's are `clientId`, `firstTried` and `memo`. Trades are paged with `after`.
 
 - `fetch_order` finds an order by `clientOrderId` while it is open and for a day after. A cancel or
-  an edit finds only an open one, and the edited order does not inherit the name.
+  an edit finds only an open one, and the edited order does not inherit the name. After any of them
+  has raised `OrderNotFound`, no order that is on its way under that name can run.
+- An edit keeps the order's fee unless there is an option `fee`, and its expiry unless there is a
+  parameter `expiresAt`. `None` removes either.
 - An edit that gives only that name is safe to repeat. If two overlap, the second waits for the
   first, and runs if that is refused.
 - An order with fills that it does not list, as from before an edit, has no `cost` or `average`.
@@ -27,10 +31,10 @@ An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`,
 - A halted market raises `MarketClosed`, and `load_markets(reload=True)` finds new ones.
   `refused_meanwhile` raises `OperationRejected`, and an id too old to look up `ExchangeError`.
 - In `watch_ticker`, the day's sums follow a trade within about a second.
-- A `watch_*` call returns all that came since the last. After an error, trades go on where they
-  stopped, and orders start from now. `watch_my_trades` starts again from a new `after`, or from a
-  new `since` if it has given nothing yet. An order older than kept history may come with only its
-  id and status.
+- A `watch_*` call returns all that came since the last, whatever its `limit`. After an error,
+  trades go on where they stopped, and orders start from now. `watch_my_trades` starts again from a
+  new `after`, or from a new `since` if it has given nothing yet. An order older than kept history
+  may come with only its id and status.
 
 `python -m harbourline.ccxt MODULE` runs a program that finds its exchange by name, such as
 `freqtrade trade`. That trades once the market has a finished candle, with this configuration:
@@ -39,6 +43,13 @@ An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`,
       "name": "harbourline", "secret": "KEY_HEX", "pair_whitelist": ["BTC/EUR"],
       "ccxt_config": {"options": {"genesis": "net/genesis.json", "brokers": ["http://..."]}}
     }
+
+In a program that has imported Freqtrade, three things are as that needs them:
+
+- `create_order` waits up to a day for an order's outcome, since Freqtrade would place it again.
+- An order that ends on arrival with a part unfilled is `expired`, in place of `canceled`.
+- With a `fee`, `free` is what can be spent with the fee on top. Freqtrade sells that in place of
+  its position only if it is within 2%, so for a higher fee keep some spare coins.
 """
 
 from importlib import import_module

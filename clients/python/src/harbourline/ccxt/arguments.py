@@ -76,8 +76,8 @@ def order_options(params: Mapping[str, Any]) -> OrderChanges:
         if options.get("time_in_force", "GTC") not in ("GTC", "PO"):
             raise ccxt.InvalidOrder("harbourline cannot make an immediate order post-only")
         options["time_in_force"] = "PO"
-    elif "postOnly" in params:
-        options.setdefault("time_in_force", "GTC")
+    elif "postOnly" in params and options.setdefault("time_in_force", "GTC") == "PO":
+        raise ccxt.InvalidOrder("harbourline cannot honour both timeInForce PO and postOnly False")
     if "clientOrderId" in params:
         options["client_id"] = str(params["clientOrderId"])
     if "expiresAt" in params:

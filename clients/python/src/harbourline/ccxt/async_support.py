@@ -4,6 +4,7 @@ from typing import Any
 
 import ccxt.async_support
 
+from .arguments import Params
 from .exchange import Base, delegate, unified
 from .watches import Watches
 
@@ -16,6 +17,9 @@ class harbourline(Base, ccxt.async_support.Exchange):  # type: ignore[misc]
 
     def open(self, lazy: bool = False) -> None:
         """The client makes its own connections, when it needs them."""
+
+    async def load_markets(self, reload: bool = False, params: Params = None) -> Any:
+        return await super().load_markets(reload or not self._knows_markets(), params or {})
 
     async def close(self, *arguments: Any, **keywords: Any) -> None:
         """Waits for calls under way, but not for watches. A later call connects again."""

@@ -11,6 +11,7 @@ from typing import Any
 import ccxt
 
 from ..client import Client
+from .arguments import Params
 from .calls import Calls
 from .exchange import INHERITED, Base, delegate, unified
 from .structures import Json
@@ -25,7 +26,12 @@ class _Worker:
         self.client: Client | None = None
 
     def run(self, call: Coroutine[Any, Any, Any]) -> Any:
-        return asyncio.run_coroutine_threadsafe(call, self._loop).result()
+        running = asyncio.run_coroutine_threadsafe(call, self._loop)
+        try:
+            return running.result()
+        finally:
+            # After Ctrl-C, what has not been signed must not be.
+            running.cancel()
 
     def stop(self) -> None:
         if self._process == os.getpid():
@@ -55,6 +61,9 @@ class harbourline(Base, ccxt.Exchange):  # type: ignore[misc]
                 if stop.alive:
                     worker.run(self._disconnect())
                 stop()
+
+    def load_markets(self, reload: bool = False, params: Params = None) -> Any:
+        return super().load_markets(reload or not self._knows_markets(), params or {})
 
     def __del__(self) -> None:
         """CCXT's would call `close`, which may wait for the very thread that collects this."""

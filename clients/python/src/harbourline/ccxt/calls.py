@@ -1,8 +1,8 @@
 """CCXT's unified calls, each over the verifying client. The sync and async classes share them."""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from dataclasses import replace
 from fractions import Fraction
 from functools import partial
@@ -26,7 +26,7 @@ from ..errors import (
     Unavailable,
 )
 from ..keys import parse_key
-from ..network import Market
+from ..network import Market, UnknownName
 from ..results import (
     BareOrder,
     Cancellation,
@@ -39,6 +39,7 @@ from ..results import (
     Unpriced,
 )
 from ..wire import Reason
+from . import freqtrade
 from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
 from .connection import Connection
 from .errors import translated
@@ -87,11 +88,13 @@ class Calls(Connection):
         return shown
 
     async def fetch_markets(self, params: Params = None) -> Any:
-        await self.reload()
+        accept(params)
+        await self.learn_markets()
         return self._markets()
 
     async def fetch_currencies(self, params: Params = None) -> Any:
-        await self.reload()
+        accept(params)
+        await self.learn_markets()
         return self._currencies()
 
     async def fetch_order_book(
@@ -100,6 +103,11 @@ class Calls(Connection):
         accept(params)
         name = self._market(symbol).symbol
         return self._show.book(await self._client.fetch_order_book(name, limit or _LIMIT))
+
+    async def fetch_l2_order_book(
+        self, symbol: str, limit: int | None = None, params: Params = None
+    ) -> Any:
+        return await self.fetch_order_book(symbol, limit, params)
 
     async def fetch_ticker(self, symbol: str, params: Params = None) -> Any:
         accept(params)
@@ -152,7 +160,10 @@ class Calls(Connection):
         return Listed(rows, candles.in_doubt, candles.history_away)
 
     async def fetch_balance(self, params: Params = None) -> Any:
-        return self._show.balances(await self._reader.fetch_balance(self._assets(params)))
+        held = await self._reader.fetch_balance(self._assets(params))
+        if (fee := self.settings.fee) and freqtrade.is_running():
+            held = {it: freqtrade.spendable(held[it], self._network.asset(it), fee) for it in held}
+        return self._show.balances(held)
 
     def _assets(self, params: Params) -> list[str] | None:
         assets: list[str] | None = accept(params, "assets").get("assets", self.settings.assets)
@@ -184,7 +195,7 @@ class Calls(Connection):
             return id
         if name is None:
             raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
-        order = await self._signer.fetch_open_order(str(name), self._symbol(symbol))
+        order = await self._signer._order_to_change(str(name), self._symbol(symbol))
         self._orders([order])
         return order.id
 
@@ -289,6 +300,7 @@ class Calls(Connection):
     async def _first_try(self, retry: OrderRequest, used: DuplicateId) -> Order | HarbourlineError:
         """A market order's limit follows the book, so its retry may differ in that alone."""
         terms = ("symbol", "side", "amount", "time_in_force")
+        retry = replace(retry, symbol=self._network.market(retry.symbol).symbol)
         try:
             async with asyncio.timeout(self.settings.timeout):
                 while True:
@@ -328,7 +340,8 @@ class Calls(Connection):
             raise ccxt.NotSupported("harbourline takes slippage only for a market order")
         size, limit = rounded(market.size, amount), rounded(market.price, price, up=side == "sell")
         options["fee"] = self.settings.fee
-        return kind(market.symbol, side, size, limit, **options)
+        # Its symbol may pass to a successor meanwhile, whose steps these numbers do not follow.
+        return kind(market.key, side, size, limit, **options)
 
     async def _bound(self, market: Market, side: Any, price: Any, slippage: Any) -> Fraction | None:
         """A market order's limit: `price` or the best on offer, if any, plus the slippage."""
@@ -348,19 +361,34 @@ class Calls(Connection):
         price: Any = None,
         params: Params = None,
     ) -> Any:
-        market, given = self._market(symbol), accept(params, *ORDER_PARAMS)
-        size = None if amount is None else rounded(market.size, amount)
-        limit = None if price is None else rounded(market.price, price, up=side == "sell")
-        changes, terms = order_options(given), (market.symbol, type, side, size, limit)
-        client, name, changes["fee"] = self._signer, changes.get("client_id"), self.settings.fee
-        if id:
-            new = await client.edit_order(id, *terms, **changes)
-        elif name is None:
-            raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
-        else:
-            edit = partial(self._edit_under, terms, changes)
-            new = await self._named_edits.run(name, market, side, edit)
-        return self._orders([new])[0]
+        changes = order_options(accept(params, *ORDER_PARAMS))
+        if params and "expiresAt" in params:
+            changes["expires_at"] = params["expiresAt"]
+        if self.settings.names_fee:
+            changes["fee"] = self.settings.fee
+        client, name = self._signer, changes.get("client_id")
+
+        async def edit(market: Market) -> Any:
+            size = None if amount is None else rounded(market.size, amount)
+            limit = None if price is None else rounded(market.price, price, up=side == "sell")
+            terms = market.key, type, side, size, limit
+            if id:
+                return await client.edit_order(id, *terms, **changes)
+            if name is None:
+                raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
+            under = partial(self._edit_under, terms, changes)
+            return await self._named_edits.run(name, market, side, under)
+
+        return self._orders([await self._by_present_steps(symbol, edit)])[0]
+
+    async def _by_present_steps(self, symbol: str, call: Callable[[Market], Awaitable[Any]]) -> Any:
+        """`call` signs for the market whose steps it rounds by, so a delisted one refuses it."""
+        while True:
+            try:
+                return await call(market := self._market(symbol))
+            except (BadRequest, Refused, OrderNotFound):
+                if self._market(symbol).number == market.number:
+                    raise
 
     async def _edit_under(self, terms: Any, changes: OrderChanges, old: str, name: str) -> Order:
         changes["client_id"] = name
@@ -368,75 +396,118 @@ class Calls(Connection):
 
     async def reduce_order(self, id: str, symbol: str, amount: Any, params: Params = None) -> Any:
         """CCXT has no such call. Unlike an edit, it keeps the order's id and its place."""
-        market = self._market(symbol)
-        client, id = self._signer, await self._id(id, market.symbol, params)
-        await self._look_up([id])
-        done = await client.reduce_order(id, market.symbol, rounded(market.size, amount))
+        name = self._market(symbol).symbol
+        client, id = self._signer, await self._id(id, name, params)
+        known = (await self._terms([id])).get(id)
+        done = await self._by_present_steps(
+            name, lambda market: client.reduce_order(id, market.key, rounded(market.size, amount))
+        )
         if not isinstance(done, Reduction):
-            return self._cancelled(done)
-        if not (known := self._known.get(done.id)):
-            return self._show.reduction(done, market.symbol)
+            return self._cancelled(done, known)
+        if not known:
+            return self._show.reduction(done, name)
         sizes = replace(known, amount=done.amount, filled=done.filled, as_of=done.timestamp)
         return self._orders([replace(sizes, remaining=done.amount - done.filled)])[0]
 
     async def cancel_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         """The id alone says which order it is. The result has that order's own symbol."""
-        client, id = self._signer, await self._id(id, self._symbol(symbol), params)
-        await self._look_up([id])
-        return self._cancelled(await client.cancel_order(id))
+        name = accept(params, "clientOrderId").get("clientOrderId")
+        if not id and name is None:
+            raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
+        if id:
+            (done,) = await self._cancel([str(id)])
+        else:
+            (done,) = await self._cancel_named(str(name), symbol, nullcontext())
+        if isinstance(done, HarbourlineError):
+            raise done
+        return done
+
+    async def _cancel(self, ids: Sequence[str]) -> list[Json | HarbourlineError]:
+        """A bad id, such as the `None` of a rejected order, fails alone."""
+        client, bad = self._signer, dict[str, BadRequest]()
+        for id in ids:
+            try:
+                client._action_id(id)
+            except BadRequest as error:
+                bad[id] = error
+        if any(isinstance(it, UnknownName) for it in bad.values()):
+            return await self._cancel_in_newcomers(ids, bad)
+        good = [id for id in ids if id not in bad]
+        try:
+            terms = await self._terms(good)
+            done = iter(await client.cancel_orders(good, return_errors=True))
+        except HarbourlineError as error:
+            return [bad.get(id, error) for id in ids]
+        return [
+            self._cancelled(it, terms.get(it.id)) if isinstance(it, Cancellation) else it
+            for it in [bad.get(id) or next(done) for id in ids]
+        ]
+
+    async def _cancel_in_newcomers(
+        self, ids: Sequence[str], strange: Mapping[str, BadRequest]
+    ) -> list[Json | HarbourlineError]:
+        """The `strange` ids may be of assets that have joined. The others do not wait to hear."""
+
+        async def once_learnt() -> Sequence[Json | HarbourlineError]:
+            await self.reload()
+            if len(self._network.assets) == assets:
+                return [*strange.values()]
+            return await self._cancel([*strange])
+
+        assets, known = len(self._network.assets), [id for id in ids if id not in strange]
+        first, later = await asyncio.gather(self._cancel(known), once_learnt())
+        done, by_id = iter(first), dict(zip(strange, later, strict=True))
+        return [by_id.get(id) or next(done) for id in ids]
+
+    async def _cancel_named(
+        self, name: str, symbol: str | None, turn: AbstractAsyncContextManager[None]
+    ) -> list[Json | HarbourlineError]:
+        """This client's own tries are cancelled by id, which no load or failed read stops."""
+        market = None if symbol is None else self._market(symbol)
+        own = await self._cancel(self._signer._sender.unanswered(name, market))
+        for said in sorted(own, key=lambda it: isinstance(it, HarbourlineError)):
+            if not isinstance(said, OrderNotFound):
+                return [said]
+        try:
+            async with turn:
+                id = await self._id("", symbol, {"clientOrderId": name})
+        except HarbourlineError as error:
+            return [error]
+        return await self._cancel([id])
 
     async def cancel_orders(
         self, ids: Sequence[str] | None, symbol: str | None = None, params: Params = None
     ) -> Any:
-        client, symbol = self._signer, self._symbol(symbol)
         names = accept(params, "clientOrderIds").get("clientOrderIds", ())
+        symbol = self._symbol(symbol) if names else None
         turns = asyncio.Semaphore(_LOOK_UPS_AT_ONCE)
 
-        async def by_id(ids: Sequence[str]) -> list[Cancellation | HarbourlineError]:
-            """A bad id, such as the `None` of a rejected order, fails alone."""
-            bad = dict[str, BadRequest]()
-            for id in ids:
-                try:
-                    client._action_id(id)
-                except BadRequest as error:
-                    bad[id] = error
-            good = [id for id in ids if id not in bad]
-            try:
-                await self._look_up(good)
-                done = iter(await client.cancel_orders(good, return_errors=True))
-            except HarbourlineError as error:
-                done = iter([error] * len(good))
-            return [bad.get(id) or next(done) for id in ids]
-
-        async def by_name(name: object) -> list[Cancellation | HarbourlineError]:
+        async def by_name(name: object) -> list[Json | HarbourlineError]:
             """No cancel waits for another's look-up, or fails with it."""
             if name is None:
                 return [BadRequest("None is not a client id")]
-            try:
-                async with turns:
-                    id = await self._id("", symbol, {"clientOrderId": name})
-            except HarbourlineError as error:
-                return [error]
-            return await by_id([id])
+            return await self._cancel_named(str(name), symbol, turns)
 
         if isinstance(names, str):
             raise ccxt.BadRequest("harbourline needs a list of client ids as clientOrderIds")
         ids = [*map(str, ids or ())]
-        parts = await asyncio.gather(by_id(ids), *map(by_name, names))
+        parts = await asyncio.gather(self._cancel(ids), *map(by_name, names))
         results = [result for part in parts for result in part]
-        done = [self._cancelled(each) for each in results if isinstance(each, Cancellation)]
-        if len(done) < len(results):
+        if any(isinstance(each, HarbourlineError) for each in results):
             raise CancelFailed([*ids, *map(str, names)], results)
-        return done
+        return results
 
-    async def _look_up(self, ids: Sequence[str]) -> None:
-        if unknown := [id for id in ids if id not in self._known]:
+    async def _terms(self, ids: Sequence[str]) -> dict[str, Order]:
+        """The caller keeps them, since a watch may hear of the close before it does."""
+        terms = {id: self._known[id] for id in ids if id in self._known}
+        if unknown := [id for id in ids if id not in terms]:
             with suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(_LOOK_UP_WITHIN):
-                    self._orders(await self._signer.fetch_open_orders_by_id(unknown))
+                    found = await self._signer.fetch_open_orders_by_id(unknown)
+                    terms |= {order.id: order for order in found}
+        return terms
 
-    def _cancelled(self, done: Cancellation) -> Any:
-        order = self._known.pop(done.id, None)
+    def _cancelled(self, done: Cancellation, order: Order | None) -> Any:
         return self._show.cancellation(
             done, (self._network.market(order.market_key), order) if order else None
         )

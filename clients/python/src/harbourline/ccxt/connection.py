@@ -1,8 +1,8 @@
 """The verifying client behind an exchange, for as long as one identity trades through it."""
 
 import asyncio
+import copy
 import time
-from contextvars import Token
 from typing import Any
 
 import ccxt
@@ -12,6 +12,8 @@ from ..errors import HarbourlineError
 from ..keys import Key, parse_key
 from ..listings import look_up
 from ..network import Market, Network
+from ..places import Begun
+from . import freqtrade
 from .settings import Settings
 from .structures import Json, Structures
 
@@ -27,6 +29,11 @@ class Connection:
             self._network = Network.load(who.genesis)
         except OSError as error:
             raise ccxt.BadRequest(f"harbourline cannot read its genesis file: {error}") from None
+        if exchange._network and exchange._network.id == self._network.id:
+            self._network = copy.deepcopy(exchange._network)
+        exchange._network = self._network
+        # Whether the groups have listed their markets, and whether they have been asked to.
+        self.knows_markets = self._has_looked = False
         self._key = Key(parse_key(who.secret, "secret")) if who.secret else Key.generate()
         self._client = Client(self._network, settings.brokers, self._key, account=who.account)
         self._exchange, self._show = exchange, Structures(exchange)
@@ -53,13 +60,25 @@ class Connection:
             )
         self._client.configure(settings.brokers, settings.timeout, settings.route)
         self._client.seal, self._client.quotes = settings.seal, settings.quotes
-        self.settings = settings
+        follow_for = freqtrade.FOLLOW_SECONDS if freqtrade.is_running() else settings.timeout
+        self.settings, self._client._sender.follow_for = settings, follow_for
 
-    async def reload(self) -> bool:
-        """Returns whether a name has come to mean something else."""
-        has_changed = await look_up(self._client._brokers, None)
+    async def learn_markets(self) -> None:
+        """It raises if the groups do not say what is listed now."""
+        await self._client.load_markets()
+        self.knows_markets = self._has_looked = True
         self._load_markets()
-        return has_changed
+
+    async def look_once(self) -> None:
+        """A CCXT program counts on its first read to load the markets."""
+        if not self._has_looked:
+            self._has_looked = True
+            await self.reload()
+
+    async def reload(self) -> None:
+        """As `learn_markets`, for a call that can go on without the answer."""
+        await look_up(self._client._brokers, None)
+        self._load_markets()
 
     def _load_markets(self) -> None:
         self._revision = self._network.revision
@@ -72,13 +91,13 @@ class Connection:
     def _currencies(self) -> Json:
         return {asset.symbol: self._show.currency(asset) for asset in self._network.assets}
 
-    def begin(self, call: str) -> Token[Any] | None:
+    def begin(self, call: str) -> Begun:
         """Fixes a call's place, and keeps the client open until its `end`."""
         self._under_way += 1
         self._idle.clear()
         return self._client._brokers.places.begin(call)
 
-    def end(self, begun: Token[Any] | None) -> None:
+    def end(self, begun: Begun) -> None:
         self._client._brokers.places.end(begun)
         self._under_way -= 1
         if not self._under_way:

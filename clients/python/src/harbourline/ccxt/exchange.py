@@ -9,6 +9,7 @@ from typing import Any
 import ccxt
 
 from ..errors import HarbourlineError
+from ..network import Network
 from . import settings
 from .arguments import BelowOneStep
 from .calls import Calls
@@ -18,7 +19,7 @@ from .structures import Json
 
 _ALSO_HAS = (
     *("spot", "publicAPI", "privateAPI", "createLimitOrder", "createMarketOrder"),
-    *("createPostOnlyOrder", "fetchL2OrderBook"),
+    "createPostOnlyOrder",
 )
 # These share requests when there are many, so each uses little of a broker's rate.
 _COSTS = dict.fromkeys(("create_order", "edit_order", "reduce_order", "cancel_order"), 0.025)
@@ -45,7 +46,11 @@ class Base:
     def __init__(self, config: Json | None = None) -> None:
         super().__init__(config or {})  # type: ignore[call-arg]
         own_session = None if "session" in (config or {}) else getattr(self, "session", None)
+        settings.check_config(config or {})
         self._settings = settings.Watched(own_session)
+        self._as_made = settings.fixed(self)
+        # That of the last client, so that the next does not start from the genesis file.
+        self._network: Network | None = None
         self._calls: Calls | None = None
         self._home: tuple[int, asyncio.AbstractEventLoop] | None = None
         self._retiring: set[asyncio.Task[None]] = set()
@@ -72,6 +77,15 @@ class Base:
     def set_sandbox_mode(self, enabled: bool) -> None:
         """The genesis file says which network this is. A sandbox must be a test network."""
         self.isSandboxModeEnabled = enabled
+
+    def fee_to_precision(self: Any, symbol: str, fee: Any) -> Any:
+        """A fee is in either asset. CCXT's own would round it to a step of the price."""
+        codes = (self.market(symbol)[part] for part in ("base", "quote"))
+        finer = min(codes, key=lambda code: float(self.currencies[code]["precision"]))
+        return None if fee is None else self.currency_to_precision(finer, fee)
+
+    def _knows_markets(self) -> bool:
+        return bool(self._calls and self._calls.knows_markets)
 
     def _current(self) -> Calls:
         """A client belongs to one identity, one process and one event loop."""
@@ -104,6 +118,7 @@ class Base:
 
 def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, Any]]:
     cost = 0 if name.startswith("watch") else _COSTS.get(name, 1)
+    is_read = name.startswith("fetch") and name not in ("fetch_markets", "fetch_currencies")
 
     @wraps(getattr(kind, name))
     async def call(self: Base, *arguments: Any, **keywords: Any) -> Any:
@@ -113,10 +128,14 @@ def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, 
             try:
                 if wait := calls.take_turn(cost):
                     await asyncio.sleep(wait)
+                if is_read:
+                    await calls.look_once()
+                revision = calls._network.revision
                 try:
                     return await getattr(calls, name)(*arguments, **keywords)
                 except (ccxt.BadSymbol, BelowOneStep):
-                    if not await calls.reload():
+                    await calls.reload()
+                    if calls._network.revision == revision:
                         raise
                 return await getattr(calls, name)(*arguments, **keywords)
             finally:

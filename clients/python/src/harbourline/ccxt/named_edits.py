@@ -96,10 +96,11 @@ class NamedEdits:
         """The order with that client id, if it is open or such an edit has replaced it."""
         with suppress(OrderNotFound):
             return (await self._client.fetch_open_order(name, market.symbol)).id
-        old = await self._client._holder(name, market, Side(side))
+        old = await self._client._last_holder(name, market, Side(side))
         if not old:
             raise OrderNotFound(f"no open order has the client id {name!r}")
         if await self._client._holder(_id_for_edit_of(old), market, Side(side)):
             return old
         # It may have been on its way until now.
+        await self._client._until_decided(old)
         return (await self._client.fetch_open_order(name, market.symbol)).id

@@ -1,7 +1,7 @@
 """An exchange's settings as they are now. Each is honoured or refused, whenever it was set."""
 
 import ssl
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import lru_cache
 from itertools import repeat
 from typing import Any
@@ -14,14 +14,14 @@ from ..transport import Route
 from ..wire import struct
 
 _OPTIONS = {"genesis", "brokers", "account", "assets", "fee", "seal", "quotes", "slippage"}
-# CCXT's own entries, and two that hold here whatever their value: no clock or nonce of ours counts.
+# CCXT's own entries, and those that hold whatever their value: no clock or nonce of ours counts.
 _BESIDE = {
     *ccxt.Exchange().get_default_options(),
     *("networksById", "cachedCurrencies", "limitsLoaded"),
-    *("lastNonce", "sandbox", "testnet", "adjustForTimeDifference", "recvWindow"),
+    *("lastNonce", "sandbox", "testnet", "adjustForTimeDifference"),
 }
 _SANDBOX = ("isSandboxModeEnabled", "sandbox", "testnet")
-_ONLY = {"defaultType": "spot", "createMarketBuyOrderRequiresPrice": False}
+_ONLY = {"defaultType": "spot"}
 _PROXIES = (
     *("proxy", "proxies", "proxyUrl", "proxy_url", "proxyUrlCallback", "proxy_url_callback"),
     *("httpProxyCallback", "http_proxy_callback", "httpsProxyCallback", "https_proxy_callback"),
@@ -38,15 +38,25 @@ _REFUSED = {
     "tcp_connector": "it makes its own connections",
     "validateClientSsl": "brokers ask for no certificate",
 }
-# Every attribute that `read` looks at, itself or through CCXT's checks.
-ATTRIBUTES = (
-    *_REFUSED,
+_HONOURED = (
     *_SANDBOX,
     *("options", "secret", "apiKey", "walletAddress", "timeout", "rateLimit", "enableRateLimit"),
     *("number", "session", "urls", "newUpdates", "userAgent", "user_agent", "headers"),
     *("verbose", "log", "verify", "validateServerSsl", "ssl_context", "cafile", "aiohttp_proxy"),
     *(kind + form for kind in ("http", "https", "ws", "wss") for form in ("Proxy", "_proxy")),
 )
+# CCXT's own code honours these.
+_INHERITED = ("name", "logger", "asyncio_loop", "timeout_on_exit", "paddingMode")
+# Nothing here reads these, so they must stay as they were made.
+_FIXED = (
+    *sorted(_OPTIONS),
+    *("commonCurrencies", "precisionMode", "precision", "limits", "fees", "streaming"),
+    *("tokenBucket", "rateLimiterAlgorithm", "rollingWindowSize", "returnResponseHeaders"),
+    *("enableLastJsonResponse", "fetchHistoryCacheSize", "sslContext", "tcpConnector"),
+    *("aiohttpProxy", "trustEnv", "aiohttpTrustEnv", "requestsTrustEnv"),
+)
+# Every attribute that `read` looks at, itself or through CCXT's checks.
+ATTRIBUTES = (*_REFUSED, *_HONOURED, *_FIXED)
 
 
 @struct
@@ -67,6 +77,8 @@ class Settings:
     seal: bool
     quotes: bool
     fee: BrokerFee | None
+    # Without the option `fee`, an edit keeps its order's.
+    names_fee: bool
     assets: list[str] | None
     slippage: Any
     # Seconds between calls.
@@ -102,6 +114,27 @@ def _as_now(value: object) -> object:
     return object() if isinstance(value, Collection) and not isinstance(value, str) else value
 
 
+def fixed(exchange: Any) -> Callable[[Any], list[str]]:
+    """Gives a test for the attributes that have changed since, and must not."""
+    made = {name: _as_now(getattr(exchange, name, None)) for name in _FIXED}
+    return lambda later: [name for name in made if getattr(later, name, None) != made[name]]
+
+
+def check_config(config: Mapping[str, Any]) -> None:
+    """CCXT makes an attribute of any key. Those that `read` knows are judged there."""
+    for name in config.keys() - {*_REFUSED, *_HONOURED, *_INHERITED}:
+        if config[name]:
+            raise _refusal(name, _why_not(name))
+
+
+def _why_not(name: str) -> str:
+    return "put it in options" if name in _OPTIONS else "see help(harbourline.ccxt)"
+
+
+def _refusal(name: str, why: str) -> Any:
+    return ccxt.NotSupported(f"harbourline cannot honour the setting {name}: {why}")
+
+
 def read(exchange: Any, own_session: object) -> Settings:
     options: Mapping[str, Any] = exchange.options
     _refuse_the_rest(exchange, own_session)
@@ -113,6 +146,9 @@ def read(exchange: Any, own_session: object) -> Settings:
         fee = BrokerFee(**options["fee"]) if options.get("fee") else None
     except TypeError:
         raise ccxt.BadRequest('harbourline needs a fee like {"to": ACCOUNT, "ppm": 2000}') from None
+    for name in ("seal", "quotes"):
+        if options.get(name) not in (None, True, False):
+            raise ccxt.BadRequest(f"harbourline needs True or False as the option {name}")
     sandbox = any(getattr(exchange, name, None) or options.get(name) for name in _SANDBOX)
     return Settings(
         Identity(str(options["genesis"]), exchange.secret or None, options.get("account") or None),
@@ -122,6 +158,7 @@ def read(exchange: Any, own_session: object) -> Settings:
         bool(options.get("seal")),
         bool(options.get("quotes")),
         fee,
+        "fee" in options,
         options.get("assets"),
         options.get("slippage"),
         exchange.rateLimit / 1000 if exchange.enableRateLimit else 0.0,
@@ -133,6 +170,7 @@ def read(exchange: Any, own_session: object) -> Settings:
 
 def _refuse_the_rest(exchange: Any, own_session: object) -> None:
     refused = {name: why for name, why in _REFUSED.items() if getattr(exchange, name, None)}
+    refused |= {name: _why_not(name) for name in exchange._as_made(exchange)}
     if exchange.session is not own_session or getattr(own_session, "proxies", None):
         refused["session"] = "it makes its own connections"
     if (exchange.urls or {}).get("api"):
@@ -143,7 +181,7 @@ def _refuse_the_rest(exchange: Any, own_session: object) -> None:
         if exchange.options[name] not in (None, _ONLY.get(name)):
             refused[name] = f"its options are {', '.join(sorted(_OPTIONS))}"
     for name, why in refused.items():
-        raise ccxt.NotSupported(f"harbourline cannot honour the setting {name}: {why}")
+        raise _refusal(name, why)
 
 
 def _route(exchange: Any) -> Route:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import fields, is_dataclass, replace
-from decimal import Decimal
+from decimal import MAX_PREC, Decimal, localcontext
 from functools import cache, lru_cache
 from typing import Any, Literal
 
@@ -18,6 +18,7 @@ from ..results import (
     Ticker,
     Trade,
 )
+from . import freqtrade
 from .named_edits import chosen_id
 
 Json = dict[str, Any]
@@ -128,7 +129,7 @@ class Structures:
         number = self._exchange.number
         if order.filled or order.totals or number not in (float, Decimal):
             return self._any_order(order, type)
-        kind = type, order.symbol, order.side, order.status, order.time_in_force, number
+        kind = type, order.symbol, order.side, freqtrade.status(order), order.time_in_force, number
         if kind not in self._models:
             self._models[kind] = self._any_order(order, type)
         info = exact(order)
@@ -146,22 +147,30 @@ class Structures:
 
     def _any_order(self, order: Order, type: str) -> Any:
         info = exact(order)
-        copied = ("id", "symbol", "side", "price", "amount", "filled", "remaining", "status")
+        copied = ("id", "symbol", "side", "price", "amount", "filled", "remaining")
         unified = self._exchange.safe_order(
             {name: info[name] for name in copied}
             | {"clientOrderId": chosen_id(order), "timeInForce": order.time_in_force, "type": type}
             | {"trades": [self.trade(trade) for trade in order.trades]}
-            | {"lastUpdateTimestamp": order.as_of}
+            | {"status": freqtrade.status(order), "lastUpdateTimestamp": order.as_of}
             | self._dated(order.timestamp, info)
         )
         # CCXT would guess these from the limit, or from only some of the trades.
         if sum(trade.amount for trade in order.trades) != order.filled:
             unified |= {"cost": None, "average": None, "fee": None, "fees": []}
+        elif order.trades:
+            with localcontext(prec=MAX_PREC):
+                paid = sum((trade.cost for trade in order.trades), Decimal(0))
+            unified |= self._cost(order, paid, info)
         if (totals := order.totals) and not order.counted:
             fee = {"currency": totals.fee_asset, "cost": self.number(totals.fee)}
-            cost, average = map(self.number, (totals.cost, totals.cost / order.filled))
-            unified |= {"cost": cost, "average": average, "fee": fee, "fees": [fee]}
+            unified |= self._cost(order, totals.cost, info) | {"fee": fee, "fees": [fee]}
         return unified
+
+    def _cost(self, order: Order, paid: Decimal, info: Json) -> Json:
+        """CCXT's helper would multiply a rounded average back."""
+        cost, average = map(self.number, (paid, paid / order.filled))
+        return {"cost": cost, "average": average, "info": info | {"cost": exact(paid)}}
 
     def bare_order(self, order: BareOrder) -> Any:
         known = {"id": order.id, "symbol": order.symbol, "status": order.status}

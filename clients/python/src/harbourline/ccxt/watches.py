@@ -151,8 +151,9 @@ class Watches(Calls):
     ) -> Any:
         accept(params)
         name = self._symbol(symbol)
+        since = self._first_since.setdefault(("orders", name), since)
         orders = await self._next(("orders", name), lambda _: self._reader.watch_orders(name))
-        return _from(since, self._orders(orders))
+        return _from(since, self._orders(orders), "lastUpdateTimestamp")
 
     async def watch_balance(self, params: Params = None) -> Any:
         assets = self._assets(params) or None
@@ -207,6 +208,6 @@ def _moves(feed: Feed[Trade], before: _Start, now: _Start) -> bool:
     return (feed.is_stuck or has_new_time) if given is None else (feed.is_stuck and has_new_time)
 
 
-def _from(since: int | None, rows: list[Json]) -> list[Json]:
+def _from(since: int | None, rows: list[Json], time: str = "timestamp") -> list[Json]:
     """`limit` is not applied to updates, since a row that is dropped would never come again."""
-    return [row for row in rows if row["timestamp"] is None or row["timestamp"] >= (since or 0)]
+    return [row for row in rows if row[time] is None or row[time] >= (since or 0)]

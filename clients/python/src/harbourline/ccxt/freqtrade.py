@@ -1,0 +1,34 @@
+"""What Freqtrade takes for granted of an exchange, beyond CCXT's own rules."""
+
+import sys
+from dataclasses import replace
+from fractions import Fraction
+
+from ..network import Asset
+from ..results import Balance, BrokerFee, Order
+from ..wire import Reason
+
+# It gives no client id, and takes an order that has timed out for one that was never placed.
+FOLLOW_SECONDS = 86_400
+
+
+def is_running() -> bool:
+    return "freqtrade" in sys.modules
+
+
+def status(order: Order) -> str:
+    """It books what an order traded before it ended on arrival only if that is `expired`.
+
+    Other programs get `canceled`, since CCXT's own test of an order allows no other word.
+    """
+    is_released = order.reason not in (None, Reason.CANCELLED_FIRST, Reason.STOPPED)
+    has_lapsed = order.status == "canceled" and (
+        is_released or order.time_in_force in ("IOC", "FOK")
+    )
+    return "expired" if has_lapsed and is_running() else order.status
+
+
+def spendable(balance: Balance, asset: Asset, fee: BrokerFee) -> Balance:
+    """It sells up to all that is `free`, and the fee comes on top of that."""
+    atoms = Fraction(balance.free) / asset.atom * 10**6 // (10**6 + fee.ppm)
+    return replace(balance, free=asset.amount.show(atoms))

@@ -1,0 +1,72 @@
+"""A CCXT program that knows only the genesis file, once its market has finer steps."""
+
+import copy
+from collections.abc import Iterator
+from decimal import Decimal as D
+from typing import Any
+
+import ccxt
+import pytest
+from aiohttp import web
+from conftest import Dev, NewTrader, ccxt_config, start_dev
+from liar import Liar
+from test_listings import BTC, EUR, configs, decide
+
+import harbourline.ccxt.pro
+
+MARKET = "BTC/EUR"
+
+
+@pytest.fixture(scope="module")
+def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Dev]:
+    with start_dev(tmp_path_factory.mktemp("dev") / "network") as dev:
+        decide("market open BTC/EUR --size-step 0.0025 --price-step 4", configs(dev, BTC, EUR))
+        yield dev
+
+
+@pytest.mark.parametrize("call", ["create", "edit", "reduce", "market"])
+async def test_numbers_are_rounded_by_the_present_steps(
+    dev: Dev, trader: NewTrader, call: str
+) -> None:
+    """By the old steps they are 0.1 and 1020, which the successor would take too."""
+    owner, other = await trader(), await trader()
+    old = await owner.create_order(MARKET, "limit", "sell", 1, 2000)
+    await other.create_order(MARKET, "limit", "buy", 1, 1000)
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner)) as bot:
+        calls = {
+            "create": lambda: bot.create_order(MARKET, "limit", "sell", 0.1, 1012),
+            "edit": lambda: bot.edit_order(old.id, MARKET, "limit", "sell", 0.1, 1012),
+            "reduce": lambda: bot.reduce_order(old.id, MARKET, 0.1025),
+            "market": lambda: bot.create_market_sell_order(MARKET, 0.1025),
+        }
+        order = await calls[call]()
+    expected = {"reduce": (0.1025, 2000), "market": (0.1025, 992)}.get(call, (0.1, 1012))
+    assert (order["amount"], order["price"]) == expected
+
+
+@pytest.mark.parametrize("call", ["load_markets", "fetch_balance"])
+async def test_the_first_list_of_markets_is_the_present_one(exchange: Any, call: str) -> None:
+    bot = await exchange()
+    await getattr(bot, call)()
+    assert bot.price_to_precision(MARKET, 1012) == "1012"
+    await bot.close()
+    await bot.cancel_all_orders()
+    assert bot.price_to_precision(MARKET, 1012) == "1012"
+
+
+async def test_markets_that_cannot_be_learnt_are_not_taken_from_the_genesis_file(
+    exchange: Any, liar: Liar
+) -> None:
+    async def silence(_: web.Request) -> web.Response:
+        return web.Response()
+
+    bot, liar.instead["/markets"] = await exchange(brokers=[liar.url]), silence
+    bot.timeout = 1000
+    with pytest.raises(ccxt.ExchangeNotAvailable):
+        await bot.load_markets()
+
+
+async def test_a_copy_of_a_network_knows_what_that_has_learnt(trader: NewTrader) -> None:
+    await (client := await trader()).load_markets()
+    steps = [it.price.step for it in copy.deepcopy(client.network).markets_named(MARKET)]
+    assert steps == [D(10), D(4)]

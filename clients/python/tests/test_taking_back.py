@@ -1,0 +1,240 @@
+"""Each way of taking an order back, against each state in which that order can be."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import ccxt
+import pytest
+from aiohttp import web
+from conftest import Dev, NewTrader, ccxt_config
+from liar import Liar
+from test_refused_retry import deliver
+
+import harbourline as hl
+import harbourline.ccxt.pro
+from harbourline import sending, wire
+from harbourline.answers import action_ids
+
+MARKET, NAMED = "BTC/EUR", {"clientOrderId": "ask"}
+
+
+@dataclass
+class Desk:
+    """A bot with a granted key, whose offer of 0.1 BTC is held up until `release`."""
+
+    owner: hl.Client
+    bot: Any
+    other: Any
+    liar: Liar
+    patch: pytest.MonkeyPatch
+    id: str = ""
+
+    def __post_init__(self) -> None:
+        self.client: hl.Client = self.bot._calls._client
+        self.reached, self.released = asyncio.Event(), asyncio.Event()
+        self.copies: list[Any] = []
+
+    async def wait_here(self) -> None:
+        if not self.reached.is_set():
+            self.reached.set()
+            await self.released.wait()
+
+    def hold_at(self, owner: object, step: str) -> None:
+        async def late(*arguments: Any) -> Any:
+            await self.wait_here()
+            return await real(*arguments)
+
+        real = getattr(owner, step)
+        self.patch.setattr(owner, step, late)
+
+    async def swallow(self, request: web.Request) -> web.Response:
+        """Keeps the first request. No other broker is known, so no copy of it follows."""
+        self.liar.instead.clear()
+        self.copies.append(await request.json())
+        await self.wait_here()
+        return web.json_response(None)
+
+    async def offer(self, state: str) -> None:
+        async def noting(*arguments: Any) -> wire.SignedRequest:
+            signed = await sign(*arguments)
+            self.id = self.id or str(action_ids(signed.request)[0])
+            return signed
+
+        sign = self.client._sender._sign
+        self.patch.setattr(self.client._sender, "_sign", noting)
+        if state == "called":
+            self.hold_at(self.bot._calls, "_request")
+        elif state == "unsigned":
+            self.hold_at(self.client._sender, "_sign")
+        elif state == "waiting for room":
+            self.hold_at(sending, "wait_for_room")
+        elif state != "resting":
+            self.liar.instead["/requests"] = self.swallow
+        offering = self.bot.create_order(MARKET, "limit", "sell", 0.1, 1000, NAMED)
+        self.call = asyncio.ensure_future(offering)
+        await (self.call if state == "resting" else self.reached.wait())
+        if state in ("given up", "of an earlier run"):
+            self.call.cancel()
+            await asyncio.wait([self.call])
+        if state == "of an earlier run":
+            self.bot, self.client = self.other, self.other._calls._client
+
+    async def release(self) -> None:
+        for copy in self.copies:
+            await deliver(self.liar, copy)
+        self.released.set()
+        await asyncio.gather(self.call, return_exceptions=True)
+
+    async def fire_switch(self) -> None:
+        sign = await self.owner.create_order(MARKET, "limit", "sell", "0.1", 9000)
+        await self.bot.cancel_all_orders_after(1)
+        while await self.owner.fetch_open_orders_by_id([sign.id]):
+            pass
+
+
+@pytest.fixture
+async def bank(dev: Dev) -> AsyncIterator[hl.Client]:
+    async with hl.Client(dev.network, dev.urls, hl.Key.load(dev.key("carol"))) as client:
+        yield client
+
+
+@pytest.fixture
+async def desk(
+    dev: Dev, bank: hl.Client, liar: Liar, monkeypatch: pytest.MonkeyPatch
+) -> AsyncIterator[Desk]:
+    owner, key = hl.Client(dev.network, dev.urls, hl.Key.generate()), hl.Key.generate()
+    await bank.transfer("BTC", "0.2", owner.account)
+    await owner.grant_key(key.public)
+    config = ccxt_config(dev, owner, account=owner.account, brokers=[liar.url])
+    config |= {"secret": bytes(key._key).hex(), "timeout_on_exit": 0}
+    async with (
+        owner,
+        harbourline.ccxt.pro.harbourline(config) as bot,
+        harbourline.ccxt.pro.harbourline(config) as other,
+    ):
+        yield (made := Desk(owner, bot, other, liar, monkeypatch))
+        made.released.set()
+        await owner.cancel_all_orders()
+
+
+Way = Callable[[Desk], Awaitable[object]]
+BY_ID: dict[str, Way] = {
+    "cancel": lambda it: it.client.cancel_order(it.id),
+    "ccxt cancel": lambda it: it.bot.cancel_order(it.id, MARKET),
+    # A switch ends what was signed before it fired.
+    "switch": Desk.fire_switch,
+}
+WAYS: dict[str, Way] = BY_ID | {
+    "cancel by name": lambda it: it.bot.cancel_order(None, MARKET, NAMED),
+    "cancel by name alone": lambda it: it.bot.cancel_order(None, None, NAMED),
+    "cancels by name": lambda it: it.bot.cancel_orders_with_client_order_ids(["ask"], MARKET),
+    "cancel all": lambda it: it.client.cancel_all_orders(),
+    "ccxt cancel all": lambda it: it.bot.cancel_all_orders(MARKET),
+    "revocation": lambda it: it.owner.revoke_key(it.client._sender._key.public),
+}
+SHRINKS: dict[str, Way] = {
+    "reduction": lambda it: it.client.reduce_order(it.id, MARKET, "0.01"),
+    "edit": lambda it: it.client.edit_order(it.id, MARKET, "limit", "sell", "0.01"),
+    "reduction by name": lambda it: it.bot.reduce_order(None, MARKET, 0.01, NAMED),
+    "edit by name": lambda it: it.bot.edit_order(None, MARKET, "limit", "sell", 0.01, None, NAMED),
+}
+UNSIGNED = "called", "unsigned"
+STATES = *UNSIGNED, "waiting for room", "in flight", "given up", "of an earlier run", "resting"
+NEED_AN_ID = *BY_ID, "reduction", "edit"
+
+
+@pytest.mark.parametrize(
+    ("way", "state"),
+    [
+        (way, state)
+        for way in WAYS | SHRINKS
+        for state in STATES
+        if not (way in NEED_AN_ID and state in UNSIGNED)
+        # A revoked key's orders stay (O7).
+        and (way, state) != ("revocation", "resting")
+    ],
+)
+async def test_what_was_taken_back_never_trades(
+    desk: Desk, bank: hl.Client, way: str, state: str
+) -> None:
+    await desk.offer(state)
+    with suppress(ccxt.OrderNotFound, hl.OrderNotFound):
+        await (WAYS | SHRINKS)[way](desk)
+    await desk.release()
+    bought = await bank.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+    assert float(bought.filled) <= (0.01 if way in SHRINKS else 0)
+
+
+@pytest.mark.parametrize("way", ["reduction", "edit"])
+async def test_a_change_that_overtakes_its_order_is_made_once_that_rests(
+    desk: Desk, way: str
+) -> None:
+    async def arrive(request: web.Request) -> web.Response:
+        await deliver(desk.liar, desk.copies[0])
+        return await desk.liar.relay(request)
+
+    await desk.offer("given up")
+    desk.liar.instead[f"/actions/{desk.id}"] = arrive
+    await SHRINKS[way](desk)
+    assert [float(it.amount) for it in await desk.owner.fetch_open_orders()] == [0.01]
+
+
+@pytest.mark.parametrize("state", [*UNSIGNED, "waiting for room", "given up", "of an earlier run"])
+async def test_asking_for_an_order_never_places_it_and_not_found_is_final(
+    desk: Desk, state: str
+) -> None:
+    await desk.offer(state)
+    with pytest.raises(ccxt.OrderNotFound):
+        await desk.bot.fetch_order(None, MARKET, NAMED)
+    await desk.release()
+    assert await desk.owner.fetch_open_orders() == []
+
+
+async def test_asking_spares_an_order_that_this_program_is_still_sending(desk: Desk) -> None:
+    await desk.offer("in flight")
+    assert (await desk.bot.fetch_order(None, MARKET, NAMED))["status"] == "open"
+
+
+@pytest.mark.xfail(strict=True, raises=ccxt.OperationRejected, reason="asking bars every try")
+async def test_known_issue_asking_spares_an_order_that_another_program_is_sending(
+    desk: Desk,
+) -> None:
+    await desk.offer("in flight")
+    with suppress(ccxt.OrderNotFound):
+        await desk.other.fetch_order(None, MARKET, NAMED)
+    await desk.release()
+    assert desk.call.result()["status"] == "open"
+
+
+async def test_a_name_that_was_cancelled_in_vain_serves_a_later_order(desk: Desk) -> None:
+    with pytest.raises(ccxt.OrderNotFound):
+        await WAYS["cancel by name"](desk)
+    await desk.offer("resting")
+    with pytest.raises(ccxt.OrderNotFound):
+        await desk.bot.cancel_order(None, "GOLD/BTC", NAMED)
+    assert len(await desk.owner.fetch_open_orders()) == 1
+
+
+async def test_a_cancel_by_name_of_an_unanswered_order_needs_no_read(desk: Desk) -> None:
+    async def refuse(_: web.Request) -> web.Response:
+        return web.json_response({"error": {"code": "overloaded"}})
+
+    await desk.offer("given up")
+    await desk.release()
+    desk.liar.instead["/orders"] = refuse
+    assert (await desk.bot.cancel_order(None, MARKET, NAMED))["status"] == "canceled"
+
+
+@pytest.mark.parametrize("is_under_way", [False, True])
+async def test_a_closed_client_pays_nothing(trader: NewTrader, is_under_way: bool) -> None:
+    payer, payee = await trader(), await trader()
+    paying = asyncio.ensure_future(payer.transfer("EUR", 5, payee.account))
+    if is_under_way:
+        await asyncio.sleep(0)
+    await payer.close()
+    with pytest.raises(hl.BadRequest, match="closed"):
+        await paying
+    assert (await payee.fetch_balance(["EUR"]))["EUR"].total == 100_000
