@@ -32,3 +32,5 @@ The simulator fixes its orders' ids, so they had to be barred by force. At 3,000
 - Nor is one with a client id, which can safely be repeated at once. At first it was, and a reader found that the repeat of one that had slipped through said "open". Showing every repeat as its order is now would mend that, but would break the promise of the first answer (O9).
 - The HTTP API holds no keys, so its callers send the cancel themselves. The page does not.
 - Python bars only a request that holds nothing but orders. It sends any other again.
+
+An order that can rest is now [only barred, and never cancelled](bugs/overload-cancels-an-order-that-rests.md).

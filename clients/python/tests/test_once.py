@@ -160,7 +160,7 @@ async def test_refused_orders_go_again_at_one_pace_and_hold_up_no_cancel(
 
 
 @pytest.mark.parametrize("slips_through", [False, True])
-async def test_an_order_that_is_turned_away_is_barred_or_shown_as_its_cancel_left_it(
+async def test_an_order_that_is_turned_away_is_barred_unless_it_has_come_to_rest(
     trader: NewTrader, liar: Liar, slips_through: bool
 ) -> None:
     client, seller, copies = await trader([liar.url]), await trader(), list[bytes]()
@@ -178,11 +178,10 @@ async def test_an_order_that_is_turned_away_is_barred_or_shown_as_its_cancel_lef
     (result,) = await client.create_orders([hl.OrderRequest(MARKET, "buy", 1, 20)])
     if slips_through:
         assert isinstance(result, hl.Order)
-        assert (result.status, float(result.filled), result.reason) == (
-            "canceled",
-            0.1,
-            "overloaded",
-        )
+        assert (result.status, result.reason) == ("open", None)
+        (rest,) = await client.fetch_open_orders(MARKET)
+        assert (rest.id, float(rest.filled)) == (result.id, 0.1)
+        await client.cancel_order(result.id)
     else:
         assert isinstance(result, hl.NeverRan)
         (copy,) = copies
@@ -437,7 +436,7 @@ async def test_no_repeat_calls_an_order_open_that_the_client_itself_has_cancelle
     else:
         (answer,) = await client.submit(unknown.value.request)
         assert isinstance(answer, Answer)
-        assert answer.closed
+        assert [str(answer.id)] == [it.id for it in await client.fetch_open_orders(MARKET)]
 
 
 async def test_a_named_order_learns_its_fate_though_brokers_go_on_turning_it_away(

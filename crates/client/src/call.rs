@@ -184,8 +184,8 @@ pub enum Event {
     Outcome { id: ActionId, tag: u64, outcome: Outcome },
     /// Two brokers have said that they are overloaded, of this action or of one just before. That
     /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] once a
-    /// cancel has barred it or its admit-by time has passed. The client itself cancels an order that it
-    /// signed. If that had come to rest after all, its answer's facts say how it ended. A request with
+    /// cancel has barred it or its admit-by time has passed. The client itself bars an order that it
+    /// signed. If that had come to rest after all, it stays. A request with
     /// nothing but orders is not sent again; any other is.
     Overloaded { id: ActionId, tag: u64, reason: Reason },
     /// The end of a wait for room. A `refusal` is the word of two brokers.

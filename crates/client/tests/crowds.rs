@@ -162,15 +162,16 @@ fn an_order_that_can_rest_is_as_soon_certain_never_to_run() {
 }
 
 #[test]
-fn one_that_came_to_rest_all_the_same_is_answered_as_its_cancel_left_it() {
+fn one_that_came_to_rest_all_the_same_is_soon_answered_and_stays() {
     let mut world = shedding();
     world.set(0, Manner::Swallow);
     let id = world.place(Gtc);
     world.run(8_000);
     let Some(Outcome::Answered(answer)) = world.outcomes.get(&id) else { panic!() };
     let harbourline_client::Effect::Order(order) = answer.facts.effect else { panic!() };
-    assert_eq!((answer.resting(), order.released), (0, Some(LIMIT.lots)));
-    assert_eq!((order.reason, world.core.pending()), (Some(Reason::Overloaded), 0));
+    assert_eq!((answer.resting(), order.reason, world.core.pending()), (LIMIT.lots, None, 0));
+    let mut sent = world.brokers.ledger.requests.iter().flat_map(|it| &it.actions);
+    assert!(sent.all(|(_, it)| *it != Action::Cancel { order: id }));
 }
 
 #[test]

@@ -98,10 +98,10 @@ fn overload_is_reported_promptly_and_the_order_is_followed_without_more_copies()
         world.run(1000);
         let outcome = &world.outcomes[&order];
         assert!(matches!(outcome, Outcome::NeverRan { hint: Some(Reason::Overloaded), .. }));
-        // Only its cancel went again, which this ledger refuses.
+        // Only its bar went again, which this ledger refuses.
         assert_eq!(world.brokers.submitted.values().sum::<usize>(), copies + 1);
         let [request] = &world.brokers.ledger.requests[..] else { panic!() };
-        assert!(matches!(request.actions[..], [(_, Action::Cancel { order: of })] if of == order));
+        assert!(matches!(&request.actions[..], [(_, bar)] if *bar == Action::bar(order)));
     }
 }
 

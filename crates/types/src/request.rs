@@ -199,6 +199,16 @@ impl Action {
         }
     }
 
+    /// The reduction that takes nothing off, in no market. It bars `order` if that has yet to arrive,
+    /// and otherwise only tells its fate (O17).
+    pub fn bar(order: ActionId) -> Action {
+        Action::Reduce { order, market: MarketId::LAST, lots: Lots::MAX }
+    }
+
+    pub fn is_bar(&self) -> bool {
+        matches!(self, Action::Reduce { market: MarketId::LAST, lots: Lots::MAX, .. })
+    }
+
     /// Whether it is an order, a take or a sweep.
     pub fn is_order(&self) -> bool {
         matches!(self, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. })

@@ -1,9 +1,9 @@
 //! A certified answer to an action, with its fills.
 
-use crate::{Effect, Evidence, Facts, Misfit, OrderFacts, Proven, Signed, Status, Told};
+use crate::{Effect, Evidence, Facts, Misfit, Proven, Signed, Told};
 use harbourline_types::{
-    ActionId, Closed, Effects, FillCertificate, Genesis, Lots, Millis, Reason, Record, RecordRef,
-    Terms, Trade, certifies, unsettled_in,
+    ActionId, Effects, FillCertificate, Genesis, Lots, Millis, Reason, Record, RecordRef, Terms,
+    Trade, certifies, unsettled_in,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -174,22 +174,6 @@ impl Answer {
     /// The size that the order left in the book.
     pub fn resting(&self) -> Lots {
         if let Effect::Order(order) = &self.facts.effect { order.resting } else { 0 }
-    }
-
-    /// Has the facts of an order that came to rest say how it has since ended, and for what `reason`.
-    pub fn note_close(&mut self, closed: &Closed, reason: Reason) {
-        let Effect::Order(order @ OrderFacts { resting: 1.., .. }) = &mut self.facts.effect else {
-            return;
-        };
-        let status = match (closed.filled, closed.released) {
-            (0, _) => Status::Unfilled,
-            (_, 0) => Status::Filled,
-            _ => Status::Cancelled,
-        };
-        let released = order.released.map(|before| before.saturating_add(closed.released));
-        let reason = (closed.released > 0).then_some(reason);
-        *order =
-            OrderFacts { status, filled: closed.filled, resting: 0, released, reason, ..*order };
     }
 
     /// The order's own trades.

@@ -36,8 +36,6 @@ class Answer:
     earlier_receipt: Ref | None = None
     # What the first try signed, if this answers a retry in another market of that name (L2).
     first_action: Action | None = None
-    # How the order has ended, if the cancel that was meant to bar it came too late.
-    closed: r.Closed | None = None
 
     @property
     def ending_own(self) -> tuple[str, ...]:

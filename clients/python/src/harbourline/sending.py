@@ -229,7 +229,7 @@ class Sender:
         return await self._tries.run(signed, sending.run())
 
     async def _cancel(self, orders: Sequence[wire.Id]) -> list[Outcome]:
-        outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
+        outcomes = await self.batch([(order.group, wire.bar(order)) for order in orders])
         self.loose_ends.note_cancels(orders, outcomes)
         return outcomes
 

@@ -4,7 +4,6 @@ import asyncio
 import base64
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
-from dataclasses import replace
 from typing import Any, NoReturn
 
 from . import records as r
@@ -37,7 +36,7 @@ from .errors import (
     Unavailable,
 )
 from .evidence import Evidence
-from .facts import Answer, legs_of
+from .facts import legs_of
 from .fills import lacks_proof
 from .follow_ups import FollowUps
 from .kept import back_to
@@ -85,7 +84,6 @@ class Submission:
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()
         self._unanswered: dict[Id, tuple[r.Duplicate, Evidence]] = {}
-        self._closed: dict[Id, r.Closed] = {}
         # The actions that no further copy can change, so that their fates tell the rest.
         self._known: set[Id] = set()
         self._causes = Causes(len(brokers.urls))
@@ -131,9 +129,6 @@ class Submission:
             match said:
                 case OrderBarred():
                     self._found[id] = TurnedAway(f"{id} was not admitted, and never will be")
-                case Answer(record=r.Closed() as closed):
-                    self._closed[id] = closed
-                    self._known.add(id)
                 case OrderNotFound():
                     self._known.add(id)
                 case OutcomeUnknown():
@@ -172,8 +167,6 @@ class Submission:
     def _explained(self, outcome: Outcome) -> Outcome:
         if isinstance(outcome, NeverRan) and (refusal := self._causes.refusal()):
             return type(outcome)(f"{outcome}: {refusal}")
-        if isinstance(outcome, Answer) and outcome.id in self._closed:
-            return replace(outcome, closed=self._closed[outcome.id])
         return outcome
 
     def _is_past_admit_by(self) -> bool:

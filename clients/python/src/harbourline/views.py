@@ -104,9 +104,6 @@ def placed(
     done, effects, size = answer.record, answer.effects, network.markets[action.limit.market].size
     filled, resting = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, 1)
     reason = done.reason if isinstance(done, r.Completed) else None
-    if resting and (closed := answer.closed):
-        filled, resting = closed.filled, 0
-        reason = wire.Reason.OVERLOADED if closed.released else None
     old, lots = effects.replaced if effects else None, (answer.counted, filled)
     return order(
         network,

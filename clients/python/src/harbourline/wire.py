@@ -219,6 +219,11 @@ class Reduce(Cancel):
     lots: int
 
 
+def bar(order: Id) -> Reduce:
+    """Stops `order` if that has yet to arrive, and otherwise leaves it alone (O17)."""
+    return Reduce(order, 2**64 - 1, 2**64 - 1)
+
+
 @struct
 class Take:
     limit: Limit

@@ -256,6 +256,28 @@ fn a_switch_that_was_set_again_closes_a_later_offer() {
 }
 
 #[test]
+fn a_sessions_switch_closes_an_offer_early_or_of_another_session() {
+    let story = Story::trade();
+    let admitted = |number, session, action| {
+        let stamp = Some(Stamp { session, ..Stamp::default() });
+        let request = Request { stamp, ..story.request(0, 0, number, action).request };
+        Record::Admitted(request.sign(story.network.genesis.id(), &fixture::trader_key(0)).into())
+    };
+    let (offer @ Party { order, owner }, limit) = (party(0, 0, 7), limit(0, Side::Sell, 9, 5));
+    for (at, session) in [(u64::MAX, 1), (0, 2)] {
+        let cause = CloseCause::DeadMansSwitch;
+        let records = vec![
+            admitted(7, 1, Action::Place(Order::new(limit, TimeInForce::Gtc))),
+            escrowed(offer, 50, Some(limit)),
+            admitted(8, session, Action::CancelSessionAt { at }),
+            Record::Acknowledged { id: party(0, 0, 8).order, owner, closed: 0 },
+            Record::Closed(Closed { order, owner, cause, filled: 0, released: 5, claims: None }),
+        ];
+        rejects_addition(records, StaysFillable);
+    }
+}
+
+#[test]
 fn more_reserved_than_offered() {
     let overfill = claimed(party(0, 0, 1), 1, FILL, ClaimResult::Reserved(6));
     rejects_swap(at(0, 2, 0), overfill, NoOverfill);

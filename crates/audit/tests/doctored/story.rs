@@ -63,7 +63,7 @@ pub fn claimed(offer: Party, place: u32, fill: FillId, result: ClaimResult) -> R
     Record::Claimed(Claimed { offer: offer.order, place, previous: None, fill, result })
 }
 
-fn escrowed(party: Party, amount: Atoms, offer: Option<Limit>) -> Record {
+pub fn escrowed(party: Party, amount: Atoms, offer: Option<Limit>) -> Record {
     let Party { order: id, owner } = party;
     Record::Escrowed(Escrowed { id, owner, amount, offer, claiming: offer.is_none() })
 }

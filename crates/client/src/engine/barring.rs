@@ -1,27 +1,18 @@
 //! Makes the refusal of a signed order certain, long before its admit-by time.
 //!
-//! A broker that turns an order away may still pass it on. But a cancel that arrives first bars it (O5).
+//! A broker that turns an order away may still pass it on. But it can be barred, in a way that leaves
+//! it alone if it has come to rest after all (O5, O17).
 
 use super::Core;
-use super::jobs::{Body, Purpose, Work};
+use super::jobs::{Body, Work};
 use crate::{Options, Outcome, Proven, Trader};
-use harbourline_types::{Account, Action, ActionId, Closed, Extra, PeerId, Query, Reason, Record};
+use harbourline_types::{Account, Action, ActionId, Extra, Reason};
 use std::sync::Arc;
 
 /// Who signed a request in this program.
 pub struct Author {
     pub trader: Trader,
     pub hides_key: bool,
-}
-
-/// An action's part in a barring.
-pub enum Barring {
-    /// It is this client's own cancel of that order, so it has no event.
-    Cancels(ActionId),
-    /// It can rest, and may have run after all. So its answer waits for that cancel's, and this says
-    /// who has brought it.
-    Awaits(Option<PeerId>),
-    Closed(Closed),
 }
 
 impl Core {
@@ -34,8 +25,8 @@ impl Core {
         }
     }
 
-    /// Cancels the orders of a request that was turned away for load. One that can rest is spared if
-    /// it may have been sent before, or has a client id: a repeat's answer would not show the cancel.
+    /// Bars the orders of a request that was turned away for load. One that can rest is spared if it
+    /// may have been sent before, or has a client id, since its owner may be repeating it.
     pub(super) fn bar_orders(&mut self, number: u64) {
         let job = &self.jobs.table[&number];
         let (
@@ -54,37 +45,13 @@ impl Core {
         let named = Vec::from_iter(named.map(|(at, _)| signed.request.id_at((*at).into())));
         for (order, can_rest) in Vec::from_iter(orders.map(|(id, it)| (id, !it.only_takes()))) {
             let is_new = self.actions.get(&order).is_some_and(|it| it.is_new);
+            let action = if can_rest { Action::bar(order) } else { Action::Cancel { order } };
             if (!can_rest || is_new && !named.contains(&order))
-                && let Ok(cancel) =
-                    self.submit(self.now, &trader, Action::Cancel { order }, options)
+                && let Ok(bar) = self.submit(self.now, &trader, action, options)
+                && let Some(pending) = self.actions.get_mut(&bar)
             {
-                self.set_barring(cancel, Some(Barring::Cancels(order)));
-                self.set_barring(order, can_rest.then_some(Barring::Awaits(None)));
+                pending.is_unasked = true;
             }
-        }
-    }
-
-    fn set_barring(&mut self, id: ActionId, barring: Option<Barring>) -> Option<Box<Barring>> {
-        std::mem::replace(&mut self.actions.get_mut(&id)?.barring, barring.map(Box::new))
-    }
-
-    /// Takes the `outcome` of this client's own cancel of `order`.
-    pub(super) fn end_barring(&mut self, order: ActionId, outcome: Outcome) {
-        let closed = match &outcome {
-            Outcome::Answered(answer) if let Record::Closed(closed) = &answer.record => {
-                Some(Barring::Closed(closed.clone()))
-            }
-            _ => None,
-        };
-        let has_run = closed.is_some();
-        match self.set_barring(order, closed).as_deref() {
-            Some(Barring::Awaits(Some(peer))) => {
-                self.back_answer(*peer, order, None, &Default::default())
-            }
-            Some(_) if has_run => {
-                _ = self.ask(order.group, Query::Fate(order), Purpose::Trace(order), None)
-            }
-            _ => {}
         }
     }
 

@@ -1,6 +1,5 @@
 //! From the first certified word on an action to its outcome.
 
-use super::barring::Barring;
 use super::jobs::{Purpose, Subject, Work};
 use super::receive::AtHand;
 use super::{Access, Core, Reader};
@@ -51,7 +50,8 @@ pub struct Pending {
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
-    pub barring: Option<Box<Barring>>,
+    /// It is this client's own bar on an order, so it has no event.
+    pub is_unasked: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
     /// The token under which it waits for room, or once did.
@@ -67,7 +67,7 @@ impl Pending {
             tag: options.tag,
             is_new,
             is_in_doubt: false,
-            barring: None,
+            is_unasked: false,
             request: None,
             reader: None,
             wish: None,
@@ -78,10 +78,6 @@ impl Pending {
 
     pub fn sent_in(&mut self, job: u64, signed: Arc<SignedRequest>, position: usize) {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
-    }
-
-    pub fn is_unasked(&self) -> bool {
-        matches!(self.barring.as_deref(), Some(Barring::Cancels(_)))
     }
 
     pub fn search(&self) -> Option<u64> {
@@ -95,15 +91,13 @@ impl Pending {
 
 impl Core {
     pub(super) fn finish(&mut self, id: ActionId, outcome: Outcome) {
-        let Some(Pending { tag, barring, .. }) = self.actions.remove(&id) else { return };
-        match barring.as_deref() {
-            Some(Barring::Cancels(order)) => self.end_barring(*order, outcome),
-            _ => self.events.push(Event::Outcome { id, tag, outcome }),
+        if let Some(Pending { tag, is_unasked: false, .. }) = self.actions.remove(&id) {
+            self.events.push(Event::Outcome { id, tag, outcome });
         }
     }
 
     pub(super) fn tell_overloaded(&mut self, id: ActionId, reason: Reason) {
-        let tag = self.actions.get(&id).filter(|it| !it.is_unasked()).map(|pending| pending.tag);
+        let tag = self.actions.get(&id).filter(|it| !it.is_unasked).map(|pending| pending.tag);
         self.events.extend(tag.map(|tag| Event::Overloaded { id, tag, reason }));
     }
 
@@ -302,25 +296,15 @@ impl Core {
     ) {
         let is_complete = self.gather(&mut gathering, (peer, Purpose::Answer(id)), at_hand);
         let Some(pending) = self.actions.get_mut(&id) else { return };
-        let mut is_held = false;
-        if let Some(Barring::Awaits(brought_by)) = pending.barring.as_deref_mut() {
-            (*brought_by, is_held) = (Some(peer), true);
-        }
-        if !is_complete || is_held {
+        if !is_complete {
             pending.stage = Stage::Gathering(Box::new(gathering));
             return;
         }
         let (tag, early_fills) = (pending.tag, std::mem::take(&mut pending.early_fills));
-        let (request, barring) = (
-            pending.request.take(),
-            pending.barring.take_if(|it| matches!(**it, Barring::Closed(_))),
-        );
+        let request = pending.request.take();
         let sent = (id, request.as_ref().map(|(signed, at)| Signed::at(&signed.request, *at)));
         let answer = Answer::assemble(&self.genesis, sent, gathering.root, gathering.evidence);
-        let Ok(mut answer) = answer else { return self.finish(id, Outcome::Conflict) };
-        if let Some(Barring::Closed(closed)) = barring.as_deref() {
-            answer.note_close(closed, Reason::Overloaded);
-        }
+        let Ok(answer) = answer else { return self.finish(id, Outcome::Conflict) };
         if let Some((signed, position)) = &request {
             let (owner, action) = (&signed.request.owner, &signed.request.actions[*position].1);
             self.resting.watch(self.now.monotonic, &answer, (owner, action), tag);

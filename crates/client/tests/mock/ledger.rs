@@ -223,6 +223,9 @@ impl Ledger {
                 &Action::Cancel { order } if self.answers_cancels => {
                     Record::NothingToCancel { id, owner, order, fate: self.fate(order) }
                 }
+                &Action::Reduce { order, lots: u64::MAX, .. } if self.answers_cancels => {
+                    Record::NothingToCancel { id, owner, order, fate: self.fate(order) }
+                }
                 &Action::Transfer { to, amount } => {
                     Record::Transferred { id, from: owner, to, amount, memo: None }
                 }

@@ -1031,7 +1031,7 @@ async fn an_order_that_is_turned_away_once_signed_is_rejected_before_its_admit_b
     }
     rig.expect(&["150=8|11=a"]);
     let ran = Vec::from_iter(served.brokers().ledger.requests.drain(..).flat_map(|it| it.actions));
-    assert!(matches!(ran[..], [(_, Action::Cancel { .. }), ..]), "{ran:?}");
+    assert!(ran[0].1.is_bar(), "{ran:?}");
 }
 
 #[test]

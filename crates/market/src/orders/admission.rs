@@ -106,6 +106,7 @@ impl Exchange {
                 self.place(party, order, manner, out)
             }
             Action::Cancel { order } => self.cancel(party, order, out),
+            Action::Reduce { order, .. } if action.is_bar() => self.bar(party, order, out),
             Action::Reduce { order, market, lots } => {
                 self.reduce(party, (order, *market, *lots), out)
             }

@@ -71,6 +71,18 @@ impl Exchange {
         Ok(())
     }
 
+    /// Does only what a cancel does to an order that has yet to arrive (O17).
+    pub(super) fn bar(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
+        if order.group != self.cx.group {
+            return Err(Reason::WrongGroup);
+        } else if self.offers.slot_of(order).is_some_and(|it| self.party(it).owner != party.owner) {
+            return Err(Reason::NotAuthorised);
+        }
+        self.bar_if_unseen(Party { order: *order, ..party })?;
+        self.nothing_to_cancel(party, order, out);
+        Ok(())
+    }
+
     /// O5: makes sure that an order which could still be admitted never is.
     fn bar_if_unseen(&mut self, party: Party) -> Verdict {
         if self.fate(&party.order) != Fate::NotYet {
@@ -89,7 +101,9 @@ impl Exchange {
         let Party { order: id, owner } = cancel;
         let record = Record::NothingToCancel { id, owner, order: *order, fate: self.fate(order) };
         self.actions.answer(&id, record, 0, out);
-        self.accounts.note(cancel, Action::Cancel { order: *order }, false, out);
+        if self.offers.slot_of(order).is_none() {
+            self.accounts.note(cancel, Action::Cancel { order: *order }, false, out);
+        }
     }
 
     /// Answers the cancels that waited for `order` to end.

@@ -172,3 +172,28 @@ fn a_read_of_an_order_waits_for_its_earlier_reductions_and_for_no_later_one() {
     assert_eq!(orders[0].open.limit.lots, 5);
     s.finish();
 }
+
+#[test]
+fn a_bar_stops_an_order_on_its_way_and_leaves_one_that_has_come() {
+    let mut s = Script::delaying((2, 2), 200);
+    let old = s.rest(0, sell(100, 1));
+    let replacement = Action::Place(Order { replaces: Some(old), ..Order::new(sell(101, 1), Gtc) });
+    let held = s.request(0, BASE, vec![replacement.clone()]);
+    let bar = s.act(0, BASE, Action::bar(held.id_at(0)));
+    assert!(matches!(s.answer(bar), Record::NothingToCancel { fate: Fate::NotYet, .. }));
+    let held = s.submit(0, &held);
+    assert_eq!(s.outcome(held), Err(Reason::CancelledFirst));
+
+    let new = s.act(0, BASE, replacement);
+    for wait in [40, 400] {
+        s.run_for(wait);
+        let bar = s.act(0, BASE, Action::bar(new));
+        assert!(
+            matches!(s.answer(bar), Record::NothingToCancel { fate, .. } if fate != Fate::NotYet)
+        );
+    }
+    let strangers = s.act(1, BASE, Action::bar(new));
+    assert_eq!(s.outcome(strangers), Err(Reason::NotAuthorised));
+    s.finish();
+    assert_eq!((s.closed(new), s.holds(0, BASE).1), (None, 10));
+}
