@@ -7,7 +7,7 @@ use super::report::Report;
 use super::show;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::{Answer, Client, Edit, Effect, Error, Options};
+use harbourline_client::{Answer, Client, Edit, Effect, Error, Options, admitting_group};
 use harbourline_console::eprintln;
 use harbourline_types::{
     Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Memo, Order, Reason, Side, SweepLeg,
@@ -49,6 +49,15 @@ enum Intent<'a> {
     Recall { groups: BTreeSet<GroupId>, rebuild: Rebuild<'a>, error: anyhow::Error },
 }
 
+impl Intent<'_> {
+    /// Whether it can run nothing new under its client id.
+    async fn can_only_repeat(&self, this: &Try<'_>) -> Result<bool> {
+        let Intent::Sign(action, _) = self else { return Ok(true) };
+        let group = admitting_group(this.client.genesis(), action, this.options.group)?;
+        this.is_held(group).await.context("an earlier try may have run")
+    }
+}
+
 /// An outcome that has yet to be shown.
 struct Attempt {
     result: Result<Answer, Error>,
@@ -86,12 +95,20 @@ impl Acting {
         intent: Intent<'_>,
         options: Options,
     ) -> Result<Attempt> {
-        let (trader, file) = (self.online.signer.trader()?, self.save.prepare()?);
+        let trader = self.online.signer.trader()?;
         // What is shown and saved should name this action, so a stale claim too goes to its group.
         let Acting { client_id, first_tried, seal, quote, .. } = *self;
         let options =
             Options { client_id, first_tried, seal, quote, always_order: true, ..options };
         let this = Try { client, trader, options };
+        let file = match self.save.prepare() {
+            // The file may be a first try's, and a repeat must not look as if it had failed.
+            Err(error) if client_id.is_some() && intent.can_only_repeat(&this).await? => {
+                eprintln!("warning: {error:#}, so nothing is saved now");
+                None
+            }
+            file => file?,
+        };
         let cancelled = match &intent {
             Intent::Sign(action, _) => action.taken_back(),
             _ => None,
@@ -189,7 +206,7 @@ pub struct Place {
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     expires_in: Option<Duration>,
     /// Cancel this order first, in the same step. What it has filled counts toward SIZE, and its
-    /// expiry and post-only carry over unless you give --expires-in or --tif
+    /// expiry, fee and post-only carry over unless you give --expires-in, --fee-to or --tif
     #[arg(long, value_name = "ORDER")]
     replaces: Option<ActionId>,
     /// With --replaces, offer all of SIZE, whatever the old order has filled
@@ -230,6 +247,7 @@ impl Place {
             let is_post_only = old.is_some_and(|old| old.tif == TimeInForce::PostOnly);
             let kept = if is_post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc };
             let expires_at = expires_at.or(old.and_then(|old| old.expires_at));
+            let fee = fee.or(old.and_then(|old| old.fee));
             Action::Place(Order { limit, tif: tif.unwrap_or(kept), expires_at, replaces, fee })
         };
         // An expiry is typed as a duration, and the old order's terms may be known no longer.
@@ -467,7 +485,7 @@ pub struct Reduce {
 impl Reduce {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), order) = (self.acting.online.connect().await?, self.order);
-        let market = client.market_of(order).await?;
+        let market = client.market_of_own(self.acting.online.signer.account()?, order).await?;
         let market = market.with_context(|| format!("order {order} is not open"))?;
         let scales = genesis.scales(genesis.market(market).ok_or(Error::Nonsense)?);
         let lots = scales.size.parse(&self.size)?;

@@ -66,6 +66,17 @@ impl Try<'_> {
         unknown.or(other)
     }
 
+    /// Whether any action holds the client id in `group`.
+    pub async fn is_held(&self, group: GroupId) -> Result<bool, Error> {
+        let Some(action) = expired_order(self.client.genesis(), group) else { return Ok(false) };
+        let options = Options { client_id: self.options.client_id, ..Options::default() };
+        match self.client.act(&self.trader, action, options).await {
+            Err(Error::Refused { .. }) => Ok(false),
+            Ok(_) | Err(Error::ClientIdUsed { .. }) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
     /// The answer to `first`, if that was this command. `used` is the ledger's word that it holds the id.
     async fn judge(
         &self,

@@ -42,3 +42,23 @@ fn pages_streams_trades_and_statements_name_a_fill_that_is_in_doubt() {
     }
     (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::CONT));
 }
+
+#[test]
+fn the_command_line_reduces_an_order_whose_claim_is_in_doubt() {
+    let api = Api::start();
+    let command = |line: &str| {
+        let common = "--genesis net/genesis.json --key net/setup/bob.key --broker EUR/0 --json";
+        let output = api.command(&line.split(' ').chain(common.split(' ')).collect::<Vec<_>>());
+        serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
+    };
+    api.act(0, order("sell", "0.2", "60000", json!({})));
+    command("buy BTC/EUR 0.1 60000 --tif ioc");
+    let bid = order("buy", "1", "60000", json!({}));
+    let bid = api.sign(1, json!({ "owner": account(1), "actions": [bid] }));
+    (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::STOP));
+    let id = api.call(5, "/v1/requests?wait_ms=1000", Some(&bid))["answers"][0]["id"].take();
+    let said = command(&format!("reduce {} 0.5", id.as_str().unwrap()));
+    (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::CONT));
+    assert_eq!(said["might_run"], true, "{said}");
+    once(|| (command("orders --asset EUR") == json!([])).then_some(()));
+}

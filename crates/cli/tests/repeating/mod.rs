@@ -77,3 +77,31 @@ fn an_edit_that_a_reduction_overtakes_reads_the_size_again() {
     assert_eq!(network.json(&edit)["id"], edited["id"]);
     assert!(network.ok("verify edit.json").contains("61000"));
 }
+
+#[test]
+fn a_command_that_saved_its_certificate_is_repeated() {
+    let mut network = Network::found(17693);
+    network.start_all();
+    let payee = harbourline_link::keyfile::load(&network.path("buyer")).unwrap().public();
+    let pay = |name| {
+        format!("transfer BTC 0.01 {payee} --client-id {name} --save paid --key seller --json")
+    };
+    let (first, again) = (network.json(&pay("a")), network.json(&pay("a")));
+    assert_eq!([&again["id"], &again["repeat"]], [&first["id"], &json!(true)]);
+    network.fails(&pay("b"), "already exists");
+    network.assert_bought("0.01");
+}
+
+#[test]
+fn a_replacement_keeps_the_fee_and_is_repeated() {
+    let mut network = Network::found(17695);
+    network.start_all();
+    let payee = harbourline_link::keyfile::load(&network.path("buyer")).unwrap().public();
+    let run = |command: &str| network.json(&format!("{command} --key seller --json"));
+    let old = run(&format!("sell BTC/EUR 0.1 61000 --fee-to {payee} --fee-ppm 10000"));
+    let old = old["id"].as_str().unwrap();
+    let replace = format!("sell BTC/EUR 0.01 60000 --replaces {old} --client-id a");
+    assert_eq!(run(&replace)["id"], run(&replace)["id"]);
+    network.ok("buy BTC/EUR 0.01 60000 --tif fok --key buyer");
+    network.assert_bought("0.0101");
+}

@@ -291,7 +291,31 @@ impl Client {
 
     /// The market of an order that rests, or lately did.
     pub async fn market_of(&self, order: ActionId) -> Result<Option<MarketId>, Error> {
-        let answer = match self.fate_alone(order).await?.value {
+        self.market_by(self.fate_alone(order).await?.value).await
+    }
+
+    /// The same for an order of `owner`'s that may have no answer yet. It fails while that is not escrowed.
+    pub async fn market_of_own(
+        &self,
+        owner: Account,
+        order: ActionId,
+    ) -> Result<Option<MarketId>, Error> {
+        let began = tokio::time::Instant::now();
+        while began.elapsed() < self.read_timeout {
+            match self.fate_alone(order).await?.value {
+                Fate::NotYet | Fate::Pending { .. } => {}
+                fate => return self.market_by(fate).await,
+            }
+            if let Some(claiming) = self.order_detail(owner, order).await? {
+                return Ok(Some(claiming.open.limit.market));
+            }
+            tokio::time::sleep(super::trade::POLL_GAP).await;
+        }
+        Err(Error::Unresolved(order))
+    }
+
+    async fn market_by(&self, fate: Fate) -> Result<Option<MarketId>, Error> {
+        let answer = match fate {
             Fate::Answered { open: Some(open), .. } => return Ok(Some(open.limit.market)),
             Fate::Answered { answer, .. } => answer,
             _ => return Ok(None),
