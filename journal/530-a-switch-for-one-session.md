@@ -37,3 +37,18 @@ It lasts 7 s and is renewed every 2 s, while the session has orders in the group
 - An outage or stall of over 5 s ends a connected session's orders in that group. They are reported as Canceled.
 - One more action in each of such a session's requests of orders, and a request every 2 s in each group where it has orders. Other sessions and programs pay nothing.
 - The audit checks that no such switch fires early or ends another session's order, but not that it fires.
+
+## Trials
+
+On two groups of real peers, a session kept both its quotes while each of the eight was paused for 10 s, while each was killed, and through a handover. After a kill of the gateway they were gone in 5.1, 6.4 and 7.0 s.
+
+A FIX taker's median and p99 in ms, for 300 IOCs one at a time, in alternate runs:
+
+| Runs of | First | Second | Third |
+|---|---|---|---|
+| `d29a487`, with `cancel_on_disconnect` | 30/51 | 32/55 | 28/42 |
+| This change, with it | 36/68 | 36/60 | 30/56 |
+| This change, later, without it | 23/227 | 40/60 | 41/60 |
+| This change, later, with it | 36/61 | 42/64 | 36/56 |
+
+The machine was heavily loaded, and only `d29a487` was an optimised build. So these cannot show a cost of a few ms, and the last two rows show no larger one.
