@@ -65,6 +65,20 @@ impl Room {
     }
 }
 
+/// How much of a room one owner may hold (B4).
+pub struct Share {
+    pub own: usize,
+    /// Once all owners hold so much, each may hold only `own_in_crowd`.
+    pub crowd: usize,
+    pub own_in_crowd: usize,
+}
+
+impl Share {
+    pub(crate) fn is_used(&self, own: usize, all: usize) -> bool {
+        own >= if all < self.crowd { self.own } else { self.own_in_crowd }
+    }
+}
+
 /// Open orders of one account in one group.
 pub const MAX_ORDERS_PER_ACCOUNT: u32 = 1_000_000;
 /// Trading keys of one account in one group.
@@ -75,10 +89,19 @@ pub const MAX_SESSION_SWITCHES: usize = 128;
 pub const MAX_QUEUE: usize = 4096;
 /// Offers that one claim queues on.
 pub const MAX_PLACES: usize = 256;
-/// Cancels that wait on one order, and cancel-alls under way for one account.
+/// Cancels that wait on one order, and again reductions.
 pub const MAX_WAITING: usize = 256;
-/// Actions in the requests that wait for another group (S1). Past it, one that must wait is refused.
+/// Actions in the requests that wait for another group (S1), and those of one owner (B4).
 pub const MAX_WAITING_ACTIONS: usize = 16_384;
+pub const MAX_OWN_WAITING_ACTIONS: usize = MAX_WAITING_ACTIONS / 4;
+/// Unplaced replacements of one order. Only one of them can be placed.
+pub const MAX_REPLACEMENTS: usize = 16;
+/// Cancels, edits and other ends under way (J7).
+pub const ENDS: Share = Share { own: 65_536, crowd: 262_144, own_in_crowd: 256 };
+/// Cancel-alls and fired switches under way. Past its share an owner may still have the least: so many
+/// firings, and so many cancel-alls for each market and for all.
+pub const STOPS: Share = Share { own: 256, crowd: 8192, own_in_crowd: 4 };
+pub const LEAST_STOPS: usize = 2;
 /// One seat's reads that wait, a read of balances counting once for each account (S2). Past it, one that must
 /// wait gets a provisional answer.
 pub const MAX_WAITING_READS: usize = 16_384;
@@ -96,6 +119,13 @@ pub const SPENT_OFFERS: usize = 4;
 /// Entries in a commit's answers to one seat's short reads, and again to its long ones (B3).
 pub const READ_WORK_PER_COMMIT: usize = 4096;
 pub const LONG_READ: usize = 64;
+
+/// Orders and fills under way that a commit's new stops look at, and again trades for those that end (B5).
+/// Past it, an owner that has had more than the least waits for the next commit.
+pub const STOP_WORK_PER_COMMIT: usize = 32_768;
+pub const LEAST_STOP_WORK: usize = 64;
+/// Stops that a commit takes further. Their owners take turns.
+pub(crate) const PURGES_PER_COMMIT: usize = 4096;
 
 /// Ends that a commit carries out before its requests, and again after them: as many as it can admit (J7).
 pub(crate) const ENDS_PER_COMMIT: usize = 4 * REQUEST_WORK_PER_COMMIT;

@@ -264,7 +264,7 @@ impl Parts {
             actions: actions.restored(head.actions),
             offers: Offers::new(&cx, offers, head.offers),
             takers: head.takers.restored(),
-            endings: head.endings,
+            endings: head.endings.restored(),
             purges: head.purges,
             unlisted: head.unlisted,
             claims: head.claims,

@@ -5,6 +5,7 @@ use crate::accounts::AccountNo;
 use crate::actions::Stage;
 use crate::book::offer::Slot;
 use crate::exchange::Exchange;
+use crate::purges::Purges;
 use crate::tables::Key;
 use crate::waits::{ForEnd, ForOwner};
 use harbourline_types::{ActionId, Atoms, CloseCause, Lots};
@@ -48,7 +49,19 @@ impl Exchange {
                 find(id, Stage::Claiming);
             }
         }
+        for owner in self.endings.iter().map(|it| it.owner) {
+            let free = self.balance(self.accounts.key(owner)).free;
+            assert!(self.endings.successors.promised(owner) <= free, "funds are promised twice");
+        }
         self.accounts.assert_sound(&self.cx, owed);
+        let mut recounted = self.purges.clone();
+        recounted.count_all_takers(&self.takers);
+        let counts = |purges: &Purges| Vec::from_iter(purges.all().map(|it| it.takers));
+        assert_eq!(
+            counts(&self.purges),
+            counts(&recounted),
+            "stops count the orders that they await"
+        );
         self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
         for id in self.endings.iter().filter_map(|it| it.end.action()) {
             find(&id.id(self.cx.group), Stage::Ending);
@@ -56,7 +69,9 @@ impl Exchange {
         for (ForEnd(order), cancel) in self.cx.waits.all() {
             find(&cancel.order, Stage::Cancelling(order));
         }
-        for (_, request) in self.cx.waits.all::<ForOwner>() {
+        for (line, request) in self.cx.waits.all::<ForOwner>() {
+            let is_indexed = |(id, _): &(_, _)| self.cx.waits.action(line, id).is_some();
+            assert!(request.actions.iter().all(is_indexed), "a waiting action cannot be found");
             request.actions.iter().for_each(|(id, _)| find(id, Stage::Waiting));
         }
         assert_eq!(

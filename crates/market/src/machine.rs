@@ -1,6 +1,5 @@
 //! The course of one commit, in the phases that `docs/protocol/orders.md` lists.
 
-use crate::bounds::CLOSES_PER_COMMIT;
 use crate::checkpoint;
 use crate::checkpoint::Parts;
 use crate::citations::Citations;
@@ -29,7 +28,7 @@ impl Exchange {
     pub fn work_timer(&self) -> Option<Millis> {
         let due = [
             self.upgrade_timer(),
-            self.purges.all().any(|purge| purge.scanning).then_some(self.cx.now),
+            self.purges.all().any(|purge| purge.has_work(&self.offers)).then_some(self.cx.now),
             self.cx.listings.is_clearing().then_some(self.cx.now),
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),
@@ -169,7 +168,7 @@ impl Exchange {
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx, out);
         self.claims.begin_commit();
-        self.purges.closes_left = CLOSES_PER_COMMIT;
+        self.purges.begin_commit();
     }
 
     /// Phase 2. No input may use an order whose time has passed, or pass a claim that was held up.

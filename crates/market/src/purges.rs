@@ -1,17 +1,24 @@
 //! How far each cancel-all or fired switch has come, and which orders it is to end (O8).
 
+mod allowance;
+mod trades;
+
 use crate::accounts::stops::{Serial, Signing};
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::offer::Offer;
 use crate::book::offers::Offers;
 use crate::book::owners::Pick;
+use crate::bounds::{CLOSES_PER_COMMIT, PURGES_PER_COMMIT};
 use crate::context::Context;
+use crate::steps::step;
 use crate::tables::{Key, Mark};
 use crate::takers::{Taker, Takers};
-use harbourline_types::limits::MAX_FINISHED;
-use harbourline_types::{ActionId, CloseCause, FillId, Lots, MarketId, Output, Terms};
+use allowance::Allowance;
+use harbourline_types::{ActionId, CloseCause, FillId, Finished, Lots, MarketId, Output, Terms};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use trades::{Traded, Trades};
 
 /// A cancel-all, or a dead man's switch that has fired.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,11 +41,11 @@ pub struct Purge {
     pub takers: u32,
     /// When the cancel-all was signed.
     pub signed: Signing,
-    /// The orders before it in its own request, which share its serial.
+    /// The orders before it in its own request, which share its serial. They are sorted.
     pub earlier: Vec<Key>,
     /// Whether its record has listed fills that were under way.
     pub has_listed: bool,
-    /// What its orders have still traded, in fills that were under way.
+    /// What its orders have still traded, in fills that were under way. It is filled in at its end.
     pub finished: BTreeMap<(FillId, ActionId), Lots>,
 }
 
@@ -74,12 +81,17 @@ impl Purge {
 
     /// Whether it ends this order of its owner's, which is in the markets that `is_in` picks.
     pub fn covers(&self, order: Placed, is_in: impl Fn(MarketId) -> bool) -> bool {
+        step();
         order.receipt < self.began && self.market.is_none_or(is_in) && !self.spares(order)
+    }
+
+    pub fn is_of_accounts_switch(&self) -> bool {
+        self.id.is_none() && self.signed.serial == Serial::default()
     }
 
     /// A session's switch has a serial and no id. It ends only what that session had signed (O18).
     fn spares(&self, order: Placed) -> bool {
-        match self.id.is_none() && self.signed.serial != Serial::default() {
+        match self.id.is_none() && !self.is_of_accounts_switch() {
             true => self.signed.serial.follows(order.serial) != Some(true),
             false => self.is_overtaken_by(order),
         }
@@ -90,14 +102,22 @@ impl Purge {
     fn is_overtaken_by(&self, order: Placed) -> bool {
         order.serial.follows(self.signed.serial) == Some(true)
             && order.receipt.height() > self.signed.seen
-            && !self.earlier.contains(&order.key)
+            && !self.follows_in_request(order.key)
     }
 
-    /// Counts its owner's orders that never rest among those that it ends.
-    pub fn count_takers<'a>(&mut self, own: impl Iterator<Item = &'a Taker>) {
-        let ends = |it: &&Taker| !it.answered && self.covers(it.placed(), |at| it.is_in(at));
-        self.takers = own.filter(ends).count() as u32;
-        self.closed += self.takers;
+    pub fn follows_in_request(&self, order: Key) -> bool {
+        self.earlier.binary_search(&order).is_ok()
+    }
+
+    /// Whether it waits for this order of its owner's.
+    pub fn awaits(&self, taker: &Taker) -> bool {
+        !taker.answered && self.covers(taker.placed(), |market| taker.is_in(market))
+    }
+
+    /// Whether a turn would take it any further.
+    pub fn has_work(&self, offers: &Offers) -> bool {
+        self.scanning
+            || self.takers == 0 && self.closing.last().is_none_or(|key| offers.find(key).is_none())
     }
 
     /// The offers that it visits in order to withdraw them.
@@ -119,12 +139,32 @@ impl Purge {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Purges {
     by_owner: BTreeMap<AccountNo, Vec<Purge>>,
+    count: usize,
+    trades: Trades,
+    /// The orders that never rest, which have been stopped since the last look at them.
+    stopped_takers: BTreeSet<ActionId>,
+    /// The first owner for which the last commit had no room.
+    pub left_out: Option<AccountNo>,
+    /// This commit's work on stops that begin, and on those that end.
+    #[serde(skip)]
+    pub beginning: Allowance,
+    #[serde(skip)]
+    ending: Allowance,
     /// How many more orders they may close in this commit.
     #[serde(skip)]
     pub closes_left: usize,
 }
 
 impl Purges {
+    pub fn begin_commit(&mut self) {
+        (self.beginning, self.ending) = Default::default();
+        self.closes_left = CLOSES_PER_COMMIT;
+    }
+
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_owner.is_empty()
     }
@@ -141,34 +181,87 @@ impl Purges {
         self.by_owner.keys().copied().collect()
     }
 
-    /// For each of the [`Purges::owners`], how much of `all` goes to each of its purges that `wants` any.
-    pub fn shares(&self, all: usize, wants: fn(&Purge) -> bool) -> impl Iterator<Item = usize> {
+    /// The owners whose purges get a turn in this commit, from the first that the last one left out,
+    /// and the first that this one leaves out.
+    pub fn take_turns(&mut self, offers: &Offers) -> (Vec<AccountNo>, Option<AccountNo>) {
+        let (first, mut owners, mut turns) =
+            (self.left_out.take().unwrap_or(AccountNo(0)), Vec::new(), 0);
+        for (owner, own) in self.by_owner.range(first..).chain(self.by_owner.range(..first)) {
+            if turns >= PURGES_PER_COMMIT {
+                return (owners, Some(*owner));
+            }
+            let working = own.iter().filter(|it| it.has_work(offers)).count();
+            owners.extend((working > 0).then_some(*owner));
+            turns += working;
+        }
+        (owners, None)
+    }
+
+    /// For each of `owners`, how much of `all` goes to each of its purges that `wants` any.
+    pub fn shares(
+        &self,
+        owners: &[AccountNo],
+        all: usize,
+        wants: fn(&Purge) -> bool,
+    ) -> impl Iterator<Item = usize> {
         let counts =
-            self.by_owner.values().map(move |own| own.iter().filter(|it| wants(it)).count());
+            owners.iter().map(move |it| self.of(*it).iter().filter(|it| wants(it)).count());
         let owners = counts.clone().filter(|count| *count > 0).count();
         counts.map(move |count| all / (owners * count).max(1))
     }
 
     /// Gives its place among the owner's.
-    pub fn start(&mut self, owner: AccountNo, purge: Purge) -> usize {
+    pub fn start(&mut self, owner: AccountNo, mut purge: Purge) -> usize {
+        // An earlier format's are in the request's order.
+        purge.earlier.sort_unstable();
+        self.count += 1;
         let purges = self.by_owner.entry(owner).or_default();
         purges.push(purge);
         purges.len() - 1
     }
 
-    /// Takes the progress of a copy of the owner's purge `at`, and gives it back if it is done.
-    pub fn advance(&mut self, owner: AccountNo, at: usize, mut purge: Purge) -> Option<Purge> {
-        let purges = self.by_owner.entry(owner).or_default();
-        purge.finished = std::mem::take(&mut purges[at].finished);
-        if purge.scanning || !purge.closing.is_empty() || purge.takers > 0 {
-            purges[at] = purge;
+    /// A copy of the owner's purge `at` to work on. The original stays in place meanwhile, so that the
+    /// claims which that wakes see the stop.
+    pub fn borrow(&mut self, owner: AccountNo, at: usize) -> Purge {
+        let purge = &mut self.by_owner.entry(owner).or_default()[at];
+        let (closing, finished) = (take(&mut purge.closing), take(&mut purge.finished));
+        Purge { closing, finished, ..purge.clone() }
+    }
+
+    /// Takes the progress of that copy.
+    pub fn give_back(&mut self, owner: AccountNo, at: usize, copy: Purge) {
+        let purge = &mut self.by_owner.entry(owner).or_default()[at];
+        *purge = Purge { takers: purge.takers, ..copy };
+    }
+
+    /// Takes out the owner's purge `at` if its orders have all ended, and this commit has room to say so.
+    pub fn conclude(&mut self, owner: AccountNo, at: usize, offers: &Offers) -> Option<Purge> {
+        let purges = self.by_owner.get_mut(&owner)?;
+        let purge = purges.get_mut(at).filter(|it| !it.scanning && it.has_work(offers))?;
+        let (trades, closing) = (self.trades.since(owner, purge).len(), purge.closing.len());
+        if !self.ending.has_room(owner, trades + closing) {
+            // One that has had some of the room goes last.
+            self.left_out
+                .get_or_insert(AccountNo(owner.0 + u32::from(self.ending.has_spent(owner))));
             return None;
         }
-        purges.remove(at);
+        while purge.closing.pop_if(|key| offers.find(key).is_none()).is_some() {}
+        self.ending.spend(owner, closing - purge.closing.len());
+        let purge = purge.closing.is_empty().then(|| purges.remove(at))?;
         if purges.is_empty() {
             self.by_owner.remove(&owner);
         }
+        self.count -= 1;
+        self.ending.spend(owner, trades);
+        let purge = self.with_trades(owner, purge);
+        self.trades.release(owner, &purge);
         Some(purge)
+    }
+
+    /// `purge` with all that its orders have traded so far.
+    pub fn with_trades(&self, owner: AccountNo, mut purge: Purge) -> Purge {
+        self.trades.list(owner, &mut purge);
+        purge
     }
 
     pub fn of_taker<'a>(&'a self, taker: Option<&'a Taker>) -> impl Iterator<Item = &'a Purge> {
@@ -222,7 +315,7 @@ impl Purges {
         &mut self,
         cx: &Context,
         (offers, takers): (&Offers, &Takers),
-        terms: &Terms,
+        (terms, at): (&Terms, Mark),
     ) {
         if self.is_empty() {
             return;
@@ -242,31 +335,51 @@ impl Purges {
                 (None, Some(taker)) => (taker.owner, taker.placed()),
                 (None, None) => continue,
             };
-            let is_in = |market| {
-                offer.is_some_and(|it| it.market == market)
-                    || taker.is_some_and(|it| it.is_in(market))
-            };
-            for purge in self.by_owner.get_mut(&owner).into_iter().flatten() {
-                if purge.finished.len() < MAX_FINISHED && purge.covers(placed, is_in) {
-                    purge.finished.entry((terms.fill, order)).or_insert(lots);
-                }
+            let legs = taker.into_iter().flat_map(|it| &it.open.legs).map(|leg| leg.limit.market);
+            let markets = legs.chain(offer.map(|it| it.market)).collect();
+            let finished = Finished { fill: terms.fill, order, lots };
+            let traded = Traded { finished, at, placed, markets, stops: 0 };
+            let stops = self.of(owner).iter().filter(|purge| traded.is_for(purge)).count();
+            if stops > 0 {
+                self.trades.push(owner, Traded { stops, ..traded });
             }
         }
     }
 
-    /// Notes which purges must wait for an order that never rests.
-    pub fn note_stopped_takers(&mut self, takers: &Takers) {
-        if self.is_empty() {
-            return;
-        }
-
-        self.by_owner.values_mut().flatten().for_each(|purge| purge.takers = 0);
-        for taker in takers.iter().map(|(_, taker)| taker).filter(|taker| !taker.answered) {
-            let purges = self.by_owner.get_mut(&taker.owner).into_iter().flatten();
-            for purge in purges.filter(|it| it.covers(taker.placed(), |market| taker.is_in(market)))
-            {
+    /// Counts the owner's orders that never rest among those that a new `purge` ends.
+    pub fn count_takers(&mut self, owner: AccountNo, purge: &mut Purge, takers: &Takers) {
+        let mut work = 0;
+        purge.takers = 0;
+        for taker in takers.of_owner(owner).inspect(|_| work += 1) {
+            if purge.awaits(taker) {
                 purge.takers += 1;
+                self.stopped_takers.insert(taker.party().order);
             }
         }
+        purge.closed += purge.takers;
+        self.beginning.spend(owner, work);
+    }
+
+    /// Counts them anew for every purge, since an earlier format's counts may be a commit old.
+    pub fn count_all_takers(&mut self, takers: &Takers) {
+        for (owner, own) in &mut self.by_owner {
+            for purge in own {
+                purge.takers = takers.of_owner(*owner).filter(|it| purge.awaits(it)).count() as u32;
+            }
+        }
+    }
+
+    /// Comes just before `taker` is answered, or leaves with no answer here.
+    pub fn note_end_of(&mut self, taker: &Taker) {
+        let own = self.by_owner.get_mut(&taker.owner).filter(|_| !taker.answered);
+        let Some(own) = own else { return };
+        let placed = taker.placed();
+        for purge in own.iter_mut().filter(|it| it.covers(placed, |market| taker.is_in(market))) {
+            purge.takers -= 1;
+        }
+    }
+
+    pub fn take_stopped_takers(&mut self) -> BTreeSet<ActionId> {
+        take(&mut self.stopped_takers)
     }
 }

@@ -5,6 +5,7 @@ use crate::accounts::stops::Serial;
 use crate::context::Context;
 use crate::money;
 use crate::purges::Placed;
+use crate::steps::step;
 use crate::tables::{Key, Mark};
 use harbourline_types::limits::MAX_OWN_OFFERS;
 use harbourline_types::{
@@ -55,6 +56,7 @@ impl Taker {
     }
 
     pub fn party(&self) -> Party {
+        step();
         self.open.legs[0].claimant
     }
 }

@@ -2,9 +2,11 @@
 //! end those waits. An event looks only at its own cause.
 
 use crate::claims::shelter::Sheltered;
+use crate::steps::step;
+use crate::waiting::room::WaitingRoom;
 use harbourline_types::{
-    Account, ActionId, FillId, Height, Input, MarketId, Millis, Open, Party, Read, SEATS, Seat,
-    SignedRequest,
+    Account, Action, ActionId, FillId, Height, Input, MarketId, Millis, Open, Party, Read, Request,
+    SEATS, Seat, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -89,9 +91,11 @@ macro_rules! causes {
             }
             fn wrap(waiter: $waiter) -> AnyWaiter { AnyWaiter::$cause(waiter) }
             fn peek(any: &AnyWaiter) -> &$waiter {
+                step();
                 if let AnyWaiter::$cause(it) = any { it } else { unreachable!("{MISFILED}") }
             }
             fn peek_mut(any: &mut AnyWaiter) -> &mut $waiter {
+                step();
                 if let AnyWaiter::$cause(it) = any { it } else { unreachable!("{MISFILED}") }
             }
             fn unwrap(any: AnyWaiter) -> $waiter {
@@ -124,8 +128,8 @@ pub struct Waits {
     counts: [usize; KINDS],
     /// The work of each seat's inputs.
     backlogs: [usize; SEATS],
-    /// The actions in the requests of all [`ForOwner`] lines.
-    owners_load: usize,
+    /// The requests of all [`ForOwner`] lines.
+    room: WaitingRoom,
     timers: BTreeSet<(Millis, Timer)>,
     /// When a waiting action or read may end with no input.
     wake_at: Option<Millis>,
@@ -145,7 +149,7 @@ impl Waits {
         waits
     }
 
-    /// Counts a waiter that comes, or one that goes.
+    /// Counts a waiter that comes with the last ticket, or one that goes. A request goes with no actions.
     fn weigh(&mut self, cause: AnyCause, waiter: &AnyWaiter, comes: bool) {
         match (cause, waiter) {
             (AnyCause::ForAllowance(seat), AnyWaiter::ForAllowance((work, _))) => {
@@ -153,8 +157,10 @@ impl Waits {
                 *sum = if comes { *sum + work } else { *sum - work };
             }
             (_, AnyWaiter::ForOwner(request)) => {
-                let (sum, size) = (&mut self.owners_load, request.signed.request.actions.len());
-                *sum = if comes { *sum + size } else { *sum - size };
+                self.room.weigh(&request.signed.request, comes);
+                for (id, position) in &request.actions {
+                    self.room.places.insert(*id, (self.tickets, *position));
+                }
             }
             _ => {}
         }
@@ -164,8 +170,8 @@ impl Waits {
         self.backlogs[seat.index() % SEATS]
     }
 
-    pub fn owners_load(&self) -> usize {
-        self.owners_load
+    pub fn room(&self) -> &WaitingRoom {
+        &self.room
     }
 
     fn find<C: Cause>(&self, cause: C) -> Option<&BTreeMap<Ticket, AnyWaiter>> {
@@ -178,8 +184,8 @@ impl Waits {
 
     pub fn push<C: Cause>(&mut self, cause: C, waiter: C::Waiter) {
         let (cause, waiter) = (cause.into(), C::wrap(waiter));
-        self.weigh(cause, &waiter, true);
         self.tickets += 1;
+        self.weigh(cause, &waiter, true);
         self.counts[C::KIND as usize] += 1;
         self.list.entry(cause).or_default().insert(self.tickets, waiter);
     }
@@ -214,10 +220,6 @@ impl Waits {
         self.find_mut(cause)?.get_mut(&ticket).map(C::peek_mut)
     }
 
-    pub fn last_mut<C: Cause>(&mut self, cause: C) -> Option<&mut C::Waiter> {
-        self.find_mut(cause)?.values_mut().next_back().map(C::peek_mut)
-    }
-
     /// The waiters for `cause` with their tickets, oldest first.
     pub fn line<'a, C: Cause + 'a>(
         &'a self,
@@ -237,16 +239,59 @@ impl Waits {
         self.find(cause).map_or(Vec::new(), |line| line.keys().copied().collect())
     }
 
-    /// Takes actions out of a request, whose wait is over once it has none left.
+    /// The owner's action with this id, if that waits, and the ticket of its request.
+    pub fn action(&self, line: ForOwner, id: &ActionId) -> Option<(Ticket, &Action)> {
+        let requests = self.find(line)?;
+        let (ticket, position) = *self.room.places.get(id)?;
+        Some((ticket, &ForOwner::peek(requests.get(&ticket)?).signed.request.actions[position].1))
+    }
+
+    /// Has one more action of a request wait, `at` that place among the others.
+    pub fn lengthen(
+        &mut self,
+        line: ForOwner,
+        (ticket, at): (Ticket, usize),
+        action: (ActionId, usize),
+    ) {
+        self.get_mut(line, ticket).expect("the request waits").actions.insert(at, action);
+        self.room.places.insert(action.0, (ticket, action.1));
+    }
+
+    /// Takes the first action out of a request. The next counts its wait from `arrival`.
+    pub fn go_on(&mut self, line: ForOwner, ticket: Ticket, arrival: Arrival) {
+        let Some(request) = self.get_mut(line, ticket) else { return };
+        request.since = Since { arrival, asked: None };
+        let first = request.actions.pop_front().map(|(id, _)| id);
+        self.forget(line, ticket, first.as_slice());
+    }
+
+    /// Takes the actions that `is_meant` picks out of a request, and gives their ids.
     pub fn shorten(
         &mut self,
         line: ForOwner,
         ticket: Ticket,
-        take: impl FnOnce(&mut WaitingRequest),
-    ) {
-        let Some(request) = self.get_mut(line, ticket) else { return };
-        take(request);
-        if request.actions.is_empty() {
+        is_meant: impl Fn(ActionId, &Request, &Action) -> bool,
+    ) -> Vec<ActionId> {
+        let mut ended = Vec::new();
+        let Some(WaitingRequest { signed, since, actions }) = self.get_mut(line, ticket) else {
+            return ended;
+        };
+        let first = actions.front().copied();
+        actions.retain(|&(id, position)| {
+            step();
+            let ends = is_meant(id, &signed.request, &signed.request.actions[position].1);
+            ended.extend(ends.then_some(id));
+            !ends
+        });
+        since.asked.take_if(|_| actions.front() != first.as_ref());
+        self.forget(line, ticket, &ended);
+        ended
+    }
+
+    /// A request's wait is over once it has no action left.
+    fn forget(&mut self, line: ForOwner, ticket: Ticket, ended: &[ActionId]) {
+        ended.iter().for_each(|id| _ = self.room.places.remove(id));
+        if !ended.is_empty() && self.get_mut(line, ticket).is_some_and(|it| it.actions.is_empty()) {
             self.remove(line, ticket);
         }
     }

@@ -31,7 +31,7 @@ use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
 /// An account's position in this group's table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AccountNo(pub u32);
 
 /// An account that something has happened to.

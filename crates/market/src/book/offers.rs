@@ -7,6 +7,7 @@ use crate::book::owners::{Owners, Pick};
 use crate::checkpoint::{Section, read_table, table};
 use crate::context::Context;
 use crate::money;
+use crate::steps::step;
 use crate::tables::{ByKey, Key, Links, Mark, Paged, Sorted, merge};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{
@@ -72,6 +73,8 @@ pub struct Offers {
     stored: Stored,
     by_id: ByKey,
     by_owner: Owners,
+    /// The offers that fills hold.
+    in_fills: BTreeSet<(AccountNo, MarketId, Slot)>,
     /// Only offers that are not yet closing.
     by_expiry: Sorted<Expiry, Slot>,
     books: BTreeMap<MarketId, Book>,
@@ -99,6 +102,7 @@ impl Offers {
             stored: stored.clone(),
             by_id: ByKey::default(),
             by_owner: Owners::default(),
+            in_fills: BTreeSet::new(),
             by_expiry: Sorted::default(),
             books: BTreeMap::new(),
             no_book: Book::default(),
@@ -231,10 +235,12 @@ impl Offers {
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Offer> {
+        step();
         self.stored.table.get(slot.0)
     }
 
     pub fn find(&self, key: &Key) -> Option<Slot> {
+        step();
         self.by_id.find(key, |at| self[Slot(at)].key == *key).map(Slot)
     }
 
@@ -247,6 +253,17 @@ impl Offers {
     ) -> impl Iterator<Item = (Key, Slot, MarketId)> {
         let owned = self.by_owner.owned((owner, pick), after, |slot| self[slot].shelved());
         owned.map(|(key, slot)| (key, slot, self[slot].market))
+    }
+
+    /// The offers of `owner` that fills hold, in one market or in all.
+    pub fn in_fills(
+        &self,
+        owner: AccountNo,
+        market: Option<MarketId>,
+    ) -> impl Iterator<Item = &Offer> {
+        let first = (owner, market.unwrap_or(MarketId(0)), Slot(0));
+        let last = (owner, market.unwrap_or(MarketId::LAST), Slot(u32::MAX));
+        self.in_fills.range(first..=last).map(|(_, _, slot)| &self[*slot])
     }
 
     /// The markets in which `owner` has offers.
@@ -308,6 +325,9 @@ impl Offers {
     fn index(&mut self, slot: Slot, offer: &Offer) {
         self.by_id.insert(&offer.key, slot.0);
         self.by_owner.insert(offer.owner, offer.shelved(), slot);
+        if !offer.activity().holders.is_empty() {
+            self.in_fills.insert((offer.owner, offer.market, slot));
+        }
         if offer.expires_at != NEVER && offer.activity().closing.is_none() {
             self.by_expiry.insert((offer.expires_at, offer.receipt), slot);
         }
@@ -317,7 +337,13 @@ impl Offers {
     pub fn update<T>(&mut self, slot: Slot, change: impl FnOnce(&mut Offer) -> T) -> T {
         let offer = self.stored.table.cell(slot.0).as_mut().expect("the offer is open");
         let (before, had) = (offer.standing(), offer.remaining());
+        let was_in_none = offer.activity().holders.is_empty();
         let result = change(offer);
+        match (was_in_none, offer.activity().holders.is_empty()) {
+            (true, false) => _ = self.in_fills.insert((offer.owner, offer.market, slot)),
+            (false, true) => _ = self.in_fills.remove(&(offer.owner, offer.market, slot)),
+            _ => {}
+        }
         if offer.remaining() != had {
             let escrow = |lots| {
                 money::escrow(&self.genesis, &offer.limit(lots), offer.activity().fee.as_ref())

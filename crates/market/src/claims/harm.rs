@@ -5,11 +5,12 @@
 //! Honest firms run up debts too, so a debt bars a trader only from offers that are contested.
 
 use crate::book::offer::{Slot, rank};
-use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use crate::context::Context;
-use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason};
+use crate::tables::Key;
+use harbourline_types::{Account, FillId, GroupId, Lots, MarketId, Millis, Reason};
+use std::collections::BTreeSet;
 
 /// A trader owes this many times what it kept another claim waiting.
 const COST: Millis = 10;
@@ -27,6 +28,19 @@ impl Claims {
     pub fn is_in_debt(&self, cx: &Context, home: GroupId, owner: Account) -> bool {
         let until = self.rivals.debts.get(&(home, owner));
         until.is_some_and(|until| *until > cx.now + LIMIT_MS)
+    }
+
+    /// Gives the time since which a sweep has been in another's way, if it has. It may come to be again.
+    fn stop_charge(&mut self, fill: FillId) -> Option<Millis> {
+        self.hold_mut(fill).in_the_way_since.take().inspect(|_| self.set_harmless(fill, true))
+    }
+
+    fn set_harmless(&mut self, fill: FillId, is_harmless: bool) {
+        for market in
+            BTreeSet::from_iter(self.holds[&fill].open.legs.iter().map(|it| it.limit.market))
+        {
+            self.shelters.entry(market).and_modify(|it| it.ties.set_harmless(fill, is_harmless));
+        }
     }
 
     pub fn charge_harm(
@@ -63,9 +77,8 @@ impl Desk<'_> {
 
     /// Charges a sweep whose legs here have been released, if it was in anyone's way.
     pub fn charge_hold(&mut self, fill: FillId, reason: Reason) {
-        let hold = self.claims.hold_mut(fill);
-        if let Some(since) = hold.in_the_way_since.take() {
-            let debtor = (fill.home, hold.first_leg().claimant.owner);
+        if let Some(since) = self.claims.stop_charge(fill) {
+            let debtor = (fill.home, self.claims.holds[&fill].first_leg().claimant.owner);
             self.claims.charge_harm(self.cx, debtor, self.cx.now - since, reason);
         }
     }
@@ -74,48 +87,64 @@ impl Desk<'_> {
     pub(super) fn acquit_if_harmless(&mut self, fill: FillId, places: &[(Slot, u32)]) {
         let is_spoken_for = |(slot, _): &(Slot, u32)| self.offers[*slot].unreserved() == 0;
         if places.iter().all(is_spoken_for) {
-            self.claims.hold_mut(fill).in_the_way_since = None;
+            self.claims.stop_charge(fill);
         }
     }
 
     /// Marks the sweeps that keep the claim `fill` from offers which it would have had.
     pub(super) fn note_harm(&mut self, fill: FillId, decision: Decision, plan: &Plan) {
         let queued_on = plan.offers.iter().filter(|_| decision == Decision::Queue);
-        let obstacles = queued_on.flat_map(|(slot, _)| &self.offers[*slot].activity().obstacles);
-        let others = obstacles.copied().chain(self.ties_passed_over(fill, plan));
-        for other in others.filter(|other| *other != fill).collect::<Vec<_>>() {
-            let is_new =
-                |hold: &Hold| hold.in_the_way_since.is_none() && self.cx.is_spanning(&hold.open);
-            if self.claims.holds.get(&other).is_some_and(|hold| is_new(hold)) {
-                self.note_in_the_way(other);
+        let mut others = BTreeSet::from_iter(queued_on.flat_map(|it| self.new_obstacles(it.0)));
+        for (market, beyond) in Vec::from_iter(self.passed_over(fill, plan)) {
+            let ties = self.claims.shelter_mut(market).ties.harmless_from((0, Key::FIRST));
+            for (offer, other) in Vec::from_iter(ties.take_while(|(offer, _)| offer.0 < beyond)) {
+                match self.is_live_offer(offer.1) {
+                    true => _ = others.insert(other),
+                    false => self.claims.shelter_mut(market).ties.let_go(offer, other),
+                }
             }
         }
+        others.retain(|other| *other != fill && self.claims.holds.contains_key(other));
+        others.into_iter().for_each(|other| self.note_in_the_way(other));
     }
 
-    /// Starts a sweep's charge. No debtor can tie its offers again.
+    /// The ties that hold an offer or queue on it, and have yet to be found in anyone's way.
+    fn new_obstacles(&self, slot: Slot) -> impl Iterator<Item = FillId> {
+        let offer = &self.offers[slot];
+        let ranked = (offer.priority().0, offer.key);
+        let ties =
+            self.claims.ties(offer.market).into_iter().flat_map(move |it| it.harmless_from(ranked));
+        ties.take_while(move |it| it.0 == ranked).map(|it| it.1).filter(move |fill| {
+            let places = self.claims.holds.get(fill).map_or(&[][..], |hold| &hold.places);
+            offer.activity().holders.binary_search(fill).is_ok()
+                || places.binary_search_by_key(&slot, |place| place.0).is_ok()
+        })
+    }
+
+    /// Starts a sweep's charge, if several groups grant it. No debtor can tie its offers again.
     fn note_in_the_way(&mut self, fill: FillId) {
+        self.claims.set_harmless(fill, false);
         let hold = self.claims.hold_mut(fill);
+        if hold.in_the_way_since.is_some() || !self.cx.is_spanning(&hold.open) {
+            return;
+        }
         hold.in_the_way_since = Some(self.cx.now);
         for slot in hold.reserved.iter().map(|it| it.0).chain(hold.places.iter().map(|it| it.0)) {
             self.offers.update(slot, |offer| offer.activity_mut().is_contested = true);
         }
     }
 
-    /// The fills that tie offers which a book claim would rather have had than what it got.
-    fn ties_passed_over(&self, fill: FillId, plan: &Plan) -> impl Iterator<Item = FillId> {
+    /// For each book leg in a market with ties, the rank below which it would rather have had an offer.
+    fn passed_over(&self, fill: FillId, plan: &Plan) -> impl Iterator<Item = (MarketId, u64)> {
         let legs = (0..).zip(&self.claims.holds[&fill].open.legs);
-        legs.filter(|(_, leg)| leg.offers.is_empty()).flat_map(move |(position, leg)| {
+        let tied =
+            legs.filter(|(_, leg)| leg.offers.is_empty() && self.claims.has_ties(leg.limit.market));
+        tied.map(move |(position, leg)| {
             let rank = |price| rank(leg.limit.side.opposite(), price);
-            let shelter = self.claims.shelters.get(&leg.limit.market);
-            let ties = shelter.map(|shelter| &shelter.ties).filter(|ties| !ties.is_empty());
-            let beyond = ties.map_or(0, |_| {
-                let trades = || plan.trades.iter().filter(|trade| trade.leg == position);
-                let is_whole = trades().map(|trade| trade.lots).sum::<Lots>() == leg.limit.lots;
-                let worst = trades().map(|trade| rank(trade.price)).max().filter(|_| is_whole);
-                worst.unwrap_or(rank(leg.limit.price).saturating_add(1))
-            });
-            let ties = ties.into_iter().flatten();
-            ties.filter(move |(_, tie)| tie.best().is_some_and(|it| it < beyond)).map(|(id, _)| *id)
+            let trades = || plan.trades.iter().filter(|trade| trade.leg == position);
+            let is_whole = trades().map(|trade| trade.lots).sum::<Lots>() == leg.limit.lots;
+            let worst = trades().map(|trade| rank(trade.price)).max().filter(|_| is_whole);
+            (leg.limit.market, worst.unwrap_or(rank(leg.limit.price).saturating_add(1)))
         })
     }
 }

@@ -3,6 +3,7 @@
 
 use crate::claims::Claims;
 use crate::claims::hold::Came;
+use crate::steps::step;
 use harbourline_types::{ActionId, FillId, Height, Lots, MarketId, Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -64,11 +65,13 @@ pub struct Turn {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Line {
+    /// The places of orders that were cut short, and then the rest by their numbers.
     pub turns: VecDeque<Turn>,
     pub wait: Wait,
     /// When it needs a commit, if no input brings one.
     pub wake_at: Millis,
-    has_had_places: bool,
+    /// The number of each place that is kept for an order which has yet to claim.
+    kept: BTreeMap<ActionId, u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,15 +90,22 @@ impl Turn {
     }
 
     pub fn claim(&self) -> Option<FillId> {
+        step();
         if let Holder::Claim(fill) = self.holder { Some(fill) } else { None }
     }
 
     fn is_kept_for(&self, order: ActionId) -> bool {
+        step();
         matches!(self.holder, Holder::Place(it, _) | Holder::Kept(Kept { order: it, .. }) if it == order)
+    }
+
+    fn kept_for(&self) -> Option<ActionId> {
+        if let Holder::Kept(kept) = self.holder { Some(kept.order) } else { None }
     }
 
     /// Whether it is the place for the claim after `fill`, which has yet to end.
     pub fn follows(&self, fill: FillId) -> bool {
+        step();
         matches!(self.holder, Holder::Place(_, Some(CutShort::InFill(it))) if it == fill)
     }
 
@@ -155,7 +165,7 @@ impl Lines {
             turns: VecDeque::new(),
             wait,
             wake_at: 0,
-            has_had_places: false,
+            kept: BTreeMap::new(),
         })
     }
 
@@ -164,7 +174,7 @@ impl Lines {
         let line = self.enter(market, wait);
         let before = line.turns.iter().rposition(|it| it.number < turn.number || it.is_cut_short());
         line.turns.insert(before.map_or(0, |at| at + 1), turn);
-        line.has_had_places |= turn.claim().is_none();
+        line.kept.extend(turn.kept_for().map(|order| (order, turn.number)));
         if before.is_none() {
             line.wait = wait;
         }
@@ -175,15 +185,13 @@ impl Lines {
         let holder = Holder::Place(order, Some(CutShort::InFill(fill)));
         let line = self.enter(market, Wait::Claim);
         line.turns.push_front(Turn::new(holder, came.number, (came.time, Millis::MAX)));
-        (line.wait, line.has_had_places) = (Wait::Claim, true);
+        line.wait = Wait::Claim;
     }
 
     /// Takes out the place that was kept for an order, since its claim has come.
     pub fn take_place(&mut self, market: MarketId, order: ActionId) -> Option<Turn> {
-        let line = self.get(market).filter(|line| line.has_had_places)?;
-        let place = *line.turns.iter().find(|turn| turn.is_kept_for(order))?;
-        self.retain(market, |turn| !turn.is_kept_for(order));
-        Some(place)
+        self.take_cut_short(market, |turn| turn.is_kept_for(order))
+            .or(self.take_kept(market, order))
     }
 
     /// Takes the first turn out. The line stays until [`Lines::put_back`] or [`Lines::go_on`].
@@ -206,13 +214,51 @@ impl Lines {
         }
     }
 
-    pub fn retain(&mut self, market: MarketId, keeps: impl FnMut(&Turn) -> bool) {
+    pub fn retain(&mut self, market: MarketId, mut keeps: impl FnMut(&Turn) -> bool) {
         let Some(line) = self.get_mut(market) else { return };
         let before = line.turns.len();
-        line.turns.retain(keeps);
+        line.turns.retain(|turn| {
+            step();
+            let stays = keeps(turn);
+            if let Some(order) = turn.kept_for().filter(|_| !stays) {
+                line.kept.remove(&order);
+            }
+            stays
+        });
         if line.turns.len() < before {
             self.go_on(market);
         }
+    }
+
+    /// Takes out the places of orders that were cut short, if `is_over` picks them. Gives the first.
+    pub fn take_cut_short(
+        &mut self,
+        market: MarketId,
+        is_over: impl Fn(&Turn) -> bool,
+    ) -> Option<Turn> {
+        let places = self.get(market)?.turns.iter().take_while(|it| it.is_cut_short()).enumerate();
+        let over = Vec::from_iter(places.filter(|(_, it)| is_over(it)).map(|(at, _)| at));
+        over.into_iter().rev().fold(None, |_, at| self.remove(market, at))
+    }
+
+    fn take_kept(&mut self, market: MarketId, order: ActionId) -> Option<Turn> {
+        let line = self.get_mut(market)?;
+        let number = line.kept.remove(&order)?;
+        let from = line.turns.partition_point(|it| it.is_cut_short() || it.number < number);
+        let at = from + line.turns.range(from..).position(|it| it.is_kept_for(order))?;
+        self.remove(market, at)
+    }
+
+    /// Takes out a claim. It is nearly always the first.
+    pub fn take_claim(&mut self, market: MarketId, fill: FillId) -> Option<Turn> {
+        let at = self.get(market)?.turns.iter().position(|turn| turn.claim() == Some(fill))?;
+        self.remove(market, at)
+    }
+
+    fn remove(&mut self, market: MarketId, at: usize) -> Option<Turn> {
+        let turn = self.get_mut(market)?.turns.remove(at);
+        self.go_on(market);
+        turn
     }
 
     /// Has the first look again, unless only a new commit can help it.
@@ -243,12 +289,13 @@ impl Claims {
 impl Claims {
     /// Keeps the last place for an order that has yet to claim.
     pub fn keep_place(&mut self, market: MarketId, kept: Kept, (since, until): (Millis, Millis)) {
+        self.lines.take_kept(market, kept.order);
         let number = self.lines.next_number();
         let turn = Turn::new(Holder::Kept(kept), number, (since, until));
         self.lines.join(market, turn, Wait::Claim);
     }
 
     pub fn drop_place(&mut self, market: MarketId, order: ActionId) {
-        self.lines.retain(market, |turn| turn.is_cut_short() || !turn.is_kept_for(order));
+        self.lines.take_kept(market, order);
     }
 }

@@ -23,6 +23,7 @@ pub mod serving;
 mod sharing;
 pub mod shelter;
 mod sizes;
+mod ties;
 pub mod yielding;
 
 use crate::accounts::Accounts;
@@ -40,6 +41,7 @@ use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
 use crate::purges::Purges;
+use crate::steps::step;
 use crate::tables::{Key, Mark};
 use crate::takers::Takers;
 use harbourline_types::{
@@ -97,6 +99,7 @@ pub struct Desk<'a> {
 
 impl Claims {
     pub fn holds(&self) -> &BTreeMap<FillId, Box<Hold>> {
+        step();
         &self.holds
     }
 

@@ -53,7 +53,7 @@ impl Desk<'_> {
             let (order, market) = (hold.first_leg().claimant.order, hold.first_leg().limit.market);
             if note.left == [(order, 0)] {
                 hold.is_last = true;
-                self.claims.lines.retain(market, |turn| !turn.follows(fill));
+                self.claims.lines.take_cut_short(market, |turn| turn.follows(fill));
             }
             self.claims.lines.stir(market);
         }

@@ -49,7 +49,7 @@ impl Desk<'_> {
         let may_wait = may_wait && hold.open.kind != FillKind::Match && !hold.goes_on;
         let markets = hold.open.legs.iter().map(|leg| leg.limit.market);
         let tied = BTreeSet::from_iter(markets.filter(|market| self.claims.has_ties(*market)));
-        tied.into_iter().for_each(|market| self.loosen_ties(market));
+        tied.into_iter().for_each(|market| self.loosen_ties_before(market, fill));
         let mut planned = self.plan_past_own_offers(fill, out);
         if let Err((market, Wait::Cross)) = planned {
             self.match_now(market, out);

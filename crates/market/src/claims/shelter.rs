@@ -9,6 +9,7 @@
 use crate::book::offer::{Offer, rank};
 use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Plan};
+use crate::claims::ties::Ties;
 use crate::claims::{Claims, Desk};
 use crate::tables::Key;
 use crate::waits::{ForTies, Timer};
@@ -35,24 +36,9 @@ pub struct Shelter {
     pub charged_at: Millis,
     /// Numbers the ties and the waiters as they come.
     pub turns: u64,
-    pub ties: BTreeMap<FillId, Tie>,
+    pub ties: Ties,
     /// Offers that a failed tie gave back, each kept for the waiters up to this turn.
     pub kept: BTreeMap<Key, u64>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Tie {
-    pub turn: u64,
-    pub since: Millis,
-    /// Its offers, each with the rank of its price.
-    offers: BTreeSet<(u64, Key)>,
-}
-
-impl Tie {
-    /// The rank of its best price. With none, all its offers have ended and it is in nobody's way.
-    pub fn best(&self) -> Option<u64> {
-        self.offers.first().map(|(rank, _)| *rank)
-    }
 }
 
 /// A claim that holds nothing here, and waits for the ties that came before it.
@@ -84,50 +70,58 @@ impl Claims {
         self.shelters.get(&market)
     }
 
-    fn shelter_mut(&mut self, market: MarketId) -> &mut Shelter {
+    pub(super) fn shelter_mut(&mut self, market: MarketId) -> &mut Shelter {
         self.shelters.entry(market).or_default()
     }
 
-    fn ties(&self, market: MarketId) -> impl Iterator<Item = &Tie> {
-        let ties = self.shelter(market).into_iter().flat_map(|shelter| shelter.ties.values());
-        ties.filter(|tie| tie.best().is_some())
+    pub(super) fn ties(&self, market: MarketId) -> Option<&Ties> {
+        self.shelter(market).map(|shelter| &shelter.ties)
     }
 
     pub(super) fn has_ties(&self, market: MarketId) -> bool {
-        self.ties(market).next().is_some()
+        self.ties(market).is_some_and(|ties| ties.best(None).is_some())
     }
 
     /// The turn of the market's oldest tie, or one after every turn.
     pub fn first_tie(&self, market: MarketId) -> u64 {
-        self.ties(market).map(|tie| tie.turn).min().unwrap_or(u64::MAX)
+        self.ties(market).and_then(Ties::first_turn).unwrap_or(u64::MAX)
     }
 }
 
 impl Desk<'_> {
+    pub(super) fn is_live_offer(&self, key: Key) -> bool {
+        self.offers.find(&key).is_some_and(|it| self.is_live(&self.offers[it]))
+    }
+
     /// Makes each tie's best offer a live one. One that has ended cannot come back, whatever its fill does (O11).
     pub fn loosen_ties(&mut self, market: MarketId) {
         let Some(shelter) = self.claims.shelters.get_mut(&market) else { return };
         let mut ties = std::mem::take(&mut shelter.ties);
-        let is_live = |key| self.offers.find(&key).is_some_and(|it| self.is_live(&self.offers[it]));
-        for tie in ties.values_mut() {
-            while tie.offers.first().is_some_and(|(_, key)| !is_live(*key)) {
-                tie.offers.pop_first();
+        ties.loosen(|key| self.is_live_offer(key));
+        self.claims.shelter_mut(market).ties = ties;
+    }
+
+    /// The same for as many as the claim `fill` can see: the best of all, and the best of the others.
+    pub(super) fn loosen_ties_before(&mut self, market: MarketId, fill: FillId) {
+        for own in [None, Some(fill)] {
+            while let Some((best, tier)) = self.claims.ties(market).and_then(|it| it.best(own))
+                && !self.is_live_offer(best.1)
+            {
+                self.claims.shelter_mut(market).ties.let_go(best, tier);
             }
         }
-        self.claims.shelter_mut(market).ties = ties;
     }
 
     /// The rank of the best price that a claim could get by waiting, if the market is sheltered.
     pub(super) fn best_tied(&self, market: MarketId) -> Option<u64> {
         let shelter = self.claims.shelter(market)?;
         let is_sheltered = shelter.debt_until > self.cx.now + ALLOWANCE_MS;
-        is_sheltered.then(|| shelter.ties.values().filter_map(Tie::best).min())?
+        is_sheltered.then(|| shelter.ties.best(None))?.map(|((rank, _), _)| rank)
     }
 
     /// The rank of the first price that is far beyond an offer which a fill other than `own` ties.
     pub(super) fn far_from_ties(&self, market: MarketId, own: Option<FillId>) -> Option<u64> {
-        let ties = self.claims.shelter(market)?.ties.iter().filter(|(it, _)| Some(**it) != own);
-        let best = ties.filter_map(|(_, tie)| tie.best()).min()?;
+        let ((best, _), _) = self.claims.ties(market)?.best(own)?;
         best.checked_add(rank(self.cx.half(market).0, best) / FAR_PART + 1)
     }
 
@@ -313,8 +307,7 @@ impl Desk<'_> {
             let (market, rank, key) = (offer.market, offer.priority().0, offer.key);
             let shelter = self.claims.shelter_mut(market);
             let turn = shelter.next_turn();
-            let tie = Tie { turn, since, offers: BTreeSet::new() };
-            shelter.ties.entry(fill).or_insert(tie).offers.insert((rank, key));
+            shelter.ties.add(fill, (rank, key), (turn, since));
         }
     }
 
@@ -333,7 +326,7 @@ impl Desk<'_> {
         };
         for market in hold.open.legs.iter().map(|leg| leg.limit.market).filter(is_shared) {
             let Some(shelter) = self.claims.shelters.get_mut(&market) else { continue };
-            let Some(tie) = shelter.ties.remove(&fill) else { continue };
+            let Some(tie) = shelter.ties.remove(fill) else { continue };
             self.offers.touch(market);
             if failed {
                 let cost = COST * (now - tie.since.max(shelter.charged_at));

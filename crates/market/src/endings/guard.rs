@@ -36,8 +36,19 @@ impl Exchange {
         self.guard_of(Some(market), [market])
     }
 
+    /// For a stop of the owner's, in one market or in all; `None` if it may run at once. One for which
+    /// this commit has no room waits for the next (B5).
+    pub(crate) fn guard_of_stop(
+        &self,
+        owner: AccountNo,
+        market: Option<MarketId>,
+    ) -> Option<Guard> {
+        let lacks_room = !self.purges.beginning.has_room(owner, 0);
+        self.guard_of_all(owner, market).or_else(|| lacks_room.then(|| self.guard_of(market, [])))
+    }
+
     /// For the owner's offers in one market or in all; `None` if it has none.
-    pub(crate) fn guard_of_all(&self, owner: AccountNo, market: Option<MarketId>) -> Option<Guard> {
+    fn guard_of_all(&self, owner: AccountNo, market: Option<MarketId>) -> Option<Guard> {
         (self.accounts.get(owner).open_orders > 0).then(|| match market {
             Some(market) => self.guard(market),
             None => {

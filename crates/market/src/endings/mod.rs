@@ -8,22 +8,26 @@ mod ahead;
 mod announced;
 mod clock;
 mod guard;
+mod shares;
+mod successors;
 mod takers;
 mod turns;
 
 use crate::accounts::AccountNo;
 use crate::context::Context;
 use crate::feeds::tops::Tops;
-use crate::orders::replacing::Successor;
 use crate::purges::Purge;
 use crate::tables::Key;
 use announced::Announced;
 use clock::{Clock, Fence};
-use harbourline_types::{Atoms, FENCED, Height, Input, MarketId, Millis, Output, Seat};
+use harbourline_types::{FENCED, Height, Input, MarketId, Millis, Output, Seat};
 use serde::{Deserialize, Serialize};
+use shares::Shares;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
+use successors::Successors;
 
 pub use guard::Guard;
+pub use shares::Alike;
 
 /// What takes offers back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,7 +86,9 @@ pub struct Endings {
     to_ask: BTreeSet<MarketId>,
     /// Those that wait only for their turn.
     due: VecDeque<Ending>,
-    /// Whether the last commit has left one of those whose turn has come.
+    /// Those that came due before the replacement that they name was placed, by its id.
+    behind: BTreeMap<Key, Vec<Ending>>,
+    /// Whether the last commit has left one whose turn has come.
     is_behind: bool,
     /// How many each owner began at each height.
     by_owner: BTreeMap<(AccountNo, Height), u128>,
@@ -90,12 +96,9 @@ pub struct Endings {
     self_trades: BTreeMap<(AccountNo, Height), u128>,
     /// How many reductions of each order began at each height.
     reductions: BTreeMap<(Key, Height), u128>,
-    cancel_alls: BTreeMap<AccountNo, u128>,
-    successors: BTreeMap<(AccountNo, Key), Successor>,
-    /// How many of those are to keep each old offer's size.
-    kept_sizes: BTreeMap<Key, u128>,
-    /// What each owner's successors will need of its free balance.
-    promised: BTreeMap<AccountNo, u128>,
+    #[serde(skip)]
+    pub shares: Shares,
+    pub successors: Successors,
     /// The number of each owner's last setting, and when that is to fire, while it is an [`End`].
     settings: BTreeMap<AccountNo, (u64, Millis)>,
     settings_made: u64,
@@ -113,6 +116,13 @@ fn shift<K: Ord>(sums: &mut BTreeMap<K, u128>, key: K, (before, after): (u64, u6
 }
 
 impl Endings {
+    /// Counts those of a checkpoint.
+    pub fn restored(self) -> Endings {
+        let mut shares = Shares::default();
+        self.iter().for_each(|ending| shares.count(ending, true));
+        Endings { shares, ..self }
+    }
+
     pub fn begin_commit(&mut self, inputs: &[(Seat, &Input)], now: Millis) {
         self.clock.begin_commit(inputs);
         for (author, input) in inputs {
@@ -145,9 +155,9 @@ impl Endings {
     }
 
     fn count(&mut self, ending: &Ending, change: (u64, u64)) {
+        self.shares.count(ending, change.1 > 0);
         shift(&mut self.by_owner, (ending.owner, ending.height), change);
         match ending.end {
-            End::CancelAll(_) => shift(&mut self.cancel_alls, ending.owner, change),
             End::SelfTrade(_) => {
                 shift(&mut self.self_trades, (ending.owner, ending.height), change)
             }
@@ -197,7 +207,8 @@ impl Endings {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Ending> {
-        self.due.iter().chain(self.held.values().chain(self.fenced.values()).flatten())
+        let lines = self.held.values().chain(self.fenced.values()).flatten();
+        self.due.iter().chain(self.behind.values().flatten()).chain(lines)
     }
 
     /// Whether `owner` has an end under way that began at `height` or before.
@@ -215,52 +226,8 @@ impl Endings {
         self.reductions.range((order, 0)..=(order, height)).next().is_some()
     }
 
-    /// Whether a replacement of the offer `old` is to have the size that this has now.
-    pub fn keeps_size_of(&self, old: Key) -> bool {
-        self.kept_sizes.contains_key(&old)
-    }
-
     pub fn has_any_self_trades(&self) -> bool {
         !self.self_trades.is_empty()
-    }
-
-    pub fn cancel_alls(&self, owner: AccountNo) -> usize {
-        self.cancel_alls.get(&owner).map_or(0, |count| *count as usize)
-    }
-
-    pub fn promised(&self, owner: AccountNo) -> Atoms {
-        self.promised.get(&owner).map_or(0, |sum| (*sum).try_into().unwrap_or(Atoms::MAX))
-    }
-
-    pub fn has_promises(&self) -> bool {
-        !self.promised.is_empty()
-    }
-
-    pub fn successor(&self, owner: AccountNo, id: Key) -> Option<&Successor> {
-        self.successors.get(&(owner, id))
-    }
-
-    pub fn put_successor(&mut self, owner: AccountNo, id: Key, successor: Successor) {
-        shift(&mut self.promised, owner, (0, successor.promised));
-        shift(&mut self.kept_sizes, successor.old, (0, successor.keeps_size().into()));
-        assert!(self.successors.insert((owner, id), successor).is_none(), "it is kept once");
-    }
-
-    pub fn take_successor(&mut self, owner: AccountNo, id: Key) -> Successor {
-        let successor = self.successors.remove(&(owner, id)).expect("it is kept until its turn");
-        shift(&mut self.promised, owner, (successor.promised, 0));
-        shift(&mut self.kept_sizes, successor.old, (successor.keeps_size().into(), 0));
-        successor
-    }
-
-    /// The ids of the owner's replacements of the offer `old`.
-    pub fn successors_of(&self, owner: AccountNo, old: Key) -> Vec<Key> {
-        let own = self.successors.range((owner, Key::FIRST)..=(owner, Key::LAST));
-        own.filter(|(_, it)| it.old == old).map(|((_, id), _)| *id).collect()
-    }
-
-    pub fn successors_mut(&mut self, owner: AccountNo) -> impl Iterator<Item = &mut Successor> {
-        self.successors.range_mut((owner, Key::FIRST)..=(owner, Key::LAST)).map(|(_, it)| it)
     }
 
     /// Notes that the owner's switch has been set anew. If it is `due` soon, that is an end.
@@ -273,9 +240,12 @@ impl Endings {
         }
     }
 
+    fn is_last_setting(&self, owner: AccountNo, number: u64) -> bool {
+        self.settings.get(&owner).is_some_and(|(last, _)| *last == number)
+    }
+
     /// When the switch is to fire, unless it has been set again since that setting.
     fn take_setting(&mut self, owner: AccountNo, number: u64) -> Option<Millis> {
-        let (_, due) = *self.settings.get(&owner).filter(|(last, _)| *last == number)?;
-        self.settings.remove(&owner).map(|_| due)
+        self.is_last_setting(owner, number).then(|| self.settings.remove(&owner))?.map(|it| it.1)
     }
 }

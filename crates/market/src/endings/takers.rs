@@ -44,7 +44,7 @@ impl Exchange {
 
     /// Whether a replacement waits for a claim of its old offer that stands behind its own place.
     fn is_in_its_own_way(&self, place: &OwnPlace) -> bool {
-        let successor = self.endings.successor(place.owner, Key::from(&place.order));
+        let successor = self.endings.successors.get(place.owner, Key::from(&place.order));
         let old = successor.filter(|it| it.has_vacated()).and_then(|it| self.offers.find(&it.old));
         let mut holders = old.into_iter().flat_map(|slot| &self.offers[slot].activity().holders);
         holders.any(|fill| self.claims.is_behind(*fill, place))

@@ -4,7 +4,11 @@ use crate::bounds::ENDS_PER_COMMIT;
 use crate::endings::ahead::Ahead;
 use crate::endings::{End, Ending};
 use crate::exchange::Exchange;
+use crate::tables::Key;
 use harbourline_types::{CloseCause, Millis, Output, Party};
+
+/// After so many looks at ends that had to wait, the rest are not tried again until later.
+const SECOND_LOOKS: usize = 4096;
 
 impl Exchange {
     /// Carries out the ends whose turn it is. One may be what another waits for.
@@ -15,25 +19,54 @@ impl Exchange {
             End::Cancel { id, order } => Some((it.owner, id, order)),
             _ => None,
         }));
-        let mut room = ENDS_PER_COMMIT;
-        while !self.endings.due.is_empty() && room > 0 {
-            let (room_before, mut ahead) = (room, Ahead::default());
-            for _ in 0..self.endings.due.len() {
-                let Some(ending) = self.endings.due.pop_front() else { break };
-                if room == 0 || self.must_wait(&ending, &mut ahead) {
-                    if let End::Replacement(id) = ending.end {
-                        self.renew_promise(ending.owner, id);
-                    }
-                    self.endings.due.push_back(ending);
-                } else {
-                    room -= 1;
-                    self.take_turn(ending, out);
-                    self.follow_through(out);
-                }
-            }
+        let (mut room, mut looks) = (ENDS_PER_COMMIT, 0);
+        while !self.endings.due.is_empty() && room > 0 && looks < SECOND_LOOKS {
+            let room_before = room;
+            self.pass_over_due(&mut room, out);
+            looks += self.endings.due.len();
             if room == room_before {
                 break;
             }
+        }
+    }
+
+    /// Gives each end that is due one chance, and keeps the order of those that are left.
+    fn pass_over_due(&mut self, room: &mut usize, out: &mut Output) {
+        let (mut left, mut ahead) = (Vec::new(), Ahead::default());
+        while *room > 0
+            && let Some(ending) = self.endings.due.pop_front()
+        {
+            let is_unplaced = |it: &Key| self.endings.successors.get(ending.owner, *it).is_some();
+            if let Some(order) = self.order_of(&ending).filter(is_unplaced) {
+                self.endings.behind.entry(order).or_default().push(ending);
+            } else if self.lacks_room(&ending) || self.must_wait(&ending, &mut ahead) {
+                left.push(ending);
+            } else {
+                *room -= 1;
+                left.extend(self.take_turn(ending, out));
+                self.follow_through(out);
+            }
+        }
+        left.into_iter().rev().for_each(|ending| self.endings.due.push_front(ending));
+    }
+
+    /// Whether it is a stop that must wait for the next commit (B5).
+    fn lacks_room(&self, ending: &Ending) -> bool {
+        let is_stop = match ending.end {
+            End::Setting(number) => self.endings.is_last_setting(ending.owner, number),
+            ref end => matches!(end, End::CancelAll(_)),
+        };
+        is_stop && !self.purges.beginning.has_room(ending.owner, 0)
+    }
+
+    /// The one order that it ends.
+    fn order_of(&self, ending: &Ending) -> Option<Key> {
+        match &ending.end {
+            End::Replacement(id) => self.endings.successors.get(ending.owner, *id).map(|it| it.old),
+            End::Cancel { order, .. } | End::Reduction { order, .. } | End::SelfTrade(order) => {
+                Some(*order)
+            }
+            End::CancelAll(_) | End::Setting(_) => None,
         }
     }
 
@@ -51,12 +84,13 @@ impl Exchange {
         held.take(1).chain(behind).chain(endings.next_fence(self.cx.now)).min()
     }
 
-    fn take_turn(&mut self, ending: Ending, out: &mut Output) {
+    /// Gives back one that needs another turn.
+    fn take_turn(&mut self, ending: Ending, out: &mut Output) -> Option<Ending> {
         let (group, owner) = (self.cx.group, ending.owner);
         if let End::Replacement(id) = ending.end
             && !self.go_on_replacing(owner, id, out)
         {
-            return self.endings.due.push_back(ending);
+            return Some(ending);
         }
         self.endings.count(&ending, (1, 0));
         match ending.end {
@@ -68,7 +102,10 @@ impl Exchange {
                 let party = Party { order: id.id(group), owner: *self.accounts.key(owner) };
                 self.finish_reduction(party, (&order.id(group), lots), out);
             }
-            End::Replacement(_) => {}
+            End::Replacement(id) => {
+                let behind = self.endings.behind.remove(&id).unwrap_or_default();
+                behind.into_iter().rev().for_each(|next| self.endings.due.push_front(next));
+            }
             End::CancelAll(purge) => self.finish_cancel_all(owner, *purge, out),
             End::SelfTrade(order) => {
                 if let Some(slot) = self.offers.find(&order) {
@@ -81,26 +118,24 @@ impl Exchange {
                 }
             }
         }
+        None
     }
 
     fn must_wait(&self, ending: &Ending, ahead: &mut Ahead) -> bool {
         let (owner, due) = (ending.owner, ending.fence.time);
-        let order = match &ending.end {
-            End::Replacement(id) => match self.endings.successor(owner, *id) {
-                Some(successor) if successor.has_vacated() => return self.awaits_fills(successor),
-                successor => successor.map(|it| it.old),
-            },
-            End::Reduction { order, .. } if self.is_about_to_rest(order) => return true,
-            End::Reduction { order, .. } if self.endings.keeps_size_of(*order) => return true,
-            End::Cancel { order, .. } | End::Reduction { order, .. } | End::SelfTrade(order) => {
-                Some(*order)
+        let successors = &self.endings.successors;
+        match &ending.end {
+            End::Replacement(id) => {
+                if let Some(successor) = successors.get(owner, *id).filter(|it| it.has_vacated()) {
+                    return self.awaits_fills(successor);
+                }
             }
-            End::CancelAll(_) | End::Setting(_) => None,
-        };
-        if order.is_some_and(|order| self.endings.successor(owner, order).is_some()) {
-            return true;
+            End::Reduction { order, .. } if self.is_about_to_rest(order) => return true,
+            End::Reduction { order, .. } if successors.keep_size_of(owner, *order) => return true,
+            End::Setting(number) if !self.endings.is_last_setting(owner, *number) => return false,
+            _ => {}
         }
-        let first_claim = match (order, &ending.end) {
+        let first_claim = match (self.order_of(ending), &ending.end) {
             (Some(order), _) => self.first_claim_on(&order, ending, ahead),
             (None, End::CancelAll(purge)) => self.first_claim_of(ending, purge.market, ahead),
             (None, _) => self.first_claim_of(ending, None, ahead),

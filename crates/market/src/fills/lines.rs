@@ -30,7 +30,7 @@ impl Exchange {
         for other in others {
             match wait.zip(self.claims.lines.get_mut(other)) {
                 Some((wait, line)) => line.wait = wait,
-                None => self.claims.lines.retain(other, |turn| turn.claim() != Some(fill)),
+                None => _ = self.claims.lines.take_claim(other, fill),
             }
         }
         wait
@@ -41,7 +41,9 @@ impl Exchange {
     fn break_ring(&mut self, market: MarketId, out: &mut Output) -> bool {
         let Some(fill) = self.desk().claim_in_ring(market) else { return false };
         let is_served = self.try_serve(fill, true, out).is_none();
-        self.claims.lines.retain(market, |turn| !is_served || turn.claim() != Some(fill));
+        if is_served {
+            self.claims.lines.take_claim(market, fill);
+        }
         is_served
     }
 
@@ -63,7 +65,7 @@ impl Exchange {
             Holder::Place(_, Some(CutShort::Asked(asked))) => asked <= height,
             _ => false,
         };
-        self.claims.lines.retain(market, |turn| !is_over(turn));
+        self.claims.lines.take_cut_short(market, is_over);
         self.claims.lines.stir(market);
     }
 

@@ -64,7 +64,11 @@ impl Exchange {
     fn credit(&mut self, filled: &Filled, at: RecordRef) {
         let fill = filled.terms.fill;
         self.claims.credit_own_offers(&mut self.takers, fill);
-        self.purges.note_finished(&self.cx, (&self.offers, &self.takers), &filled.terms);
+        self.purges.note_finished(
+            &self.cx,
+            (&self.offers, &self.takers),
+            (&filled.terms, at.into()),
+        );
         if let Some(order) = self.taker_in(fill) {
             let taker = self.takers.get_mut(&order);
             if filled.stage == FillStage::Certified {
@@ -77,7 +81,10 @@ impl Exchange {
                 taker.fills.push(at);
                 taker.filled += filled.terms.trades.iter().map(|trade| trade.lots).sum::<u64>();
             }
-            taker.answered |= filled.stage == FillStage::Certified;
+            if filled.stage == FillStage::Certified {
+                self.purges.note_end_of(taker);
+                taker.answered = true;
+            }
             if taker.open.kind == FillKind::Partial {
                 self.takers.add_to_totals(&self.cx, order, &filled.terms.trades);
             }

@@ -106,10 +106,11 @@ impl Exchange {
         let due = due.transpose()?;
 
         let account = self.enter_for_setting(party, false, out)?;
+        due.map_or(Ok(()), |_| self.room_for_firing(account))?;
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
         let latest =
             |it: &Guard| out.time() + it.longest() + self.cx.genesis.timings.longest_hold_ms();
-        let soon = due.zip(self.guard_of_all(account, None)).filter(|(due, it)| *due < latest(it));
+        let soon = due.zip(self.guard_of_stop(account, None)).filter(|(due, it)| *due < latest(it));
         let armed = soon.as_ref().map(|(_, guard)| latest(guard)).or(due);
         self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
         self.endings.note_setting(account, soon, out);

@@ -119,7 +119,7 @@ impl Exchange {
                 self.transfer(party, (to, *amount, memo), request.signer, out)
             }
             Action::CancelAll { market } => {
-                self.cancel_all(party, *market, (request, position), out)
+                self.cancel_all(party, *market, (signed, position), out)
             }
             Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, request, out),
             Action::CancelSessionAt { at } => self.set_session_switch(party, (serial, *at), out),
@@ -183,9 +183,9 @@ impl Exchange {
     /// Whether a fill whose outcome this group cannot learn holds some of `order`.
     pub(crate) fn in_doubt(&self, order: &ActionId) -> bool {
         let offer = self.offers.slot_of(order).map(|slot| &self.offers[slot]);
-        let holders = offer.into_iter().flat_map(|offer| &offer.activity().holders);
-        let own = self.takers.get(order).and_then(|taker| taker.fill.as_ref());
-        holders.chain(own).any(|fill| self.cx.engine.is_in_doubt(*fill))
+        let own = self.takers.get(order).and_then(|taker| taker.fill);
+        own.is_some_and(|fill| self.cx.engine.is_in_doubt(fill))
+            || offer.is_some_and(|it| self.cx.engine.is_any_in_doubt(&it.activity().holders))
     }
 
     /// Whether an audit will need `request` if it is acknowledged. It must know that an account

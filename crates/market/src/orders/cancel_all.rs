@@ -4,12 +4,11 @@ use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::{Stage, Verdict};
 use crate::book::owners::Pick;
-use crate::bounds::MAX_WAITING;
 use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
-use crate::tables::Mark;
-use harbourline_types::{MarketId, Output, Party, Reason, Request};
+use crate::tables::{Key, Mark};
+use harbourline_types::{MarketId, Output, Party, Reason, SignedRequest};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -19,7 +18,7 @@ impl Exchange {
         &mut self,
         party: Party,
         market: Option<MarketId>,
-        (request, position): (&Request, usize),
+        (signed, position): (&SignedRequest, usize),
         out: &mut Output,
     ) -> Verdict {
         let exists = |it| self.cx.genesis.founding_market(it).is_some() || self.cx.serves(it);
@@ -29,15 +28,17 @@ impl Exchange {
             return Err(Reason::MarketDelisted);
         }
         let account = self.accounts.find(&party.owner);
-        let under_way = |it| self.purges.of(it).len() + self.endings.cancel_alls(it);
-        if account.is_some_and(|account| under_way(account) >= MAX_WAITING) {
+        if !self.has_room_for_cancel_all(&party.owner, market) {
             return Err(Reason::Overloaded);
         }
-        let earlier = request.identified().take(position).map(|(id, _)| (&id).into()).collect();
-        let signed = Signing::of(request, self.cx.group, out.height());
+        let before = signed.ids().iter().zip(&signed.request.actions).take(position);
+        let mut earlier: Vec<Key> =
+            before.filter(|(_, it)| it.1.is_order()).map(|it| it.0.into()).collect();
+        earlier.sort_unstable();
+        let signed = Signing::of(&signed.request, self.cx.group, out.height());
         let purge =
             Purge { id: Some(party.order), market, signed, earlier, ..Purge::of_switch(out) };
-        match account.and_then(|it| Some((it, self.guard_of_all(it, market)?))) {
+        match account.and_then(|it| Some((it, self.guard_of_stop(it, market)?))) {
             Some((account, guard)) => {
                 self.endings.begin(account, End::CancelAll(purge.into()), guard, out);
                 self.actions.go_on(&party.order, Stage::Ending);
@@ -69,24 +70,25 @@ impl Exchange {
 
     pub(super) fn start_purge(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
         self.stop_successors(owner, &purge);
-        purge.count_takers(self.takers.of_owner(owner));
+        self.purges.count_takers(owner, &mut purge, &self.takers);
         let at = self.purges.start(owner, purge);
         self.advance_purge(owner, at, (self.purges.closes_left, 0), out);
     }
 
     /// Shares what is left of the commit's allowance among the accounts, and then among their purges.
     pub(crate) fn continue_purges(&mut self, out: &mut Output) {
-        self.purges.note_stopped_takers(&self.takers);
-        let owners = self.purges.owners();
+        let (owners, left_out) = self.purges.take_turns(&self.offers);
         let (closes, withdrawals) = (self.purges.closes_left, self.withdrawals());
-        let closes = self.purges.shares(closes, |purge| purge.scanning);
-        let shares: Vec<_> =
-            closes.zip(self.purges.shares(withdrawals, |purge| purge.withdrawing)).collect();
+        let closes = self.purges.shares(&owners, closes, |purge| purge.scanning);
+        let shares: Vec<_> = closes
+            .zip(self.purges.shares(&owners, withdrawals, |purge| purge.withdrawing))
+            .collect();
         for (owner, (closes, withdrawals)) in owners.into_iter().zip(shares) {
             let shares = (closes, withdrawals.max(LEAST_STEPS));
             (0..self.purges.of(owner).len())
                 .fold(0, |at, _| at + usize::from(self.advance_purge(owner, at, shares, out)));
         }
+        self.purges.left_out = self.purges.left_out.or(left_out);
     }
 
     /// Catches up with the purges that have begun at `since` or later, after the others had their turn.
@@ -105,8 +107,7 @@ impl Exchange {
         (closes, withdrawals): (usize, usize),
         out: &mut Output,
     ) -> bool {
-        // The original stays in place meanwhile, so that the claims which this wakes see the stop.
-        let mut purge = self.purges.of(owner)[at].clone();
+        let mut purge = self.purges.borrow(owner, at);
         for _ in 0..closes.max(LEAST_STEPS) {
             if !purge.scanning {
                 break;
@@ -116,8 +117,8 @@ impl Exchange {
         }
         self.withdraw_purged(owner, &mut purge, withdrawals, out);
         self.follow_through(out);
-        while purge.closing.pop_if(|key| self.offers.find(key).is_none()).is_some() {}
-        let Some(purge) = self.purges.advance(owner, at, purge) else { return true };
+        self.purges.give_back(owner, at, purge);
+        let Some(purge) = self.purges.conclude(owner, at, &self.offers) else { return true };
         self.tell_stop_done(*self.accounts.key(owner), purge, out);
         false
     }

@@ -6,7 +6,7 @@ use crate::bounds::{
     CLOSES_PER_COMMIT, MAX_WAITING, URGENT_WITHDRAWALS_PER_COMMIT, WITHDRAWALS_PER_COMMIT,
 };
 use crate::claims::line::Wait;
-use crate::endings::End;
+use crate::endings::{Alike, End};
 use crate::exchange::Exchange;
 use crate::money;
 use crate::waits::ForEnd;
@@ -27,6 +27,7 @@ impl Exchange {
             }
         };
         let Some((owner, market)) = claimable else { return self.cancel_now(party, order, out) };
+        self.room_for_end(owner, Alike::Cancels(order.into()))?;
         let end = End::Cancel { id: (&party.order).into(), order: order.into() };
         self.endings.begin(owner, end, self.guard(market), out);
         self.actions.go_on(&party.order, Stage::Ending);
@@ -178,7 +179,9 @@ impl Exchange {
     pub(crate) fn revisit(&mut self, slot: Slot, out: &mut Output) {
         let Some(offer) = self.offers.get(slot) else { return };
         if let Some(cause) = offer.activity().closing {
+            let (owner, key) = (offer.owner, offer.key);
             self.wind_down(slot, cause, out);
+            self.renew_promise(owner, key);
         } else if offer.remaining() == 0 {
             self.end_arrival(slot, None, out);
             self.desk().dismiss_queue(slot, out);

@@ -3,7 +3,7 @@
 
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
-use crate::endings::End;
+use crate::endings::{Alike, End};
 use crate::exchange::Exchange;
 use harbourline_types::{ActionId, Lots, MarketId, Output, Party, Reason, Record, Reduced};
 
@@ -21,6 +21,7 @@ impl Exchange {
         if old.market != market {
             return Err(Reason::WrongMarket);
         }
+        self.room_for_end(old.owner, Alike::Reductions(order.into()))?;
         let end = End::Reduction { id: (&party.order).into(), order: order.into(), lots };
         self.endings.begin(old.owner, end, self.guard(old.market), out);
         self.actions.go_on(&party.order, Stage::Ending);

@@ -3,6 +3,7 @@
 use crate::accounts::AccountNo;
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::Activity;
+use crate::bounds::MAX_REPLACEMENTS;
 use crate::claims::coming::Coming;
 use crate::endings::End;
 use crate::exchange::Exchange;
@@ -24,6 +25,8 @@ pub struct Successor {
     /// As a stop sees it.
     placed: Placed,
     pub old: Key,
+    /// The first of the unplaced replacements through which it counts fills; it may be that itself.
+    pub chain: Key,
     /// What it will need of its owner's free balance. No other action may spend that.
     pub promised: Atoms,
     /// If so it is not placed. The old offer ends all the same.
@@ -54,8 +57,15 @@ pub(super) struct Old {
 impl Old {
     /// What it takes off the size of the `order` that replaces it, and the escrow that it passes on.
     fn towards(&self, order: &Order, manner: Manner) -> (Lots, Atoms) {
-        let counts = manner.counts_fills && self.market == order.limit.market;
-        if counts { (self.filled, self.escrow) } else { (0, self.unreserved) }
+        if self.counts_for(order, manner) {
+            (self.filled, self.escrow)
+        } else {
+            (0, self.unreserved)
+        }
+    }
+
+    fn counts_for(&self, order: &Order, manner: Manner) -> bool {
+        manner.counts_fills && self.market == order.limit.market
     }
 }
 
@@ -94,15 +104,29 @@ impl Exchange {
             return if self.is_live(offer) { Ok(old) } else { Err(Reason::NothingToReplace) };
         }
         let (owner, next) = self.successor_of(&party.owner, old).ok_or(Reason::NothingToReplace)?;
-        let (market, escrow) = (next.order.limit.market, self.escrow_of(&next.order, 0));
+        let base = self.endings.successors.base_of(next).and_then(|it| self.offers.find(&it));
+        let base = base.map(|slot| self.offers[slot].activity());
+        let (filled, reserved) = base.map_or((0, 0), |it| (it.counted + it.filled, it.reserved));
         Ok(Old {
             owner,
-            market,
+            market: next.order.limit.market,
             size: next.order.limit.lots,
-            filled: 0,
-            escrow,
-            unreserved: escrow,
+            filled,
+            escrow: self.escrow_of(&next.order, filled),
+            unreserved: self.escrow_of(&next.order, filled + reserved),
         })
+    }
+
+    /// What the owner's replacements will need of its free balance.
+    pub(crate) fn promised_by(&self, owner: &Account) -> Atoms {
+        let successors = &self.endings.successors;
+        let promiser = successors.have_promises().then(|| self.accounts.find(owner)).flatten();
+        promiser.map_or(0, |it| successors.promised(it))
+    }
+
+    fn promise(&mut self, owner: AccountNo, id: Key, needs: Atoms) {
+        let free = self.balance(self.accounts.key(owner)).free;
+        self.endings.successors.promise(owner, id, needs, free);
     }
 
     /// The replacement `order` of `owner`, if it has yet to be placed.
@@ -112,7 +136,7 @@ impl Exchange {
         order: &ActionId,
     ) -> Option<(AccountNo, &Successor)> {
         let owner = self.accounts.find(owner).filter(|_| order.group == self.cx.group)?;
-        Some((owner, self.endings.successor(owner, order.into())?))
+        Some((owner, self.endings.successors.get(owner, order.into())?))
     }
 
     /// Refuses a replacement, or else ends its old offer for good. A fok may be refused later, so it
@@ -143,17 +167,25 @@ impl Exchange {
             self.funded(&party.owner, promised)?;
         }
         self.check_entry(order)?;
-        let id = Key::from(&party.order);
+        let (id, successors) = (Key::from(&party.order), &self.endings.successors);
+        if successors.of(old_id.into()).len() >= MAX_REPLACEMENTS
+            || self.has_share_of_ends(old.owner)
+        {
+            return Err(Reason::Overloaded);
+        }
+        let base = old.counts_for(order, manner).then(|| Key::from(old_id));
+        let chain = base.and_then(|it| successors.get(old.owner, it)).map_or(id, |it| it.chain);
         let successor = Successor {
             order: order.clone(),
             manner,
             placed: Placed { key: id, receipt: Mark::next(out), serial: manner.serial },
             old: old_id.into(),
+            chain,
             promised,
             is_stopped: false,
             vacated: None,
         };
-        self.endings.put_successor(old.owner, id, successor);
+        self.endings.successors.put(old.owner, id, successor, base);
         let guard = self.guard(old.market);
         self.endings.begin(old.owner, End::Replacement(id), guard, out);
         self.actions.go_on(&party.order, Stage::Ending);
@@ -166,18 +198,21 @@ impl Exchange {
 
     /// Has the replacements of an offer that was reduced find in the free balance what it has lost.
     pub(super) fn promise_again(&mut self, owner: AccountNo, reduced: Party) {
-        for id in self.endings.successors_of(owner, (&reduced.order).into()) {
+        for id in self.endings.successors.of((&reduced.order).into()).to_vec() {
             let Ok(old) = self.replaceable(reduced, &reduced.order) else { return };
-            let successor = self.endings.take_successor(owner, id);
-            let (counted, freed) = old.towards(&successor.order, successor.manner);
-            let promised = self.escrow_of(&successor.order, counted).saturating_sub(freed);
-            self.endings.put_successor(owner, id, Successor { promised, ..successor });
+            let Some(Successor { order, manner, .. }) = self.endings.successors.get(owner, id)
+            else {
+                return;
+            };
+            let (counted, freed) = old.towards(order, *manner);
+            self.promise(owner, id, self.escrow_of(order, counted).saturating_sub(freed));
         }
     }
 
     /// Keeps the replacements that a stop ends from being placed.
     pub(super) fn stop_successors(&mut self, owner: AccountNo, purge: &Purge) {
-        for it in self.endings.successors_mut(owner) {
+        for it in self.endings.successors.of_owner(owner) {
+            self.purges.beginning.spend(owner, 1);
             it.is_stopped |= purge.covers(it.placed, |market| market == it.order.limit.market);
         }
     }
@@ -193,20 +228,22 @@ impl Exchange {
     pub(crate) fn go_on_replacing(&mut self, owner: AccountNo, id: Key, out: &mut Output) -> bool {
         let party = Party { order: id.id(self.cx.group), owner: *self.accounts.key(owner) };
         self.fire_if_overdue(&party.owner, out);
-        let mut successor = self.endings.take_successor(owner, id);
-        let Some(vacated) = successor.vacated.or_else(|| self.vacate(&mut successor, out)) else {
+        self.vacate(owner, id, out);
+        let successor = self.endings.successors.get(owner, id);
+        if let Some(waiting) = successor.filter(|it| it.has_vacated() && self.awaits_fills(it)) {
+            let (order, old, since) = (waiting.order.clone(), waiting.old, waiting.placed.receipt);
+            self.desk().expect_replacement(id, &order, Coming { owner, old, since });
+            self.renew_promise(owner, old);
+            return false;
+        }
+        let successor = self.endings.successors.take(owner, id);
+        let Some(vacated) = successor.vacated else {
             let reason =
                 if successor.is_stopped { Reason::Stopped } else { Reason::NothingToReplace };
             self.refuse(party, reason, out);
             return true;
         };
-        let (order, since) = (successor.order.clone(), successor.placed.receipt);
-        if self.awaits_fills(&successor) {
-            self.desk().expect_replacement(id, &order, Coming { owner, old: successor.old, since });
-            self.endings.put_successor(owner, id, successor);
-            self.renew_promise(owner, id);
-            return false;
-        }
+        let (order, since) = (&successor.order, successor.placed.receipt);
         self.actions.resume(&party.order);
         let old = self.as_replaced(&successor.old, vacated);
         if let Err(reason) = self.place_successor(party, &successor, (old, vacated.bond), out) {
@@ -217,21 +254,25 @@ impl Exchange {
         true
     }
 
-    /// `None` if something else has ended the old offer, so that the replacement has changed nothing.
-    fn vacate(&mut self, successor: &mut Successor, out: &mut Output) -> Option<Vacated> {
-        let slot = self.offers.find(&successor.old).filter(|it| self.is_live(&self.offers[*it]))?;
-        let offer = &self.offers[slot];
+    /// Closes the old offer, unless something has ended it already.
+    fn vacate(&mut self, owner: AccountNo, id: Key, out: &mut Output) {
+        let old = self.endings.successors.get(owner, id).and_then(|it| self.offers.find(&it.old));
+        let Some(slot) = old.filter(|it| self.is_live(&self.offers[*it])) else { return };
+        let (offer, successor) = (&self.offers[slot], self.endings.successors.get_mut(owner, id));
         let Activity { counted, bond, .. } = *offer.activity();
         let counts = successor.manner.counts_fills && offer.market == successor.order.limit.market;
         successor.vacated = Some(Vacated { counted: counts.then_some(counted), bond });
         self.close(slot, CloseCause::Replaced, out);
-        successor.vacated
     }
 
     /// The most that a replacement can need of the free balance, however the fills end that hold its
-    /// closing offer. What they give back, and the bond, are still in escrow.
+    /// closing offer. What they give back, and the bond, are in escrow until that has closed.
     fn needs_once_vacated(&self, successor: &Successor) -> Option<Atoms> {
-        let (vacated, slot) = (successor.vacated?, self.offers.find(&successor.old)?);
+        let vacated = successor.vacated?;
+        let Some(slot) = self.offers.find(&successor.old) else {
+            let counted = self.as_replaced(&successor.old, vacated).counted;
+            return Some(self.escrow_of(&successor.order, counted).saturating_add(vacated.bond));
+        };
         let (offer, activity) = (&self.offers[slot], self.offers[slot].activity());
         let need = |traded: Lots| {
             let less = vacated.counted.map_or(0, |it| it + activity.filled + traded);
@@ -242,13 +283,12 @@ impl Exchange {
         Some(need(0).max(need(activity.reserved)))
     }
 
-    /// Keeps a replacement's promise true while the fills that it waits for end one by one.
-    pub(crate) fn renew_promise(&mut self, owner: AccountNo, id: Key) {
-        let Some(successor) = self.endings.successor(owner, id) else { return };
-        let needs = self.needs_once_vacated(successor);
-        if let Some(promised) = needs.filter(|it| *it != successor.promised) {
-            let successor = self.endings.take_successor(owner, id);
-            self.endings.put_successor(owner, id, Successor { promised, ..successor });
+    /// Promises what the closing offer `old` has just given back to its replacement.
+    pub(super) fn renew_promise(&mut self, owner: AccountNo, old: Key) {
+        let successors = &self.endings.successors;
+        let needs = |id: &Key| Some((*id, self.needs_once_vacated(successors.get(owner, *id)?)?));
+        if let Some((id, needs)) = successors.of(old).iter().find_map(needs) {
+            self.promise(owner, id, needs);
         }
     }
 
@@ -283,7 +323,8 @@ impl Exchange {
         let order = Order { limit: Limit { lots, ..order.limit }, ..*order };
         let bond = if order.tif == TimeInForce::Ioc { 0 } else { bond };
         let amount = self.escrow_of(&order, 0);
-        let owner = self.accounts.funded(&party.owner, amount.saturating_add(bond))?;
+        let kept = self.promised_by(&party.owner).saturating_add(bond);
+        let owner = self.accounts.funded(&party.owner, amount.saturating_add(kept))?;
         self.enter((party, owner), (&order, amount, bond), Some(old), manner.serial, out);
         Ok(())
     }

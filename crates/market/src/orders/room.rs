@@ -3,9 +3,10 @@
 
 use crate::accounts::AccountNo;
 use crate::actions::Verdict;
-use crate::bounds::MAX_ORDERS_PER_ACCOUNT;
+use crate::bounds::{ENDS, LEAST_STOPS, MAX_ORDERS_PER_ACCOUNT, MAX_WAITING, STOPS};
+use crate::endings::Alike;
 use crate::exchange::Exchange;
-use harbourline_types::{Account, Atoms, Fee, Party, Reason};
+use harbourline_types::{Account, Atoms, Fee, MarketId, Party, Reason};
 
 impl Exchange {
     /// Checks that `owner` has a bond free, besides what it is about to spend.
@@ -27,6 +28,52 @@ impl Exchange {
         let until = self.actions.names.open.of(&key).and_then(|named| named.bonded_until);
         let posted = until.map_or(0, |until| self.accounts.bond_posted(&key, until));
         self.lacking.is_some_and(|lacking| lacking <= posted)
+    }
+
+    /// Whether `owner` has all the ends under way that it may have (B4).
+    pub(super) fn has_share_of_ends(&self, owner: AccountNo) -> bool {
+        ENDS.is_used(self.endings.shares.of(Alike::Of(owner)), self.endings.shares.all())
+    }
+
+    /// An order's first cancel or reduction always has room.
+    pub(super) fn room_for_end(&self, owner: AccountNo, kind: Alike) -> Verdict {
+        let alike = self.endings.shares.of(kind);
+        let is_full = alike >= MAX_WAITING || alike > 0 && self.has_share_of_ends(owner);
+        if is_full { Err(Reason::Overloaded) } else { Ok(()) }
+    }
+
+    /// Whether `owner` has all the stops under way that it may have (B4).
+    pub(super) fn has_share_of_stops(&self, owner: AccountNo) -> bool {
+        let shares = &self.endings.shares;
+        let own = self.purges.of(owner).len() + shares.of(Alike::Stops(owner));
+        STOPS.is_used(own, self.purges.len() + shares.stops())
+    }
+
+    /// No pile of stops keeps out one for other markets of this group.
+    pub(super) fn has_room_for_cancel_all(
+        &self,
+        owner: &Account,
+        market: Option<MarketId>,
+    ) -> bool {
+        let Some(owner) = self.accounts.find(owner).filter(|it| self.has_share_of_stops(*it))
+        else {
+            return true;
+        };
+        let room =
+            LEAST_STOPS.saturating_sub(self.endings.shares.of(Alike::CancelAlls(owner, market)));
+        let alike =
+            self.purges.of(owner).iter().filter(|it| it.id.is_some() && it.market == market);
+        market.is_none_or(|it| self.cx.serves(it)) && alike.take(room).count() < room
+    }
+
+    /// A firing cannot be refused, so the setting that would lead to it is. A renewal adds none.
+    pub(super) fn room_for_firing(&self, owner: AccountNo) -> Verdict {
+        let settings = self.accounts.settings_of(self.accounts.key(owner));
+        let mut firings = self.purges.of(owner).iter().filter(|it| it.is_of_accounts_switch());
+        let is_full = settings.is_some_and(|it| it.switch.is_none())
+            && self.has_share_of_stops(owner)
+            && firings.nth(LEAST_STOPS - 1).is_some();
+        if is_full { Err(Reason::Overloaded) } else { Ok(()) }
     }
 
     /// The bond that a new offer adds to its `escrow`.

@@ -6,7 +6,7 @@
 use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
-use crate::bounds::{CLOSES_PER_COMMIT, MAX_SESSION_SWITCHES, MAX_WAITING};
+use crate::bounds::{CLOSES_PER_COMMIT, MAX_SESSION_SWITCHES};
 use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
@@ -35,12 +35,11 @@ impl Exchange {
         if !self.accounts.has_funds(owner) {
             self.funded(owner, 1)?;
         }
-        let stops = |it| self.purges.of(it).len() + self.endings.cancel_alls(it);
         if self.accounts.session_switch(owner, by).is_some() {
             Ok(0)
         } else if self.accounts.session_switches(owner).len() >= MAX_SESSION_SWITCHES {
             Err(Reason::TooManyOpen)
-        } else if self.accounts.find(owner).is_some_and(|it| stops(it) >= MAX_WAITING) {
+        } else if self.accounts.find(owner).is_some_and(|it| self.has_share_of_stops(it)) {
             Err(Reason::Overloaded)
         } else {
             self.room_for_setting(owner, true)
@@ -66,7 +65,7 @@ impl Exchange {
             };
             let signed = Signing { serial: switch.through, seen: 0 };
             let purge = Purge { signed, ..Purge::of_switch(out) };
-            match self.guard_of_all(owner, None) {
+            match self.guard_of_stop(owner, None) {
                 Some(guard) => self.endings.begin(owner, End::CancelAll(purge.into()), guard, out),
                 None => self.start_purge(owner, purge, out),
             }

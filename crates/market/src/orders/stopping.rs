@@ -4,8 +4,6 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
-use crate::book::offer::Slot;
-use crate::book::owners::Pick;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use harbourline_types::limits::MAX_FINISHED;
@@ -26,8 +24,11 @@ impl Exchange {
         let is_meant = |id: ActionId, request: &Request, action: &Action| {
             let is_later = Serial::of(request.stamp).follows(signed.serial) == Some(true);
             action.limits().any(|limit| market.is_none_or(|market| market == limit.market))
-                && (!is_later || purge.earlier.contains(&(&id).into()))
+                && (!is_later || purge.follows_in_request((&id).into()))
         };
+        if let Some(account) = account {
+            self.purges.beginning.spend(account, self.cx.waits.room().held_by(&owner));
+        }
         self.end_waiting(&owner, is_meant, Reason::Stopped, out);
     }
 
@@ -43,24 +44,15 @@ impl Exchange {
     }
 
     /// The fills that hold an order which `purge` ends. A sweep that has its certificate has traded already.
-    fn fills_under_way(&self, owner: AccountNo, purge: &Purge) -> Vec<FillId> {
-        let takers = self.takers.of_owner(owner).filter(|it| !it.answered);
-        let takers = takers.filter(|it| purge.covers(it.placed(), |market| it.is_in(market)));
+    fn fills_under_way(&mut self, owner: AccountNo, purge: &Purge) -> Vec<FillId> {
+        let takers = self.takers.of_owner(owner).filter(|it| purge.awaits(it));
         let mut fills: BTreeSet<_> = takers.filter_map(|taker| taker.fill).collect();
-        let is_ended = |slot: &Slot| {
-            let offer = &self.offers[*slot];
-            offer.owner == owner && purge.covers(offer.placed(), |market| market == offer.market)
-        };
-        // An owner may have a million offers, and a group tens of thousands of fills.
-        let holds = self.claims.holds();
-        if (self.accounts.get(owner).open_orders as usize) < holds.len() {
-            let pick = Pick { market: purge.market, ..Pick::default() };
-            let own =
-                self.offers.owned(owner, pick, None).map(|(_, slot, _)| slot).filter(is_ended);
-            fills.extend(own.flat_map(|slot| &self.offers[slot].activity().holders));
-        } else {
-            let held = holds.iter().filter(|(_, it)| it.reserved.iter().any(|it| is_ended(&it.0)));
-            fills.extend(held.map(|(fill, _)| fill));
+        for offer in self.offers.in_fills(owner, purge.market) {
+            let holders = &offer.activity().holders;
+            self.purges.beginning.spend(owner, holders.len());
+            if purge.covers(offer.placed(), |market| market == offer.market) {
+                fills.extend(holders);
+            }
         }
         fills.into_iter().take(MAX_FINISHED).collect()
     }

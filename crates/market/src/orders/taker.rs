@@ -84,8 +84,8 @@ impl Exchange {
     /// Ends the takers that have been stopped or cancelled and are in no fill, whatever they wait for.
     /// For any other, the fill that it is in is its last.
     pub(crate) fn end_idle_takers(&mut self, out: &mut Output) {
-        let stopped = self.purges.owners().into_iter().flat_map(|it| self.takers.of_owner(it));
-        let stopped = stopped.filter(|it| self.purges.of_taker(Some(it)).next().is_some());
+        let stopped = self.purges.take_stopped_takers();
+        let stopped = stopped.iter().filter_map(|order| self.takers.get(order));
         let cancelled = self.cx.waits.causes().filter_map(|ForEnd(order)| self.takers.get(&order));
         let ending = stopped.chain(cancelled).map(|taker| (taker.fill, taker.party().order));
         for (fill, order) in ending.collect::<BTreeSet<_>>() {
@@ -164,6 +164,7 @@ impl Exchange {
     pub(crate) fn complete(&mut self, order: &ActionId, reason: Option<Reason>, out: &mut Output) {
         let group = self.cx.group;
         let taker = self.takers.get_mut(order);
+        self.purges.note_end_of(taker);
         taker.answered = true;
         let Party { order: id, owner } = taker.party();
         let (receipt, mut fills, filled) =
@@ -182,6 +183,7 @@ impl Exchange {
         out: &mut Output,
     ) -> Box<Taker> {
         let (taker, amount) = self.takers.remove(&self.cx, order);
+        self.purges.note_end_of(&taker);
         self.accounts.unlock(taker.owner, amount);
         if record && amount > 0 {
             out.push(Record::Released { order: *order, owner: taker.party().owner, amount });

@@ -90,12 +90,12 @@ impl Exchange {
             if !can_answer {
                 self.cx.waits.wake_by(self.cx.now);
             }
-            let is_early = can_answer && self.lists_arrivals(&read.query, arrival.height);
-            allowance.spend(seat, if is_early { work } else { 0 }, 0);
-            let waits = awaited.is_some()
-                || is_early
+            let is_held = awaited.is_some()
                 || !can_answer
                 || self.awaits_self_trades(&read.query, arrival.height);
+            let is_early = !is_held && self.lists_arrivals(&read.query, arrival.height);
+            allowance.spend(seat, if is_early { work } else { 0 }, 0);
+            let waits = is_held || is_early;
             if waits && *held + size(&read.query) <= MAX_WAITING_READS {
                 *held += size(&read.query);
                 self.cx.waits.push(ForFills, (seat, arrival, read));

@@ -61,7 +61,9 @@ impl Exchange {
             self.cx.waits.all().map(|(ForEnd(order), &cancel)| Row::Cancel { order, cancel }),
         );
         for owner in self.purges.owners() {
-            rows.extend(self.purges.of(owner).iter().map(|purge| stop_row(group, owner, purge)));
+            let own =
+                self.purges.of(owner).iter().map(|it| self.purges.with_trades(owner, it.clone()));
+            rows.extend(own.map(|purge| stop_row(group, owner, &purge)));
         }
         rows
     }

@@ -187,6 +187,7 @@ impl Exchange {
     fn finish_import(&mut self) {
         self.cx.engine.begin_crossing();
         self.takers.take_escrow_change();
+        self.purges.count_all_takers(&self.takers);
         self.offers.take_touched();
         for market in self.cx.markets_served() {
             self.cx.waits.set_timer(self.cx.now, Timer::Market(market));

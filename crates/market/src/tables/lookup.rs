@@ -1,5 +1,6 @@
 //! A hash map that answers only for a key or in order, so that its seed cannot reach a result (I5).
 
+use crate::steps::step;
 use harbourline_types::TableSeed;
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
@@ -19,6 +20,7 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
+        step();
         self.0.get(key)
     }
 
@@ -47,6 +49,7 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
     where
         V: Default,
     {
+        step();
         self.0.entry(key).or_default()
     }
 }

@@ -3,11 +3,12 @@
 
 use crate::accounts::AccountNo;
 use crate::actions::Stage;
-use crate::bounds::MAX_WAITING_ACTIONS;
+use crate::bounds::{MAX_OWN_WAITING_ACTIONS, MAX_WAITING_ACTIONS};
 use crate::exchange::Exchange;
 use crate::tables::Mark;
 use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
+use crate::waiting::room::load_of;
 use crate::waits::{Arrival, ForOwner, Since, Ticket, WaitingRequest};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, FENCED, Height, Order, Output, Party, Reason, Request,
@@ -43,8 +44,7 @@ impl Exchange {
     /// The number of an account that has `amount` free, besides what its replacements will need. The
     /// error is [`Reason::InDoubt`] if undecided fills or ending offers could make up what it lacks.
     pub(crate) fn funded(&mut self, owner: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
-        let promiser = self.endings.has_promises().then(|| self.accounts.find(owner)).flatten();
-        let amount = amount.saturating_add(promiser.map_or(0, |it| self.endings.promised(it)));
+        let amount = amount.saturating_add(self.promised_by(owner));
         self.accounts.funded(owner, amount).map_err(|reason| {
             let lacking = amount - self.accounts.balance(owner).free;
             self.lacking = Some(lacking);
@@ -76,21 +76,11 @@ impl Exchange {
         }
         let (line, mut since) =
             (ForOwner(party.owner), Since { arrival: arrival(out), asked: None });
-        let ahead = match self.waiting_setting(line, signed, action) {
-            Some((ticket, rival)) => {
-                self.cx.waits.get_mut(line, ticket).map(|it| (it, Some(rival)))
-            }
-            None => {
-                let latest = self.cx.waits.last_mut(line);
-                latest.filter(|it| spends(action) && it.signed == *signed).map(|it| (it, None))
-            }
-        };
-        if let Some((request, rival)) = ahead {
-            let place = rival.map_or(request.actions.len(), |rival| rival + 1);
-            request.actions.insert(place, (party.order, position));
+        if let Some(place) = self.place_in_request(line, signed, action) {
+            self.cx.waits.lengthen(line, place, (party.order, position));
         } else if self.try_action(party, (signed, position), (&mut since, Ticket::MAX), out) {
             return;
-        } else if self.cx.waits.owners_load() + signed.request.actions.len() > MAX_WAITING_ACTIONS {
+        } else if !self.make_room_to_wait(&signed.request, out) {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
@@ -102,23 +92,47 @@ impl Exchange {
         }
     }
 
-    /// Where the last earlier action of this request waits to set what `action` sets. Stamps order only
-    /// whole requests (O5), so that one would undo it.
-    fn waiting_setting(
+    /// Where `action` must wait behind earlier ones of the request that is being admitted. Stamps order
+    /// only whole requests (O5), so an earlier setting of the same thing would undo it.
+    fn place_in_request(
         &self,
         line: ForOwner,
         signed: &Arc<SignedRequest>,
         action: &Action,
     ) -> Option<(Ticket, usize)> {
-        let is_setting = set_the_same(action, action);
-        if !is_setting {
-            return None;
+        let mut own =
+            self.cx.waits.line(line).rev().take_while(|it| Arc::ptr_eq(&it.1.signed, signed));
+        if !set_the_same(action, action) {
+            let last = spends(action).then(|| own.next())?;
+            return last.map(|(ticket, it)| (ticket, it.actions.len()));
         }
         let is_rival = |at: usize| set_the_same(&signed.request.actions[at].1, action);
-        let mut own = self.cx.waits.line(line).filter(|(_, it)| it.signed == *signed);
         own.find_map(|(ticket, it)| {
-            Some((ticket, it.actions.iter().rposition(|(_, at)| is_rival(*at))?))
+            Some((ticket, it.actions.iter().rposition(|(_, at)| is_rival(*at))? + 1))
         })
+    }
+
+    /// Says whether `request` may wait. In a full room, the newest requests of an owner that would still
+    /// hold more give way to it (B4).
+    fn make_room_to_wait(&mut self, request: &Request, out: &mut Output) -> bool {
+        let size = load_of(request);
+        let own = self.cx.waits.room().held_by(&request.owner) + size;
+        if own > MAX_OWN_WAITING_ACTIONS {
+            return false;
+        }
+        while self.cx.waits.room().load() + size > MAX_WAITING_ACTIONS {
+            let Some(line) = self.cx.waits.room().heavier_than(own).map(ForOwner) else {
+                return false;
+            };
+            let (newest, _) = self.cx.waits.line(line).next_back().expect("it holds room");
+            let may_go = |_, _: &Request, it: &Action| !matches!(it, Action::RevokeKey { .. });
+            self.end_in_request((line, newest), may_go, Reason::Overloaded, out);
+            // Revocations wait only behind grants, so what is left goes in this commit.
+            if self.cx.waits.get_mut(line, newest).is_some() {
+                break;
+            }
+        }
+        true
     }
 
     /// Runs or refuses an action, and says whether it did either.
@@ -162,15 +176,13 @@ impl Exchange {
     }
 
     fn waits_before(&self, owner: &Account, ticket: Ticket, action: ActionId) -> bool {
-        let earlier = self.cx.waits.line(ForOwner(*owner)).take_while(|(other, _)| *other < ticket);
-        self.actions.stage(&(&action).into()) == Some(Stage::Waiting)
-            && earlier.flat_map(|(_, request)| &request.actions).any(|(id, _)| *id == action)
+        self.cx.waits.action(ForOwner(*owner), &action).is_some_and(|(other, _)| other < ticket)
     }
 
     /// An unheard grant may pay anyone, so a key with nothing can wait for one. Such actions get only
     /// half of the room.
     fn is_crowded_out(&mut self, owner: &Account) -> bool {
-        let is_crowded = self.cx.waits.owners_load() >= MAX_WAITING_ACTIONS / 2;
+        let is_crowded = self.cx.waits.room().load() >= MAX_WAITING_ACTIONS / 2;
         if !is_crowded || self.is_ending_offers(owner, Height::MAX) {
             return false;
         }
@@ -258,16 +270,13 @@ impl Exchange {
             let party = Party { order, owner: line.0 };
             if !self.try_action(party, (&signed, position), (&mut since, ticket), out) {
                 self.actions.go_on(&order, Stage::Waiting);
-                self.cx.waits.shorten(line, ticket, |request| request.since = since);
+                self.cx.waits.get_mut(line, ticket).into_iter().for_each(|it| it.since = since);
                 return false;
             }
             // The next action may need what a replacement frees.
             let is_ending = self.actions.stage(&(&order).into()) == Some(Stage::Ending);
             let arrival = if is_ending { arrival(out) } else { since.arrival };
-            self.cx.waits.shorten(line, ticket, |request| {
-                request.actions.pop_front();
-                request.since = Since { arrival, asked: None };
-            });
+            self.cx.waits.go_on(line, ticket, arrival);
             self.follow_through(out);
         }
         true
@@ -275,11 +284,17 @@ impl Exchange {
 
     /// Refuses the owner's waiting order with this id, if there is one.
     pub(crate) fn cancel_waiting(&mut self, order: Party, out: &mut Output) {
-        if self.actions.stage(&(&order.order).into()) != Some(Stage::Waiting) {
-            return;
+        let line = ForOwner(order.owner);
+        if let Some((ticket, _)) =
+            self.cx.waits.action(line, &order.order).filter(|it| is_order(it.1))
+        {
+            self.end_in_request(
+                (line, ticket),
+                |id, _, _| id == order.order,
+                Reason::CancelledFirst,
+                out,
+            );
         }
-        let is_meant = |id, _: &Request, action: &Action| id == order.order && is_order(action);
-        self.end_waiting(&order.owner, is_meant, Reason::CancelledFirst, out);
     }
 
     /// Refuses those of the owner's waiting actions that `is_meant` picks.
@@ -290,26 +305,21 @@ impl Exchange {
         reason: Reason,
         out: &mut Output,
     ) {
-        let mut ended = Vec::new();
         for ticket in self.cx.waits.tickets(ForOwner(*owner)) {
-            self.cx.waits.shorten(
-                ForOwner(*owner),
-                ticket,
-                |WaitingRequest { signed, since, actions }| {
-                    let first = actions.front().copied();
-                    actions.retain(|&(order, position)| {
-                        let ends =
-                            is_meant(order, &signed.request, &signed.request.actions[position].1);
-                        ended.extend(ends.then_some(order));
-                        !ends
-                    });
-                    since.asked.take_if(|_| actions.front() != first.as_ref());
-                },
-            );
+            self.end_in_request((ForOwner(*owner), ticket), &is_meant, reason, out);
         }
-        ended
-            .into_iter()
-            .for_each(|order| self.refuse(Party { order, owner: *owner }, reason, out));
+    }
+
+    fn end_in_request(
+        &mut self,
+        (line, ticket): (ForOwner, Ticket),
+        is_meant: impl Fn(ActionId, &Request, &Action) -> bool,
+        reason: Reason,
+        out: &mut Output,
+    ) {
+        for order in self.cx.waits.shorten(line, ticket, is_meant) {
+            self.refuse(Party { order, owner: line.0 }, reason, out);
+        }
     }
 
     /// Phase 5: tries every waiting action again, now that the commit's inputs and timers have run.

@@ -4,6 +4,7 @@
 
 mod actions;
 pub mod exposure;
+pub mod room;
 mod sweeps;
 
 use crate::waits::Arrival;

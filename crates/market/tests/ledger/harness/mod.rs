@@ -175,6 +175,11 @@ impl Net {
         self.groups[to.index()].inbox.splice(..0, block.into_iter().map(|input| (seat, input)));
     }
 
+    /// Puts an input last in the group's next commit.
+    pub fn order_last(&mut self, to: GroupId, input: Input) {
+        self.groups[to.index()].inbox.push((Seat(0), input));
+    }
+
     pub fn set_room(&mut self, room: Room) {
         for group in &mut self.groups {
             group.room = room;

@@ -1,0 +1,87 @@
+//! O3: replacements that are under way together.
+
+use crate::endings::{DELAY, hold_in_vain, replacing};
+use crate::script::*;
+use harbourline_types::*;
+
+/// A twentieth of a trader's base asset, in lots.
+const UNIT: Lots = FUNDS / 200;
+
+fn edit(s: &mut Script, old: ActionId, limit: Limit) -> ActionId {
+    s.act(0, BASE, replacing(old, limit, Gtc))
+}
+
+fn edit_to_full_size(s: &mut Script, old: ActionId, limit: Limit) -> ActionId {
+    let request = s.request(0, BASE, vec![replacing(old, limit, Gtc)]);
+    s.submit(0, &Request { extras: vec![(0, Extra::FullSize)], ..request })
+}
+
+#[test]
+fn an_edit_of_an_unanswered_edit_counts_what_has_filled() {
+    for (links, is_full) in [1, 3].into_iter().flat_map(|links| [(links, false), (links, true)]) {
+        let mut s = Script::delaying((2, 2), DELAY);
+        let mut last = s.rest(0, sell(100, 20 * UNIT));
+        // Of three links, the first is placed before the fill.
+        for _ in 0..links {
+            last = edit(&mut s, last, sell(100, 20 * UNIT));
+            s.run_for(70);
+        }
+        let ioc = s.place(1, buy(100, 6), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(6));
+        s.run_for(10);
+        let (next, reason) = match is_full {
+            true => {
+                (edit_to_full_size(&mut s, last, sell(101, 20 * UNIT)), Reason::InsufficientFunds)
+            }
+            false => (edit(&mut s, last, sell(101, 5)), Reason::AlreadyFilled),
+        };
+        assert_eq!(s.outcome(next), Err(reason), "{links} links");
+        s.finish();
+        assert_eq!(s.holds(0, BASE).1, FUNDS - 60);
+    }
+}
+
+#[test]
+fn it_counts_no_fills_from_before_an_edit_to_full_size() {
+    let mut s = Script::delaying((2, 2), DELAY);
+    let offer = s.rest(0, sell(100, 10));
+    s.rest(1, buy(100, 6));
+    let full = edit_to_full_size(&mut s, offer, sell(101, 10));
+    let moved = edit(&mut s, full, sell(102, 10));
+    edit(&mut s, moved, sell(102, 5));
+    s.finish();
+    assert_eq!(s.holds(0, BASE).1, 50);
+}
+
+#[test]
+fn an_edit_does_not_spend_what_was_set_aside_for_another() {
+    // The fill ends before the first edit's turn, or holds it up.
+    for taken_after in [20, DELAY - 12] {
+        let mut s = Script::delaying((2, 2), DELAY);
+        let [near, far] = [sell(1, 10 * UNIT), sell(200, 4 * UNIT)].map(|it| s.rest(0, it));
+        let first = edit_to_full_size(&mut s, near, sell(2, 10 * UNIT));
+        let second = edit(&mut s, far, sell(201, 10 * UNIT));
+        s.run_for(taken_after);
+        s.place(1, buy(1, 6 * UNIT), Ioc);
+        let lacks = Some(Reason::InsufficientFunds);
+        assert!(matches!(s.answer(second), Record::Escrowed(it) if it.amount == FUNDS / 2));
+        assert!(matches!(s.answer(first), Record::Completed(it) if it.reason == lacks));
+        s.finish();
+    }
+}
+
+#[test]
+fn nor_what_an_aborted_fill_gives_back_to_another_in_the_same_commit() {
+    for wait in 1_770..1_800 {
+        let mut s = Script::delaying((3, 3), DELAY);
+        let held = s.rest(0, sell(100, 10));
+        let near = s.rest(0, sell(1, 20 * UNIT - 10));
+        hold_in_vain(&mut s, held, 10);
+        let waiting = edit(&mut s, held, sell(101, 10));
+        s.run_for(wait);
+        edit_to_full_size(&mut s, near, sell(2, 20 * UNIT - 10));
+        s.place(2, buy(1, 10), Ioc);
+        assert!(matches!(s.answer(waiting), Record::Escrowed(it) if it.amount == 100), "{wait}");
+        s.finish();
+    }
+}
