@@ -136,18 +136,19 @@ impl Marker {
         let (reached, (stop, stopped)) = (Arc::new(AtomicU64::new(name.0)), mpsc::channel());
         let (read, place) = (reached.clone(), directory.clone());
         let work = move || {
-            let mut is_running = true;
+            let (mut is_running, mut has_failed) = (true, false);
             while is_running {
                 is_running = stopped.recv_timeout(RENAME_EVERY) == Err(RecvTimeoutError::Timeout);
                 let new = Name(read.load(Relaxed), name.1);
                 let [from, to] = [name, new].map(|name| name.path(&directory, EXTENSION));
                 // It needs no sync, since an earlier name claims less.
-                if new != name
-                    && let Err(error) = fs::rename(&from, to).at(&from)
-                {
-                    return tracing::warn!(%error, "could not mark how far the log has reached");
+                match if new == name { Ok(()) } else { fs::rename(&from, to).at(&from) } {
+                    Ok(()) => (name, has_failed) = (new, false),
+                    Err(_) if std::mem::replace(&mut has_failed, true) => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "could not mark how far the log has reached")
+                    }
                 }
-                name = new;
             }
         };
         let thread = thread::Builder::new().name("log-mark".into()).spawn(work).at(&place)?;

@@ -215,7 +215,7 @@ impl Log {
                 .order(next_size(size, needed, self.started.elapsed(), least).min(self.largest))?;
         }
         if needed > size
-            && let Some(next) = self.pool.collect()?
+            && let Some(next) = self.pool.collect()
         {
             let LogFile { path, .. } = std::mem::replace(&mut self.current, next);
             self.full.push(Full { path, size: size.max(used), end: first });

@@ -97,11 +97,13 @@ pub struct Pool {
     log: u64,
     free: Vec<(PathBuf, u64)>,
     next: Option<JoinHandle<Result<LogFile>>>,
+    /// Whether the last order failed.
+    has_failed: bool,
 }
 
 impl Pool {
     pub fn new(directory: PathBuf, log: u64) -> Pool {
-        Pool { directory, log, free: Vec::new(), next: None }
+        Pool { directory, log, free: Vec::new(), next: None, has_failed: false }
     }
 
     fn new_name(&self, kind: Kind) -> FileName {
@@ -137,10 +139,17 @@ impl Pool {
         Ok(())
     }
 
-    /// The ordered file, if it is ready.
-    pub fn collect(&mut self) -> Result<Option<LogFile>> {
-        let thread = self.next.take_if(|thread| thread.is_finished());
-        thread.map(|thread| thread.join().expect("preparing a file does not panic")).transpose()
+    /// The ordered file, if it is ready. One that could not be made must be ordered again. It held
+    /// nothing, and the cause may have passed long ago.
+    pub fn collect(&mut self) -> Option<LogFile> {
+        let thread = self.next.take_if(|thread| thread.is_finished())?;
+        let made = thread.join().expect("preparing a file does not panic");
+        if !std::mem::replace(&mut self.has_failed, made.is_err())
+            && let Err(error) = &made
+        {
+            tracing::warn!(%error, "could not make the log's next file, so this one grows");
+        }
+        made.ok()
     }
 }
 

@@ -517,3 +517,38 @@ fn no_other_user_can_read_a_file_even_if_the_operator_made_its_directory() {
     }
     assert!(files >= 3, "there is a label, a log and a checkpoint");
 }
+
+#[test]
+fn a_spare_log_file_that_could_not_be_made_stops_nothing_and_is_made_again() {
+    let directory = tempdir().unwrap();
+    let (mut disk, log) = (open(&directory).0, directory.path().join("log"));
+    let mut segments = 0..;
+    let mut write = || {
+        disk.store.submit(DiskOp::StartSegment(segments.next().unwrap()));
+        disk.write(item(1, 10_000));
+    };
+    fs::create_dir(log.join("draft")).unwrap();
+    (0..30).for_each(|_| write());
+    fs::remove_dir(log.join("draft")).unwrap();
+    history::eventually("the log has a second file", || {
+        write();
+        with_extension(&log, "log").len() > 1
+    });
+    disk.store.close();
+    let found = open(&directory).1;
+    assert!(!found.damaged && found.log.len() as u64 == segments.start);
+}
+
+#[test]
+fn the_mark_follows_the_log_again_after_a_rename_has_failed() {
+    let directory = tempdir().unwrap();
+    let (mut disk, away) = (open(&directory).0, directory.path().join("away"));
+    let mark = with_extension(&directory.path().join("log"), "mark").remove(0);
+    fs::rename(&mark, &away).unwrap();
+    disk.store.submit(DiskOp::StartSegment(0));
+    disk.write(item(1, 9));
+    std::thread::sleep(Duration::from_secs(2));
+    fs::rename(&away, &mark).unwrap();
+    history::eventually("it is renamed", || !mark.exists());
+    disk.store.close();
+}
