@@ -179,13 +179,17 @@ impl OwnPeer {
             is_unheard,
             status,
         };
-        let is_ready = own.ask(Vec::new())?;
-        ensure!(is_ready || !own.is_seated(), "your peer is catching up; try again later");
+        own.ask(Vec::new())?;
+        // It need not be ready. It may be waiting for the history of the very member that is to go.
+        ensure!(
+            own.status.working || !own.is_seated(),
+            "your peer is catching up; try again later"
+        );
         Ok(own)
     }
 
-    /// Sends `messages`, and returns whether the peer is ready.
-    pub fn ask(&mut self, messages: Vec<ClientMessage>) -> Result<bool> {
+    /// Sends `messages`, and learns the peer's status.
+    pub fn ask(&mut self, messages: Vec<ClientMessage>) -> Result<()> {
         let report = remote::ask(&self.network.genesis, &self.address, messages, TIMEOUT)
             .with_context(|| format!("asking your peer at {}", self.address))?;
         ensure!(report.key == Some(self.key.public()), "another peer is at {}", self.address);
@@ -204,7 +208,7 @@ impl OwnPeer {
             self.candidates_wait_ms = self.status.candidates_wait_ms.clone();
             self.is_unheard = self.status.handover_is_unheard;
         }
-        Ok(self.status.ready)
+        Ok(())
     }
 
     /// The seconds for which `member` must still wait, since another seat got a new key (T5).

@@ -95,7 +95,7 @@ fn propose(args: ProposeArgs) -> Result<String> {
 fn free_number(network: &Network) -> Result<GroupId> {
     let genesis = &network.genesis;
     let ask = |peer| network.ask(&network.member(peer).address, ASK_WITHIN).ok();
-    let report = genesis.peers().filter_map(ask).find(|it| it.status.ready);
+    let report = genesis.peers().filter_map(ask).find(|it| it.status.working);
     let admissions =
         report.context("no peer answers; name a number with --group")?.status.admissions;
     admissions.joined.iter().for_each(|it| _ = genesis.learn_newcomer(it));

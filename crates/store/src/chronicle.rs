@@ -1,12 +1,13 @@
 //! The header of every commit, which no retention deletes (K11). Its files are like history's.
 
 use crate::error::Result;
-use crate::history::{History, pack_down};
+use crate::history::{History, IsOwn, pack_down};
 use bytes::Bytes;
 use harbourline_types::codec::{self, Frame};
 use harbourline_types::io::DiskReply;
-use harbourline_types::{Header, Height};
+use harbourline_types::{GroupId, Header, NetworkId};
 use std::path::Path;
+use std::sync::Arc;
 
 const DIRECTORY: &str = "chronicle";
 
@@ -19,9 +20,15 @@ pub fn entry_of(commit: &[u8]) -> Option<Bytes> {
     Some(codec::encode(&Frame::new(commit).take::<Header>().ok()?).into())
 }
 
-/// Whether `entry` may stand at `height`. Its block's checksum covers the rest.
-pub fn fits(height: Height, entry: &[u8]) -> bool {
-    codec::decode::<Header>(entry).is_ok_and(|header| header.height == height)
+/// Tells a block of this group's headers by its first two. Only their link shows the network.
+pub fn is_own(network: NetworkId, group: GroupId) -> IsOwn {
+    Arc::new(move |height, entries| {
+        let mut headers = entries.iter().map(|entry| codec::decode::<Header>(entry).ok());
+        let Some(first) = headers.next().flatten() else { return false };
+        let follows = |next: Header| next.previous == first.digest(&network);
+        (first.group, first.height) == (group, height)
+            && headers.next().is_none_or(|next| next.is_some_and(follows))
+    })
 }
 
 /// Answers a `ReadHistoryDown`, which `read` puts to the chronicle or to history. History from before

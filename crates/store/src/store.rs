@@ -4,7 +4,7 @@
 use crate::checkpoint::Checkpoints;
 use crate::directory::Claim;
 use crate::error::Result;
-use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
+use crate::history::{Archive, IsGenuine, IsOwn, Lookup, Scrubber, by_first_commit};
 use crate::log::{self, Log, Reading, SharedLog};
 use crate::priority::Background;
 use crate::upgrade::Upgrade;
@@ -235,7 +235,8 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
     }
     // On a full disk, the retention and the archive make room for the log's new files.
     let history = History::open(data, options.history_retention)?;
-    let history = Scrubber::make_room(history, options.is_genuine.clone(), archive);
+    let history =
+        Scrubber::make_room(history, by_first_commit(options.is_genuine.clone()), archive);
     let (log, segments) = log.open(claim)?;
     claim.settle(data)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
@@ -275,6 +276,8 @@ fn spawn_history(
     let (mut lookup, history) = (history.lookup(), Arc::new(Mutex::new(history)));
     let chronicle = chronicle::open(&options.directory)?;
     let (mut headers, chronicle) = (chronicle.lookup(), Arc::new(Mutex::new(chronicle)));
+    let are_own_headers = chronicle::is_own(options.network, options.peer.group());
+    headers.is_own = Some(are_own_headers.clone());
     let reader = Worker::spawn("history-reader", notify, move |ops, notify| {
         Background::Soon.enter();
         for op in ops {
@@ -287,16 +290,12 @@ fn spawn_history(
         }
         Ok(())
     })?;
-    let (is_genuine, archive) = (options.is_genuine.clone(), options.history_archive.as_ref());
-    let headers_lost = DiskReply::Chronicle(DiskReply::HistoryLost.into());
+    let is_own = by_first_commit(options.is_genuine.clone());
+    let archive = options.history_archive.as_ref();
+    let of_headers = |reply: DiskReply| DiskReply::Chronicle(reply.into());
     let scrubbers = [
-        spawn_scrubber(
-            &history,
-            (is_genuine, archive, Some(options.network)),
-            DiskReply::HistoryLost,
-            notify,
-        )?,
-        spawn_scrubber(&chronicle, (Arc::new(chronicle::fits), None, None), headers_lost, notify)?,
+        spawn_scrubber(&history, (is_own, archive, Some(options.network)), |reply| reply, notify)?,
+        spawn_scrubber(&chronicle, (are_own_headers, None, None), of_headers, notify)?,
     ];
     Worker::spawn("history", notify, move |ops, notify| {
         Background::Soon.enter();
@@ -311,13 +310,13 @@ fn spawn_history(
 /// Gives what stops it.
 fn spawn_scrubber(
     history: &Arc<Mutex<History>>,
-    (is_genuine, archive, network): (IsGenuine, Option<&Archive>, Option<NetworkId>),
-    loss: DiskReply,
+    (is_own, archive, network): (IsOwn, Option<&Archive>, Option<NetworkId>),
+    wrap: fn(DiskReply) -> DiskReply,
     notify: &Notify,
 ) -> Result<impl FnOnce() + Send + use<>> {
     let tell = notify.clone();
-    let on_loss = Box::new(move || tell(Ok(loss.clone())));
-    let (mut scrubber, stop) = Scrubber::new(history.clone(), is_genuine, archive, on_loss);
+    let tell = Box::new(move |reply| tell(Ok(wrap(reply))));
+    let (mut scrubber, stop) = Scrubber::new(history.clone(), is_own, archive, tell);
     scrubber.network = network;
     let scrubbing = Worker::<()>::spawn("scrubber", notify, |_, _| {
         Background::Later.enter();
@@ -416,7 +415,7 @@ fn look_up(lookup: &mut Lookup, op: DiskOp) -> DiskReply {
         DiskOp::ReadHistoryDown { token, heights, bytes } => {
             lookup.take_failure();
             let packs = lookup.read_down(heights.clone(), bytes);
-            let next_end = lookup.end_below(heights.end.saturating_sub(1));
+            let next_end = lookup.possible_end_below(heights.end.saturating_sub(1));
             DiskReply::HistoryDown { token, packs, next_end, is_unread: lookup.take_failure() }
         }
         _ => unreachable!("only reads of history are sent here"),

@@ -182,6 +182,8 @@ pub enum DiskReply {
     Chronicle(Box<DiskReply>),
     /// Comes unasked, when some history has been found damaged or gone.
     HistoryLost,
+    /// Comes unasked. `false` follows the `HistoryLost` of each file that the archive came back without.
+    ArchiveAway(bool),
     /// Comes unasked, now and then.
     Space(Space),
 }

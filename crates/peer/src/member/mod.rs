@@ -141,11 +141,18 @@ impl Member {
     /// Each end of a new link to a `mate` takes the other to have a sound disk, until it says otherwise.
     pub fn link_up(&mut self, cx: &mut Context, mate: PeerId) {
         self.replica.handle_link_up(mate.seat(), cx.now);
-        self.repair.link_up(mate.seat(), cx.now.monotonic);
+        self.repair.ask_again(mate.seat(), cx.now.monotonic);
         self.disk.reports[mate.seat().index()] = DiskReport::default();
         let report = self.disk.reports[self.me.index()];
         if report != DiskReport::default() {
             cx.send(mate, Priority::Lazy, &PeerMessage::Disk(report));
+        }
+    }
+
+    pub fn take_report(&mut self, mate: Seat, report: DiskReport, now: Micros) {
+        let before = std::mem::replace(&mut self.disk.reports[mate.index()], report).keeps_from;
+        if report.keeps_from < before || before == 0 && report.keeps_from > 0 {
+            self.repair.ask_again(mate, now);
         }
     }
 

@@ -27,8 +27,8 @@ impl Member {
             ),
             (space.lacks_inodes, "its disk is short of inodes; delete other files there"),
             (
-                space.archive_is_absent,
-                "its history_archive is not mounted or does not answer, so older history is not served or moved there",
+                self.repair.lacks_archive(),
+                "its history_archive is not mounted or does not answer, so older history is not served or moved there; wipe no other member until it is back or, if it is lost, until you have made the directory that history/archive links to",
             ),
             (
                 space.archive_is_full,
@@ -43,27 +43,36 @@ impl Member {
             conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
         let slow = (sync >= SLOW && !self.disk.is_stuck(now))
             .then(|| format!("its disk takes {} ms to sync", sync / 1000));
-        let history = self.history_problem().filter(|_| self.replica.is_caught_up());
+        let history = self.history_problem(cx).filter(|_| self.replica.is_caught_up());
         phase_problem(cx, replica).into_iter().chain(slow).chain(present).chain(history).collect()
     }
 
-    fn history_problem(&self) -> Option<String> {
+    fn history_problem(&self, cx: &Context) -> Option<String> {
         let history = self.repair.status();
-        let (count, gaps) = (history.missing_commits, history.missing.iter().rev());
+        let gaps = history.missing.iter().rev();
         let heights = Vec::from_iter(gaps.map(|(first, last)| format!("{first} to {last}")));
-        let lacks = format!("lacks {count} commits of history ({})", heights.join(", "));
-        match (count, history.repairing) {
-            (0, false) => None,
-            (0, true) if history.missing_headers > 0 => Some(format!(
-                "it lacks {} old headers, and is fetching them; wipe no other member yet",
-                history.missing_headers
-            )),
-            (0, true) => Some("it is looking for gaps in its history".into()),
-            (_, true) => {
-                Some(format!("it {lacks}, and is fetching them; wipe no other member yet"))
+        let awaited = Vec::from_iter(history.awaited.iter().map(|it| member_name(cx, &Seat(*it))));
+        let lacks = match (history.missing_commits, history.missing_headers) {
+            (0, _) if !history.repairing && awaited.is_empty() => return None,
+            (0, 0) => return Some("it is looking for gaps in its history".into()),
+            (0, headers) => format!("it lacks {headers} old headers"),
+            (count, _) => format!("it lacks {count} commits of history ({})", heights.join(", ")),
+        };
+        Some(match self.repair.awaited_space() {
+            Some(bytes) => format!(
+                "{lacks}, and fetches only while over {} MiB are free; add space or lower \
+                 disk_reserve_mb, and wipe no other member yet",
+                bytes >> 20
+            ),
+            None if history.repairing => {
+                format!("{lacks}, and is fetching them; wipe no other member yet")
             }
-            (_, false) => Some(format!("it {lacks}, and no member that answers can prove any")),
-        }
+            None if awaited.is_empty() => format!("{lacks}, and no other member has any"),
+            None => format!(
+                "{lacks}, which {} may have but has not given or proved; wipe no other member yet",
+                awaited.join(" or ")
+            ),
+        })
     }
 }
 

@@ -123,10 +123,10 @@ fn history_that_no_member_gives_is_shown_and_is_fetched_once_its_holder_is_back(
     net.silent.insert(MEMBERS[3]);
     lose(&mut net, MEMBER, 10..60);
     MEMBERS[..2].iter().for_each(|peer| lose(&mut net, *peer, 30..40));
-    await_ready(&mut net, MEMBER);
+    assert!(net.run_until(30_000, |net| !status(net, MEMBER).history.repairing));
     let found = status(&net, MEMBER);
-    assert_eq!((found.history.missing, found.history.repairing), (vec![(30, 39)], false));
-    assert!(found.problems[0].contains("no member that answers can prove any"));
+    assert_eq!((found.history.missing, found.ready), (vec![(30, 39)], false));
+    assert!(found.problems[0].contains("/3 may have"), "{:?}", found.problems);
 
     net.silent.clear();
     net.tell(MEMBER, Event::LinkUp(MEMBERS[3]));
@@ -146,7 +146,8 @@ fn with_a_newcomer_above_a_hole(retired: &[PeerId], ail: impl FnOnce(&mut Net)) 
     prune(&mut net, &MEMBERS[2..], 100);
     lose(&mut net, MEMBERS[0], 40..50);
     replace_after(&mut net, retired, MEMBERS[3]);
-    assert!(net.run_until(60_000, |net| !status(net, MEMBERS[3]).history.repairing));
+    net.run_until(60_000, |net| status(net, MEMBERS[3]).ready);
+    assert!(!status(&net, MEMBERS[3]).history.repairing);
     net
 }
 
@@ -175,13 +176,14 @@ fn forget_hole(net: &mut Net) {
 }
 
 #[test]
-fn what_one_member_alone_offers_and_nothing_proves_is_not_taken_and_holds_nobody_up() {
+fn what_one_member_alone_offers_and_nothing_proves_is_not_taken_and_holds_up_only_readiness() {
     let net = with_a_newcomer_above_a_hole(&MEMBERS[1..3], |net| {
         prune(net, &MEMBERS[1..2], 100);
         forget_hole(net);
     });
     let found = status(&net, MEMBERS[3]);
-    assert!(found.ready && found.history.missing == [(1, 49)], "{found:?}");
+    assert!(found.working && found.history.missing == [(1, 49)], "{found:?}");
+    assert!(!found.ready && found.history.awaited == [0], "{found:?}");
     assert_eq!(found.history.missing_headers, 49);
 }
 
@@ -313,6 +315,98 @@ fn a_member_is_not_ready_without_history_that_one_slow_member_gives() {
 }
 
 #[test]
+fn a_member_is_not_ready_while_the_one_keeper_is_silent_or_sends_what_is_of_no_use() {
+    for is_silent in [true, false] {
+        let (mut net, keeper) = (with_a_past(), MEMBERS[3]);
+        let before = records(&net, MEMBER);
+        prune(&mut net, &MEMBERS[..2], 140);
+        net.silent.extend(is_silent.then_some(keeper));
+        let oldest = net.disks[3].history[&1].clone();
+        let displaced = net.disks[3].history.insert(139, oldest).unwrap();
+        lose(&mut net, MEMBER, 1..140);
+        assert!(!net.run_until(60_000, |net| status(net, MEMBER).ready), "{is_silent}");
+        assert_eq!(status(&net, MEMBER).history.awaited, [3]);
+        rest(&mut net, 0, Side::Sell, 10, 1);
+        net.silent.clear();
+        net.disks[3].history.insert(139, displaced);
+        await_ready(&mut net, MEMBER);
+        assert!(records(&net, MEMBER).starts_with(&before));
+    }
+}
+
+#[test]
+fn a_member_is_not_ready_without_headers_that_a_silent_one_may_have() {
+    let mut net = with_a_past();
+    prune(&mut net, &MEMBERS, 100);
+    net.silent.insert(MEMBERS[3]);
+    net.disks[..3].iter_mut().for_each(|disk| _ = disk.chronicle.remove(&7));
+    net.tell(MEMBER, Event::Disk(DiskReply::Chronicle(DiskReply::HistoryLost.into())));
+    net.run(1);
+    assert!(!net.run_until(40_000, |net| status(net, MEMBER).ready));
+    net.silent.clear();
+    await_ready(&mut net, MEMBER);
+    assert!(net.disks[MEMBER.index()].chronicle.contains_key(&7));
+}
+
+#[test]
+fn damage_in_the_chronicle_is_counted() {
+    let mut net = network();
+    net.tell(MEMBER, Event::Disk(DiskReply::Chronicle(DiskReply::HistoryLost.into())));
+    net.run(1);
+    assert_eq!(status(&net, MEMBER).history.damaged_files, 1);
+}
+
+#[test]
+fn a_denial_stands_while_its_member_is_down_and_not_once_that_is_back() {
+    let mut net = with_a_past();
+    let backup = net.disks[3].history.clone();
+    net.disks[..4].iter_mut().for_each(|disk| _ = disk.history.remove(&30));
+    lose(&mut net, MEMBER, 30..31);
+    await_ready(&mut net, MEMBER);
+    net.silent.insert(MEMBERS[3]);
+    assert!(!net.run_until(60_000, |net| !status(net, MEMBER).ready));
+
+    net.disks[3].history.extend(backup);
+    net.silent.clear();
+    net.tell(MEMBER, Event::LinkUp(MEMBERS[3]));
+    net.run(1);
+    await_ready(&mut net, MEMBER);
+    assert_eq!(status(&net, MEMBER).history.missing_commits, 0);
+}
+
+#[test]
+fn a_member_is_not_ready_until_its_archive_is_back_and_its_files_are_counted() {
+    let mut net = network();
+    let seen =
+        |archive_is_absent| DiskReply::Space(Space { archive_is_absent, ..Space::default() });
+    let told =
+        [seen(true), DiskReply::ArchiveAway(true), seen(false), DiskReply::ArchiveAway(false)];
+    let ready = told.map(|reply| {
+        net.tell(MEMBER, Event::Disk(reply));
+        rest(&mut net, 0, Side::Sell, 10, 1);
+        status(&net, MEMBER).ready
+    });
+    assert_eq!(ready, [false, false, false, true]);
+}
+
+#[test]
+fn a_large_reserve_does_not_keep_repair_from_free_space_and_status_says_what_would_do() {
+    let mut net = with_a_past();
+    let with_free = |mib: u64| {
+        let space =
+            Space { free_bytes: mib << 20, reserve_bytes: 10_000 << 20, ..Space::default() };
+        Event::Disk(DiskReply::Space(space))
+    };
+    net.tell(MEMBER, with_free(10_100));
+    lose(&mut net, MEMBER, 1..100);
+    net.run(3_000);
+    let problems = status(&net, MEMBER).problems;
+    assert!(problems[0].contains("over 10256 MiB are free; add space"), "{problems:?}");
+    net.tell(MEMBER, with_free(11_000));
+    await_ready(&mut net, MEMBER);
+}
+
+#[test]
 fn a_member_is_not_ready_while_the_one_keeper_cannot_read_what_it_lacks() {
     let mut net = with_a_past();
     let before = records(&net, MEMBER);
@@ -332,6 +426,8 @@ fn a_member_is_not_ready_while_the_one_keeper_cannot_read_what_it_lacks() {
     });
     lose(&mut net, MEMBER, 1..140);
     assert!(!net.run_until(60_000, |net| status(net, MEMBER).ready));
+    net.run(300_000);
+    assert!(!status(&net, MEMBER).ready);
     net.tap = Box::new(|_, frame| vec![frame]);
     await_ready(&mut net, MEMBER);
     assert!(records(&net, MEMBER) == before);

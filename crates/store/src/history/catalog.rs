@@ -156,6 +156,12 @@ impl Catalog {
         }
     }
 
+    /// Leaves out those that a read has failed on.
+    pub fn insert_readable(&mut self, mut files: Vec<ClosedFile>) {
+        files.retain(|file| self.unreadable.iter().all(|it| it.path != file.path));
+        files.into_iter().for_each(|file| self.insert(file));
+    }
+
     pub fn remove(&mut self, file: &ClosedFile) {
         if self.closed.get(&file.heights.start) == Some(file) {
             self.closed.remove(&file.heights.start);

@@ -1,5 +1,6 @@
 //! Reads commits by height. What it cannot read it leaves out, and reports to the scrubber.
 
+use super::IsOwn;
 use super::block::Block;
 use super::catalog::{ClosedFile, Run, Shared};
 use super::remote::Remote;
@@ -19,6 +20,8 @@ pub struct Lookup {
     /// The block that was read last.
     cached: Run,
     has_failed: bool,
+    /// Checks each block that is read, for entries that bear no signatures.
+    pub(crate) is_own: Option<IsOwn>,
 }
 
 /// A block as it lies on the disk.
@@ -68,7 +71,7 @@ impl Files {
 impl Lookup {
     pub(super) fn new(catalog: Shared) -> Lookup {
         let (local, archive, cached) = Default::default();
-        Lookup { catalog, local, archive, cached, has_failed: false }
+        Lookup { catalog, local, archive, cached, has_failed: false, is_own: None }
     }
 
     /// Whether, since this was last asked, a commit was left out that is here but could not be read.
@@ -120,6 +123,13 @@ impl Lookup {
         self.catalog.lock().end_below(height)
     }
 
+    /// The same, counting files that cannot be read now.
+    pub(crate) fn possible_end_below(&self, height: Height) -> Height {
+        let catalog = self.catalog.lock();
+        let unread = catalog.unreadable.iter().filter(|file| file.heights.start < height);
+        unread.map(|file| file.heights.end.min(height)).fold(catalog.end_below(height), Height::max)
+    }
+
     /// The height after the last of the closed file that has `height`, if one does.
     pub(crate) fn file_end(&self, height: Height) -> Height {
         let catalog = self.catalog.lock();
@@ -167,7 +177,12 @@ impl Lookup {
                 return None;
             }
         };
-        stored.or_else(|| self.fail(height))
+        stored.filter(|stored| !self.is_stray(stored)).or_else(|| self.fail(height))
+    }
+
+    fn is_stray(&self, Stored { heights, pack }: &Stored) -> bool {
+        let entries = || harbourline_pack::unpack(pack).unwrap_or_default();
+        self.is_own.as_ref().is_some_and(|is_own| !is_own(heights.start, &entries()))
     }
 
     fn fail<T>(&mut self, height: Height) -> Option<T> {

@@ -8,9 +8,11 @@ mod block;
 mod catalog;
 mod lookup;
 mod open_file;
+mod pruned;
 mod reader;
 mod remote;
 mod rewriting;
+mod roll_call;
 mod salvage;
 mod scrub;
 
@@ -18,7 +20,7 @@ pub use archive::Archive;
 pub use lookup::Lookup;
 pub(crate) use lookup::pack_down;
 pub use reader::HistoryReader;
-pub use scrub::{IsGenuine, Scrubber};
+pub use scrub::{IsGenuine, IsOwn, Scrubber, by_first_commit};
 
 use crate::error::{At, Result};
 use crate::files::{self, Name, unless_gone};
@@ -103,6 +105,7 @@ impl History {
         }
         let (catalog, mended) = (Shared::new(catalog), Mended::default());
         let (open, surplus) = Default::default();
+        let trimmed_below = pruned::below(&directory, retention)?;
         let mut history = History {
             directory,
             archive,
@@ -111,7 +114,7 @@ impl History {
             open,
             surplus,
             mended,
-            trimmed_below: 0,
+            trimmed_below,
         };
         // The disk may be full, so room is made before anything is written.
         history.trim();
@@ -308,6 +311,7 @@ impl History {
     fn trim(&mut self) {
         let Some(retention) = self.retention else { return };
         let expired = self.catalog.lock().expire(retention - self.file_limit());
+        let before = self.trimmed_below;
         for file in expired {
             self.trimmed_below = self.trimmed_below.max(file.heights.end);
             if file.is_archived() {
@@ -315,6 +319,11 @@ impl History {
             } else if let Err(error) = delete(&file.path) {
                 tracing::warn!(%error, "could not delete old history");
             }
+        }
+        if self.trimmed_below > before
+            && let Err(error) = pruned::note(&self.directory, self.trimmed_below, retention)
+        {
+            tracing::warn!(%error, "could not note how much history has been deleted");
         }
     }
 }

@@ -5,13 +5,16 @@
 use super::block::Block;
 use super::catalog::{ClosedFile, Shared};
 use super::rewriting::{self, Aim};
+use super::roll_call::{RollCall, is_gone};
 use super::salvage::{self, READ_AHEAD};
 use super::{ARCHIVE, Archive, History, archive, delete};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
+use bytes::Bytes;
+use harbourline_types::io::DiskReply;
 use harbourline_types::{Height, NetworkId};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io::ErrorKind;
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::MetadataExt;
@@ -24,7 +27,7 @@ const BYTES_PER_MICRO: RangeInclusive<u64> = 4..=32;
 const FILES_A_WEEK_PER_BYTE: u64 = 16_000;
 /// Files that are written again before the next is scrubbed.
 const REWRITES: usize = 16;
-/// It rests after this many bytes, and this often looks for files to archive.
+/// It rests after this many bytes, and this often looks for files that have gone or are to be archived.
 const BURST: u64 = 256 << 10;
 const TICK: Duration = Duration::from_secs(1);
 /// Between passes it rests ten times as long as the last one took, within these bounds.
@@ -50,6 +53,13 @@ impl Pause {
 
 /// Whether an encoded commit is the one that this peer's group certified at that height.
 pub type IsGenuine = Arc<dyn Fn(Height, &[u8]) -> bool + Send + Sync>;
+
+/// The same for the entries of a block, from that height up.
+pub type IsOwn = Arc<dyn Fn(Height, &[Bytes]) -> bool + Send + Sync>;
+
+pub fn by_first_commit(is_genuine: IsGenuine) -> IsOwn {
+    Arc::new(move |first, commits| commits.first().is_some_and(|it| is_genuine(first, it)))
+}
 
 /// What reading a file showed.
 struct Findings {
@@ -79,12 +89,15 @@ pub struct Scrubber {
     history: Arc<Mutex<History>>,
     catalog: Shared,
     directory: PathBuf,
-    is_genuine: IsGenuine,
+    is_own: IsOwn,
     local_bytes: Option<u64>,
     /// Whose commits these are. With none, no file is written again.
     pub network: Option<NetworkId>,
-    /// Called when history has been found missing.
-    on_loss: Box<dyn Fn() + Send>,
+    /// Hears when history has been found missing, and when the archive goes or comes.
+    tell: Box<dyn Fn(DiskReply) + Send>,
+    roll_call: RefCell<RollCall>,
+    roll_is_due: Cell<Instant>,
+    is_archive_away: Cell<bool>,
     archiving: Pause,
     rereading: Pause,
 }
@@ -93,9 +106,9 @@ impl Scrubber {
     /// Also gives what ends [`Scrubber::run`].
     pub fn new(
         history: Arc<Mutex<History>>,
-        is_genuine: IsGenuine,
+        is_own: IsOwn,
         archive: Option<&Archive>,
-        on_loss: Box<dyn Fn() + Send>,
+        tell: Box<dyn Fn(DiskReply) + Send>,
     ) -> (Scrubber, impl FnOnce() + Send + use<>) {
         let (catalog, directory) = {
             let history = crate::lock(&history);
@@ -107,10 +120,13 @@ impl Scrubber {
             history,
             catalog,
             directory,
-            is_genuine,
+            is_own,
             local_bytes,
             network: None,
-            on_loss,
+            tell,
+            roll_call: RefCell::default(),
+            roll_is_due: Cell::new(Instant::now()),
+            is_archive_away: Cell::new(false),
             archiving,
             rereading,
         };
@@ -119,14 +135,10 @@ impl Scrubber {
 
     /// Moves files to the archive until the disk has room, before a start writes to it. A failure is
     /// left for [`Scrubber::run`] to meet again.
-    pub fn make_room(
-        history: History,
-        is_genuine: IsGenuine,
-        archive: Option<&Archive>,
-    ) -> History {
+    pub fn make_room(history: History, is_own: IsOwn, archive: Option<&Archive>) -> History {
         let history = Arc::new(Mutex::new(history));
         // The first search for gaps finds what is lost now.
-        let scrubber = Scrubber::new(history.clone(), is_genuine, archive, Box::new(|| ())).0;
+        let scrubber = Scrubber::new(history.clone(), is_own, archive, Box::new(drop)).0;
         let is_short = |_: &&ClosedFile| lacks_room(&scrubber.directory, Archive::ROOM);
         let due = scrubber.past_share();
         if let Err(error) =
@@ -148,10 +160,7 @@ impl Scrubber {
                 self.scrub_all()?;
                 due = Instant::now() + (10 * due.elapsed()).clamp(LEAST_REST, MOST_REST);
             } else {
-                let has_chores =
-                    self.local_bytes.is_some() || !self.catalog.lock().unreadable.is_empty();
-                let time = if has_chores { left.min(TICK) } else { left };
-                self.catalog.rest_while(time, |it| it.due_for_rewriting().is_none());
+                self.catalog.rest_while(left.min(TICK), |it| it.due_for_rewriting().is_none());
             }
         }
         Ok(())
@@ -167,6 +176,7 @@ impl Scrubber {
     }
 
     fn do_urgent_chores(&self) -> Result<()> {
+        self.call_roll();
         // A suspect stays on the list while its file is read, which keeps that from pausing.
         while let Some(height) = self.next_suspect() {
             let closed = self.catalog.lock().closed_at(height).cloned();
@@ -185,6 +195,47 @@ impl Scrubber {
         });
         self.rereading.run(|| self.read_again());
         Ok(())
+    }
+
+    /// Takes the files that have gone out of the catalog, but for those of an archive that is away. It
+    /// takes a tenth of the time at most.
+    fn call_roll(&self) {
+        let started = Instant::now();
+        if started < self.roll_is_due.get() {
+            return;
+        }
+        let was_away = archive::is_absent(&self.directory);
+        let mut missing = self.roll_call.borrow_mut().missing(&self.directory, &self.catalog);
+        let lacks_link = self.local_bytes.is_some() && self.restore_directory().is_err();
+        let is_away = was_away || lacks_link || archive::is_absent(&self.directory);
+        missing.retain(|file| !(is_away && file.is_archived()) && is_gone(&file.path));
+        // The retention takes a file out of the catalog before it deletes it.
+        missing.retain(|file| self.catalog.lock().closed_at(file.heights.start) == Some(file));
+        if let Some(first) = missing.first() {
+            let others = self.other_files(&first.path);
+            let mut catalog = self.catalog.lock();
+            missing.iter().for_each(|file| catalog.remove(file));
+            catalog.insert_readable(others);
+            drop(catalog);
+            missing.iter().for_each(|file| self.report(&file.path, "is missing"));
+        }
+        let open = self.catalog.lock().open.as_ref().map(|it| (it.path.clone(), it.heights.start));
+        if let Some((_, first)) = open.filter(|(path, _)| is_gone(path)) {
+            self.catalog.lock().suspects.insert(first);
+        }
+        if self.is_archive_away.replace(is_away) != is_away {
+            (self.tell)(DiskReply::ArchiveAway(is_away));
+        }
+        self.roll_is_due.set(started + (TICK / 2).max(10 * started.elapsed()));
+    }
+
+    /// It waits for the thread that writes history only if something is amiss.
+    fn restore_directory(&self) -> Result<()> {
+        let lacks_link = self.local_bytes.is_some() && is_gone(&self.directory.join(ARCHIVE));
+        match lacks_link || is_gone(&self.directory) {
+            true => crate::lock(&self.history).restore_directory(),
+            false => Ok(()),
+        }
     }
 
     fn next_suspect(&self) -> Option<Height> {
@@ -228,13 +279,13 @@ impl Scrubber {
     }
 
     fn scrub_closed(&self, file: &ClosedFile) {
-        if let Err(error) = crate::lock(&self.history).restore_directory() {
+        if let Err(error) = self.restore_directory() {
             tracing::warn!(%error, "could not make the directory of history again");
         }
         let mut is_unreadable = false;
         let (problem, pieces) = match self.read(&file.path, true) {
             _ if self.is_stopping() => return,
-            // It will be back, and would not fit here.
+            // It may be back, and would not fit here. The member is not ready meanwhile.
             Err(_) if file.is_archived() && archive::is_absent(&self.directory) => return,
             Ok(found) if found.holds_only(&file.heights) => {
                 return self.note_if_loose(file, &found.whole);
@@ -268,10 +319,8 @@ impl Scrubber {
         let mut catalog = self.catalog.lock();
         catalog.remove(file);
         catalog.unreadable.extend(Some(file).filter(|_| is_unreadable).cloned());
-        let is_readable =
-            |other: &ClosedFile| catalog.unreadable.iter().all(|it| it.path != other.path);
-        let others = others.into_iter().filter(is_readable).collect();
-        pieces.into_iter().chain([others]).flatten().for_each(|file| catalog.insert(file));
+        pieces.into_iter().flatten().for_each(|piece| catalog.insert(piece));
+        catalog.insert_readable(others);
         drop(catalog);
         self.report(&file.path, problem);
     }
@@ -294,7 +343,7 @@ impl Scrubber {
                     Err(StoreError::Io(_, error)) if error.kind() == ErrorKind::NotFound => {}
                     Err(_) => continue,
                 }
-            } else if !is_replaced {
+            } else if !is_replaced && !self.was_deleted(file) {
                 if !self.read(&file.path, true).is_ok_and(|found| !found.reader.has_failed) {
                     continue;
                 }
@@ -304,6 +353,10 @@ impl Scrubber {
             self.catalog.lock().unreadable.retain(|other| other.path != file.path);
         }
         self.catalog.lock().unreadable.is_empty()
+    }
+
+    fn was_deleted(&self, file: &ClosedFile) -> bool {
+        is_gone(&file.path) && !(file.is_archived() && archive::is_absent(&self.directory))
     }
 
     fn other_files(&self, except: &Path) -> Vec<ClosedFile> {
@@ -318,7 +371,7 @@ impl Scrubber {
     fn report(&self, path: &Path, problem: &str) {
         let file = path.display();
         tracing::warn!(%file, "a history file {problem}; what is lost will be fetched from the group");
-        (self.on_loss)();
+        (self.tell)(DiskReply::HistoryLost);
     }
 
     /// Checks every block's checksums, and that the first and last blocks are this group's.
@@ -334,14 +387,14 @@ impl Scrubber {
                 let pace = self.catalog.lock().closed_files().len() as u64 / FILES_A_WEEK_PER_BYTE;
                 let pace = pace.clamp(*BYTES_PER_MICRO.start(), *BYTES_PER_MICRO.end());
                 self.catalog.rest(Duration::from_micros((offset - rested_at) / pace));
+                self.call_roll();
                 rested_at = offset;
             }
         }
         let mut is_foreign = false;
         for block in whole.first().into_iter().chain(whole.last()) {
             let run = block.run(&mut reader).at(path)?.unwrap_or_default();
-            is_foreign |=
-                !run.get(block.first).is_some_and(|it| (self.is_genuine)(block.first, it));
+            is_foreign |= !(self.is_own)(block.first, &run.commits);
         }
         Ok(Findings { reader, whole, is_foreign })
     }

@@ -4,11 +4,18 @@ use crate::*;
 use harbourline_store::History;
 use harbourline_types::{GroupId, Header, codec};
 
+/// A group's headers, from the first.
+fn chain(network: Digest, group: GroupId) -> impl Iterator<Item = Bytes> {
+    (1u64..).scan(Digest::ZERO, move |last, height| {
+        let (root, previous) = (Digest::of(&height.to_le_bytes()), *last);
+        let header = Header { group, epoch: 0, height, time: 1, records: 1, root, previous };
+        *last = header.digest(&network);
+        Some(codec::encode(&header).into())
+    })
+}
+
 fn header(height: u64) -> Bytes {
-    let (root, previous) = (Digest::of(&height.to_le_bytes()), Digest::ZERO);
-    let header =
-        Header { group: GroupId(0), epoch: 0, height, time: 1, records: 1, root, previous };
-    codec::encode(&header).into()
+    chain(Digest::ZERO, GroupId(0)).nth(height as usize - 1).unwrap()
 }
 
 fn commit(height: u64) -> Bytes {
@@ -68,4 +75,22 @@ fn history_from_before_the_chronicle_gives_its_headers_to_mend_that() {
     commits.reverse();
     disk.ask_chronicle(DiskOp::MendHistory { first: 1, packs: vec![quickly(&commits)] });
     assert!(!disk.lacks_headers(4));
+}
+
+#[test]
+fn headers_of_another_group_or_network_are_never_given_and_are_set_aside() {
+    for (network, group) in [(Digest::ZERO, GroupId(1)), (Digest::of(b"other"), GroupId(0))] {
+        let (data, other) = (tempdir().unwrap(), tempdir().unwrap());
+        open(&data).0.store.close();
+        let mut strays = History::open(other.path(), None).unwrap();
+        (1..=3).zip(chain(network, group)).for_each(|(at, it)| strays.append(at, it).unwrap());
+        strays.close().unwrap();
+        shell(data.path(), &format!("cp {}/history/* chronicle", other.path().display()));
+
+        let mut disk = try_open(data.path(), 0).unwrap().0;
+        assert!(disk.headers(1..4).is_empty() && disk.headers(2..3).is_empty());
+        history::eventually("they are missed", || disk.lacks_headers(4));
+        assert_eq!(with_extension(&data.path().join("chronicle"), "foreign").len(), 1);
+        disk.store.close();
+    }
 }

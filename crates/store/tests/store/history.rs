@@ -49,7 +49,9 @@ impl Disk {
     fn ask_history(&mut self, op: DiskOp) -> DiskReply {
         self.store.submit(op);
         let mut replies = self.replies.iter().map(Result::unwrap);
-        replies.find(|reply| *reply != DiskReply::HistoryLost).unwrap()
+        replies
+            .find(|it| !matches!(it, DiskReply::HistoryLost | DiskReply::ArchiveAway(_)))
+            .unwrap()
     }
 
     /// Whether it neither gives the commit at `from` nor says that it has none.
@@ -327,7 +329,7 @@ fn the_retention_makes_room_before_a_start_writes_to_the_log() {
     assert_eq!(sorted_files(data).len(), 1);
 }
 
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let started = std::time::Instant::now();
     while !holds() {
         assert!(started.elapsed() < Duration::from_secs(60), "{what}");
@@ -554,4 +556,71 @@ fn a_seats_new_key_leaves_the_old_keys_archive_alone() {
     assert_eq!(part_of(&second), other);
     fs::remove_dir_all(&other).unwrap();
     assert!(matches!(open_with(&second), Err(StoreError::NoArchive(own)) if own == other));
+}
+
+#[test]
+fn an_archive_that_comes_back_empty_has_its_losses_told_before_its_return() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    write_files(directory.path(), &[1..4, 4..7]);
+    let (options, own) = archived(directory.path(), elsewhere.path());
+    let mut disk = open_with(&options).unwrap().0;
+    eventually("both files move", || sorted_files(directory.path()).is_empty());
+    let next = || disk.replies.recv_timeout(Duration::from_secs(60)).unwrap().unwrap();
+    fs::rename(&own, elsewhere.path().join("lost")).unwrap();
+    assert_eq!(next(), DiskReply::ArchiveAway(true));
+    fs::create_dir(&own).unwrap();
+    let told = [DiskReply::HistoryLost, DiskReply::HistoryLost, DiskReply::ArchiveAway(false)];
+    assert_eq!([next(), next(), next()], told);
+    assert_eq!(disk.gaps(7), [(1, 7)]);
+    disk.store.close();
+}
+
+/// The scrubber goes from the newest file down, and here the oldest goes while it reads the newest.
+#[test]
+fn a_deleted_file_is_missed_before_the_scrubber_comes_to_it() {
+    let directory = tempdir().unwrap();
+    write_files(directory.path(), &[1..2, 2..3, 3..4]);
+    let (oldest, (tell, told)) = (sorted_files(directory.path()).remove(0), mpsc::channel());
+    let reads = tell.clone();
+    let is_genuine = Arc::new(move |height, _: &[u8]| {
+        if height == 3 && fs::remove_file(&oldest).is_ok() {
+            std::thread::sleep(Duration::from_secs(3));
+        } else if height == 2 && !oldest.exists() {
+            _ = reads.send("the next file is read");
+        }
+        true
+    });
+    let options = Options { is_genuine, ..options(directory.path()) };
+    let store = Store::open(&options, move |_| _ = tell.send("a loss")).unwrap().0;
+    assert_eq!(told.recv(), Ok("a loss"));
+    store.close();
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_not_denied_until_it_is_deleted() {
+    let directory = tempdir().unwrap();
+    write_files(directory.path(), &[1..4, 7..9]);
+    let file = sorted_files(directory.path()).remove(0);
+    fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+    let mut disk = open_with(&options(directory.path())).unwrap().0;
+    disk.await_loss();
+    let mut lacks_down_to = |end| {
+        let reply = disk.ask_history(DiskOp::ReadHistoryDown { token: 0, heights: 1..7, bytes: 0 });
+        matches!(reply, DiskReply::HistoryDown { next_end, .. } if next_end == end)
+    };
+    assert!(lacks_down_to(4));
+    fs::remove_dir(&file).unwrap();
+    eventually("it is forgotten", || lacks_down_to(0));
+    disk.store.close();
+}
+
+#[test]
+fn what_was_pruned_is_not_wanted_after_a_restart_unless_the_retention_has_grown() {
+    let (directory, size) = (tempdir().unwrap(), SIZE as u64);
+    write_files(directory.path(), &[1..31, 31..34]);
+    let lacks = [Some(25), Some(25), Some(20), Some(50), None].map(|commits| {
+        let mut history = History::open(directory.path(), commits.map(|it| it * size)).unwrap();
+        !history.holdings(34).unwrap().gaps.is_empty()
+    });
+    assert_eq!(lacks, [false, false, false, true, true]);
 }

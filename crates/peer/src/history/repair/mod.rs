@@ -1,5 +1,6 @@
 //! Members make up each other's gaps in history (K5), and in the chronicle of its headers (K11).
 
+mod denials;
 mod donor;
 mod lanes;
 mod pace;
@@ -51,8 +52,10 @@ fn read_header(cx: &mut Context, token: u64, height: Height) {
     Shelf::Chronicle.disk(cx, DiskOp::ReadHistoryDown { token, heights, bytes: 0 });
 }
 
-fn first_header(packs: &[Pack]) -> Option<Header> {
-    codec::decode(harbourline_pack::unpack(packs.first()?)?.last()?).ok()
+/// It may have come from a stray file of history, which the scrubber has yet to find.
+fn first_header(cx: &Context, packs: &[Pack]) -> Option<Header> {
+    let header: Header = codec::decode(harbourline_pack::unpack(packs.first()?)?.last()?).ok()?;
+    (header.group == cx.group()).then_some(header)
 }
 
 impl RepairMessage {
@@ -79,27 +82,57 @@ pub struct Repair {
     /// What it gives, by shelf.
     donors: [Donor; 2],
     pub found: Vec<Found>,
+    /// Whether the archive is out of reach, and whether the store has yet to count its files since it was.
+    archive_is_absent: bool,
+    archive_is_uncounted: bool,
 }
 
 impl Repair {
     pub fn new(me: Seat) -> Repair {
         let shelves = [Shelf::History, Shelf::Chronicle];
         let [pass, headers] = shelves.map(|shelf| Pass::new(me, shelf));
-        Repair { pass, headers, donors: shelves.map(Donor::new), found: Vec::new() }
+        let (donors, found) = (shelves.map(Donor::new), Vec::new());
+        let (archive_is_absent, archive_is_uncounted) = (false, false);
+        Repair { pass, headers, donors, found, archive_is_absent, archive_is_uncounted }
     }
 
     fn pass_of(&mut self, shelf: Shelf) -> &mut Pass {
         if shelf == Shelf::History { &mut self.pass } else { &mut self.headers }
     }
 
-    /// Whether no member that answers has more that this one wants, so that any may be wiped.
+    /// Whether no other member can have anything that this one wants and lacks, so that any may be wiped.
     pub fn is_complete(&self) -> bool {
+        self.is_settled() && self.awaited().next().is_none() && !self.lacks_archive()
+    }
+
+    fn is_settled(&self) -> bool {
         self.pass.is_settled() && self.headers.is_settled()
     }
 
+    /// The members that may have what no pass could get.
+    fn awaited(&self) -> impl Iterator<Item = Seat> {
+        let may_have = |seat: &Seat| self.pass.awaits(*seat) || self.headers.awaits(*seat);
+        Seat::ALL.into_iter().filter(|_| self.is_settled()).filter(may_have)
+    }
+
+    pub fn lacks_archive(&self) -> bool {
+        self.archive_is_absent || self.archive_is_uncounted
+    }
+
+    /// The bytes that must be free for it to go on fetching, if it waits for that.
+    pub fn awaited_space(&self) -> Option<u64> {
+        self.pass.awaited_space().or(self.headers.awaited_space())
+    }
+
     pub fn status(&self) -> HistoryStatus {
-        let missing_headers = self.headers.status().missing_commits;
-        HistoryStatus { missing_headers, repairing: !self.is_complete(), ..self.pass.status() }
+        let (commits, headers) = (self.pass.status(), self.headers.status());
+        HistoryStatus {
+            missing_headers: headers.missing_commits,
+            repairing: !self.is_settled(),
+            awaited: self.awaited().map(|seat| seat.0).collect(),
+            damaged_files: commits.damaged_files + headers.damaged_files,
+            ..commits
+        }
     }
 
     /// The commit at `height` has gone to the disk.
@@ -107,8 +140,9 @@ impl Repair {
         [&mut self.pass, &mut self.headers].into_iter().for_each(|pass| pass.appended(height));
     }
 
-    pub fn link_up(&mut self, seat: Seat, now: Micros) {
-        [&mut self.pass, &mut self.headers].into_iter().for_each(|pass| pass.link_up(seat, now));
+    /// The member in `seat` has come back or has fetched history, so it may have what it has denied.
+    pub fn ask_again(&mut self, seat: Seat, now: Micros) {
+        [&mut self.pass, &mut self.headers].into_iter().for_each(|pass| pass.ask_again(seat, now));
     }
 
     /// Its result comes in [`Self::found`].
@@ -144,13 +178,13 @@ impl Repair {
         };
         match reply {
             DiskReply::HistoryDown { token: token @ QUESTION.., packs, is_unread, .. } => {
-                let header = first_header(&packs).map(|header| header.digest(cx.genesis.id()));
+                let header = first_header(cx, &packs).map(|header| header.digest(cx.genesis.id()));
                 let is_mending = is_unread || !self.headers.is_settled();
                 self.found.push(Found { height: token - QUESTION, header, is_mending });
             }
             DiskReply::HistoryDown { token: token @ ANCHOR.., packs, .. } => {
                 let pass = if token == ANCHOR { &mut self.pass } else { &mut self.headers };
-                pass.anchored(first_header(&packs), cx.now.monotonic);
+                pass.anchored(first_header(cx, &packs), cx.now.monotonic);
             }
             DiskReply::HistoryDown { token, packs, next_end, is_unread } => {
                 let to = Seat::wrapping(token as usize);
@@ -166,7 +200,9 @@ impl Repair {
             }
             DiskReply::HistoryLost => self.pass_of(shelf).lost(),
             DiskReply::HistoryTrimmed { first } => self.pass.trimmed(first),
+            DiskReply::ArchiveAway(is_away) => self.archive_is_uncounted = is_away,
             DiskReply::Space(space) => {
+                self.archive_is_absent = space.archive_is_absent;
                 self.pass.measured(&space);
                 self.headers.measured(&space);
                 return Some(reply);

@@ -13,7 +13,7 @@ use harbourline_types::{Digest, Height, Micros, Seat, codec};
 const TURN: Micros = 20_000_000;
 /// A member goes on with its stripe if a page brought this many bytes for each millisecond.
 const QUICK: u64 = 500;
-/// How long readiness waits for a member that cannot read what it has. It may be a liar.
+/// How long a pass waits for a member that cannot read what it has, before it goes on below.
 const UNREAD_FOR: Micros = 300_000_000;
 
 impl Pass {
@@ -33,6 +33,13 @@ impl Pass {
         (source.misses, source.overdue) = (0, None);
         if !matches!(answer, RepairMessage::Lacks { .. }) {
             pace.answered(now - request.at);
+        }
+        let (denials, end) = (&mut self.denials[from.index()], self.lanes.all[lane].heights.end);
+        match answer {
+            RepairMessage::Lacks { next_end, is_unread: false, .. } => {
+                denials.add(next_end.min(end - 1)..end)
+            }
+            _ => denials.retract(end - 1),
         }
         let packs = match answer {
             RepairMessage::Commits { packs, .. } => packs,

@@ -11,14 +11,17 @@ use std::ops::Range;
 const REST: u64 = 4;
 /// A member that did not give a page is asked only for the top of the gap for this long.
 const TOP_ONLY_FOR: Micros = 10_000_000;
-/// History that two members lack is given up once the third has missed this many answers.
+/// History that two members lack is left for the next pass once the third has missed this many answers.
 const MISSES: u32 = 2;
 
 impl Pass {
     /// Headers may also come from this member's own history.
+    pub(super) fn is_source(&self, seat: Seat) -> bool {
+        seat != self.me || self.shelf == Shelf::Chronicle
+    }
+
     fn others(&self) -> impl Iterator<Item = (Seat, &Source)> {
-        let is_source = |seat: Seat| seat != self.me || self.shelf == Shelf::Chronicle;
-        Seat::ALL.into_iter().zip(&self.sources).filter(move |(seat, _)| is_source(*seat))
+        Seat::ALL.into_iter().zip(&self.sources).filter(|(seat, _)| self.is_source(*seat))
     }
 
     /// Those that may have the top of the gap.

@@ -2,11 +2,13 @@
 //!
 //! It takes commits from the top of each gap down. So each is the one that a header of its own points
 //! back to, whoever holds the keys of that time. It asks for lower stripes meanwhile, but only what
-//! members say of the top can make it give anything up.
+//! members say of the top can make it give anything up. Giving up only lets it go on below. The member is
+//! ready once each other one has denied all that is still missing.
 
 mod answers;
 mod asking;
 
+use super::denials::Denials;
 use super::lanes::Lanes;
 use super::pace::{Pace, TIMEOUT};
 use super::{ANCHOR, Shelf, read_header};
@@ -18,8 +20,10 @@ use harbourline_types::{Digest, Header, Height, Micros, SEATS, Seat};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// How soon history that was given up, or that there was no room for, is asked for again.
+/// How soon history that all have denied, or that there was no room for, is asked for again.
 const RETRY: Micros = 20_000_000;
+/// Fetching leaves a quarter more than the reserve free, and at most this much more.
+const MOST_MARGIN: u64 = 256 << 20;
 /// Gaps that a status lists.
 const SHOWN: usize = 16;
 
@@ -32,8 +36,11 @@ pub struct HistoryStatus {
     pub missing_commits: u64,
     /// The first and last height of each of its newest gaps.
     pub missing: Vec<(Height, Height)>,
-    /// Whether it is still looking. If not, no member that answers has what is missing.
+    /// Whether it is still fetching. If not, no member gives what is missing.
     pub repairing: bool,
+    /// The seats that may have some of that all the same. It is not ready while there are any.
+    #[serde(default)]
+    pub awaited: Vec<u8>,
     /// Commits of which it lacks even the header (K11).
     #[serde(default)]
     pub missing_headers: u64,
@@ -87,6 +94,8 @@ pub struct Pass {
     lanes: Lanes,
     sources: [Source; SEATS],
     paces: [Pace; SEATS],
+    /// These outlast a pass, so a member that goes down after its denial is not waited for.
+    denials: [Denials; SEATS],
     token: u64,
     /// When it last looked for something to ask.
     polled_at: Micros,
@@ -105,6 +114,8 @@ pub struct Pass {
     /// the last survey, which may not show in that yet.
     room: Option<u64>,
     unsurveyed: u64,
+    /// The bytes that it leaves free.
+    kept: u64,
     /// A member has given commits that there was no room for. It is not asked again until then.
     put_off_until: Option<Micros>,
 }
@@ -122,6 +133,7 @@ impl Pass {
             lanes: Lanes::default(),
             sources: Default::default(),
             paces: Default::default(),
+            denials: Default::default(),
             token: 0,
             polled_at: 0,
             appended: 0,
@@ -134,6 +146,7 @@ impl Pass {
             damaged_files: 0,
             room: None,
             unsurveyed: 0,
+            kept: 0,
             put_off_until: None,
         }
     }
@@ -143,12 +156,25 @@ impl Pass {
         self.is_settled && !self.is_stale
     }
 
+    fn gaps(&self) -> impl Iterator<Item = &Range<Height>> {
+        self.given_up.iter().chain(self.holdings.gaps.iter().rev())
+    }
+
+    /// Whether the member in `seat` may have something that this one lacks.
+    pub fn awaits(&self, seat: Seat) -> bool {
+        self.is_source(seat) && self.gaps().any(|gap| !self.denials[seat.index()].cover(gap))
+    }
+
+    pub fn awaited_space(&self) -> Option<u64> {
+        (!self.is_settled() && !self.has_room()).then_some(self.kept)
+    }
+
     fn first(&self) -> Height {
         self.holdings.first.unwrap_or(self.head.0 + 1)
     }
 
     fn holes(&self) -> impl Iterator<Item = &Range<Height>> {
-        self.given_up.iter().chain(&self.holdings.gaps).chain(&self.holdings.unwanted)
+        self.gaps().chain(&self.holdings.unwanted)
     }
 
     /// The height from which this member lacks nothing.
@@ -169,16 +195,14 @@ impl Pass {
     }
 
     pub fn status(&self) -> HistoryStatus {
-        let gaps = || self.given_up.iter().chain(self.holdings.gaps.iter().rev());
         let unlisted_to = self.holdings.unwanted.last().map_or(0, |hole| hole.end);
         HistoryStatus {
             first_height: self.first().max(unlisted_to),
-            missing_commits: gaps().map(|gap| gap.end - gap.start).sum(),
-            missing: gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
-            repairing: !self.is_settled(),
-            missing_headers: 0,
+            missing_commits: self.gaps().map(|gap| gap.end - gap.start).sum(),
+            missing: self.gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
             repaired_commits: self.repaired_commits,
             damaged_files: self.damaged_files,
+            ..HistoryStatus::default()
         }
     }
 
@@ -212,17 +236,17 @@ impl Pass {
 
     /// It keeps clear of the reserve, so that fetching never makes the member short.
     pub fn measured(&mut self, space: &Space) {
-        let kept = space.reserve_bytes.saturating_add(space.reserve_bytes / 4);
-        let has_size = space.free_bytes > 0 || kept > 0;
-        self.room = has_size.then(|| space.free_bytes.saturating_sub(kept));
+        self.kept = space.reserve_bytes.saturating_add(MOST_MARGIN.min(space.reserve_bytes / 4));
+        let has_size = space.free_bytes > 0 || self.kept > 0;
+        self.room = has_size.then(|| space.free_bytes.saturating_sub(self.kept));
     }
 
     fn has_room(&self) -> bool {
         self.room.is_none_or(|room| self.unsurveyed < room)
     }
 
-    /// A member that comes back may have what the others lack.
-    pub fn link_up(&mut self, seat: Seat, now: Micros) {
+    pub fn ask_again(&mut self, seat: Seat, now: Micros) {
+        self.denials[seat.index()] = Denials::default();
         self.retry_at = self.retry_at.map(|at| at.min(now + TIMEOUT));
         let source = &mut self.sources[seat.index()];
         source.free_at = source.free_at.min(now + TIMEOUT);
@@ -271,6 +295,7 @@ impl Pass {
     pub fn surveyed(&mut self, holdings: Holdings, cx: &mut Context) {
         let Step::Surveying { is_last } = self.step else { return };
         (self.holdings, self.given_up) = (holdings, Vec::new());
+        self.denials.iter_mut().for_each(|denials| denials.keep(&self.holdings.gaps));
         let written = std::mem::take(&mut self.unsurveyed);
         self.room = self.room.map(|room| room.saturating_sub(written));
         if is_last || self.holdings.gaps.is_empty() {
@@ -279,7 +304,9 @@ impl Pass {
                 tracing::warn!(?missing, "some of the group's history could not be fetched");
             }
             (self.step, self.is_settled) = (Step::Idle, true);
-            self.retry_at = (missing_commits > 0).then_some(cx.now.monotonic + RETRY);
+            let rest =
+                if Seat::ALL.into_iter().any(|it| self.awaits(it)) { TIMEOUT } else { RETRY };
+            self.retry_at = (missing_commits > 0).then_some(cx.now.monotonic + rest);
         } else {
             self.sources = Default::default();
             self.start_gap(cx);
