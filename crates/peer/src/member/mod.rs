@@ -108,8 +108,8 @@ impl Member {
     }
 
     /// Whether the group takes only what ends orders and fills (K6).
-    pub fn must_save_space(&self) -> bool {
-        self.disk.must_save_space(|seat| self.replica.is_silent(seat))
+    pub fn must_save_space(&self, now: Micros) -> bool {
+        self.disk.must_save_space(|seat| self.replica.is_down(seat, now))
     }
 
     pub fn handle_disk(&mut self, cx: &mut Context, reply: DiskReply) {
@@ -266,7 +266,7 @@ impl Member {
         {
             return shared.turn_away(cx, from, &input, Reason::CatchingUp);
         }
-        if self.must_save_space() && starts_business(&input) {
+        if self.must_save_space(now) && starts_business(&input) {
             return shared.turn_away(cx, from, &input, Reason::DiskFull);
         }
         let passes = may_overtake(&input) && self.pressure(cx) >= CANCELS_FIRST;

@@ -35,7 +35,7 @@ impl Member {
                 "its history_archive is full or read-only, so history stays in the data directory",
             ),
             (
-                self.must_save_space(),
+                self.must_save_space(now),
                 "the group is short of disk space, so it refuses new orders and transfers",
             ),
         ];

@@ -19,9 +19,13 @@ const LAST_WAVE: u32 = 0b110;
 /// One block is late by itself at this many times the tolerance.
 const GROSSLY: u64 = 3;
 
+const STOPPED_AFTER: u64 = 1_000_000;
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Member {
     latest: Round,
+    /// When another member came two rounds past that.
+    left_behind_at: Option<u64>,
     /// One bit for each judged round, newest lowest: set if the member was late.
     misses: u32,
     /// The same without its slow slots, which others cause by not waiting for it.
@@ -57,7 +61,17 @@ impl Attendance {
             open.arrivals[author] = open.arrivals[author].or((open.round <= round).then_some(now));
         }
         let member = &mut self.members[author];
-        member.latest = member.latest.max(round);
+        if round > member.latest {
+            (member.latest, member.left_behind_at) = (round, None);
+        }
+        for other in self.members.iter_mut().filter(|other| other.latest + 2 <= round) {
+            other.left_behind_at.get_or_insert(now);
+        }
+    }
+
+    /// Whether the member has long owed a block. One that is only far or slow goes on sending them.
+    pub fn has_stopped(&self, seat: usize, now: u64) -> bool {
+        self.members[seat].left_behind_at.is_some_and(|at| at + STOPPED_AFTER <= now)
     }
 
     /// The round of the member's highest block.

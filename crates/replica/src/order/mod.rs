@@ -380,6 +380,13 @@ impl Order {
         seat != cx.me && (is_absent || self.is_overdue(cx, seat.index()))
     }
 
+    /// Whether it is silent because it has stopped or lied, and not just late.
+    pub fn is_down(&self, cx: &Context, seat: Seat, now: Micros) -> bool {
+        self.is_silent(cx, seat)
+            && (self.epoch.attendance.has_stopped(seat.index(), now)
+                || self.evidence(cx).any(|evidence| evidence.culprit() == seat))
+    }
+
     /// Whether some block or input waits for the group.
     pub fn is_waiting(&self) -> bool {
         self.has_unordered_work() || self.is_lagging() || self.highest_round() > self.epoch.quorum

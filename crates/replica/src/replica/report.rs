@@ -127,6 +127,16 @@ impl<M: Machine> Replica<M> {
         self.order.is_silent(&self.cx, seat)
     }
 
+    /// Whether the group has to do without another member. One that is only late still counts.
+    pub fn is_down(&self, seat: Seat, now: Micros) -> bool {
+        self.order.is_down(&self.cx, seat, now)
+    }
+
+    /// A present member against which this one holds evidence.
+    pub fn proven_liar(&self) -> Option<Seat> {
+        self.order.evidence(&self.cx).map(|evidence| evidence.culprit()).next()
+    }
+
     /// The smoothed round trip to the others. No single member can raise it.
     pub fn round_trip(&self) -> Micros {
         self.order.round_trip(&self.cx)
