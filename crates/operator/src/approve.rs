@@ -48,7 +48,7 @@ pub struct Args {
     descriptor: PathBuf,
     #[command(flatten)]
     target: ForSeat,
-    /// Go on though a member that stays is down and the ledger is large. The group then stops until the new member has caught up
+    /// Go on though a member that stays is down or has lied, and the ledger is large. The group then stops until the new member has caught up
     #[arg(long)]
     allow_pause: bool,
 }
@@ -84,9 +84,9 @@ pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String>
                 ));
             }
             Some(QUORUM..) if absence.is_none() && !may_count => bail!(
-                "the group has not handed {name} over, since one of the other members is not running. \
-                 The group would stop until the new member has caught up. The approvals stand, and take \
-                 effect once that one is back. Or replace it first, or approve again with --allow-pause"
+                "the group has not handed {name} over, since one of the other members is not running \
+                 or has lied. The group would stop until the new member has caught up. The approvals stand, \
+                 and take effect once that one is back. Or replace it first, or approve again with --allow-pause"
             ),
             Some(QUORUM..) => bail!(no_quorum(&name, &member, absence)),
             Some(count) => {
@@ -105,7 +105,7 @@ fn no_quorum(name: &str, member: &Member, absence: Option<anyhow::Error>) -> Str
     let why = absence.map(|error| format!(" The new peer at {}: {error:#}.", member.address));
     format!(
         "the group has not handed {name} over, since fewer than {QUORUM} of its members would then \
-         be running.{} The approvals stand. Start the missing peers and approve again, or use `member withdraw`",
+         be running, not counting a proven liar.{} The approvals stand. Start the missing peers and approve again, or use `member withdraw`",
         why.unwrap_or_default()
     )
 }

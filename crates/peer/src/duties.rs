@@ -105,7 +105,9 @@ impl Peer {
                 && members.pinned().kinship(lineage) == Kinship::Later
         });
         let words = unpinned.map(|lineage| Membership::Lineage(lineage.to_vec()));
-        let words = words.chain(members.calls_roll().then_some(Membership::Present));
+        let liar = self.member.replica.proven_liar();
+        let present = liar.map_or(Membership::Present, Membership::PresentBesideLiar);
+        let words = words.chain(members.calls_roll().then_some(present));
         let own = Some(&self.duties.disclosure).filter(|own| *own != members.disclosures().of(by));
         let words = words.chain(own.cloned().map(Membership::Disclosure));
         let (upgrade, staged) = (ledger.upgrade(), self.time_to_upgrade());

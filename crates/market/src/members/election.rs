@@ -26,6 +26,8 @@ pub struct Election {
     /// By the seat to be filled, and then the seat that consents.
     standing: BTreeMap<(Seat, Seat), Standing>,
     present_at: [Option<Millis>; SEATS],
+    /// Whom each member called a liar in that answer.
+    accused: [Option<Seat>; SEATS],
     chosen: Option<Replacement>,
 }
 
@@ -95,9 +97,11 @@ impl Election {
     pub fn attend(
         &mut self,
         committee: &Committee,
-        (seat, now): (Seat, Millis),
+        (seat, accused): (Seat, Option<Seat>),
+        now: Millis,
         is_due: impl Fn(&Replacement) -> bool,
     ) -> bool {
+        self.accused[seat.index()] = accused;
         if self.present_at[seat.index()].replace(now) == Some(now) || self.chosen.is_some() {
             return false;
         }
@@ -107,7 +111,8 @@ impl Election {
         self.chosen.is_some()
     }
 
-    /// How many members are known to be running, of those that `candidate` would sit with.
+    /// How many members are known to be running, of those that `candidate` would sit with. If one
+    /// of them accuses another, then either is a liar. That does no more than its silence would.
     fn working_after(&self, candidate: &Candidate, now: Millis) -> usize {
         let within = |at: Option<Millis>, span| at.is_some_and(|at| now.abs_diff(at) <= span);
         let stays = |seat: &Seat| {
@@ -115,7 +120,11 @@ impl Election {
         };
         let saw_it =
             |by: &Seat| within(self.standing[&(candidate.seat, *by)].running_at, RUNNING_FOR);
-        Seat::ALL.into_iter().filter(stays).count()
+        let staying = || Seat::ALL.into_iter().filter(stays);
+        let has_liar = staying()
+            .filter_map(|by| self.accused[by.index()])
+            .any(|liar| staying().any(|it| it == liar));
+        staying().count() - usize::from(has_liar)
             + usize::from(candidate.approved_by.iter().any(saw_it))
     }
 

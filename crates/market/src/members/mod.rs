@@ -224,7 +224,10 @@ impl Members {
                     }
                 }
             }
-            Membership::Present => self.attend(cx, author, out.time()),
+            Membership::Present => self.attend(cx, (author, None), out.time()),
+            Membership::PresentBesideLiar(liar) => {
+                self.attend(cx, (author, Some(*liar)), out.time())
+            }
             Membership::Disclosure(word) => {
                 self.revision += u64::from(self.disclosures.set(author, word));
             }
@@ -236,7 +239,7 @@ impl Members {
     }
 
     /// Takes an answer to the roll call, which may lead to a choice.
-    fn attend(&mut self, cx: &mut Context, author: Seat, now: Millis) {
+    fn attend(&mut self, cx: &mut Context, answer: (Seat, Option<Seat>), now: Millis) {
         let (genesis, gap) = (&*cx.genesis, &self.gap);
         let committee = self.succession.committee(genesis, cx.group);
         let unheard = self.tidings.as_ref().filter(|it| !it.are_heard(genesis, &cx.engine));
@@ -246,7 +249,7 @@ impl Members {
                 && !cx.engine.oldest_wide_opening().is_some_and(outdates)
                 && unheard.is_none_or(|it| it.may_be_overtaken(&cx.engine, now))
         };
-        if self.election.attend(committee, (author, now), is_due) {
+        if self.election.attend(committee, answer, now, is_due) {
             self.revision += 1;
             unheard.inspect(|it| it.overtake(&mut cx.engine));
         }

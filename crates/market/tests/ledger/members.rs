@@ -152,6 +152,19 @@ fn only_the_chosen_replacement_ends_the_epoch_and_that_as_the_last_record() {
 }
 
 #[test]
+fn a_proven_liar_does_not_count_as_running_and_cannot_keep_its_seat_by_accusing() {
+    let is_chosen = |seat, newcomer_counts| {
+        let mut ledger = Ledger::new();
+        (1..4).for_each(|by| drop(ledger.consent(by, (seat, 1), newcomer_counts)));
+        for (by, accused) in [(0, 1), (1, 0), (2, 0), (3, 0)] {
+            ledger.say(by, Membership::PresentBesideLiar(Seat(accused)));
+        }
+        ledger.exchange.members().to_approve(Seat(1)).is_some()
+    };
+    assert_eq!([is_chosen(2, false), is_chosen(2, true), is_chosen(0, false)], [false, true, true]);
+}
+
+#[test]
 fn a_handover_waits_until_three_of_the_next_members_run() {
     let mut ledger = Ledger::new();
     ledger.approve(&[0, 1, 2], (2, 1));

@@ -24,6 +24,8 @@ pub enum Membership {
     /// When this member would switch to the next format, if ever. It replaces its last word (V1).
     Upgrade(Option<crate::Millis>),
     Motion(Box<crate::SignedMotion>),
+    /// As `Present`, from a member that holds evidence against this seat.
+    PresentBesideLiar(Seat),
 }
 
 /// An operator's word on who should hold a seat. It takes the place of its last on that seat.
