@@ -115,9 +115,11 @@ impl App {
         turn.ok().and_then(|turn| turn.ok()).ok_or_else(refusal)
     }
 
-    /// Sets aside memory for `bytes` that a caller has yet to take.
+    /// Sets aside memory for `bytes` that a caller has yet to take. A commit may be larger than all the
+    /// room, so nothing counts for over three quarters of that. Such answers then go one at a time.
     pub fn set_aside(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let kib = u32::try_from(bytes.div_ceil(1024)).unwrap_or(u32::MAX);
+        let most = (u32::from(self.limits.unsent_mib) * 768).max(1);
+        let kib = u32::try_from(bytes.div_ceil(1024)).map_or(most, |kib| kib.min(most));
         let room = self.unsent_kib.clone().try_acquire_many_owned(kib);
         room.map_err(|_| Code::Overloaded.because("too many large answers wait to be sent"))
     }

@@ -23,9 +23,13 @@ impl Server {
     }
 
     fn on(is_test_network: bool, limits: Limits) -> Server {
+        Server::named("n".repeat(1 << 16), is_test_network, limits)
+    }
+
+    fn named(name: String, is_test_network: bool, limits: Limits) -> Server {
         let [listener, peer] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let mut file = (**fixture::small_network(2, 1, 1).0).clone();
-        (file.test_network, file.name) = (is_test_network, "n".repeat(1 << 16));
+        (file.test_network, file.name) = (is_test_network, name);
         let mut member = file.assets[0].members[0].clone();
         member.address = peer.local_addr().unwrap().to_string();
         let opening = tempfile::NamedTempFile::new().unwrap();
@@ -98,6 +102,13 @@ fn the_peer_is_left_alone_until_a_call_needs_it() {
     assert_refused(&server.get("/v1/depth?market=A0/A1"), 503, "catching_up");
     assert!(server.peer.accept().is_ok());
     assert_refused(&server.get("/v1/depth?market=A0/A1"), 503, "catching_up");
+}
+
+#[test]
+fn an_answer_that_is_larger_than_all_the_room_is_still_given() {
+    let limits = Limits { unsent_mib: 1, ..Limits::default() };
+    let given = Server::named("n".repeat(2 << 20), false, limits).get("/v1/genesis");
+    assert!(given.starts_with("HTTP/1.1 200") && given.len() > 2 << 20, "{}", &given[..20]);
 }
 
 #[test]

@@ -4,12 +4,14 @@ use super::pace::{LARGEST_PAGE, WIDEST};
 use super::{RepairMessage, Shelf};
 use crate::context::Context;
 use harbourline_types::io::{DiskOp, Pack};
-use harbourline_types::{Height, Micros, SEATS, Seat, codec};
+use harbourline_types::{Bytes, Height, Micros, SEATS, Seat, codec};
 use std::ops::Range;
 
 /// Each member is given at most 20 MB a second, and half of the disk's time.
 const BYTES_PER_MICRO: u64 = 20;
 const LEAST_GAP: Micros = 2_000;
+/// How long a commit that goes in parts is kept for the next request.
+const KEPT_FOR: Micros = 30_000_000;
 
 pub struct Wanted {
     pub token: u64,
@@ -25,6 +27,28 @@ struct Served {
     /// The request that the disk is working on, and since when.
     reading: Option<(Wanted, Micros)>,
     free_at: Micros,
+    large: Option<Large>,
+}
+
+/// A commit that is going in parts. To read and pack it again for each could take seconds.
+struct Large {
+    end: Height,
+    encoded: Bytes,
+    until: Micros,
+}
+
+impl Served {
+    fn part_of(&mut self, encoded: Bytes, wanted: &Wanted, now: Micros) -> RepairMessage {
+        let (total, start) = (encoded.len(), encoded.len().min(wanted.offset as usize));
+        let bytes = encoded.slice(start..total.min(start + wanted.bytes as usize));
+        let large = Large { end: wanted.heights.end, encoded, until: now + KEPT_FOR };
+        self.large = (start + bytes.len() < total).then_some(large);
+        RepairMessage::Part { token: wanted.token, total: total as u32, bytes }
+    }
+
+    fn rest(&mut self, sent: u64, since: Micros, now: Micros) {
+        self.free_at = (since + sent / BYTES_PER_MICRO).max(now + (now - since).max(LEAST_GAP));
+    }
 }
 
 pub struct Donor {
@@ -58,15 +82,23 @@ impl Donor {
     /// A read's token is the number of its line.
     pub fn poll(&mut self, certified: Height, cx: &mut Context) {
         self.end = certified + 1;
+        let now = cx.now.monotonic;
         for number in 0..SEATS {
             let next = self.next_of(&self.lines[number]);
             let line = &mut self.lines[number];
-            if let Some(next) = next.filter(|_| line.free_at <= cx.now.monotonic) {
-                let wanted = line.waiting.remove(next);
+            line.large.take_if(|large| large.until <= now);
+            let Some(next) = next.filter(|_| line.free_at <= now) else { continue };
+            let wanted = line.waiting.remove(next);
+            let is_wanted = |it: &mut Large| it.end == wanted.heights.end && wanted.offset > 0;
+            if let Some(large) = line.large.take_if(is_wanted) {
+                line.rest(wanted.bytes.into(), now, now);
+                let part = line.part_of(large.encoded, &wanted, now);
+                self.shelf.send(cx, Seat::wrapping(number), part);
+            } else {
                 let (token, heights) = (number as u64, wanted.heights.clone());
                 self.shelf
                     .disk(cx, DiskOp::ReadHistoryDown { token, heights, bytes: wanted.bytes });
-                line.reading = Some((wanted, cx.now.monotonic));
+                line.reading = Some((wanted, now));
             }
         }
     }
@@ -79,20 +111,16 @@ impl Donor {
         cx: &mut Context,
     ) {
         let line = &mut self.lines[to.index()];
-        let Some((Wanted { token, offset, bytes, .. }, since)) = line.reading.take() else {
+        let Some((wanted @ Wanted { token, bytes, .. }, since)) = line.reading.take() else {
             return;
         };
         let size: u64 = packs.iter().map(Pack::bytes).sum();
-        let sending = size.min(bytes.into()) / BYTES_PER_MICRO;
         let now = cx.now.monotonic;
-        line.free_at = (since + sending).max(now + (now - since).max(LEAST_GAP));
+        line.rest(size.min(bytes.into()), since, now);
         let answer = match &packs[..] {
             [] => RepairMessage::Lacks { token, next_end, is_unread },
             [large] if size > bytes.into() => {
-                let large = codec::encode_exactly(large);
-                let start = large.len().min(offset as usize);
-                let bytes = large.slice(start..large.len().min(start + bytes as usize));
-                RepairMessage::Part { token, total: large.len() as u32, bytes }
+                line.part_of(codec::encode_exactly(large), &wanted, now)
             }
             _ => RepairMessage::Commits { token, packs },
         };
