@@ -1,7 +1,9 @@
-//! A broker's side of a client's request for history: it asks one member after another.
+//! A broker's side of a client's request for history: it asks one member after another, and takes
+//! the answer of any that it has asked.
 
 use super::held::Held;
 use super::private::REFUSALS;
+use crate::Map;
 use crate::admission::passes::cost_of_checks;
 use crate::admission::quota::Traffic;
 use crate::context::Context;
@@ -17,10 +19,12 @@ use harbourline_types::{
     Select, Verifier, codec,
 };
 use harbourline_verify::{Proven, reply_to};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Fetches of whole commits or of an account's history that are under way at a time.
 const LARGE_AT_ONCE: usize = 64;
+/// The longest that a member is waited for, however slow its answers have been.
+const LONGEST_WAIT: Micros = 4 * WAIT;
 
 /// Whether a fetch waits its turn. Single records do not, since they back the answers to orders.
 fn is_large(fetch: &Fetch) -> bool {
@@ -52,8 +56,11 @@ struct Asked {
     client_token: u64,
     fetch: Fetch,
     credentials: Option<Box<Credentials>>,
+    /// The member that was asked last.
     member: PeerId,
     tries: usize,
+    /// The token that each member has yet to answer.
+    awaited: [Option<u64>; SEATS],
     /// The members that have said that they lack it.
     denials: [bool; SEATS],
     /// For each member, how many of those have said that it may keep this.
@@ -64,7 +71,8 @@ struct Asked {
     heard: usize,
     /// The members that have refused it to this asker.
     refusals: u8,
-    deadline: Micros,
+    /// When it moves on, and the token of the last try.
+    deadline: (Micros, u64),
 }
 
 /// What it means that no member gave some history (K5).
@@ -76,6 +84,11 @@ enum Verdict {
 }
 
 impl Asked {
+    fn unanswered(&self) -> impl Iterator<Item = (PeerId, u64)> {
+        let members = Seat::ALL.map(|seat| PeerId::new(self.fetch.group, seat));
+        members.into_iter().zip(self.awaited).filter_map(|(member, token)| Some((member, token?)))
+    }
+
     /// Silence, "busy" and nonsense all count alike: that member may be the one keeper, unless two
     /// others, and so an honest one, hold those heights themselves or have heard that it does not.
     fn verdict(&self) -> Verdict {
@@ -92,9 +105,14 @@ impl Asked {
 }
 
 pub struct Fetches {
-    /// By token. Each try takes a new one, so the first has the earliest deadline.
+    /// By the token of the last try, to which `tries` leads from each that is unanswered.
     asked: BTreeMap<u64, Asked>,
+    tries: Map<u64, u64>,
+    deadlines: BTreeSet<(Micros, u64)>,
+    /// The last token. Each is about the time of its try, so that even a very late answer can be timed.
     tokens: u64,
+    /// What each member's last answer took, if that was long and it has not since been given up.
+    slow: Map<PeerId, Micros>,
     /// A line for each group, so that one that is out of reach holds up no other.
     large: FairQueue<(SessionId, GroupId), Asked>,
     held: Held,
@@ -104,7 +122,10 @@ impl Default for Fetches {
     fn default() -> Fetches {
         Fetches {
             asked: BTreeMap::new(),
+            tries: Map::default(),
+            deadlines: BTreeSet::new(),
             tokens: 0,
+            slow: Map::default(),
             large: FairQueue::new(LARGE_AT_ONCE),
             held: Held::default(),
         }
@@ -113,7 +134,7 @@ impl Default for Fetches {
 
 impl Fetches {
     pub fn next_wake(&self) -> Option<Micros> {
-        let deadline = self.asked.values().next().map(|asked| asked.deadline);
+        let deadline = self.deadlines.first().map(|(at, _)| *at);
         deadline.into_iter().chain(self.large.next_wake()).min()
     }
 
@@ -164,6 +185,7 @@ impl Fetches {
             credentials,
             member,
             tries,
+            awaited: [None; SEATS],
             denials,
             referrals,
             behind: [false; SEATS],
@@ -194,16 +216,48 @@ impl Fetches {
             return self.end_fetch(cx, asked, None);
         }
         let now = cx.now.monotonic;
-        self.tokens += 1;
+        self.tokens = now.max(self.tokens + 1);
         let token = self.tokens;
         let (fetch, credentials) = (asked.fetch.clone(), asked.credentials.clone());
         let message = PeerMessage::Fetch { token, fetch, credentials };
         cx.send(asked.member, Priority::Now, &message);
-        (asked.tries, asked.deadline) = (asked.tries + 1, now + WAIT);
-        self.asked.insert(token, asked);
+        (asked.tries, asked.deadline) = (asked.tries + 1, (now + WAIT, token));
+        asked.awaited[asked.member.seat().index()] = Some(token);
+        self.hold(asked);
+    }
+
+    fn hold(&mut self, asked: Asked) {
+        let (_, last) = asked.deadline;
+        self.tries.extend(asked.awaited.iter().flatten().map(|token| (*token, last)));
+        self.deadlines.insert(asked.deadline);
+        self.asked.insert(last, asked);
+    }
+
+    fn take(&mut self, last: u64) -> Option<Asked> {
+        let asked = self.asked.remove(&last)?;
+        asked.awaited.iter().flatten().for_each(|token| _ = self.tries.remove(token));
+        self.deadlines.remove(&asked.deadline);
+        Some(asked)
+    }
+
+    /// Until when an answer may yet come that is worth the wait. A member's slowness holds up no other.
+    fn awaits_until(&self, asked: &Asked) -> Option<Micros> {
+        let is_last_hope = asked.tries == SEATS && !matches!(asked.verdict(), Verdict::NotKept);
+        let due = |(member, token): (PeerId, u64)| {
+            let took = self.slow.get(&member).filter(|_| is_last_hope);
+            let usual = (member == asked.member).then_some(asked.deadline.0);
+            took.map(|took| token + LONGEST_WAIT.min(took + WAIT)).or(usual)
+        };
+        asked.unanswered().filter_map(due).max()
     }
 
     fn ask_next(&mut self, cx: &mut Context, mut asked: Asked) {
+        if let Some(until) = self.awaits_until(&asked).filter(|until| *until > cx.now.monotonic) {
+            return self.hold(Asked { deadline: (until, asked.deadline.1), ..asked });
+        }
+        if asked.tries == SEATS {
+            asked.unanswered().for_each(|(member, _)| _ = self.slow.remove(&member));
+        }
         if asked.tries == SEATS && asked.heard < SEATS - 1 {
             return self.refuse(cx, asked, Reason::GroupUnreachable);
         }
@@ -240,14 +294,21 @@ impl Fetches {
         }
     }
 
-    fn answered_by(&mut self, from: PeerId, token: u64) -> Option<Asked> {
-        self.asked.get(&token).filter(|asked| asked.member == from)?;
-        self.asked.remove(&token).map(|asked| Asked { heard: asked.heard + 1, ..asked })
+    fn answered_by(&mut self, cx: &Context, from: PeerId, token: u64) -> Option<Asked> {
+        match cx.now.monotonic.saturating_sub(token) {
+            took if took > WAIT / 2 => self.slow.insert(from, took),
+            _ => self.slow.remove(&from),
+        };
+        let last = *self.tries.get(&token)?;
+        self.asked.get(&last)?.unanswered().find(|it| *it == (from, token))?;
+        let mut asked = self.take(last)?;
+        (asked.heard, asked.awaited[from.seat().index()]) = (asked.heard + 1, None);
+        Some(asked)
     }
 
     /// Handles a member's word that the asker may not see what it asked for.
     pub fn refused(&mut self, cx: &mut Context, from: PeerId, token: u64, reason: Reason) {
-        let Some(mut asked) = self.answered_by(from, token) else { return };
+        let Some(mut asked) = self.answered_by(cx, from, token) else { return };
         asked.refusals += 1;
         if asked.refusals < REFUSALS {
             return self.ask_next(cx, asked);
@@ -257,14 +318,14 @@ impl Fetches {
 
     /// Handles the word of a member that is behind, and lacks that history.
     pub fn behind(&mut self, cx: &mut Context, from: PeerId, token: u64) {
-        let Some(mut asked) = self.answered_by(from, token) else { return };
+        let Some(mut asked) = self.answered_by(cx, from, token) else { return };
         asked.behind[from.seat().index()] = true;
         self.ask_next(cx, asked);
     }
 
     /// Handles a member's word that it lacks that history, which `keepers` may have.
     pub fn lacks(&mut self, cx: &mut Context, from: PeerId, token: u64, keepers: [bool; SEATS]) {
-        let Some(mut asked) = self.answered_by(from, token) else { return };
+        let Some(mut asked) = self.answered_by(cx, from, token) else { return };
         asked.denials[from.seat().index()] = true;
         asked.referrals.iter_mut().zip(keepers).for_each(|(sum, it)| *sum += usize::from(it));
         self.ask_next(cx, asked);
@@ -279,7 +340,7 @@ impl Fetches {
         token: u64,
         found: Option<Vec<Extract>>,
     ) {
-        let Some(mut asked) = self.answered_by(from, token) else { return };
+        let Some(mut asked) = self.answered_by(cx, from, token) else { return };
         let Some(extracts) = found else { return self.ask_next(cx, asked) };
         if answers(verifier, &asked.fetch, &extracts) {
             self.end_fetch(cx, asked, Some(extracts));
@@ -292,10 +353,10 @@ impl Fetches {
     /// Starts the fetches whose turn has come, and moves on from members that have not answered.
     pub fn run(&mut self, cx: &mut Context) {
         let now = cx.now.monotonic;
-        while let Some(first) = self.asked.first_entry()
-            && first.get().deadline <= now
+        while let Some(&(at, last)) = self.deadlines.first()
+            && at <= now
+            && let Some(asked) = self.take(last)
         {
-            let asked = first.remove();
             self.ask_next(cx, asked);
         }
         while let Some(asked) = self.large.start(now) {

@@ -6,7 +6,7 @@ pub mod search;
 
 use harbourline_types::{Extract, Fetch, Micros, Select};
 
-/// How long each member has to answer.
+/// How long each member has to answer, before the next is asked too.
 pub const WAIT: Micros = 1_000_000;
 
 /// What a fetch costs against a rate, in actions.

@@ -484,6 +484,33 @@ fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
 }
 
 #[test]
+fn one_short_disk_stops_trade_beside_a_dead_member_and_not_beside_a_far_one() {
+    let (mut net, far) = (network(), MEMBERS[1]);
+    let mut step = slow_links(&mut net, move |from, to| 40 * u64::from([from, to].contains(&far)));
+    let space = Space { free_bytes: 1, reserve_bytes: 2, is_short: true, ..Space::default() };
+    net.tell(MEMBERS[0], Event::Disk(DiskReply::Space(space)));
+    // Bursts of orders, with lulls between. Gives whether it was ever late, and whether trade stopped.
+    let mut trade = |net: &mut Net| {
+        let looks = (0..120).map(|look| {
+            if look % 40 < 10 {
+                net.submit(
+                    0,
+                    order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc),
+                    Options::default(),
+                );
+            }
+            (0..50).for_each(|_| step(net));
+            status(net, MEMBER)
+        });
+        looks
+            .fold((false, false), |seen, it| (seen.0 || it.silent == [1], seen.1 || it.saves_space))
+    };
+    assert_eq!(trade(&mut net), (true, false));
+    net.silent.insert(far);
+    assert_eq!(trade(&mut net), (true, true));
+}
+
+#[test]
 fn a_member_whose_disk_is_stuck_is_gone_round_and_is_not_ready() {
     let mut net = network();
     net.stuck_disks.insert(MEMBER);
@@ -572,6 +599,31 @@ fn ask_with_one_keeper(ail: impl FnOnce(&mut Net)) -> Option<Unserved> {
     let fetch = Fetch { group: BASE, height: 1, select: Select::Commits(1) };
     let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
     net.reply(ticket).and_then(Result::err)
+}
+
+/// What each of three fetches of `height` gets, if the broker is over a second's round trip from `far`.
+fn fetch_from_afar(mut net: Net, far: &'static [PeerId], height: u64) -> [Option<Unserved>; 3] {
+    let is_far = move |a, b| a == BROKER && far.contains(&b);
+    let mut step = slow_links(&mut net, move |a, b| 600 * u64::from(is_far(a, b) || is_far(b, a)));
+    [(); 3].map(|()| {
+        let fetch = Fetch { group: BASE, height, select: Select::Commits(1) };
+        let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
+        (0..6_000).for_each(|_| step(&mut net));
+        net.reply(ticket).expect("an answer").err()
+    })
+}
+
+#[test]
+fn a_far_broker_is_given_history_and_is_told_what_does_not_exist() {
+    assert_eq!(fetch_from_afar(with_a_past(), &MEMBERS, 1), [None; 3]);
+    assert_eq!(fetch_from_afar(with_a_past(), &MEMBERS, 999), [Some(Unserved::NoSuchHistory); 3]);
+}
+
+#[test]
+fn a_broker_learns_to_wait_for_the_one_keeper_if_that_is_far() {
+    let mut net = with_a_past();
+    prune(&mut net, &MEMBERS[1..], 10);
+    assert_eq!(fetch_from_afar(net, &MEMBERS[..1], 1)[1..], [None; 2]);
 }
 
 #[test]

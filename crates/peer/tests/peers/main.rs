@@ -61,6 +61,31 @@ fn read(net: &mut Net, group: GroupId, query: Query) -> Reading {
     }
 }
 
+/// Delays frames between peers by what `lag` gives for their sender and receiver, in milliseconds. The
+/// network must then be run by what this returns, a millisecond at a call.
+fn slow_links(
+    net: &mut Net,
+    lag: impl Fn(PeerId, PeerId) -> Millis + 'static,
+) -> Box<dyn FnMut(&mut Net)> {
+    let (held, link) = std::sync::mpsc::channel();
+    net.tap = Box::new(move |wire, frame| match wire {
+        harbourline_fuzz::Wire::Peers { from, to } if lag(from, to) > 0 => {
+            held.send((lag(from, to), from, to, frame)).unwrap();
+            Vec::new()
+        }
+        _ => vec![frame],
+    });
+    let mut under_way = Vec::new();
+    Box::new(move |net| {
+        net.run(1);
+        let now = net.elapsed;
+        under_way.extend(link.try_iter().map(|(lag, from, to, it)| (now + lag, from, to, it)));
+        for (_, from, to, frame) in under_way.extract_if(.., |it| it.0 <= now) {
+            net.tell(to, harbourline_types::io::Event::Frame { from, frame });
+        }
+    })
+}
+
 /// An id of [`BASE`] that nobody else uses.
 fn made_up_id(number: u64) -> ActionId {
     ActionId { admit_by: number, group: BASE, tag: Tag([9; 16]) }
