@@ -110,6 +110,15 @@ pub struct Written {
     pub blocks: Vec<Block>,
 }
 
+/// A file that the retention ends in, by one of its heights.
+#[derive(Clone)]
+pub struct Straddler {
+    pub height: Height,
+    /// The bytes of it that may stay, and the size of the files that they should make.
+    pub room: u64,
+    pub piece: u64,
+}
+
 #[derive(Default)]
 pub struct Catalog {
     /// By first height. Files may overlap, but none lies within another.
@@ -124,6 +133,8 @@ pub struct Catalog {
     pub unreadable: Vec<ClosedFile>,
     /// Files of the archive that are past the retention.
     pub to_delete: Vec<PathBuf>,
+    /// It stays until the scrubber has cut it up.
+    pub straddler: Option<Straddler>,
     /// Whether a file has been closed since the scrubber last cleared this.
     pub has_grown: bool,
     /// The files that are to be written again: why, from what group time, and the first height.
@@ -195,16 +206,24 @@ impl Catalog {
         file.into_iter().for_each(|file| self.insert(file));
     }
 
-    /// Takes out the oldest closed files, until the rest have at most `bytes`.
-    pub fn expire(&mut self, bytes: u64) -> Vec<ClosedFile> {
+    /// Takes out the oldest closed files, until the rest have at most `bytes`. One whose going would leave
+    /// room for more than two files of `piece` bytes becomes the straddler instead.
+    pub fn expire(&mut self, bytes: u64, piece: u64) -> Vec<ClosedFile> {
         let mut total = 0;
         let newest = self.closed.values().rfind(|file| {
             total += file.bytes;
             total > bytes
         });
-        let Some(newest) = newest.map(|file| file.heights.start) else { return Vec::new() };
-        self.joined = None;
-        let closed = self.closed.extract_if(..=newest, |_, _| true).map(|(_, file)| file);
+        self.straddler = None;
+        let Some(file) = newest else { return Vec::new() };
+        let (newest, room) = (file.heights.start, bytes - (total - file.bytes));
+        let is_cut = room > 2 * piece;
+        (self.straddler, self.joined) =
+            (is_cut.then_some(Straddler { height: newest, room, piece }), None);
+        let closed = self
+            .closed
+            .extract_if(..=newest, |first, _| *first < newest || !is_cut)
+            .map(|(_, file)| file);
         closed.chain(self.unreadable.extract_if(.., |file| file.heights.end <= newest)).collect()
     }
 

@@ -309,9 +309,15 @@ impl History {
     /// Deletes the oldest files, leaving room within the retention for one more. Those in the archive
     /// are left to the scrubber, which nothing waits for.
     fn trim(&mut self) {
+        self.trim_below(0);
+    }
+
+    /// The same, once all below `first` has been deleted on purpose.
+    fn trim_below(&mut self, first: Height) {
         let Some(retention) = self.retention else { return };
-        let expired = self.catalog.lock().expire(retention - self.file_limit());
+        let expired = self.catalog.lock().expire(retention - self.file_limit(), self.file_limit());
         let before = self.trimmed_below;
+        self.trimmed_below = before.max(first);
         for file in expired {
             self.trimmed_below = self.trimmed_below.max(file.heights.end);
             if file.is_archived() {

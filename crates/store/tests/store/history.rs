@@ -617,10 +617,26 @@ fn a_file_that_cannot_be_read_is_not_denied_until_it_is_deleted() {
 #[test]
 fn what_was_pruned_is_not_wanted_after_a_restart_unless_the_retention_has_grown() {
     let (directory, size) = (tempdir().unwrap(), SIZE as u64);
-    write_files(directory.path(), &[1..31, 31..34]);
-    let lacks = [Some(25), Some(25), Some(20), Some(50), None].map(|commits| {
+    write_files(directory.path(), &[1..11, 11..31, 31..32]);
+    History::open(directory.path(), Some(25 * size)).unwrap();
+    // It shrinks, as if it had been packed.
+    fs::write(sorted_files(directory.path()).remove(0), []).unwrap();
+    let lacks = [Some(25), Some(20), Some(50), None].map(|commits| {
         let mut history = History::open(directory.path(), commits.map(|it| it * size)).unwrap();
-        !history.holdings(34).unwrap().gaps.is_empty()
+        !history.holdings(32).unwrap().gaps.is_empty()
     });
-    assert_eq!(lacks, [false, false, false, true, true]);
+    assert_eq!(lacks, [false, false, true, true]);
+}
+
+#[test]
+fn a_new_retention_keeps_the_newer_part_of_a_file_that_is_too_large_for_it() {
+    let directory = tempdir().unwrap();
+    let data = directory.path();
+    write_files(data, &[1..3, 3..41]);
+    let options = Options { history_retention: Some(32 * SIZE as u64), ..options(data) };
+    open_with(&options).unwrap().0.store.close();
+    let kept = streamed(data);
+    assert!((24..=28).contains(&kept.len()), "{kept:?}");
+    assert!(kept.iter().rev().zip((1..41).rev()).all(|(kept, height)| *kept == Some(height)));
+    assert!(sorted_files(data).len() >= 7, "the next to go are small");
 }

@@ -2,6 +2,9 @@
 //! have their copies (K5). It also thins and packs files, and moves older ones to the archive. No failure
 //! here stops the peer.
 
+mod archiving;
+mod cutting;
+
 use super::block::Block;
 use super::catalog::{ClosedFile, Shared};
 use super::rewriting::{self, Aim};
@@ -98,6 +101,7 @@ pub struct Scrubber {
     roll_call: RefCell<RollCall>,
     roll_is_due: Cell<Instant>,
     is_archive_away: Cell<bool>,
+    cutting: Pause,
     archiving: Pause,
     rereading: Pause,
 }
@@ -115,7 +119,7 @@ impl Scrubber {
             (history.catalog.clone(), history.directory.clone())
         };
         let (local_bytes, shared) = (archive.map(|archive| archive.local_bytes), catalog.clone());
-        let (archiving, rereading) = Default::default();
+        let (cutting, archiving, rereading) = Default::default();
         let scrubber = Scrubber {
             history,
             catalog,
@@ -127,24 +131,24 @@ impl Scrubber {
             roll_call: RefCell::default(),
             roll_is_due: Cell::new(Instant::now()),
             is_archive_away: Cell::new(false),
+            cutting,
             archiving,
             rereading,
         };
         (scrubber, move || shared.announce(|catalog| catalog.stopping = true))
     }
 
-    /// Moves files to the archive until the disk has room, before a start writes to it. A failure is
-    /// left for [`Scrubber::run`] to meet again.
+    /// Applies the retention, and moves files to the archive until the disk has room, before a start
+    /// writes to it. A failure is left for [`Scrubber::run`] to meet again.
     pub fn make_room(history: History, is_own: IsOwn, archive: Option<&Archive>) -> History {
         let history = Arc::new(Mutex::new(history));
         // The first search for gaps finds what is lost now.
         let scrubber = Scrubber::new(history.clone(), is_own, archive, Box::new(drop)).0;
         let is_short = |_: &&ClosedFile| lacks_room(&scrubber.directory, Archive::ROOM);
-        let due = scrubber.past_share();
-        if let Err(error) =
-            due.iter().take_while(is_short).try_for_each(|it| scrubber.move_file(it))
-        {
-            tracing::warn!(%error, "could not make room by moving history to the archive");
+        let (cut, due) = (scrubber.cut_to_retention(), scrubber.past_share());
+        let moved = due.iter().take_while(is_short).try_for_each(|it| scrubber.move_file(it));
+        if let Err(error) = cut.and(moved) {
+            tracing::warn!(%error, "could not make room by deleting or archiving history");
         }
         drop(scrubber);
         let history = Arc::into_inner(history).expect("only the scrubber shared it");
@@ -187,6 +191,11 @@ impl Scrubber {
             let checked = closed.map_or(height..height + 1, |file| file.heights);
             self.catalog.lock().suspects.retain(|suspect| !checked.contains(suspect));
         }
+        self.cutting.run(|| {
+            let Err(error) = self.cut_to_retention() else { return true };
+            tracing::warn!(%error, "could not cut a history file to the retention");
+            false
+        });
         self.archiving.run(|| {
             let Err(error) = self.archive() else { return true };
             tracing::warn!(%error, "could not move history to the archive, or delete it there");
@@ -374,6 +383,15 @@ impl Scrubber {
         (self.tell)(DiskReply::HistoryLost);
     }
 
+    /// Reads a file that is to be copied. If anything is amiss, it scrubs it instead.
+    fn read_whole(&self, file: &ClosedFile) -> Option<Findings> {
+        let found = self.read(&file.path, false).ok().filter(|it| it.holds_only(&file.heights));
+        if found.is_none() {
+            self.scrub_closed(file);
+        }
+        found
+    }
+
     /// Checks every block's checksums, and that the first and last blocks are this group's.
     fn read(&self, path: &Path, gently: bool) -> Result<Findings> {
         let mut reader = DirectReader::open(path, READ_AHEAD).at(path)?;
@@ -454,55 +472,5 @@ impl Scrubber {
             (Err(_), _) => {}
         }
         chores
-    }
-
-    /// Deletes what has expired there, and moves the files that are past the data directory's share,
-    /// oldest first.
-    fn archive(&self) -> Result<()> {
-        if self.local_bytes.is_none() || archive::is_absent(&self.directory) {
-            return Ok(());
-        }
-        let expired = self.catalog.lock().to_delete.clone();
-        expired.iter().try_for_each(|path| delete(path))?;
-        self.catalog.lock().to_delete.drain(..expired.len());
-        if !std::mem::take(&mut self.catalog.lock().has_grown) {
-            return Ok(());
-        }
-        let due = self.past_share();
-        due.iter().take_while(|_| !self.is_stopping()).try_for_each(|file| self.move_file(file))
-    }
-
-    /// The files that belong in the archive and are not there, oldest first.
-    fn past_share(&self) -> Vec<ClosedFile> {
-        let (mut total, catalog) = (0, self.catalog.lock());
-        let local = catalog.closed_files().filter(|file| !file.is_archived());
-        let is_past = |file: &&ClosedFile| {
-            total += file.bytes;
-            self.local_bytes.is_some_and(|share| total > share)
-        };
-        let mut due: Vec<_> = local.rev().filter(is_past).cloned().collect();
-        due.reverse();
-        due
-    }
-
-    /// The original goes only once the copy has been read back whole.
-    fn move_file(&self, file: &ClosedFile) -> Result<()> {
-        let found = self.read(&file.path, false);
-        let Some(mut found) = found.ok().filter(|found| found.holds_only(&file.heights)) else {
-            self.scrub_closed(file);
-            return Ok(());
-        };
-        let draft = self.directory.join(ARCHIVE).join("moved");
-        let copy = salvage::copy(&file.path, &mut found.reader, &found.whole, &draft)?;
-        if !self.read(&copy.path, false)?.holds_only(&copy.heights) {
-            let is_cut_short = self.is_stopping();
-            let corrupt = StoreError::Corrupt { path: copy.path, offset: 0 };
-            return if is_cut_short { Ok(()) } else { Err(corrupt) };
-        }
-        let mut catalog = self.catalog.lock();
-        catalog.remove(file);
-        catalog.insert(copy);
-        drop(catalog);
-        delete(&file.path)
     }
 }
