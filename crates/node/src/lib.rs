@@ -23,6 +23,7 @@ mod seats;
 mod settings;
 mod space;
 mod syncs;
+mod twin;
 mod upgrade;
 
 pub use config::{Config, Limits};
@@ -119,6 +120,7 @@ impl Node {
             "--allow-faults works only on a test network, and {:?} is not one",
             genesis.name
         );
+        twin::wait_until_alone(&config, &genesis, id, key);
         let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie)?;
         memory::settle();
         process::use_spare_cores();
