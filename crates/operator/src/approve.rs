@@ -61,7 +61,7 @@ pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String>
     let group = own.network.genesis.find_asset(asset)?.0;
     ensure!(group == seat.group(), "the descriptor is for {asset}, not {name}");
     let is_seated = |own: &OwnPeer| *own.network.member(seat) == member;
-    if !is_seated(&own) {
+    while !is_seated(&own) {
         own.check_candidate(seat, &member)?;
         let absence = own.probe(seat, &member).err();
         // A new key can fetch the state only once it has the seat, and a large one may take any time.
@@ -77,6 +77,22 @@ pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String>
                  newcomer. The approvals stand, and take effect once it is in touch with them"
             ),
             Some(QUORUM..) if let Some(seconds) = own.gap_left(seat.seat(), &member) => {
+                if own.lacks_another_than(seat) {
+                    // The group counts on the new peer only if it has just been seen.
+                    eprintln!(
+                        "Another seat has just got a new key, and a member that stays is down or has \
+                         lied. So this command approves again in {seconds} s; leave it running."
+                    );
+                    std::thread::sleep(Duration::from_secs(seconds));
+                    own.ask(Vec::new())?;
+                    let stands = is_seated(&own)
+                        || own.candidate(seat.seat()).is_some_and(|it| it.member == member);
+                    ensure!(
+                        stands,
+                        "this approval of {name} has been withdrawn or voided meanwhile"
+                    );
+                    continue;
+                }
                 return Ok(format!(
                     "Approved {} for {name}. Another seat has just got a new key, so it takes effect in \
                      {seconds} s, once every client must have heard of that. The approvals stand.",
@@ -266,6 +282,16 @@ impl OwnPeer {
         let named = seat_name(&self.network.genesis, PeerId(status.peer));
         ensure!(status.peer == seat.0, "it is set up for {named}");
         Ok(())
+    }
+
+    /// Whether a member other than that of `seat` is down, or has lied.
+    fn lacks_another_than(&self, seat: PeerId) -> bool {
+        let mut others =
+            Seat::ALL.into_iter().map(|it| PeerId::new(seat.group(), it)).filter(|it| *it != seat);
+        others.any(|it| {
+            self.status.liars.contains(&it.seat().0)
+                || self.probe(it, self.network.member(it)).is_err()
+        })
     }
 
     /// Returns once the group has ordered this word on `seat`, or the seat has changed hands.

@@ -320,6 +320,58 @@ fn a_retired_founder_is_refused_another_seat(network: &Network) {
 }
 
 #[test]
+fn a_handover_beside_a_dead_member_follows_a_gap_that_outlasts_the_sight_of_the_newcomer() {
+    let mut network = Network::found_with(17417, "timings = { handover_gap_ms = 60000 }");
+    network.start_all();
+    network.replace("BTC-0", 11, [4, 4]);
+    network.stop("BTC-3", "KILL");
+    let next = network.successor("BTC-2", 12);
+    network.start(&next, "true");
+    eventually("the newcomer to start", || {
+        network.run(&format!("status --local --config {next}/node.toml")).ok()
+    });
+    let answers = ["BTC-0-next", "BTC-2", "BTC-1"].map(|by| network.approve("BTC-2", by).unwrap());
+    assert!(answers[2].contains("from epoch 2"), "{answers:?}");
+}
+
+#[test]
+fn a_member_that_has_lost_its_archive_is_not_ready_and_its_operator_can_still_approve() {
+    let mut network = Network::found_without_gap(17418);
+    let (path, archive) = (network.path("BTC-0/node.toml"), network.path("archive"));
+    fs::create_dir(&archive).unwrap();
+    Config { history_archive: Some(archive), ..Config::load(&path).unwrap() }.save(&path).unwrap();
+    let refusal = network.run("node --config BTC-0/node.toml").unwrap_err();
+    let part = refusal.split_whitespace().last().unwrap();
+    fs::create_dir(part).unwrap();
+    network.start_all();
+    fs::remove_dir_all(part).unwrap();
+    network.await_ready([3, 4]);
+    network.successor("BTC-2", 12);
+    network.approve("BTC-2", "BTC-0").unwrap();
+    fs::create_dir(part).unwrap();
+    network.await_ready([4, 4]);
+}
+
+#[test]
+fn a_second_peer_with_a_members_key_starts_only_once_the_first_has_stopped() {
+    let mut network = Network::found_without_gap(17419);
+    network.start_all();
+    fs::create_dir(network.path("moved")).unwrap();
+    let listen = network.address("BTC-0").replace(".1:", ".11:").parse().ok();
+    let config = Config::load(&network.path("BTC-0/node.toml")).unwrap();
+    let config = Config { listen, data_dir: network.path("moved/data"), ..config };
+    config.save(&network.path("moved/node.toml")).unwrap();
+    network.start("moved", "true");
+    let log = network.path("moved/log");
+    let has_logged = |words| fs::read_to_string(&log).unwrap().contains(words).then_some(());
+    eventually("it to find the first", || has_logged("a peer with this key runs there"));
+    network.trade("meanwhile");
+    assert_eq!(has_logged("\"started\""), None);
+    network.stop("BTC-0", "TERM");
+    eventually("it to start", || has_logged("\"started\""));
+}
+
+#[test]
 fn a_member_moves_to_a_new_address_with_its_key_and_its_disk() {
     let mut network = Network::found_without_gap(17416);
     network.start_all();

@@ -85,6 +85,10 @@ impl Election {
         self.standing.remove(&(seat, by));
         let fits = |member: &Member| committee.admits(&replacement(committee, seat, member));
         if let Some(candidate) = candidate.filter(fits) {
+            // The latest look counts, since the candidate may have stopped after the others.
+            let others = self.standing.iter_mut().filter(|((of, _), _)| *of == seat);
+            let alike = others.filter(|(_, other)| other.candidate == candidate);
+            alike.for_each(|(_, other)| other.running_at = None);
             let running_at = is_running.then_some(now);
             self.standing.insert((seat, by), Standing { candidate, running_at });
         }

@@ -165,6 +165,13 @@ fn a_proven_liar_does_not_count_as_running_and_cannot_keep_its_seat_by_accusing(
 }
 
 #[test]
+fn a_newcomer_that_the_last_operator_found_stopped_does_not_count() {
+    let mut ledger = Ledger::new();
+    (0..3).for_each(|by| drop(ledger.consent(by, (2, 1), by < 2)));
+    assert_eq!(ledger.run(&[0, 1, 2]), None);
+}
+
+#[test]
 fn a_handover_waits_until_three_of_the_next_members_run() {
     let mut ledger = Ledger::new();
     ledger.approve(&[0, 1, 2], (2, 1));
