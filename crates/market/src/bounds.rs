@@ -113,6 +113,8 @@ pub const MAX_BACKLOG: usize = 16 * REQUEST_WORK_PER_COMMIT;
 /// Offers that the claims of one commit visit: in all, and past each claim's first few (B2).
 pub const CLAIM_WORK_PER_COMMIT: usize = 16_384;
 pub const LONG_CLAIM_WORK_PER_COMMIT: usize = 1792;
+/// Offers out of the book that they look at, so as not to pass them (M7).
+pub const CLAIM_LOOKS_PER_COMMIT: usize = 262_144;
 /// Offers that a claim may use when long claims have had their share, and when its trader has.
 pub const LEAST_OFFERS: usize = 16;
 pub const SPENT_OFFERS: usize = 4;

@@ -2,7 +2,8 @@
 //! have their answers in the order in which they came (B2).
 
 use crate::bounds::{
-    CLAIM_WORK_PER_COMMIT, LEAST_OFFERS, LONG_CLAIM_WORK_PER_COMMIT, SPENT_OFFERS,
+    CLAIM_LOOKS_PER_COMMIT, CLAIM_WORK_PER_COMMIT, LEAST_OFFERS, LONG_CLAIM_WORK_PER_COMMIT,
+    SPENT_OFFERS,
 };
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
@@ -11,6 +12,7 @@ use crate::claims::shelter::Wanted;
 use crate::tables::Lookup;
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{Account, FillKind, MarketId, Reason};
+use std::cell::Cell;
 
 /// The offers that this commit's claims have visited.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +21,8 @@ pub struct ClaimWork {
     /// Those past each claim's first few.
     pub long: usize,
     pub by_owner: Lookup<Account, usize>,
+    /// The offers that they have looked at only so as not to pass them (M7).
+    pub looks: Cell<usize>,
     /// In a market with many waiters, what they could take (C7).
     pub wanted: Lookup<MarketId, Wanted>,
 }
@@ -45,6 +49,17 @@ impl Desk<'_> {
         } else {
             whole
         }
+    }
+
+    pub(super) fn charge_look(&self) {
+        self.claims.work.looks.update(|looks| looks + 1);
+    }
+
+    /// Whether a claim may look at the offers that are briefly out of a market's book. It always may at a few.
+    pub(super) fn may_look(&self, market: MarketId) -> bool {
+        self.claims.work.looks.get() < CLAIM_LOOKS_PER_COMMIT
+            || self.barriers(market).nth(LEAST_OFFERS).is_none()
+                && self.coming_in(market).nth(LEAST_OFFERS).is_none()
     }
 
     pub(super) fn charge_claim(&mut self, owner: Account, offers: usize) {

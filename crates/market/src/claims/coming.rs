@@ -59,6 +59,7 @@ impl Desk<'_> {
         let is_better = |rank: u64| rank <= limit && last.is_none_or(|(last, _)| rank < last);
         let mut better = self.coming_in(leg.limit.market).take_while(|(rank, _)| is_better(*rank));
         better.any(|(_, it)| {
+            self.charge_look();
             let old = self.offers.find(&it.old).map(|slot| self.offers[slot].activity());
             it.since < hold.came.mark
                 && *self.accounts.key(it.owner) != leg.claimant.owner

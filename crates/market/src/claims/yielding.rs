@@ -87,6 +87,9 @@ impl Desk<'_> {
     }
 
     fn offer_before_leg(&self, hold: &Hold, leg: &Leg, last: Option<Priority>) -> Option<Wait> {
+        if !self.may_look(leg.limit.market) {
+            return Some(Wait::Room);
+        }
         let worst = last.map_or(rank(leg.limit.side.opposite(), leg.limit.price), |it| it.0);
         let is_far = |offer: &Offer| worst.abs_diff(offer.priority().0) > offer.price / FAR_PART;
         let is_passed = |own: &OwnClaim, (slot, _): &(Slot, Lots)| {
@@ -101,6 +104,7 @@ impl Desk<'_> {
         };
         let must_wait = |wait: &Wait| !self.lets_other_go_first(hold, leg.limit.market, *wait);
         let passed = self.barriers(leg.limit.market).filter(|(fill, own)| {
+            self.charge_look();
             self.claims.holds[fill].reserved.iter().any(|it| is_passed(own, it))
                 && !self.is_stuck_behind_place(leg.limit.market, *fill, own.bearing.replaces_since)
         });
@@ -136,7 +140,7 @@ impl Desk<'_> {
         Some(self.offers[self.offers.slot_of(&last.offer.order)?].priority())
     }
 
-    fn barriers(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
+    pub(super) fn barriers(&self, market: MarketId) -> impl Iterator<Item = (FillId, &OwnClaim)> {
         let all = self.claims.barriers.range((market, FillId::FIRST)..);
         all.take_while(move |at| at.0 == market).map(|at| (at.1, &self.claims.own[at]))
     }

@@ -30,6 +30,8 @@ pub enum Kind {
     ForeignSweeps,
     /// Another trader's claims, which all hold the large offer.
     Claims,
+    /// The same at a price that gets nothing.
+    LowClaims,
     /// Post-only orders that wait for a price, each in a request of its own.
     Crossing,
     /// Transfers that wait for funds, each in a request of its own.
@@ -57,10 +59,10 @@ pub enum Kind {
 use Kind::*;
 
 #[rustfmt::skip]
-pub const KINDS: [Kind; 22] = [
+pub const KINDS: [Kind; 23] = [
     Quotes, Arrivals, Iocs, Takes, Sweeps, ForeignSweeps, Claims, Crossing, Unfunded, WaitingChain, Chain,
     Places, Cancels, Reductions, Replacements, Repeats, CancelAlls, OtherCancelAlls, Switches, Balances,
-    Pages, Fates,
+    Pages, Fates, LowClaims,
 ];
 
 impl Kind {
@@ -177,6 +179,7 @@ impl Piles {
                 self.sweeps(QUOTE, [(2, 1, Vec::new()), (1, FUNDS / 10, Vec::new())]);
             }
             Claims => _ = self.order(MAKER, QUOTE, vec![place(buy(100, 1), Ioc); self.size]),
+            LowClaims => _ = self.order(MAKER, QUOTE, vec![place(buy(1, 1), Ioc); self.size]),
             Crossing => self.singly(order, |_, _| place(sell(50, 1), PostOnly)),
             Unfunded => {
                 self.begin_an_end();

@@ -113,3 +113,10 @@ fn cancel_alls_do_not_each_visit_a_pile_of_orders_in_another_market() {
     assert_bounded([Iocs, OtherCancelAlls], 1);
     assert_bounded([Crossing, OtherCancelAlls], 1);
 }
+
+#[test]
+fn claims_do_not_each_visit_a_pile_of_ties_places_or_arriving_replacements() {
+    assert_bounded([Sweeps, Iocs], 2);
+    assert_bounded([Places, Iocs], 2);
+    assert_bounded([Places, LowClaims], 4);
+}
