@@ -379,9 +379,8 @@ impl Replay {
         // The fate is from before the cancel ran, which matters if the cancel names itself.
         self.actions.check_fate(order, fate)?;
         let action = self.actions.run(id, &owner, self.time)?.action;
-        let only_bars = action.is_bar() && action.taken_back() == Some(order);
-        let as_signed = only_bars || action == Action::Cancel { order };
-        require!(as_signed, Signed, "{id} is not this cancel");
+        let only_bars = action.is_bar();
+        require!(action.taken_back() == Some(order), Signed, "{id} is not this cancel");
         let rests = self.orders.get(&order).is_some_and(|o| o.owner == owner && o.rests());
         require!(only_bars || !rests, CancelIsFinal, "{order} stays in the book after its cancel");
         if *fate == Fate::NotYet {

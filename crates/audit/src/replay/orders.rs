@@ -151,9 +151,9 @@ impl Order {
         self.replaced.as_ref().map_or(0, |old| old.counted)
     }
 
-    fn can_shrink_to(&self, size: Lots) -> bool {
+    fn can_shrink_to(&self, size: Lots, is_held: bool) -> bool {
         let (part, lots) = (&self.parts[0], size.saturating_sub(self.counted()));
-        lots >= part.limit.lots || !self.claiming && lots >= part.filled + part.reserved.max(1)
+        lots >= part.limit.lots || !is_held && lots >= part.filled + part.reserved.max(1)
     }
 
     fn is_reserved(&self) -> bool {
@@ -347,6 +347,8 @@ impl Replay {
             self.actions.client_ids.ended(&id, self.time);
         }
         let is_dead = self.orders.get(&id).is_some_and(|order| self.is_dead(order));
+        let is_reduced_away = self.rules.has(Rule::ReducedClaims)
+            && completed.reason == Some(CloseCause::Cancel(id).reason());
         self.change(id, |order| {
             require!(order.claiming && order.owner == owner, AtMostOnce, "{id} was answered");
             require!(!order.owes_effects, TrueRecords, "{id} hides earlier fills");
@@ -356,7 +358,8 @@ impl Replay {
             // A dead offer whose fill ends before it is closed has no Closing. Its Closed must follow.
             let would_take =
                 order.tif == TimeInForce::PostOnly && completed.reason == Some(Reason::WouldTake);
-            if (is_dead || would_take) && order.open && resting == 0 && left > 0 {
+            if (is_dead || would_take || is_reduced_away) && order.open && resting == 0 && left > 0
+            {
                 (order.open, order.closing) = (false, true);
             }
             let stays = resting == left || (resting == 0 && !order.open);
@@ -425,7 +428,7 @@ impl Replay {
                 if self
                     .actions
                     .reduces_to(&by, owner)
-                    .is_some_and(|it| order.can_shrink_to(it)) =>
+                    .is_some_and(|it| order.can_shrink_to(it, order.claiming)) =>
             {
                 false
             }
@@ -449,9 +452,11 @@ impl Replay {
         else {
             return Err(fault!(Signed, "{id} is no reduction"));
         };
+        let may_claim = self.rules.has(Rule::ReducedClaims);
         self.change(offer, |order| {
             require!(order.owner == owner && order.rests(), TrueRecords, "{offer} is not open");
-            require!(order.can_shrink_to(asked), NoOverfill, "{offer} is smaller than its fills");
+            let fits = order.can_shrink_to(asked, order.claiming && !may_claim);
+            require!(fits, NoOverfill, "{offer} is smaller than its fills");
             let (counted, Part { limit, filled, .. }) = (order.counted(), &mut order.parts[0]);
             require!(limit.market == market, Signed, "{id} names another market than {offer}'s");
             let lots = limit.lots.min(asked - counted);

@@ -37,6 +37,8 @@ pub(super) enum Rule {
     PayersIds,
     /// A revocation and a daily limit hold across a new grant, and that limit across midnight (O5, O7).
     LastingRevocations,
+    /// An order that is still taking is reduced between two of its claims (O17).
+    ReducedClaims,
 }
 
 pub(super) trait Has {
@@ -51,7 +53,7 @@ impl Has for Rules {
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
             AbridgedIds | PayersIds => 5,
-            LastingRevocations => 6,
+            LastingRevocations | ReducedClaims => 6,
         };
         self >= Rules(since)
     }

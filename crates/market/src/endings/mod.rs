@@ -88,6 +88,8 @@ pub struct Endings {
     due: VecDeque<Ending>,
     /// Those that came due before the replacement that they name was placed, by its id.
     behind: BTreeMap<Key, Vec<Ending>>,
+    /// By their order, the reductions that wait only for its own claim to end.
+    before_claim: BTreeMap<Key, Vec<Ending>>,
     /// Whether the last commit has left one whose turn has come.
     is_behind: bool,
     /// How many each owner began at each height.
@@ -208,7 +210,8 @@ impl Endings {
 
     pub fn iter(&self) -> impl Iterator<Item = &Ending> {
         let lines = self.held.values().chain(self.fenced.values()).flatten();
-        self.due.iter().chain(self.behind.values().flatten()).chain(lines)
+        let aside = self.behind.values().chain(self.before_claim.values()).flatten();
+        self.due.iter().chain(aside).chain(lines)
     }
 
     /// Whether `owner` has an end under way that began at `height` or before.

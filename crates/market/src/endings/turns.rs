@@ -13,6 +13,8 @@ const SECOND_LOOKS: usize = 4096;
 impl Exchange {
     /// Carries out the ends whose turn it is. One may be what another waits for.
     pub(crate) fn run_ends(&mut self, out: &mut Output) {
+        let set_aside = std::mem::take(&mut self.endings.before_claim).into_values().flatten();
+        set_aside.rev().for_each(|ending| self.endings.due.push_front(ending));
         let waiting = self.endings.due.len();
         self.endings.pass_fences(&self.cx, &self.tops);
         self.warm_ends(self.endings.due.iter().skip(waiting).filter_map(|it| match it.end {
@@ -41,6 +43,10 @@ impl Exchange {
                 self.endings.behind.entry(order).or_default().push(ending);
             } else if self.lacks_room(&ending) || self.must_wait(&ending, &mut ahead) {
                 left.push(ending);
+            } else if let End::Reduction { order, .. } = ending.end
+                && self.is_about_to_rest(&order)
+            {
+                self.endings.before_claim.entry(order).or_default().push(ending);
             } else {
                 *room -= 1;
                 left.extend(self.take_turn(ending, out));
@@ -48,6 +54,13 @@ impl Exchange {
             }
         }
         left.into_iter().rev().for_each(|ending| self.endings.due.push_front(ending));
+    }
+
+    /// Carries out the reductions of `order` whose turn has come, now that it is between two claims (O17).
+    pub(crate) fn reduce_before_claim(&mut self, order: Key, out: &mut Output) {
+        for reduction in self.endings.before_claim.remove(&order).unwrap_or_default() {
+            self.take_turn(reduction, out);
+        }
     }
 
     /// Whether it is a stop that must wait for the next commit (B5).
@@ -73,7 +86,8 @@ impl Exchange {
     /// Asks for another commit if this one has left an end that has nothing to wait for.
     pub(crate) fn note_free_ends(&mut self) {
         let mut ahead = Ahead::default();
-        self.endings.is_behind = self.endings.due.iter().any(|it| !self.must_wait(it, &mut ahead));
+        self.endings.is_behind = self.endings.due.iter().any(|it| !self.must_wait(it, &mut ahead))
+            || self.endings.before_claim.keys().any(|order| !self.is_about_to_rest(order));
     }
 
     /// The time at which an empty commit would next let an end go on.
@@ -130,7 +144,6 @@ impl Exchange {
                     return self.awaits_fills(successor);
                 }
             }
-            End::Reduction { order, .. } if self.is_about_to_rest(order) => return true,
             End::Reduction { order, .. } if successors.keep_size_of(owner, *order) => return true,
             End::Setting(number) if !self.endings.is_last_setting(owner, *number) => return false,
             _ => {}

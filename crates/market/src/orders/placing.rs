@@ -203,7 +203,13 @@ impl Exchange {
             && own.is_some_and(|own| !self.desk().may_rest(slot, &own));
         let last = own.map(|own| own.bearing).unwrap_or_default();
         let next = Bearing { misses: last.misses + u8::from(has_missed), ..last };
-        self.continue_arrival(slot, (was_cut_short || has_missed).then_some(next), out);
+        let more = (was_cut_short || has_missed).then_some(next);
+        if more.is_some() && self.offers[slot].unreserved() > 0 {
+            self.reduce_before_claim(self.offers[slot].key, out);
+        }
+        if self.offers.get(slot).is_some() {
+            self.continue_arrival(slot, more, out);
+        }
     }
 
     /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.

@@ -5,7 +5,7 @@ use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
 use crate::endings::{Alike, End};
 use crate::exchange::Exchange;
-use harbourline_types::{ActionId, Lots, MarketId, Output, Party, Reason, Record, Reduced};
+use harbourline_types::{ActionId, Fate, Lots, MarketId, Output, Party, Reason, Record, Reduced};
 
 impl Exchange {
     pub(super) fn reduce(
@@ -16,6 +16,12 @@ impl Exchange {
     ) -> Verdict {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
+        }
+        // It has no size here yet, and must not get all that it was signed for.
+        if self.fate(order) == Fate::NotYet
+            || self.actions.stage(&order.into()) == Some(Stage::Waiting)
+        {
+            return self.cancel(party, order, out);
         }
         let old = self.replaceable(party, order)?;
         if old.market != market {
@@ -40,8 +46,7 @@ impl Exchange {
         let (offer, activity) = (&self.offers[slot], self.offers[slot].activity());
         let lots = size.saturating_sub(activity.counted).min(offer.lots);
         // Size that a fill holds may come back, and must not then rest above what was asked for.
-        let fits =
-            lots >= activity.filled + activity.reserved.max(1) && activity.arriving.is_none();
+        let fits = lots >= activity.filled + activity.reserved.max(1);
         match fits || lots == offer.lots {
             true => self.shrink(party, slot, lots, out),
             false => self.finish_cancel(party, order, out),

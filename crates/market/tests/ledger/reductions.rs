@@ -197,3 +197,40 @@ fn a_bar_stops_an_order_on_its_way_and_leaves_one_that_has_come() {
     s.finish();
     assert_eq!((s.closed(new), s.holds(0, BASE).1), (None, 10));
 }
+
+#[test]
+fn an_order_that_takes_in_fill_after_fill_is_reduced_before_its_next() {
+    let one_fill = limits::MAX_TRADES as Lots;
+    for (size, bought, rests) in [(1, one_fill, 0), (1_500, 1_500, 0), (5_000, 4_096, 904)] {
+        let mut s = Script::new(2, 2);
+        s.flood(1, Order::new(sell(1, 1), Gtc), 4_096);
+        s.run_for(1_000);
+        let request = s.request(0, QUOTE, vec![Action::Place(Order::new(buy(1, 8_000), Gtc))]);
+        let order = s.submit(0, &request);
+        while s.holds(0, QUOTE).1 == 0 {
+            s.run_for(1);
+        }
+        let id = reduce(&mut s, order, size);
+        assert!(s.outcome(id).is_ok());
+        s.finish();
+        assert_eq!((s.outcome(order), s.holds(0, QUOTE).1), (Ok(bought), rests));
+    }
+}
+
+#[test]
+fn an_order_that_has_yet_to_run_does_not_outlive_its_reduction_at_full_size() {
+    for has_arrived in [false, true] {
+        let mut s = Script::delaying((2, 2), 200);
+        let old = s.rest(0, sell(100, FUNDS / 10));
+        s.cancel(0, old);
+        s.run_for(20);
+        let request = s.request(0, BASE, vec![Action::Place(Order::new(sell(100, 10), Gtc))]);
+        has_arrived.then(|| s.submit(0, &request));
+        s.run_for(20);
+        let id = reduce(&mut s, request.id_at(0), 4);
+        assert!(matches!(s.answer(id), Record::NothingToCancel { .. }));
+        let order = s.submit(0, &request);
+        assert_eq!(s.outcome(order), Err(Reason::CancelledFirst));
+        s.finish();
+    }
+}
