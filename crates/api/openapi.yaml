@@ -865,7 +865,7 @@ paths:
   /ready:
     get:
       operationId: ready
-      summary: Succeeds once the peer has caught up and serves clients.
+      summary: Succeeds once the peer has caught up, serves clients, and lacks no history that another member may have.
       responses:
         "200": {description: Ready., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Error"}

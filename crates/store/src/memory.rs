@@ -24,6 +24,8 @@ pub struct MemoryDisk {
     history_synced: Height,
     /// History below this height was deleted on purpose.
     pub trimmed_below: Height,
+    /// As [`Holdings::is_nearly_full`].
+    pub is_nearly_full: bool,
     damaged: bool,
     evidence: BTreeMap<String, Bytes>,
     /// The rows for the next format.
@@ -101,14 +103,20 @@ impl MemoryDisk {
             }
             DiskOp::ReadHistoryDown { .. } => return Some(read_down(&self.history, op)),
             DiskOp::MendHistory { .. } | DiskOp::FindGaps { .. } => {
-                return Some(mend(&mut self.history, self.trimmed_below.max(1), op));
+                return Some(mend(
+                    &mut self.history,
+                    (self.trimmed_below.max(1), self.is_nearly_full),
+                    op,
+                ));
             }
             DiskOp::Chronicle(op) if matches!(*op, DiskOp::ReadHistoryDown { .. }) => {
                 let both = (&self.chronicle, &self.history);
                 return Some(chronicle::read_down(both, |it| read_down(it, *op.clone())));
             }
             DiskOp::Chronicle(op) => {
-                return Some(DiskReply::Chronicle(mend(&mut self.chronicle, 1, *op).into()));
+                return Some(DiskReply::Chronicle(
+                    mend(&mut self.chronicle, (1, false), *op).into(),
+                ));
             }
         }
         None
@@ -186,7 +194,11 @@ fn read_down(kept: &BTreeMap<Height, Bytes>, op: DiskOp) -> DiskReply {
     DiskReply::HistoryDown { token, packs, next_end, is_unread: false }
 }
 
-fn mend(kept: &mut BTreeMap<Height, Bytes>, wanted_from: Height, op: DiskOp) -> DiskReply {
+fn mend(
+    kept: &mut BTreeMap<Height, Bytes>,
+    (wanted_from, is_nearly_full): (Height, bool),
+    op: DiskOp,
+) -> DiskReply {
     match op {
         DiskOp::MendHistory { first, packs } => {
             kept.extend((first..).zip(packs.iter().map_while(harbourline_pack::unpack).flatten()));
@@ -194,7 +206,7 @@ fn mend(kept: &mut BTreeMap<Height, Bytes>, wanted_from: Height, op: DiskOp) -> 
         }
         DiskOp::FindGaps { end } => {
             let held = kept.keys().map(|&height| height..height + 1);
-            DiskReply::Gaps(Holdings::new(held, wanted_from..end))
+            DiskReply::Gaps(Holdings { is_nearly_full, ..Holdings::new(held, wanted_from..end) })
         }
         _ => unreachable!("{op:?}"),
     }

@@ -247,6 +247,8 @@ pub struct Holdings {
     pub unwanted: Vec<Range<Height>>,
     /// The lowest height of the files that it has and cannot read now.
     pub unread_from: Option<Height>,
+    /// Whether its retention is so nearly used that another member with the same may have pruned all below.
+    pub is_nearly_full: bool,
 }
 
 impl Holdings {
@@ -255,7 +257,7 @@ impl Holdings {
         let held = Vec::from_iter(held);
         let first = held.first().map(|part| part.start);
         let unwanted = gaps_in(first.unwrap_or(wanted.start)..wanted.start, &held);
-        Holdings { first, gaps: gaps_in(wanted, &held), unwanted, unread_from: None }
+        Holdings { first, gaps: gaps_in(wanted, &held), unwanted, ..Holdings::default() }
     }
 }
 

@@ -556,6 +556,17 @@ fn a_member_with_no_room_is_ready_once_no_other_has_what_it_lacks() {
 }
 
 #[test]
+fn what_all_have_pruned_is_not_missed_by_a_newcomer_whose_retention_is_nearly_used() {
+    let mut net = with_a_past();
+    prune(&mut net, &MEMBERS, 50);
+    wipe(&mut net, MEMBER);
+    net.disks[MEMBER.index()].is_nearly_full = true;
+    await_ready(&mut net, MEMBER);
+    let history = status(&net, MEMBER).history;
+    assert_eq!((history.first_height, history.missing_commits), (50, 0));
+}
+
+#[test]
 fn status_gives_the_first_height_that_the_retention_has_left() {
     let mut net = with_a_past();
     net.tell(MEMBERS[0], Event::Disk(DiskReply::HistoryTrimmed { first: 40 }));

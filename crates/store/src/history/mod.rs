@@ -66,6 +66,8 @@ pub struct History {
 struct Mended {
     blocks: Vec<(Block, Bytes)>,
     bytes: u64,
+    /// The size at which it makes a file. That is less where the retention ends.
+    limit: u64,
 }
 
 /// The files in `directory`, and then those in its archive.
@@ -202,10 +204,13 @@ impl History {
             self.write_mended()?;
         }
         for pack in packs.into_iter().rev() {
+            if self.mended.blocks.is_empty() {
+                self.mended.limit = MEND_BYTES.min(self.file_limit()).min(self.room());
+            }
             (end, self.mended.bytes) =
                 (end - u64::from(pack.count), self.mended.bytes + pack.bytes());
             self.mended.blocks.push(Block::of(end, pack));
-            if self.mended.bytes >= MEND_BYTES.min(self.file_limit()) {
+            if self.mended.bytes >= self.mended.limit {
                 self.write_mended()?;
                 if end <= self.wanted_from() {
                     return Ok(false);
@@ -219,10 +224,11 @@ impl History {
     pub fn holdings(&mut self, end: Height) -> Result<Holdings> {
         self.write_mended()?;
         let wanted = self.wanted_from()..end;
+        let is_nearly_full = self.room() <= 2 * self.file_limit();
         let mut catalog = self.catalog.lock();
         let held = catalog.stretches();
         let unread_from = catalog.unreadable.iter().map(|file| file.heights.start).min();
-        Ok(Holdings { unread_from, ..Holdings::new(held, wanted) })
+        Ok(Holdings { unread_from, is_nearly_full, ..Holdings::new(held, wanted) })
     }
 
     /// Makes all commits so far durable.
@@ -293,9 +299,15 @@ impl History {
         self.retention.map_or(FILE_BYTES, |bytes| FILE_BYTES.min(bytes / 8))
     }
 
-    /// The lowest height worth fetching: what lies below would soon be deleted again.
+    /// The bytes that may be added before [`Self::trim`] would delete any.
+    fn room(&self) -> u64 {
+        let used = || self.catalog.lock().parts().iter().map(|(_, bytes)| bytes).sum();
+        self.retention.map_or(u64::MAX, |bytes| (bytes - self.file_limit()).saturating_sub(used()))
+    }
+
+    /// The lowest height worth fetching: [`Self::trim`] would delete what lies below.
     fn wanted_from(&self) -> Height {
-        let Some(enough) = self.retention.map(|bytes| bytes - 3 * self.file_limit()) else {
+        let Some(enough) = self.retention.map(|bytes| bytes - self.file_limit()) else {
             return 1;
         };
         let mut total = 0;

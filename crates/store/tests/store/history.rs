@@ -129,7 +129,11 @@ fn mending_goes_down_until_the_retention_is_nearly_used() {
         assert!(lowest.contains(&first), "{first}");
         assert_eq!(
             history.holdings(302).unwrap(),
-            Holdings { first: Some(first), ..Holdings::default() }
+            Holdings {
+                first: Some(first),
+                is_nearly_full: retention.is_some(),
+                ..Holdings::default()
+            }
         );
         history.sync().unwrap();
         assert!(streamed(directory.path()).into_iter().eq((first..=301).map(Some)));
@@ -639,4 +643,13 @@ fn a_new_retention_keeps_the_newer_part_of_a_file_that_is_too_large_for_it() {
     assert!((24..=28).contains(&kept.len()), "{kept:?}");
     assert!(kept.iter().rev().zip((1..41).rev()).all(|(kept, height)| *kept == Some(height)));
     assert!(sorted_files(data).len() >= 7, "the next to go are small");
+}
+
+#[test]
+fn all_is_fetched_that_the_retention_would_keep() {
+    let directory = tempdir().unwrap();
+    let mut history = History::open(directory.path(), Some(80 * SIZE as u64)).unwrap();
+    assert!((2..70).rev().all(|first| history.mend(first, packs(first..first + 1)).unwrap()));
+    let found = history.holdings(70).unwrap();
+    assert!(found.is_nearly_full && found.gaps.iter().eq([&(1..2)]));
 }

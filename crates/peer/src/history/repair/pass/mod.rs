@@ -165,6 +165,10 @@ impl Pass {
         self.is_source(seat) && self.gaps().any(|gap| !self.denials[seat.index()].cover(gap))
     }
 
+    fn awaits_any(&self) -> bool {
+        Seat::ALL.into_iter().any(|seat| self.awaits(seat))
+    }
+
     pub fn awaited_space(&self) -> Option<u64> {
         (!self.is_settled() && !self.has_room()).then_some(self.kept)
     }
@@ -196,10 +200,12 @@ impl Pass {
 
     pub fn status(&self) -> HistoryStatus {
         let unlisted_to = self.holdings.unwanted.last().map_or(0, |hole| hole.end);
+        let is_pruned = self.holdings.is_nearly_full && !self.awaits_any();
+        let gaps = || self.gaps().filter(move |gap| !(is_pruned && gap.end <= self.first()));
         HistoryStatus {
             first_height: self.first().max(unlisted_to),
-            missing_commits: self.gaps().map(|gap| gap.end - gap.start).sum(),
-            missing: self.gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
+            missing_commits: gaps().map(|gap| gap.end - gap.start).sum(),
+            missing: gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
             repaired_commits: self.repaired_commits,
             damaged_files: self.damaged_files,
             ..HistoryStatus::default()
@@ -304,9 +310,8 @@ impl Pass {
                 tracing::warn!(?missing, "some of the group's history could not be fetched");
             }
             (self.step, self.is_settled) = (Step::Idle, true);
-            let rest =
-                if Seat::ALL.into_iter().any(|it| self.awaits(it)) { TIMEOUT } else { RETRY };
-            self.retry_at = (missing_commits > 0).then_some(cx.now.monotonic + rest);
+            let rest = if self.awaits_any() { TIMEOUT } else { RETRY };
+            self.retry_at = (!self.holdings.gaps.is_empty()).then_some(cx.now.monotonic + rest);
         } else {
             self.sources = Default::default();
             self.start_gap(cx);
