@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
+import ccxt
 import pytest
 from aiohttp import web
 from conftest import Dev, ccxt_config
@@ -193,3 +194,37 @@ async def test_the_example_maker_quotes_a_market_that_was_listed_later(
         if maker.returncode is None:
             maker.terminate()
         await maker.wait()
+
+
+async def test_a_name_that_cannot_be_looked_up_is_not_called_wrong(
+    dev: Dev, owner: hl.Client, liar: Liar, tmp_path: Path
+) -> None:
+    order, liar.lie = await sell_tin(owner), lambda _: None
+    settings = ccxt_config(
+        dev, owner, genesis=shutil.copy(dev.genesis, tmp_path), brokers=[liar.url]
+    )
+    async with harbourline.ccxt.pro.harbourline(settings | {"timeout": 500}) as bot:
+        client = bot._calls._client
+        for caller, error in ((bot, ccxt.ExchangeNotAvailable), (client, hl.Unavailable)):
+            with pytest.raises(error):
+                await caller.cancel_order(order.id)
+            with pytest.raises(error):
+                await caller.cancel_all_orders("TIN/EUR")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a revoked key is refused as an unknown one is",
+)
+async def test_known_issue_a_new_programs_stop_fails_where_its_key_was_revoked(
+    dev: Dev, owner: hl.Client
+) -> None:
+    key = hl.Key.generate()
+    await owner.grant_key(key.public)
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
+        await sell_tin(bot)
+    await owner.revoke_key(key.public, ["TIN"])
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
+        with pytest.raises(hl.Refused):
+            await bot.cancel_all_orders()

@@ -12,7 +12,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import Dev, NewTrader, secret
+from conftest import Dev, NewTrader, ccxt_config, secret
 
 import harbourline as hl
 from harbourline import errors, roster, wire
@@ -91,3 +91,35 @@ async def test_a_network_goes_to_a_worker_and_an_order_comes_back(
             order = await worker.create_order("BTC/EUR", "limit", "buy", "0.1", 1000)
         assert order.trades
         assert pickle.loads(pickle.dumps(order)) == order
+
+
+INTERRUPTED = """
+import asyncio, json, signal, sys, threading
+import harbourline.ccxt
+
+venue, going_on = harbourline.ccxt.harbourline(json.loads(sys.argv[1])), threading.Event()
+prepare = venue._calls._request
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
+async def interrupt(*arguments):
+    await venue._calls.fetch_balance()
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+    await asyncio.to_thread(going_on.wait)
+    return await prepare(*arguments)
+
+venue._calls._request = interrupt
+try:
+    venue.create_order("BTC/EUR", "limit", "sell", 1, 9000)
+except KeyboardInterrupt:
+    going_on.set()
+venue.close()
+"""
+
+
+async def test_an_order_that_ctrl_c_has_interrupted_is_not_signed_afterwards(
+    dev: Dev, trader: NewTrader
+) -> None:
+    owner = await trader()
+    command = [sys.executable, "-c", INTERRUPTED, json.dumps(ccxt_config(dev, owner))]
+    await asyncio.to_thread(subprocess.run, command, timeout=60, check=True)
+    assert await owner.fetch_open_orders() == []

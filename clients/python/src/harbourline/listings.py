@@ -11,7 +11,7 @@ from . import records as r
 from .brokers import EXPLAIN_AFTER, Brokers
 from .clock import Instant
 from .errors import Forged, HarbourlineError, Refused, Unavailable
-from .network import Asset, UnknownName, UnknownNumber
+from .network import Asset, OffStep, UnknownName, UnknownNumber
 from .reading import Read
 from .wire import Reason
 
@@ -47,16 +47,29 @@ async def learn_markets(brokers: Brokers, assets: Sequence[Asset]) -> None:
             brokers.network.learn_listing(group, listing)
 
 
+async def _learn_about(brokers: Brokers, symbol: str | None) -> None:
+    network = brokers.network
+    if not network.assets_of(symbol or ""):
+        await brokers.apart().learn_assets()
+    if assets := list(network.assets) if symbol is None else network.assets_of(symbol):
+        await learn_markets(brokers.apart(), assets)
+
+
 async def look_up(brokers: Brokers, symbol: str | None) -> bool:
     """Asks about one market, or about all. Returns whether anything has changed."""
-    network, before = brokers.network, brokers.network.revision
+    before = brokers.network.revision
     with suppress(Unavailable, TimeoutError):
         async with asyncio.timeout(_WITHIN):
-            if not network.assets_of(symbol or ""):
-                await brokers.apart().learn_assets()
-            if assets := list(network.assets) if symbol is None else network.assets_of(symbol):
-                await learn_markets(brokers.apart(), assets)
-    return network.revision != before
+            await _learn_about(brokers, symbol)
+    return brokers.network.revision != before
+
+
+async def look_for(brokers: Brokers, name: str) -> bool:
+    """As `look_up`, for a name that is not known. Only an answer shows that there is no such."""
+    before = brokers.network.revision
+    async with brokers.before_signing(f"the groups that may have listed {name or 'that asset'}"):
+        await _learn_about(brokers, name)
+    return brokers.network.revision != before
 
 
 async def every_asset(brokers: Brokers) -> list[Asset]:
@@ -85,7 +98,7 @@ async def _was_out_of_date(brokers: Brokers, error: HarbourlineError, only_reads
     if isinstance(error, _Succeeded):
         return True
     if isinstance(error, UnknownName) and (only_reads or not isinstance(error, UnknownNumber)):
-        return await look_up(brokers, error.market)
+        return await (look_up if isinstance(error, OffStep) else look_for)(brokers, error.market)
     is_delisted = isinstance(error, Refused) and error.reason is Reason.MARKET_DELISTED
     return is_delisted and await look_up(brokers, None)
 

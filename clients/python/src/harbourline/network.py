@@ -35,6 +35,10 @@ class UnknownName(BadRequest):
         return self
 
 
+class OffStep(UnknownName):
+    """The market may have a successor with other steps."""
+
+
 class UnknownNumber(UnknownName):
     """A record names a group that may have joined."""
 
@@ -104,7 +108,7 @@ class Scale:
         steps = (2 * above + below) // (2 * below)
         if steps * below != above and value != self.show(steps):
             why = f"{self._name} must be a multiple of {self.step:f}, not {amount}"
-            raise UnknownName(why).about(self._market) if self._market else BadRequest(why)
+            raise OffStep(why).about(self._market) if self._market else BadRequest(why)
         if not 0 < steps < 2**64:
             raise BadRequest(f"{self._name} must be from 1 to 2^64 - 1 steps, not {amount}")
         return steps

@@ -264,10 +264,10 @@ class Sender:
         """Each action's outcome, and whether it may be signed again."""
         try:
             signed, signed_at = await self._sign(items, sequence), Instant.now()
-            # It is as if on its way, so a stop or a refusal that comes meanwhile bars it (O8).
-            with self._tries.holding(signed):
-                await self._bar(self.withdrawals.among(signed.request, sequence))
-                if not any(_is_cancel(item[1]) for item in items):
+            await self._bar(self.withdrawals.among(signed.request, sequence))
+            if not any(_is_cancel(item[1]) for item in items):
+                # It is as if on its way, so a stop or a refusal that comes meanwhile bars it (O8).
+                with self._tries.holding(signed):
                     await wait_for_room(self._brokers, signed.request.group, len(items))
             # From here on, no error may say that nothing was sent.
             self._brokers.transport.check_home()

@@ -13,6 +13,7 @@ const SETTLE_MS = 600;
 /**
  * @typedef {object} Line
  * @property {string} asset
+ * @property {OpenOrder} order As it was first listed.
  * @property {HTMLElement} element
  * @property {HTMLElement} size
  * @property {HTMLElement} filled
@@ -76,7 +77,7 @@ export class OrderList {
     const [size, filled, button] = [el("span", ""), el("span", ""), /** @type {HTMLButtonElement} */ (el("button", "", "Cancel"))];
     const element = row([el("span", order.side, order.side), order.price, size, filled, button], `pays-${order.side}`);
     /** @type {Line} */
-    const line = { asset, element, size, filled, button, choice: this.#reducer.add(order) };
+    const line = { asset, order, element, size, filled, button, choice: this.#reducer.add(order) };
     // A button that is truly disabled would lose the keyboard's focus.
     onPress(button, async ({ detail: clicks }) => {
       if (button.ariaDisabled === "true") return;
@@ -91,6 +92,16 @@ export class OrderList {
     this.#table.querySelector("tbody")?.append(element);
     this.#lines.set(order.id, line);
     return line;
+  }
+
+  /**
+   * The open orders that such an order would meet.
+   * @param {string} side
+   * @param {string} price
+   */
+  crossedBy(side, price) {
+    const open = [...this.#lines.values()].filter((line) => line.closedAt === undefined).map((line) => line.order);
+    return open.filter((order) => order.side !== side && (roughly(price) - roughly(order.price)) * (side === "buy" ? 1 : -1) >= 0);
   }
 
   /** @param {Line} line */

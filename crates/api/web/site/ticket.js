@@ -246,6 +246,20 @@ function showAccount({ streams, outbox }, market, trader, until) {
     pages++;
     halves.forEach((half) => half.refresh());
   };
+  return list;
+}
+
+/**
+ * An order that cannot reach the other group rests first, so its answer does not name the own offers that it ends (O6).
+ * @param {OpenOrder[]} crossed
+ * @param {Answer} [answer]
+ */
+function warnOfOwnOffers(crossed, answer) {
+  const { status, own_offers_cancelled: cancelled = [], own_offers_ending: ending = [] } = answer?.result ?? {};
+  const untold = crossed.filter(({ id }) => !cancelled.includes(id) && !ending.includes(id)).length;
+  if (untold > 0 && (answer?.might_run || status === "resting")) {
+    say("", `It crosses ${untold} of your own offers. When two of yours meet, the older is cancelled.`);
+  }
 }
 
 /**
@@ -260,7 +274,7 @@ export function showTicket(broker, market, trader, until) {
   field("price").placeholder = `in steps of ${market.price_step}`;
   field("size").placeholder = `in steps of ${market.size_step}`;
   until.addEventListener("abort", () => removeLines(":not([data-waits])"));
-  showAccount(broker, market, trader, until);
+  const list = showAccount(broker, market, trader, until);
   // Enter must not guess a side.
   for (const id of ["price", "size"]) {
     field(id).onkeydown = ({ key }) => void (key === "Enter" && say("", "Press Buy or Sell to send the order."));
@@ -274,7 +288,9 @@ export function showTicket(broker, market, trader, until) {
       /** @type {Action} */
       const action = { type: "place", market, side, price, size, tif };
       field("sides").disabled = true;
-      await Promise.all([send(broker.outbox, [trader, action, what], until), sleep(DOUBLE_CLICK_MS)]);
+      const crossed = list.crossedBy(side, price);
+      const sent = send(broker.outbox, [trader, action, what], until).then((answer) => warnOfOwnOffers(crossed, answer));
+      await Promise.all([sent, sleep(DOUBLE_CLICK_MS)]);
       field("sides").disabled = false;
     });
   }

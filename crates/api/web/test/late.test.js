@@ -121,6 +121,7 @@ test("a cancel's answer leaves an order's on the screen", async (context) => {
   const cancel = (price) => page.locator("#orders tr", { hasText: new RegExp(`buy\\s*${price}`) }).getByText("Cancel").click();
   const releaseOrder = await holdAnswer(page);
   await startBuying(page, "0.1", "30000");
+  while ((await offered("30000")) !== "0.900");
   const releaseCancel = await holdAnswer(page);
   await Promise.all([page.waitForRequest(/v1\/requests/), cancel(500)]);
   releaseOrder();
@@ -187,4 +188,16 @@ test("a double click on Reduce reduces once, and a failed cancel is seen on a ph
   await cancel.click();
   await shows(page, "#result", "Nothing was sent");
   assert.ok((await page.locator("#result .bad").boundingBox()).y > -1);
+});
+
+test("an own offer that gives way after a pause does not end with no word", async (context) => {
+  const page = await open(context);
+  await place(page, 1, "sell", "0.1", "8000");
+  await shows(page, "#orders", /sell\s*8000/);
+  const thaw = freeze(context, [1, 2, 3]);
+  await place(page, 1, "buy", "0.1", "8000");
+  await shows(page, "#messages", "the book");
+  thaw();
+  await page.locator("#orders tr", { hasText: /sell\s*8000/ }).waitFor({ state: "detached" });
+  assert.match(await textOf(page, "#messages"), /1 of your own offers/);
 });

@@ -26,6 +26,7 @@ from ..errors import (
     Unavailable,
 )
 from ..keys import parse_key
+from ..listings import every_asset
 from ..network import Market, UnknownName
 from ..results import (
     BareOrder,
@@ -449,7 +450,10 @@ class Calls(Connection):
         """The `strange` ids may be of assets that have joined. The others do not wait to hear."""
 
         async def once_learnt() -> Sequence[Json | HarbourlineError]:
-            await self.reload()
+            try:
+                await every_asset(self._client._brokers)
+            except Unavailable as error:
+                return [error] * len(strange)
             if len(self._network.assets) == assets:
                 return [*strange.values()]
             return await self._cancel([*strange])

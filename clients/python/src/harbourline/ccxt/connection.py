@@ -10,8 +10,8 @@ import ccxt
 from ..client import Client
 from ..errors import HarbourlineError
 from ..keys import Key, parse_key
-from ..listings import look_up
-from ..network import Market, Network
+from ..listings import look_for, look_up
+from ..network import Market, Network, UnknownName
 from ..places import Begun
 from . import freqtrade
 from .settings import Settings
@@ -75,9 +75,11 @@ class Connection:
             self._has_looked = True
             await self.reload()
 
-    async def reload(self) -> None:
-        """As `learn_markets`, for a call that can go on without the answer."""
+    async def reload(self, lacking: BaseException | None = None) -> None:
+        """As `learn_markets`, but it raises only if that leaves a name `lacking`."""
         await look_up(self._client._brokers, None)
+        if isinstance(lacking, UnknownName):
+            await look_for(self._client._brokers, lacking.market)
         self._load_markets()
 
     def _load_markets(self) -> None:
@@ -135,7 +137,7 @@ class Connection:
         try:
             return self._network.market(symbol)
         except HarbourlineError as error:
-            raise ccxt.BadSymbol(f"harbourline {error}") from None
+            raise ccxt.BadSymbol(f"harbourline {error}") from error
 
     def _symbol(self, symbol: str | None) -> str | None:
         return None if symbol is None else self._market(symbol).symbol

@@ -133,8 +133,8 @@ def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, 
                 revision = calls._network.revision
                 try:
                     return await getattr(calls, name)(*arguments, **keywords)
-                except (ccxt.BadSymbol, BelowOneStep):
-                    await calls.reload()
+                except (ccxt.BadSymbol, BelowOneStep) as unknown:
+                    await calls.reload(unknown.__cause__)
                     if calls._network.revision == revision:
                         raise
                 return await getattr(calls, name)(*arguments, **keywords)
