@@ -10,4 +10,6 @@
 
 **Cost.** Two reads every 2 s while the last order rests.
 
+**Limit.** A page that was opened during the pause cannot list that group's offers, and so does not name them.
+
 **Test.** The last three tests of `late.test.js`.

@@ -1,8 +1,10 @@
 """A CCXT program that knows only the genesis file, once its market has finer steps."""
 
 import copy
+import shutil
 from collections.abc import Iterator
 from decimal import Decimal as D
+from pathlib import Path
 from typing import Any
 
 import ccxt
@@ -15,6 +17,10 @@ from test_listings import BTC, EUR, configs, decide
 import harbourline.ccxt.pro
 
 MARKET = "BTC/EUR"
+
+
+async def silence(_: web.Request) -> web.Response:
+    return web.Response()
 
 
 @pytest.fixture(scope="module")
@@ -57,9 +63,6 @@ async def test_the_first_list_of_markets_is_the_present_one(exchange: Any, call:
 async def test_markets_that_cannot_be_learnt_are_not_taken_from_the_genesis_file(
     exchange: Any, liar: Liar
 ) -> None:
-    async def silence(_: web.Request) -> web.Response:
-        return web.Response()
-
     bot, liar.instead["/markets"] = await exchange(brokers=[liar.url]), silence
     bot.timeout = 1000
     with pytest.raises(ccxt.ExchangeNotAvailable):
@@ -70,3 +73,27 @@ async def test_a_copy_of_a_network_knows_what_that_has_learnt(trader: NewTrader)
     await (client := await trader()).load_markets()
     steps = [it.price.step for it in copy.deepcopy(client.network).markets_named(MARKET)]
     assert steps == [D(10), D(4)]
+
+
+async def test_a_new_programs_stop_reaches_the_successor(dev: Dev, trader: NewTrader) -> None:
+    await (owner := await trader()).create_order(MARKET, "limit", "sell", 1, 2000)
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner)) as bot:
+        await bot.cancel_all_orders(MARKET)
+    assert await owner.fetch_open_orders() == []
+
+
+@pytest.mark.parametrize("way", ["sealed cancel", "stop in a later market"])
+async def test_with_no_lease_an_order_is_still_taken_back(
+    dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path, way: str
+) -> None:
+    owner, is_sealed = await trader(), way == "sealed cancel"
+    if not is_sealed:
+        decide("market open EUR/BTC --size-step 1 --price-step 1", configs(dev, BTC, EUR))
+    order = await owner.create_order(MARKET if is_sealed else "EUR/BTC", "limit", "sell", 1, 2000)
+    liar.lies_about_members, liar.instead["/handovers"] = True, silence
+    where = {"genesis": shutil.copy(dev.genesis, tmp_path), "brokers": [liar.url]}
+    config = ccxt_config(dev, owner, seal=is_sealed, **where) | {"timeout": 5000}
+    async with harbourline.ccxt.pro.harbourline(config) as bot:
+        with pytest.raises(ccxt.RequestTimeout):
+            await (bot.cancel_order(order.id) if is_sealed else bot.cancel_all_orders(order.symbol))
+    assert await owner.fetch_open_orders() == []

@@ -77,7 +77,7 @@ class Brokers:
         self._decoding = Decoding(self.verifier)
         self._passes: Passes | None = None
         self._roster = Roster(self.verifier)
-        self._survey = Survey(network, self._roster, self.urls, self._ask_about_members)
+        self._survey = Survey(network, self._roster, self.urls, self.ask_unjudged)
         self._vouching = Vouching(network, self._roster, self._true_digest)
 
     def read_as(self, key: Key, account: bytes | None) -> None:
@@ -91,7 +91,7 @@ class Brokers:
         await self._survey.hear_groups(bool(doubted))
         if known := [asset for asset in self.network.assets if asset.group in doubted]:
             query = {"assets": ",".join(asset.symbol for asset in known)}
-            read = await self._ask_about_members(url + "/v1/groups", query)
+            read = await self.ask_unjudged(url + "/v1/groups", query)
             for asset in known:
                 with suppress(Forged):
                     read.reading(asset.group, r.HealthQuery(), r.Health)
@@ -182,7 +182,7 @@ class Brokers:
         async def learn_next(url: str) -> bool:
             known, told = tuple(self.network.charters), defaultdict(list)
             query = {"known": ",".join(map(str, known))}
-            read = await self._ask_about_members(url + "/v1/newcomers", query)
+            read = await self.ask_unjudged(url + "/v1/newcomers", query)
             await self._survey.catch_up(read.evidence.extracts.values())
             for group in (founders := range(self.network.genesis.founders)):
                 with suppress(Forged):
@@ -232,7 +232,7 @@ class Brokers:
         answer = await self.transport.call(url, {**query, "nonce": nonce.hex()}, body)
         return Read(await self.verify(answer, into, group), nonce, asked, self.clocks)
 
-    async def _ask_about_members(self, url: str, query: Query) -> Read:
+    async def ask_unjudged(self, url: str, query: Query) -> Read:
         """As `ask`, but the caller judges who signed."""
         nonce = os.urandom(16)
         answer = await self.transport.call(url, {**query, "nonce": nonce.hex()})
@@ -244,7 +244,7 @@ class Brokers:
         query: Query = {"asset": self.network.assets[group].symbol, "height": height}
 
         async def attempt(url: str) -> bytes | None:
-            read = await self._ask_about_members(url + "/v1/header", query)
+            read = await self.ask_unjudged(url + "/v1/header", query)
             digest = read.reading(group, r.HeaderQuery(height), r.HeaderReading).digest
             await self._survey.catch_up([read.extracts[group]])
             if self._roster.retired([read.extracts[group]]):

@@ -13,6 +13,7 @@ from . import records as r
 from . import views, wire
 from .answers import Answer, Outcome
 from .brokers import FIRST_PAUSE
+from .coverage import to_the_end
 from .errors import (
     AlreadyRan,
     BadRequest,
@@ -34,7 +35,7 @@ from .errors import (
 from .grants import granting
 from .keys import Key, parse_key
 from .lapsed_ids import old_order
-from .listings import every_asset, learn_markets, learning, look_up
+from .listings import every_asset, learn_markets, learning, look_for, look_up, rumoured
 from .loose_ends import narrow
 from .network import Amount, Asset, Market, Network
 from .old_transfers import old_transfer
@@ -494,9 +495,24 @@ class Client(Reader):
         It also ends each order that was signed before it and is still on its way. The count has
         `finished`, the fills that it had to wait for.
         """
-        market = None if symbol is None else self.network.market(symbol)
-        assets = self._assets_of(symbol)
-        return Stop.of(await self._set(assets, wire.CancelAll(market.number if market else None)))
+        early = await self._stop_if_unheard_of(symbol) if symbol else []
+        market = None if symbol is None else self.network.market(symbol).number
+        return Stop.of(early + await self._set(self._assets_of(symbol), wire.CancelAll(market)))
+
+    async def _stop_if_unheard_of(self, symbol: str) -> list[r.Acknowledged]:
+        """With no lease a market cannot be learnt, but each group that runs must get its stop."""
+
+        async def stop_in(asset: Asset) -> list[r.Acknowledged]:
+            numbers = await rumoured(self._brokers, asset, symbol)
+            return await to_the_end([self._set([asset], wire.CancelAll(it)) for it in numbers])
+
+        assets = self.network.assets_of(symbol)
+        try:
+            if assets and symbol.strip().upper() not in self.network.markets.by_name:
+                await look_for(self._brokers, symbol)
+        except Unavailable:
+            return await to_the_end([*map(stop_in, assets)])
+        return []
 
     async def cancel_all_orders_after(
         self, timeout_ms: int, assets: Sequence[str] | None = None

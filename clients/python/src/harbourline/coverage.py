@@ -39,13 +39,13 @@ class Coverage:
         sure = [it for it in known if self.expects(it)]
 
         async def apart(others: list[Asset]) -> list[T]:
-            return await _all([self._if_granted(it, work) for it in others])
+            return await to_the_end([self._if_granted(it, work) for it in others])
 
         async def in_newcomers() -> list[T]:
             return await apart([it for it in await every_asset(self._brokers) if it not in known])
 
         unsure = [it for it in known if it not in sure]
-        return await _all([work(sure), apart(unsure), in_newcomers()])
+        return await to_the_end([work(sure), apart(unsure), in_newcomers()])
 
     async def _if_granted(self, asset: Asset, work: Work[T]) -> list[T]:
         try:
@@ -62,7 +62,7 @@ class Coverage:
         return results
 
 
-async def _all(jobs: list[Awaitable[list[T]]]) -> list[T]:
+async def to_the_end(jobs: list[Awaitable[list[T]]]) -> list[T]:
     """Lets each job end, and then raises the least certain error, if any."""
     async with running(jobs) as tasks:
         ends = await asyncio.gather(*tasks, return_exceptions=True)

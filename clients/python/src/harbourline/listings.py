@@ -72,6 +72,22 @@ async def look_for(brokers: Brokers, name: str) -> bool:
     return brokers.network.revision != before
 
 
+async def rumoured(brokers: Brokers, asset: Asset, symbol: str) -> list[int]:
+    """The markets of that name by the word of a group whose members may be unconfirmed (T3).
+
+    A market's number states its assets, so a lie cannot make this name another pair's.
+    """
+    markets = brokers.network.markets
+
+    async def attempt(url: str) -> list[int]:
+        read = await brokers.ask_unjudged(url + "/v1/markets", {"assets": asset.symbol})
+        told = read.reading(asset.group, r.ListingsQuery(), r.Listings).listings
+        known = [markets[it.market] for it in told if it.market in markets]
+        return [it.number for it in known if it.symbol.upper() == symbol.strip().upper()]
+
+    return await brokers.apart(EXPLAIN_AFTER).race(attempt)
+
+
 async def every_asset(brokers: Brokers) -> list[Asset]:
     """All that have joined by now. It raises `Unavailable` if that cannot be learnt."""
     try:

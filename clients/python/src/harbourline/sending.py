@@ -346,7 +346,7 @@ class Sender:
         if self._brokers.clocks.time(group) is None:
             reads.append(self._time_for(group, actions))
         if self.sealers.lack(group) and self.sealers.want(actions):
-            reads.append(self._learn_locks(group))
+            reads.append(self._learn_locks(group, all(map(_protects, actions))))
         if reads:
             await asyncio.gather(*reads)
 
@@ -390,11 +390,16 @@ class Sender:
         with suppress(TimeoutError, Unavailable):
             await asyncio.wait_for(self.group_time(payer), _OTHER_PAYERS_WITHIN)
 
-    async def _learn_locks(self, group: int) -> None:
+    async def _learn_locks(self, group: int, protects: bool) -> None:
+        """A cancel goes plain if no locks can be believed (T3)."""
         assets = self._brokers.network.assets
-        if group in assets:
-            async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
-                await self.sealers.of(group)
+        try:
+            if group in assets and not (protects and self._brokers.is_unconfirmed):
+                async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
+                    await self.sealers.of(group)
+        except Unavailable:
+            if not (protects and self._brokers.is_unconfirmed):
+                raise
 
     async def _time_for(self, group: int, actions: Sequence[Action]) -> int:
         """A cancel goes by this machine's clock if no answer can be believed (T3)."""

@@ -221,8 +221,9 @@ class Submission:
     async def _post(self, url: str, query: Query) -> dict[str, Any]:
         if self._sealers and is_protective(self._signed.request):
             query = {**query, "cancels": "true"}
+            has_no_locks = self._sealers.lack(self._group) and self._brokers.is_unconfirmed
             # Members cannot see what a seal holds, so a full disk refuses it like an order.
-            if self._causes.is_disk_full():
+            if self._causes.is_disk_full() or has_no_locks:
                 self._sealers = None
         name, sealers = "seal" if self._sealers else "request", self._sealers
         if sealers:

@@ -195,7 +195,8 @@ test("an own offer that gives way after a pause does not end with no word", asyn
   await place(page, 1, "sell", "0.1", "8000");
   await shows(page, "#orders", /sell\s*8000/);
   const thaw = freeze(context, [1, 2, 3]);
-  await place(page, 1, "buy", "0.1", "8000");
+  await page.click("#buy");
+  await page.locator("#buy:enabled").waitFor();
   await shows(page, "#messages", "the book");
   thaw();
   await page.locator("#orders tr", { hasText: /sell\s*8000/ }).waitFor({ state: "detached" });

@@ -519,7 +519,10 @@ class Calls(Connection):
     async def cancel_all_orders(self, symbol: str | None = None, params: Params = None) -> Any:
         """The groups say how many orders they closed, and not which, so the list is empty."""
         accept(params)
-        await self._signer.cancel_all_orders(self._symbol(symbol))
+        try:
+            await self._signer.cancel_all_orders(symbol)
+        except UnknownName as error:
+            raise ccxt.BadSymbol(f"harbourline {error}") from None
         return []
 
     async def cancel_all_orders_after(self, timeout: int | None, params: Params = None) -> Any:  # noqa: ASYNC109
