@@ -7,6 +7,7 @@ import os
 import shutil
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, aclosing
 from dataclasses import replace
@@ -70,10 +71,14 @@ class Founded(Dev):
         for member in members:
             command = [self.program, "node", "--config", member / "node.toml"]
             self._running[member] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
-        for _ in range(600):
+        rules = int(run("--version", program=self.program).split()[-1].rstrip(")"))
+        deadline = time.monotonic() + 120
+        while time.monotonic() < deadline:
             words = "status", "--json", "--genesis", self.genesis
             status = run(*words, check=False, program=self.program)
-            if status and all(group["ready"] == 4 for group in json.loads(status)):
+            peers = [peer["status"] for it in json.loads(status or "[]") for peer in it["peers"]]
+            are_current = all(it and it["versions"]["rules"] == rules for it in peers)
+            if status and are_current and all(it["ready"] == 4 for it in json.loads(status)):
                 return
         pytest.fail("the network did not start")
 

@@ -100,13 +100,6 @@ fn half_of_the_groups_cannot_confirm_a_roster_since_they_may_all_have_missed_two
     assert!(stage.read().is_some());
 }
 
-/// Groups that speak the last format's wire are out of this client's reach (journal/bugs/upgrade-waits-*).
-#[test]
-#[should_panic(expected = "its own group has upgraded")]
-fn known_issue_a_client_reads_nothing_until_over_half_of_the_groups_have_upgraded() {
-    assert!(Stage::new(GROUPS / 2).read().is_some(), "its own group has upgraded");
-}
-
 #[test]
 fn one_group_that_has_pinned_a_handover_outweighs_all_the_others() {
     let mut stage = Stage::new(GROUPS / 2 + 1);

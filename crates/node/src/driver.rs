@@ -7,14 +7,13 @@ use crate::handle::{Handle, Message};
 use crate::load::Load;
 use crate::net::{self, Network};
 use crate::syncs::Syncs;
-use crate::{Config, descriptors, disk, process};
+use crate::{Config, descriptors, disk, process, roster};
 use anyhow::{Context, Result, bail, ensure};
-use harbourline_link::roster_file;
 use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
 use harbourline_store::{Background, Store};
 use harbourline_types::io::{DiskOp, DiskReply, Effect, Event, Job, Lie};
-use harbourline_types::{NetworkId, codec};
+use harbourline_types::{Committee, NetworkId, codec};
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::process::Signal;
 use signal_hook_mio::v1_0::Signals;
@@ -47,6 +46,8 @@ pub struct Driver {
     net: Network,
     delayed: DelayLine,
     store: Store,
+    /// To the thread that keeps the roster file.
+    committees: Sender<Arc<Committee>>,
     jobs: Sender<Job>,
     executor: Sender<Job>,
     syncs: Syncs,
@@ -63,6 +64,7 @@ impl Driver {
         setup: Setup,
         allow_faults: bool,
         set_lie: SetLie,
+        committees: Sender<Arc<Committee>>,
     ) -> Result<Driver> {
         let (peers, max_files) = (setup.genesis.peers().count(), process::raise_file_limit());
         let max_strangers = descriptors::share_out(config, peers, max_files)?;
@@ -87,14 +89,7 @@ impl Driver {
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);
         let clock = Clock::new();
-        let roster_path = roster_file::beside(&config.genesis);
-        // A peer learns of newcomers from its own ledger alone.
-        let copy = Arc::new(setup.genesis.as_ref().clone());
-        let (roster, fault) = roster_file::load_or_set_aside(&roster_path, &copy)?;
-        if let Some(error) = fault {
-            tracing::warn!(%error, "the roster file is set aside, and will be learnt again");
-        }
-        for lineage in roster.lineages() {
+        for lineage in roster::load(config, &setup.genesis)?.lineages() {
             handle.send(Message::Event(Event::Lineage(lineage.to_vec())));
         }
         Ok(Driver {
@@ -116,6 +111,7 @@ impl Driver {
             signals,
             handle,
             inbox,
+            committees,
             store,
         })
     }
@@ -237,7 +233,10 @@ impl Driver {
             Effect::Reply { session, frame } => self.net.reply(session, &frame),
             Effect::Close(session) => self.net.end_session(session),
             Effect::Rest { peer, micros } => self.net.rest(peer, Duration::from_micros(micros)),
-            Effect::Reseat(committee) => self.net.reseat(committee),
+            Effect::Reseat(committee) => {
+                drop(self.committees.send(committee.clone()));
+                self.net.reseat(committee);
+            }
             Effect::Disk(DiskOp::Sync(token)) => self.syncs.ask(token, &mut self.store),
             Effect::Disk(op) => self.store.submit(op),
             Effect::Job(job) => ensure!(self.jobs.send(job).is_ok(), "a background job failed"),

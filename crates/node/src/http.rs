@@ -3,9 +3,9 @@
 use crate::{Node, admin::Status};
 use anyhow::{Context, Result};
 use harbourline_api::{Host, Serving};
-use harbourline_types::{Member, OPENING_FILE, PublicKey};
+use harbourline_types::{Member, OPENING_FILE};
 use serde_json::{Value, json};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
 /// The peer's status, with the process's own figures among its gauges and counters.
@@ -30,15 +30,11 @@ fn bind(setting: &str, address: Option<SocketAddr>) -> Result<Option<TcpListener
 }
 
 /// `None` if the config names no address for it.
-pub fn serve(node: &Node, key: PublicKey) -> Result<Option<Serving>> {
+pub fn serve(node: &Node, own: Member) -> Result<Option<Serving>> {
     let listener = bind("http", node.config.http)?;
     let admin_listener = bind("http_admin", node.config.http_admin)?;
     if listener.is_none() && admin_listener.is_none() {
         return Ok(None);
-    }
-    let mut local = node.listening;
-    if local.ip().is_unspecified() {
-        local.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     let handle = node.handle.clone();
     Ok(Some(harbourline_api::spawn(harbourline_api::Setup {
@@ -47,9 +43,9 @@ pub fn serve(node: &Node, key: PublicKey) -> Result<Option<Serving>> {
         proxies: node.config.http_proxies.clone(),
         genesis: node.genesis.clone(),
         opening_file: node.config.genesis.with_file_name(OPENING_FILE),
-        roster_file: Some(harbourline_link::roster_file::beside(&node.config.genesis)),
+        roster_file: Some(node.config.roster_file()),
         peer: node.id,
-        host: Host::Peer(Member { firm: String::new(), key, address: local.to_string() }),
+        host: Host::Peer(own),
         status: Arc::new(move || handle.status().ok().map(flatten)),
         limits: node.config.http_limits,
     })?))

@@ -19,6 +19,7 @@ mod memory;
 mod net;
 mod process;
 mod retired;
+mod roster;
 mod seats;
 mod settings;
 mod space;
@@ -36,8 +37,8 @@ pub use seats::{AssetFile, listen_address_for, load_genesis, load_opening, parse
 use admin::Fault;
 use anyhow::{Context, Result, bail, ensure};
 use driver::{Driver, SetLie};
-use harbourline_types::{Genesis, PeerId};
-use std::net::SocketAddr;
+use harbourline_types::{Genesis, Member, PeerId};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -86,6 +87,14 @@ fn run_with(args: Args, set_lie: SetLie) -> ExitCode {
     failure.map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE)
 }
 
+/// Where this machine reaches a peer that listens on `address`.
+fn from_here(mut address: SocketAddr) -> SocketAddr {
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    address
+}
+
 /// A peer that has opened its disk and ports.
 pub struct Node {
     pub config: Config,
@@ -121,7 +130,8 @@ impl Node {
             genesis.name
         );
         twin::wait_until_alone(&config, &genesis, id, key);
-        let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie)?;
+        let (committees, news) = std::sync::mpsc::channel();
+        let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie, committees)?;
         memory::settle();
         process::use_spare_cores();
         onward.watch(driver.handle())?;
@@ -132,8 +142,11 @@ impl Node {
         admin::serve(&config.data_dir, handle.clone())?;
         let (seat, network) = (seat_name(&genesis, id), genesis.id());
         tracing::info!(seat, %network, %listening, "started");
+        let own = Member { firm: String::new(), key, address: from_here(listening).to_string() };
+        let (path, copy) = (config.roster_file(), genesis.clone());
+        roster::Keeper { path, genesis: copy, own: (id, own.clone()) }.spawn(news)?;
         let node = Node { config, genesis, id, listening, handle, driver, onward, api: None };
-        Ok(Node { api: http::serve(&node, key)?, ..node })
+        Ok(Node { api: http::serve(&node, own)?, ..node })
     }
 
     /// Serves until SIGTERM, SIGINT or [`Handle::stop`], then syncs the disk.

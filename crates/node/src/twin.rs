@@ -2,10 +2,9 @@
 //! sign, which is proof of lying (K7).
 
 use crate::Config;
-use harbourline_link::{blocking::Session, roster_file};
+use harbourline_link::blocking::Session;
 use harbourline_types::{Genesis, PeerId, PublicKey};
 use std::net::TcpListener;
-use std::sync::Arc;
 use std::time::Duration;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -39,8 +38,7 @@ pub fn wait_until_alone(config: &Config, genesis: &Genesis, id: PeerId, key: Pub
 
 /// Where `key` has held the seat, newest first.
 fn addresses(config: &Config, genesis: &Genesis, id: PeerId, key: PublicKey) -> Vec<String> {
-    let (path, copy) = (roster_file::beside(&config.genesis), Arc::new(genesis.clone()));
-    let roster = roster_file::load(&path, &copy).unwrap_or_default();
+    let roster = crate::roster::load(config, genesis).unwrap_or_default();
     let later = roster.lineages().flatten().map(|handover| &handover.replacement);
     let later = later.filter(|it| PeerId::new(it.group, it.seat) == id).map(|it| &it.member);
     let holders = Vec::from_iter(genesis.member(id).into_iter().chain(later));

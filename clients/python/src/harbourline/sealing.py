@@ -2,20 +2,26 @@
 
 import asyncio
 import os
+import time
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
+from contextlib import suppress
 from dataclasses import replace
+from typing import TypeVar
 
 from . import records as r
 from . import wire
 from ._native import Sealer
 from .brokers import Brokers
+from .errors import HarbourlineError
 from .keys import Key
 from .reading import Read
 from .transport import BrokerError
 from .wire import Request, SignedRequest
 
+T = TypeVar("T")
 _GONE_KEPT = 256
+_DOUBT_AFTER = 1.0
 
 
 class Sealers:
@@ -27,6 +33,7 @@ class Sealers:
     def __init__(self, brokers: Brokers, hides: bool) -> None:
         self.hides, self.quotes = hides, False
         self._brokers, self._sealers = brokers, dict[int, Sealer]()
+        self._locks, self._read_at = dict[int, object](), dict[int, float]()
         # A take of an offer that is gone has nothing to hide, and a broker can refuse it (M5).
         self.gone = deque[wire.Id](maxlen=_GONE_KEPT)
         self._reading = defaultdict[int, asyncio.Lock](asyncio.Lock)
@@ -45,19 +52,47 @@ class Sealers:
         return group not in self._sealers
 
     async def of(self, group: int) -> Sealer:
+        async with self._reading[group]:
+            if group not in self._sealers:
+                await self._read_locks(group)
+            return self._sealers[group]
+
+    async def _read_locks(self, group: int) -> None:
         network = self._brokers.network
 
-        def use(read: Read) -> Sealer:
+        def use(read: Read) -> None:
             locks = read.reading(group, r.LocksQuery(), r.LocksReading).locks
             if locks is None or locks.group != group:
                 raise BrokerError("the group has no locks yet")
-            return Sealer(network.genesis, locks, os.urandom(32))
+            if group not in self._sealers or locks != self._locks[group]:
+                self._sealers[group] = Sealer(network.genesis, locks, os.urandom(32))
+                self._locks[group] = locks
 
-        async with self._reading[group]:
-            if group not in self._sealers:
-                query = {"asset": network.assets[group].symbol}
-                self._sealers[group] = await self._brokers.read("/v1/locks", query, use)
-            return self._sealers[group]
+        self._read_at[group] = time.monotonic()
+        await self._brokers.read("/v1/locks", {"asset": network.assets[group].symbol}, use)
+
+    async def unless_stale(self, group: int, posting: Awaitable[T]) -> T:
+        """The answer to a seal. An upgrade brings new locks with no handover, and its group drops
+        what it cannot open (V3). So while there is no answer, the locks are read again."""
+        sealer = self._sealers.get(group)
+
+        async def until_changed() -> None:
+            while self._sealers.get(group, sealer) is sealer:
+                await asyncio.sleep(_DOUBT_AFTER)
+                if time.monotonic() >= self._read_at[group] + _DOUBT_AFTER:
+                    with suppress(HarbourlineError, BrokerError):
+                        await self._read_locks(group)
+
+        answer, change = asyncio.ensure_future(posting), asyncio.ensure_future(until_changed())
+        try:
+            await asyncio.wait([answer, change], return_when=asyncio.FIRST_COMPLETED)
+            if not answer.done():
+                change.result()
+                raise BrokerError("the group has new locks")
+            return answer.result()
+        finally:
+            answer.cancel()
+            change.cancel()
 
     def cover(self, request: Request, key: Key) -> SignedRequest | None:
         """Signs the request together with its seal, if the group's locks are at hand."""

@@ -232,7 +232,8 @@ class Submission:
             encoded, signature = encode(self._signed.request), self._signed.signature
         body = {name: base64.b64encode(encoded).decode(), "signature": signature.hex()}
         try:
-            return await self._brokers.transport.call(url, query, body)
+            posting = self._brokers.transport.call(url, query, body)
+            return await (sealers.unless_stale(self._group, posting) if sealers else posting)
         except BrokerError as error:
             if sealers and error.code == "stale_locks":
                 sealers.forget(self._group)

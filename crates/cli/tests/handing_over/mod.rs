@@ -132,10 +132,12 @@ fn every_address_changes_even_while_a_member_is_down() {
     let roster = network.path("genesis.roster.json");
     fs::rename(&roster, network.path("given.roster.json")).unwrap();
     network.restart(&network.running_in(""));
-    let lost = network.run("balances --key buyer --timeout 1s").unwrap_err();
+    let apart = network.newcomer("apart");
+    let lost = network.run(&format!("balances --key buyer --timeout 1s {apart}")).unwrap_err();
     assert!(lost.contains("--peer"), "{lost}");
     let peer = network.address("EUR-2-next");
-    eventually("the peer to answer", || network.run(&format!("status --peer {peer}")).ok());
+    eventually("the peer to answer", || network.run(&format!("status --peer {peer} {apart}")).ok());
+    eventually("status to find them by itself", || network.run(&format!("status {apart}")).ok());
     network.await_ready([4, 4]);
     network.trade_again(&format!("{} --peer {peer}", network.newcomer("told")));
     network.trade_again("--genesis told.json");
@@ -415,4 +417,51 @@ fn a_second_unheard_handover_waits_for_the_other_group(network: &mut Network) {
         (standing.trim() == "No approvals stand.").then_some(())
     });
     assert_eq!(network.await_ready([4, 4])[0]["epoch"], 3);
+}
+
+/// The program of the format before asks this one, for a member that may have missed an upgrade (V6).
+#[test]
+fn a_member_with_no_roster_file_finds_out_the_format_of_mates_that_have_moved() {
+    let mut network = Network::found_without_gap(17615);
+    network.start_all();
+    network.replace("BTC-0", 20, [4, 4]);
+    network.replace("BTC-1", 21, [4, 4]);
+    network.stop("BTC-3", "TERM");
+    network.give_own_folder("BTC-3");
+    network.ok("node --ask-mates --config BTC-3/node.toml");
+}
+
+impl Network {
+    /// Gives a founder a copy of the genesis file that no other program uses.
+    fn give_own_folder(&self, name: &str) {
+        for file in ["genesis.json", "opening.bin"] {
+            fs::copy(self.path(file), self.path(name).join(file)).unwrap();
+        }
+        fs::remove_file(self.path(name).join("node.toml")).unwrap();
+        self.ok(&format!("member config {name} --genesis {name}/genesis.json"));
+    }
+}
+
+#[test]
+fn a_peer_with_no_http_records_the_handovers_of_founders_and_of_later_groups() {
+    let mut network = Network::found(17616);
+    network.give_own_folder("EUR-3");
+    network.start_all();
+    network.propose("TIN", 30, "").unwrap();
+    network.decide("asset approve TIN.json", &["BTC", "EUR"]);
+    network.start_group("TIN", "");
+    network.await_groups(3);
+    network.replace("BTC-0", 20, [4, 4]);
+    network.new_member("TIN-next", 40);
+    network.ok("member config TIN-next --genesis genesis.json --asset TIN.json --seat TIN/3");
+    network.start("TIN-next", "true");
+    eventually("it to start", || network.run("status --local --config TIN-next/node.toml").ok());
+    network.decide("member approve TIN-next/member.json --seat TIN/3", &["TIN"]);
+    for name in ["BTC-0-next", "TIN-next"] {
+        let key = network.descriptor(name)["key"].as_str().unwrap().to_lowercase();
+        eventually("the peer to record the handover", || {
+            let text = fs::read_to_string(network.path("EUR-3/genesis.roster.json")).ok()?;
+            text.to_lowercase().contains(&key).then_some(())
+        });
+    }
 }

@@ -249,6 +249,21 @@ fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill(
 }
 
 #[test]
+fn a_damaged_label_and_a_config_with_later_settings_bar_no_upgrade() {
+    for (commit, port) in [("e491091", 17606), ("d29a487", 17609)] {
+        let mut stored = Stored { has_tape: true, ..Stored::unpack(commit, port) };
+        let label = stored.saved("BTC-1/data/identity").replace("network", "metwork");
+        fs::write(stored.network.path("BTC-1/data/identity"), label).unwrap();
+        fs::remove_file(stored.network.path("EUR-1/node.toml")).unwrap();
+        stored.ok("member config EUR-1 --genesis genesis.json");
+        stored.launch("");
+        stored.await_all();
+        the_open_fills_end_on_all_legs_or_none(&stored);
+        stored.trade_on();
+    }
+}
+
+#[test]
 fn without_the_previous_program_a_node_changes_nothing_and_says_what_to_run() {
     let stored = Stored::unpack("e491091", 17607);
     let alone = tempfile::tempdir_in(Path::new(NODE).parent().unwrap()).unwrap();

@@ -2,7 +2,9 @@
 //! from the last format to this one, and from this one to a test build of the next.
 
 mod load;
+mod mishaps;
 mod rig;
+mod staggered;
 
 use crate::*;
 use harbourline_node::admin::{Fault, Filter};

@@ -1,10 +1,9 @@
 //! Where the feeds stand, as the rows of an upgrade (V3).
 
 use crate::feeds::Feeds;
-use crate::feeds::charts::Charts;
 use crate::feeds::depth::Feed;
 use crate::rows::Row;
-use harbourline_types::{GroupId, Millis};
+use harbourline_types::GroupId;
 
 impl Feeds {
     /// Every change must have been published.
@@ -26,11 +25,10 @@ impl Feeds {
             .chain([Row::NamedUntil { offer: None, time: self.named.floor }])
     }
 
-    pub fn import(&mut self, row: Row, now: Millis) {
+    pub fn import(&mut self, row: Row) {
         match row {
             Row::Feed { market, sequence, last } => {
-                let charts = Charts::kept_from(if sequence > 0 { now + 1 } else { 0 });
-                self.markets.insert(market, Feed { sequence, last, charts, ..Feed::default() });
+                self.markets.insert(market, Feed { sequence, last, ..Feed::default() });
             }
             Row::Charts(market, charts) => self.markets.entry(market).or_default().charts = *charts,
             Row::NamedUntil { offer: Some(offer), time } => {

@@ -78,10 +78,9 @@ impl Exchange {
             Row::Time(now) => self.cx.now = now,
             Row::Salt(salt) => self.salts.0 = Some(salt),
             Row::Clock { group, time } => self.cx.clocks.import(group, time),
-            Row::ClocksSince(_) => {}
             Row::Horizon(_) => _ = self.actions.import(row),
             Row::Feed { .. } | Row::Lead { .. } | Row::NamedUntil { .. } | Row::Charts(..) => {
-                self.feeds.import(row, self.cx.now)
+                self.feeds.import(row)
             }
             Row::Lineage(_) | Row::Election(_) | Row::Disclosure(..) => {
                 self.members.import(self.cx.group, row)?

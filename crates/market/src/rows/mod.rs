@@ -102,7 +102,7 @@ pub enum Row {
         group: GroupId,
         time: Millis,
     },
-    /// The first commit that kept those times.
+    /// Only format 4 wrote this.
     ClocksSince(Height),
     Salt(Digest),
     /// This group's handovers, or another's that are pinned.

@@ -1,11 +1,10 @@
 //! M8: the base's group keeps a market's candles.
 
 use crate::script::*;
-use harbourline_market::rows::Row;
 use harbourline_types::*;
 
 #[test]
-fn they_outlast_an_upgrade_and_a_ledger_that_came_without_them_says_so() {
+fn they_outlast_an_upgrade() {
     let mut s = Script::new(2, 2);
     for (maker, taker) in [(sell(100, 2), buy(100, 2)), (buy(90, 1), sell(90, 1))] {
         s.rest(0, maker);
@@ -24,9 +23,4 @@ fn they_outlast_an_upgrade_and_a_ledger_that_came_without_them_says_so() {
     s.run_for(60_000);
     s.groups[BASE.index()].import(|row| row);
     assert_eq!(read(&mut s, BASE), (true, vec![all]));
-    s.run_for(60_000);
-    let now = s.now;
-    s.groups[BASE.index()]
-        .import(|row| if let Row::Charts(..) = row { Row::Time(now) } else { row });
-    assert_eq!(read(&mut s, BASE), (false, vec![]));
 }

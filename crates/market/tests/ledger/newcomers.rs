@@ -156,3 +156,32 @@ fn a_newcomer_and_its_book_outlast_an_upgrade() {
     let taker = s.place(0, within(market, sell(7, 3)), Ioc);
     assert_eq!(s.outcome(taker), Ok(2));
 }
+
+fn trades_with_tin(s: &mut Script, quote: GroupId) {
+    s.cut.clear();
+    s.run_for(5_000);
+    let market = s.open(TIN, quote);
+    s.rest(1, within(market, buy(7, 2)));
+    let taker = s.place(0, within(market, sell(7, 3)), Ioc);
+    assert_eq!(s.outcome(taker), Ok(2));
+    s.finish();
+}
+
+#[test]
+fn a_group_that_was_admitted_before_an_upgrade_and_starts_after_it_trades() {
+    let mut s = network();
+    s.cut.insert(TIN);
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    (0..FOUNDERS).for_each(|group| s.stage(GroupId(group), &[0, 1, 2], Some(AT_ONCE)));
+    s.run_for(2_000);
+    trades_with_tin(&mut s, BASE);
+}
+
+#[test]
+fn a_founder_that_hears_of_a_newcomer_only_after_the_upgrade_trades_with_it() {
+    let (mut s, late) = (network(), GroupId(3));
+    s.cut.insert(late);
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    crate::upgrades::upgrade_all(&mut s);
+    trades_with_tin(&mut s, late);
+}

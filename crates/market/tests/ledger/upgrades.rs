@@ -6,7 +6,7 @@ use harbourline_types::*;
 
 const THREE: &[u8] = &[0, 1, 2];
 
-fn upgrade_all(s: &mut Script) {
+pub fn upgrade_all(s: &mut Script) {
     for group in s.genesis.groups() {
         s.stage(group, THREE, Some(AT_ONCE));
     }
@@ -153,4 +153,85 @@ fn rows_may_be_far_larger_than_any_message() {
     }
     let imported = Exchange::restore(&group.origin, &[bytes.into()]).unwrap();
     assert!(imported.rows_to_export().count() as u64 > accounts);
+}
+
+fn upgrade_only(s: &mut Script, groups: &[GroupId]) {
+    groups.iter().for_each(|group| s.stage(*group, THREE, Some(AT_ONCE)));
+    s.run_for(9_000);
+    assert!(groups.iter().all(|group| s.groups[group.index()].upgraded_at.is_some()));
+}
+
+#[test]
+fn a_halt_that_is_on_its_way_at_the_upgrade_still_arrives() {
+    let mut s = Script::new(2, 2);
+    s.cut.insert(QUOTE);
+    s.decide(&[BASE], MarketId(0), MarketChange::Halt);
+    upgrade_all(&mut s);
+    s.finish();
+    let bid = s.place(1, buy(100, 1), Gtc);
+    assert_eq!(s.outcome(bid), Err(Reason::MarketHalted));
+}
+
+#[test]
+fn a_fill_ends_though_only_one_of_its_two_groups_has_upgraded() {
+    for early in [BASE, QUOTE] {
+        let (mut s, ioc) = cut_off_with_a_claim_out(2);
+        upgrade_only(&mut s, &[early]);
+        assert_eq!(s.groups[early.index()].carried, 1);
+        s.finish();
+        assert_eq!(s.outcome(ioc), Err(Reason::FillAborted));
+        assert_eq!(s.holds(1, QUOTE), (0, 0));
+    }
+}
+
+#[test]
+fn a_home_that_has_upgraded_settles_what_the_panel_of_the_old_format_committed() {
+    let (mut s, ioc) = cut_off_with_a_claim_out(5);
+    upgrade_only(&mut s, &[QUOTE]);
+    s.finish();
+    assert_eq!((s.outcome(ioc), s.settled(QUOTE)), (Ok(1), s.settled(BASE)));
+}
+
+#[test]
+fn groups_of_different_formats_refuse_each_others_fills_and_lock_nothing() {
+    let mut s = Script::new(2, 2);
+    [sell(100, 1), buy(90, 1)].into_iter().for_each(|limit| _ = s.rest(0, limit));
+    s.stage(BASE, THREE, Some(AT_ONCE));
+    s.run_for(1_100);
+    for limit in [sell(90, 1), buy(100, 1)] {
+        let (ioc, asked) = (s.place(1, limit, Ioc), s.now);
+        assert_eq!(s.outcome(ioc), Err(Reason::GroupUnreachable));
+        assert!(s.now < asked + 100);
+    }
+    s.finish();
+}
+
+#[test]
+fn an_offer_still_gives_way_to_its_owners_order_that_crosses_the_upgrade() {
+    let mut s = Script::delaying((5, 2), 300);
+    s.conditions.repeats = 0.0;
+    let own = s.rest(1, sell(99, 1));
+    s.rest(0, sell(100, 1));
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    s.run_for(12);
+    s.cut.insert(BASE);
+    upgrade_all(&mut s);
+    assert_eq!((s.outcome(ioc), s.groups[BASE.index()].carried), (Ok(1), 1));
+    s.cut.clear();
+    while s.settled(BASE).is_empty() {
+        s.run_for(1);
+    }
+    assert_eq!(s.closed(own), None, "it must wait for the market's delay");
+    s.finish();
+    assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
+}
+
+#[test]
+#[should_panic(expected = "it still holds the taker's funds")]
+fn known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel() {
+    let (mut s, _) = cut_off_with_a_claim_out(5);
+    upgrade_all(&mut s);
+    s.cut = [BASE].into();
+    s.run_for(10_000);
+    assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
 }

@@ -2,7 +2,7 @@
 
 use crate::Config;
 use anyhow::{Result, ensure};
-use harbourline_link::{blocking::Session, keyfile, roster_file};
+use harbourline_link::{blocking::Session, keyfile};
 use harbourline_types::{
     BrokerMessage, ClientMessage, Kinship, PeerId, PublicKey, Roster, Rules, Seat, SignedExport,
     Verifier, codec, kinship,
@@ -29,11 +29,11 @@ pub fn ask_mates(config: &Config) -> Result<()> {
     let genesis = Arc::new(config.network()?);
     let key = keyfile::load(&config.key)?.public();
     let me = config.find_seat(&genesis, key)?;
-    let roster = roster_file::load(&roster_file::beside(&config.genesis), &genesis);
-    let (verifier, roster) = (Verifier::new(genesis.clone()), roster.unwrap_or_default());
+    let (verifier, roster) =
+        (Verifier::new(genesis.clone()), crate::roster::load(config, &genesis)?);
     let mut asker = Asker { config, verifier, roster };
     // The mates may have moved since the roster file was written. Its own peer knows, and so do others.
-    _ = asker.ask(&config.listen_address(&genesis, key)?.to_string());
+    _ = asker.ask(&crate::from_here(config.listen_address(&genesis, key)?).to_string());
     let others = genesis.peers().filter(|peer| peer.group() != me.group());
     for peer in others.choose_multiple(&mut rand::rng(), GUIDES) {
         let address = asker.roster.member(&genesis, peer).map(|it| it.address.clone());

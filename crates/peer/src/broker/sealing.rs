@@ -6,7 +6,7 @@ use crate::outbox::links::Priority;
 use crate::routing::pairing::{ROUTES, next_hop, route_after, usual_counterparts, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_seal::Sealer;
-use harbourline_types::{GroupId, Input, Micros, NetworkId, Rules, SignedLocks};
+use harbourline_types::{Action, GroupId, Input, Micros, NetworkId, Rules, SignedLocks};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -96,16 +96,19 @@ impl Seals {
     }
 
     /// Seals a request with an action that can only take. While the locks are unknown it is kept
-    /// instead, or a member could have it sent plain by withholding them.
+    /// instead, or a member could have it sent plain by withholding them. It also seals what its group
+    /// may be too old to decode, so that this alone is dropped there.
     pub fn seal(&mut self, outgoing: &Outgoing) -> Option<Input> {
-        let (signed, broker) = match &outgoing.0 {
-            Input::Request { request, broker }
-                if request.request.actions.iter().any(|(_, action)| action.only_takes()) =>
-            {
-                (request, *broker)
-            }
-            other => return Some(other.clone()),
+        let Input::Request { request: signed, broker } = &outgoing.0 else {
+            return Some(outgoing.0.clone());
         };
+        let (broker, actions) =
+            (*broker, || signed.request.actions.iter().map(|(_, action)| action));
+        let is_too_new = self.wants(signed.request.group, Rules::NEWEST)
+            && !actions().all(Action::is_known_to_previous_format);
+        if !is_too_new && !actions().any(Action::only_takes) {
+            return Some(outgoing.0.clone());
+        }
         let group = signed.request.group;
         if let Some((known, sealer, _)) = &self.known[group.index()]
             && let Some(sealer) =
@@ -113,7 +116,7 @@ impl Seals {
         {
             let sealed =
                 sealer.seal(signed).map(|seal| Input::Sealed { seal: seal.into(), broker });
-            return sealed.or_else(|| Some(outgoing.0.clone()));
+            return sealed.or_else(|| (!is_too_new).then(|| outgoing.0.clone()));
         }
         let kept = self.kept.entry(group).or_default();
         if kept.is_empty() {

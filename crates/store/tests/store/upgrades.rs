@@ -66,3 +66,29 @@ fn taking_a_disk_over_may_be_cut_short_at_any_step() {
         );
     }
 }
+
+#[test]
+fn a_directory_whose_label_is_damaged_keeps_its_format() {
+    let data = exported();
+    fs::write(data.path().join("identity"), "damaged").unwrap();
+    for (gone, format) in [("draft", Rules::NEWEST.0), ("format-*", 5), ("chronicle", 4)] {
+        shell(data.path(), &format!("rm -rf {gone}"));
+        assert_eq!(format_of(data.path()), Some(Rules(format)));
+    }
+    assert!(try_open(data.path(), 0).err().unwrap().to_string().contains("has yet to upgrade"));
+    Upgrade::to_this(data.path()).sign_over(b"export").unwrap();
+    assert_eq!(try_open(data.path(), 0).unwrap().1.checkpoint.unwrap().chunks, [item(7, 50)]);
+}
+
+#[test]
+fn the_first_checkpoint_frees_the_logs_of_every_earlier_format() {
+    let data = exported();
+    Upgrade::to_this(data.path()).sign_over(b"export").unwrap();
+    shell(data.path(), &format!("mkdir -p upgrade/{PREVIOUS}/before/log"));
+    let mut disk = open(&data).0;
+    let id = harbourline_types::Export::checkpoint_for(Rules::NEWEST) + 1;
+    disk.store.submit(DiskOp::StageChunk { id, chunk: item(1, 50) });
+    disk.ask(DiskOp::SaveStaged { id, manifest: item(2, 9), log_from: 0 });
+    disk.store.close();
+    shell(data.path(), "! ls -d upgrade/*/before 2>/dev/null");
+}

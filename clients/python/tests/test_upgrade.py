@@ -1,0 +1,33 @@
+"""A client that runs on while its network upgrades."""
+
+import asyncio
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, NewTrader, run
+from test_founded import MARKET, Founded
+
+
+@pytest.fixture(scope="module")
+def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
+    program = Path(BINARY).with_name("harbourline-format-5")
+    network = Founded(tmp_path_factory.mktemp("upgrade"), program=program)
+    try:
+        network.start(network.members)
+        yield network
+    finally:
+        network.stop(network.members)
+
+
+async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    await maker.create_order(MARKET, "limit", "sell", 2, 500)
+    before = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
+    for member in dev.members:
+        staging = "--program", BINARY, "--at", "2020-01-01T00:00:00Z"
+        run("member", "upgrade", *staging, "--config", member / "node.toml")
+    dev.program = BINARY
+    await asyncio.to_thread(dev.start, [])
+    after = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
+    assert before.filled == after.filled == 1

@@ -1,0 +1,92 @@
+//! What an operator may do around an upgrade, with each program that can hand over (V1, V5, V6).
+
+use super::rig::{Programs, Rig, everyone, members};
+use crate::*;
+
+/// Format 4 to 5, the last format to this one, and this one to the next.
+fn each_upgrade() -> [Programs; 3] {
+    let last = Programs::from_the_last_format();
+    let (old, new) = (last.old.with_file_name("harbourline-format-4"), last.old.clone());
+    [Programs { old, new, format: 5 }, last, Programs::to_the_next_format()]
+}
+
+/// Installs the new program with the old one beside it, and gives the new.
+fn install(rig: &Rig) -> PathBuf {
+    let Programs { old, new, format } = &rig.programs;
+    let beside = rig.network.path(&format!("harbourline-format-{}", format - 1));
+    std::os::unix::fs::symlink(old, beside).unwrap();
+    // A file that this process has just written could be busy, since its other threads fork.
+    let installed = rig.network.path("harbourline");
+    assert!(Command::new("cp").args([new, &installed]).status().unwrap().success());
+    installed
+}
+
+#[test]
+fn a_withdrawal_holds_though_the_service_already_starts_the_new_program() {
+    for programs in each_upgrade() {
+        let (mut rig, btc) = (Rig::start(programs, 17610), members("BTC"));
+        let installed = install(&rig);
+        rig.stage(&btc, 86_400);
+        for is_withdrawn in [false, true] {
+            rig.kill(&btc);
+            btc.iter().for_each(|name| rig.start_with(&installed, name));
+            rig.await_ready(&rig.programs.old, [4; 4]);
+            for name in btc.iter().filter(|_| !is_withdrawn) {
+                rig.newer(&format!("member upgrade --withdraw --config {name}/node.toml"));
+            }
+        }
+        // Another group goes through a whole upgrade meanwhile.
+        rig.stage(&members("WITNESS"), 0);
+        eventually("WITNESS to upgrade", || rig.has_upgraded("WITNESS-0").then_some(()));
+        let upgrade = rig.status("BTC-0").unwrap()["upgrade"].take();
+        assert!(upgrade["phase"] == "trading" && !rig.has_upgraded("BTC-0"), "{upgrade}");
+    }
+}
+
+#[test]
+fn a_member_that_has_withdrawn_follows_a_group_that_upgraded_while_it_was_down() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17611);
+    let away = ["BTC-1".to_owned()];
+    rig.kill(&away);
+    rig.stage(&everyone(), 0);
+    rig.old("member upgrade --withdraw --config BTC-1/node.toml");
+    rig.await_ready(&rig.programs.new, [3, 4, 4, 4]);
+    rig.start_old("BTC-1");
+    rig.await_ready(&rig.programs.new, [4; 4]);
+}
+
+#[test]
+fn a_member_of_format_4_follows_a_group_that_is_two_formats_ahead() {
+    let [programs, last, _] = each_upgrade();
+    let mut rig = Rig::start(programs, 17612);
+    rig.kill(&everyone());
+    rig.programs = last;
+    for (names, ready) in [(&everyone()[1..], 3), (&everyone()[..1], 4)] {
+        names.iter().for_each(|name| rig.start_with(BINARY.as_ref(), name));
+        rig.await_ready(&rig.programs.new, [ready, 4, 4, 4]);
+    }
+    rig.newer("buy BTC/EUR 0.001 60000 --tif fok --key buyer");
+    rig.newer("balances --key maker");
+    rig.stop_and_audit(1);
+}
+
+/// A peer waits half a second for a stream's reader to hang up, after its last look at its signals.
+#[test]
+fn a_stop_that_comes_just_before_the_switch_is_obeyed() {
+    for programs in each_upgrade() {
+        let (mut rig, own) = (Rig::start(programs, 17613), ["BTC-0".to_owned()]);
+        let [_, _, high, low] = std::process::id().to_be_bytes();
+        let http = format!("127.{high}.{low}.99:17613");
+        rig.kill(&own);
+        fs::remove_file(rig.network.path("BTC-0/node.toml")).unwrap();
+        rig.old(&format!("member config BTC-0 --genesis genesis.json --http {http}"));
+        rig.start_old("BTC-0");
+        rig.await_ready(&rig.programs.old, [4; 4]);
+        let mut stream = tungstenite::connect(format!("ws://{http}/v1/stream")).unwrap().0;
+        rig.stage(&members("BTC"), 0);
+        while !stream.read().unwrap().is_close() {}
+        rig.network.stop("BTC-0", "TERM");
+        rig.start_old("BTC-0");
+        eventually("it to go on", || rig.has_upgraded("BTC-0").then_some(()));
+    }
+}
