@@ -393,6 +393,7 @@ fn a_pass_goes_by_the_networks_time_or_says_that_it_does_not() {
         command.args(["--exclude-monotonic", "-f", skew, BINARY]);
         command.args("pass BTC/0 --for 1h --key buyer --json".split(' '));
         let output = command.current_dir(&network.root).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
         let printed: Value = serde_json::from_slice(&output.stdout).unwrap();
         (printed["until"].as_str().unwrap().to_owned(), String::from_utf8(output.stderr).unwrap())
     };
