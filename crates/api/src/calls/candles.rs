@@ -11,33 +11,78 @@ use harbourline_types::{
     Candle, Candles, CandlesQuery, MarketId, Millis, Print, Query, Reading, RecordRef,
 };
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 
 const LATEST: Millis = (1 << 53) - 1;
 
-/// Builds candles from the newest trade back.
+/// A trade may be dated by the other group's clock, and so after its delta. This much is allowed for,
+/// beyond the most that a walk has seen.
+const MARGIN_MS: Millis = 1000;
+
+/// Builds candles from the newest delta back, with each trade at its own time. A trade is published
+/// when it settles, so a delta may have trades of any earlier interval.
 struct Chart {
     interval: Millis,
     limit: usize,
-    candles: Vec<Candle>,
-    /// The interval of the oldest delta seen.
-    reached: Option<Millis>,
+    /// Earlier pages have the trades from this time on.
+    before: Option<Millis>,
+    bars: BTreeMap<Millis, Bar>,
+    /// How far a trade has been dated after its delta.
+    ahead: Millis,
+    /// No delta that is yet to be taken has a later trade.
+    reached: Millis,
+}
+
+struct Bar {
+    candle: Candle,
+    /// The times of its first and last trade.
+    span: (Millis, Millis),
+    newest_delta: RecordRef,
 }
 
 impl Chart {
-    /// Returns false, and takes nothing, if these trades are older than the page.
-    fn take(&mut self, time: Millis, prints: &[Print]) -> bool {
-        let start = time - time % self.interval;
-        self.reached = Some(start);
-        let is_new = self.candles.last().is_none_or(|candle| candle.start != start);
-        if is_new && self.candles.len() == self.limit {
+    fn new(interval: Millis, limit: usize, before: Option<Millis>) -> Chart {
+        Chart { interval, limit, before, bars: BTreeMap::new(), ahead: 0, reached: Millis::MAX }
+    }
+
+    /// The start of the page's oldest candle, once all of the page's are whole.
+    fn full_from(&self) -> Option<Millis> {
+        self.bars.keys().nth_back(self.limit - 1).copied().filter(|start| *start > self.reached)
+    }
+
+    /// Returns false, and takes nothing, if the delta at `at` is older than the page.
+    fn take(&mut self, (at, published): (RecordRef, Millis), prints: &[Print]) -> bool {
+        let dated = || prints.iter().rev().map(|it| (it.time.unwrap_or(published), it));
+        self.ahead =
+            dated().map(|(time, _)| time.saturating_sub(published)).fold(self.ahead, Ord::max);
+        self.reached = published + self.ahead + MARGIN_MS;
+        if self.full_from().is_some() {
             return false;
         }
-        for print in prints.iter().rev() {
-            let trade = Candle::of_trade(start, print.price, print.lots);
-            let later = self.candles.pop_if(|it| it.start == start);
-            self.candles.push(later.map_or(trade, |later| trade.followed_by(later)));
+        for (time, print) in dated().filter(|(time, _)| self.before.is_none_or(|it| *time < it)) {
+            let trade = Candle::of_trade(time - time % self.interval, print.price, print.lots);
+            let add = |Bar { candle, span: (first, last), .. }: &mut Bar| {
+                let open = if time <= *first { trade.open } else { candle.open };
+                let close = if time > *last { trade.close } else { candle.close };
+                *candle = Candle { open, close, ..trade.followed_by(*candle) };
+                (*first, *last) = (time.min(*first), time.max(*last));
+            };
+            let new = Bar { candle: trade, span: (time, time), newest_delta: at };
+            self.bars.entry(trade.start).and_modify(add).or_insert(new);
         }
         true
+    }
+
+    /// The candles, newest first and each with whether it is partial, and where the next page starts.
+    /// `untaken` is the first delta that the walk has left.
+    fn page(mut self, untaken: Option<RecordRef>) -> (Vec<(Candle, bool)>, Start) {
+        let from = self.bars.keys().nth_back(self.limit - 1).copied();
+        let from = if untaken.is_some() { self.full_from() } else { from };
+        let shown = self.bars.split_off(&from.unwrap_or(0)).into_values().rev();
+        let shown =
+            shown.map(|it| (it.candle, untaken.is_some() && it.candle.start <= self.reached));
+        let next = self.bars.values().map(|it| it.newest_delta).max().or(untaken);
+        (shown.collect(), (from.or(self.before), next))
     }
 }
 
@@ -52,7 +97,9 @@ fn show(render: &Render, market: MarketId, candle: &Candle, partial: bool) -> Va
 }
 
 /// Where a page starts: before a time, and at a delta once the group's own candles are used up.
-fn cursor(call: &Call) -> Result<(Option<Millis>, Option<RecordRef>)> {
+type Start = (Option<Millis>, Option<RecordRef>);
+
+fn cursor(call: &Call) -> Result<Start> {
     let Some(text) = call.optional::<String>("from")? else { return Ok((None, None)) };
     Ok(match (text.parse(), text.split_once('_')) {
         (Ok(time), _) => (Some(time), None),
@@ -88,21 +135,15 @@ pub async fn candles(call: Call) -> Result<Response> {
     call.proven(certified(&read, page), Bundle::from(&read)).await
 }
 
-async fn built(
-    call: &Call,
-    interval: Millis,
-    (before, from): (Option<Millis>, Option<RecordRef>),
-) -> Result<Response> {
+async fn built(call: &Call, interval: Millis, (before, from): Start) -> Result<Response> {
     let (market, limit) = (call.market()?.0, call.limit()? as usize);
-    let mut chart = Chart { interval, limit, candles: Vec::new(), reached: None };
-    let (next, in_doubt, bundle) = walk(call, from, |delta| {
-        before.is_some_and(|it| it <= delta.time()) || chart.take(delta.time(), &delta.depth.trades)
-    })
-    .await?;
-    let cut_short = next.and(chart.reached);
-    let show = |it: &Candle| show(&call.app.render, market, it, cut_short == Some(it.start));
+    let mut chart = Chart::new(interval, limit, before);
+    let (untaken, in_doubt, bundle) =
+        walk(call, from, |delta| chart.take((delta.at, delta.time()), &delta.depth.trades)).await?;
+    let (candles, (before, next)) = chart.page(untaken);
     let next = next.map(|at| before.map_or(at.to_string(), |time| format!("{time}_{at}")));
-    let candles: Value = chart.candles.iter().map(show).collect();
+    let show = |(it, is_partial): &(Candle, bool)| show(&call.app.render, market, it, *is_partial);
+    let candles: Value = candles.iter().map(show).collect();
     call.proven(json!({ "candles": candles, "next": next, "in_doubt": in_doubt }), bundle).await
 }
 
@@ -118,27 +159,53 @@ pub async fn ticker(call: Call) -> Result<Response> {
 }
 
 #[test]
-fn candles_span_deltas_and_a_full_page_ends_between_intervals() {
-    use harbourline_types::{FillId, GroupId, Side, Ticks};
-    let prints = |prices: &[Ticks]| -> Vec<Print> {
-        let (group, taker_side) = (GroupId(0), Side::Buy);
-        let fill = FillId { home: group, sequence: 1 };
-        let record = RecordRef { group, height: 1, index: 0 };
-        prices
-            .iter()
-            .map(|&price| Print { fill, record, taker_side, price, lots: 2, time: None })
-            .collect()
-    };
-    let mut chart = Chart { interval: 1000, limit: 2, candles: Vec::new(), reached: None };
-    assert!(chart.take(5999, &prints(&[9, 7])));
-    assert!(chart.take(5000, &prints(&[6, 3])));
-    assert!(chart.take(4500, &[]));
-    assert!(chart.take(2500, &prints(&[4])));
-    assert!(chart.take(2400, &prints(&[5])));
-    assert!(!chart.take(1999, &prints(&[1])));
-    let newer =
-        Candle { start: 5000, open: 6, high: 9, low: 3, close: 7, lots: 8, value: 50, trades: 4 };
-    let older =
-        Candle { start: 2000, open: 5, high: 5, low: 4, close: 4, lots: 4, value: 18, trades: 2 };
-    assert_eq!((chart.candles, chart.reached), (vec![newer, older], Some(1000)));
+fn pages_of_every_size_have_each_trade_once_and_at_its_own_time() {
+    use harbourline_types::{FillId, GroupId, Side};
+    use rand::{Rng, SeedableRng};
+    let (mut rng, group) = (rand::rngs::StdRng::seed_from_u64(1), GroupId(0));
+    let deltas = Vec::from_iter((0..200).map(|height| {
+        let (record, published) = (RecordRef { group, height, index: 0 }, 10_000 + 150 * height);
+        let (fill, taker_side) = (FillId { home: group, sequence: 1 }, Side::Buy);
+        let print = |_| {
+            let time = rng.random_bool(0.9).then(|| published + 900 - rng.random_range(0..5000));
+            Print { fill, record, taker_side, price: rng.random_range(1..99), lots: 2, time }
+        };
+        ((record, published), Vec::from_iter((0..height % 3).map(print)))
+    }));
+    let mut trades = Vec::new();
+    for ((_, published), prints) in &deltas {
+        trades.extend(
+            prints
+                .iter()
+                .map(|it| Candle::of_trade(it.time.unwrap_or(*published), it.price, it.lots)),
+        );
+    }
+    trades.sort_by_key(|it| it.start);
+    trades.iter_mut().for_each(|it| it.start -= it.start % 1000);
+    let runs = trades.chunk_by(|a, b| a.start == b.start).rev();
+    let whole = Vec::from_iter(
+        runs.flat_map(|it| it.iter().copied().reduce(Candle::followed_by)).map(|it| (it, false)),
+    );
+
+    for (limit, most_deltas) in [(1, 200), (3, 200), (99, 200), (1, 7), (3, 30)] {
+        let (mut shown, mut start) = (Vec::new(), (None, deltas.last().map(|it| it.0.0)));
+        while let (before, Some(from)) = start {
+            let mut chart = Chart::new(1000, limit, before);
+            let mut back = deltas[..=from.height as usize].iter().rev().enumerate();
+            let untaken =
+                back.find(|(taken, it)| *taken == most_deltas || !chart.take(it.0, &it.1));
+            let (candles, next) = chart.page(untaken.map(|(_, it)| it.0.0));
+            shown.extend(candles);
+            start = next;
+        }
+        assert!(most_deltas < deltas.len() || shown == whole);
+        for (candle, _) in &whole {
+            let parts = shown.iter().filter(|it| it.0.start == candle.start);
+            assert!(parts.clone().rev().skip(1).all(|(_, is_partial)| *is_partial));
+            assert_eq!(
+                parts.map(|it| it.0).reduce(Candle::followed_by).unwrap().value,
+                candle.value
+            );
+        }
+    }
 }

@@ -60,7 +60,7 @@ function join(market, newer, older) {
 }
 
 /**
- * The newest candles: `count` of them, or those that reach back to the time `since`. Only the last can be `partial`.
+ * The newest candles: `count` of them, or those that reach back to the time `since`. Only the last few can be `partial`.
  * @param {Market} market
  * @param {{interval: string, count: number, since?: number}} wanted
  * @param {(candles: Candle[]) => void} show Gets all that were found so far, after each page.
@@ -71,12 +71,14 @@ export function readCandles(market, { interval, count, since }, show, until) {
   const candles = [];
   const hear = (/** @type {{candles: Candle[], next: string | null}} */ page) => {
     for (const candle of page.candles) {
-      const newer = candles.pop();
-      if (newer?.start === candle.start) candles.push(join(market, newer, candle));
-      else candles.push(...(newer ? [{ ...newer, partial: false }] : []), candle);
+      const at = candles.findIndex(({ start }) => start === candle.start);
+      const newer = candles[at];
+      if (newer) candles[at] = join(market, newer, candle);
+      else candles.push(candle);
     }
-    const oldest = candles.at(-1);
-    if (oldest && !page.next) oldest.partial = false;
+    candles.sort((one, other) => other.start - one.start);
+    const reached = page.next ? (page.candles.find(({ partial }) => partial) ?? page.candles.at(-1))?.start : -1;
+    for (const candle of candles) candle.partial &&= candle.start <= (reached ?? Infinity);
     show(candles);
     const whole = candles.filter((candle) => !candle.partial);
     return whole.length >= count || whole.some(({ start }) => start <= (since ?? -1));

@@ -1,0 +1,17 @@
+# Pages of candles lost trades
+
+**Fixed.**
+
+**Found by** an independent test of the HTTP API.
+
+**How it showed.** Where a group's own candles met those that the broker builds, the trades of the last moment were in neither.
+
+**Cause.** The group counts a trade at its own time, and the broker counted it when it was published.
+
+**Fix.** Built candles go by each trade's time. A page reads on until no older delta can add to it, and the next starts at the newest delta that has a trade left over.
+
+**Cost.** A page reads one more second of deltas. One that is cut short may have several partial candles.
+
+**Left.** A trade is still missed at a page's end if it is dated after its delta by over a second more than any other on that page. That takes groups whose clocks are so far apart.
+
+**Test.** `pages_of_every_size_have_each_trade_once_and_at_its_own_time`.
