@@ -1,12 +1,15 @@
 //! Traders name a market by its assets, so what they sign for one may mean another of that name (L2).
 
 use crate::exchange::Exchange;
-use harbourline_types::{Action, MarketId, MarketState, Reason};
+use harbourline_types::{Action, Listing, MarketId, MarketState, Reason};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Bounds the work of telling whether an order is a retry.
+/// How many mixes of old and new markets are tried, besides those that were once open together.
 const MOST_RESTATEMENTS: usize = 32;
+
+/// For some of an action's markets, which of that name to put in its place.
+type Choice = BTreeMap<MarketId, MarketId>;
 
 impl Exchange {
     /// This group's other markets that have the name and the groups of `market`.
@@ -27,29 +30,49 @@ impl Exchange {
             && self.namesakes(market).into_iter().any(is_live)
     }
 
-    /// An order that `fits`, and differs from `action` only in which market of a name it is for.
+    /// An action that `fits`, and differs from `action` only in which market of a name it is for.
     pub(crate) fn find_restatement(
         &self,
         action: &Action,
         fits: impl Fn(&Action) -> bool,
     ) -> Option<Action> {
         self.cx.listings.changed().next()?;
-        let mut all = vec![action.clone()];
-        for market in BTreeSet::from_iter(action.limits().map(|it| it.market)) {
-            let mut others = self.namesakes(market);
-            others.sort_by_key(|it| Reverse(self.cx.listing(*it).map(|it| it.since)));
-            let choices = others.iter().flat_map(|to| all.iter().map(move |it| (it, *to)));
-            let choices = choices.take(MOST_RESTATEMENTS - all.len());
-            all.extend(Vec::from_iter(choices.filter_map(|(it, to)| self.restate(it, market, to))));
+        let reduced = if let Action::Reduce { market, .. } = action { Some(*market) } else { None };
+        let asked = BTreeSet::from_iter(action.limits().map(|it| it.market).chain(reduced));
+        let mut changes = Vec::new();
+        for from in asked.into_iter().filter(|it| self.cx.genesis.market(*it).is_some()) {
+            changes.extend(self.namesakes(from).into_iter().chain([from]).map(|to| (from, to)));
         }
-        all.into_iter().skip(1).find(fits)
+        let age = |it: Listing| (it.state() != MarketState::Delisted, it.since);
+        changes.sort_by_key(|(_, to)| Reverse(self.cx.listing(*to).map(age)));
+        // The first try's markets were open together, so undoing one listing after another comes to them.
+        let as_they_were = changes.iter().scan(Choice::new(), |choice, (from, to)| {
+            choice.insert(*from, *to);
+            Some(choice.clone())
+        });
+        // But a listing has only the time of its last change, which a partner's late word puts off.
+        let mut mixes = vec![Choice::new()];
+        for &(from, to) in changes.iter().filter(|(from, to)| from != to) {
+            let open = mixes.iter().filter(|it| !it.contains_key(&from));
+            let more = open.map(|it| it.clone().into_iter().chain([(from, to)]).collect());
+            mixes.extend(Vec::<Choice>::from_iter(more.take(MOST_RESTATEMENTS - mixes.len())));
+        }
+        as_they_were.chain(mixes).filter_map(|it| self.restate(action, &it)).find(fits)
     }
 
-    fn restate(&self, action: &Action, from: MarketId, to: MarketId) -> Option<Action> {
-        let (mut action, old, new) = (action.clone(), self.cx.market(from), self.cx.market(to));
-        for limit in action.limits_mut().filter(|it| it.market == from) {
-            (limit.price, limit.lots) = old.restated((limit.price, limit.lots), new)?;
-            limit.market = to;
+    fn restate(&self, action: &Action, choice: &Choice) -> Option<Action> {
+        let restated = |from: MarketId, terms| {
+            let Some(&to) = choice.get(&from).filter(|to| **to != from) else {
+                return Some((from, terms));
+            };
+            Some((to, self.cx.market(from).restated(terms, self.cx.market(to))?))
+        };
+        let mut action = action.clone();
+        for it in action.limits_mut() {
+            (it.market, (it.price, it.lots)) = restated(it.market, (it.price, it.lots))?;
+        }
+        if let Action::Reduce { market, lots, .. } = &mut action {
+            (*market, (_, *lots)) = restated(*market, (0, *lots))?;
         }
         Some(action)
     }

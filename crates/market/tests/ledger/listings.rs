@@ -251,6 +251,73 @@ fn the_same_order_in_another_market_of_its_name_is_a_retry() {
 }
 
 #[test]
+fn a_reduction_that_is_repeated_in_a_successor_is_a_retry() {
+    let mut s = Script::new(2, 2);
+    let (order, next) = (s.rest(0, sell(7, 50)), listed(BASE, 10 * s.genesis.pair(FOUNDED).lot, 0));
+    let reduce = |market, lots| Action::Reduce { order, market, lots };
+    let first = named(&mut s, 0, "less", &reduce(FOUNDED, 20));
+    s.answer(first);
+    s.decide(&[BASE, QUOTE], next, Open);
+    for (lots, is_same) in [(2, true), (20, false)] {
+        let again = named(&mut s, 0, "less", &reduce(next, lots));
+        assert_eq!(duplicate(&mut s, again).unwrap().same, is_same);
+    }
+}
+
+/// The `series`th successor of a founding market, with its steps.
+fn relisted(s: &Script, founded: MarketId, series: u8) -> MarketId {
+    MarketTerms { pair: s.genesis.pair(founded), cancel_delay_ms: 0, series }.id().unwrap()
+}
+
+/// Sweeps two founding markets, and asks after each relisting of both whether a repeat is a retry.
+fn repeat_a_sweep_in_successors(mut s: Script, founded: [MarketId; 2]) {
+    let limit = |market, side| Limit { market, side, price: 7, lots: 1 };
+    let sweep = |markets: [MarketId; 2]| Action::Sweep {
+        legs: markets
+            .map(|it| SweepLeg { limit: limit(it, Side::Sell), offers: Vec::new() })
+            .into(),
+        fee: None,
+    };
+    let mut markets = founded;
+    for series in 0..8 {
+        markets.iter().for_each(|it| _ = s.rest(1, limit(*it, Side::Buy)));
+        let first = named(&mut s, 0, &format!("sweep-{series}"), &sweep(markets));
+        assert!(s.outcome(first).is_ok());
+        markets = founded.map(|it| relisted(&s, it, series));
+        for market in markets {
+            let Pair { base, quote, .. } = s.genesis.pair(market);
+            s.decide(&[base, quote], market, Open);
+        }
+        for earlier in 0..=series {
+            let again = named(&mut s, 0, &format!("sweep-{earlier}"), &sweep(markets));
+            assert!(duplicate(&mut s, again).unwrap().same, "a repeat is called another action");
+        }
+    }
+}
+
+/// Two founding markets of four assets, of which the second `is_wanted` beside the first.
+fn two_markets(is_wanted: fn(Pair, Pair) -> bool) -> (Script, [MarketId; 2]) {
+    let s = Script::new(4, 2);
+    let fits = |it: &MarketId| is_wanted(s.genesis.pair(FOUNDED), s.genesis.pair(*it));
+    let second = s.genesis.founding_markets().skip(1).find(fits).unwrap();
+    (s, [FOUNDED, second])
+}
+
+#[test]
+fn a_sweep_is_a_retry_however_often_its_markets_have_been_listed_anew() {
+    let (s, markets) = two_markets(|first, second| first.base == second.base);
+    repeat_a_sweep_in_successors(s, markets);
+}
+
+/// journal/bugs/retry-after-relisting-is-another-action.md
+#[test]
+#[should_panic(expected = "a repeat is called another action")]
+fn known_issue_a_sweeps_home_knows_no_relisting_between_two_other_groups() {
+    let (s, markets) = two_markets(|first, second| second.partner_of(first.base).is_none());
+    repeat_a_sweep_in_successors(s, markets);
+}
+
+#[test]
 fn markets_of_one_name_share_no_number_of_a_delta() {
     let mut s = Script::new(2, 2);
     for span in [1, 2] {
