@@ -249,7 +249,7 @@ paths:
                 type: object
                 required: [balances, whole, left_out, evidence]
                 properties:
-                  left_out: {type: array, items: {type: string}, description: "Without `assets`, those that have joined since the founding and that the pass's key may not read."}
+                  left_out: {type: array, items: {type: string}, description: "Without `assets`, those that have joined since the founding or have no supply, and that the pass's key may not read."}
                   whole: {type: boolean, description: "Whether each trade, and each sweep of its own, shows in all of an account's assets or in none. The broker reads up to four times to make it so."}
                   balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
                   evidence: {$ref: "#/components/schemas/Evidence"}
@@ -439,8 +439,8 @@ paths:
         those it certifies the candles of any multiple, whole, with each trade at its own time.
 
         Older and shorter candles are built from the chain that `trades` reads, with the same bounds,
-        and there a trade counts when it was published. If the bounds cut an interval short, its
-        candle has `partial`, and the next page starts with the rest of it.
+        and by the same times. If the bounds cut a page short, its last candles have `partial`, and may
+        be more than `limit`. The following pages have the rest of each, under the same `start`.
       parameters:
         - $ref: "#/components/parameters/Market"
         - {name: interval_ms, in: query, schema: {type: integer, minimum: 1000, maximum: 9007199254740991, default: 60000}}
@@ -924,7 +924,7 @@ components:
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
         unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old, key_may_trade,
         offers_not_granted, fee_not_granted, over_daily_limit, too_small, stale_citation, refused_meanwhile, market_halted, market_delisted, wrong_market,
-        hidden_character]
+        hidden_character, grant_ended]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -1088,7 +1088,7 @@ components:
       required: [id, status, might_run, record, fills, result]
       properties:
         id: {$ref: "#/components/schemas/ActionId", description: "For a retry under a client id, the id of the action that ran."}
-        might_run: {type: boolean, description: "True if nothing proves whether it has run or will, as after `timeout` or `overloaded`."}
+        might_run: {type: boolean, description: "True if nothing proves whether it has run or will, as after `timeout` or `overloaded`. After `forgotten` or `conflict`, posting it again tells no more."}
         result: {oneOf: [$ref: "#/components/schemas/Result", type: "null"]}
         duplicate: {$ref: "#/components/schemas/Record", description: "Present if this was a retry under a client id, which did not run. The other fields are then the first action's answer."}
         status:

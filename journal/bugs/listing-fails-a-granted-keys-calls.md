@@ -10,6 +10,6 @@ A refusal is still an error in a founding asset, in one that the call names, and
 
 **Tried.** At first an asset that had been left out got only a second to answer, so that a silent broker would not slow each read. A paused group then passed for a missing grant. Now only a refusal leaves one out, and with a silent broker that takes the whole timeout.
 
-**Limit.** A group gives the same refusal to a revoked key as to an unknown one. A program that starts after its key was revoked in a newcomer alone therefore gets the warning, and no error.
+**Limit.** A group gives the same refusal to a revoked key as to an unknown one. A program that starts after its key was revoked in a newcomer alone therefore got the warning, and no error. For stops that is [since fixed](stop-passes-over-a-revoked-key.md).
 
 **Test.** `a_key_that_was_granted_before_an_asset_joined_goes_on_without_it`, and `clients/python/tests/test_coverage.py`.

@@ -28,4 +28,4 @@ No retry by another key is in the simulator's or the checker's workload. There i
 **A second fault.** While a key's transfer waited for funds, its order could take the same id. The paid transfer's retry was then called another action, which invites a second payment.
 The waiting transfer now holds the key's id too (`a_transfer_that_waits_for_funds_keeps_its_id_from_its_keys_order`).
 
-**Left.** A key that has lost its right gets `not_authorised` even if another key has paid. The manual says so.
+**Left.** A key that has lost its right got `not_authorised` even if another key had paid. That is [since fixed](paid-retry-is-refused.md).

@@ -430,6 +430,8 @@ async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTra
         with pytest.raises(hl.Refused, match="not_authorised"):
             await viewer.create_order(MARKET, "limit", "sell", 1, 1000)
         assert await owner.revoke_key(key.public)
+        with pytest.raises(hl.MayHaveRun):
+            await viewer.transfer("BTC", 1, key.public, client_id="paid or not")
         with pytest.raises(hl.Private):
             await viewer.fetch_balance(["BTC"])
 

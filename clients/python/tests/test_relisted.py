@@ -14,6 +14,7 @@ from conftest import Dev, NewTrader, ccxt_config, start_dev
 from liar import Liar
 from test_listings import BTC, EUR, configs, decide
 
+import harbourline as hl
 import harbourline.ccxt.pro
 
 MARKET = "BTC/EUR"
@@ -97,3 +98,16 @@ async def test_with_no_lease_an_order_is_still_taken_back(
         with pytest.raises(ccxt.RequestTimeout):
             await (bot.cancel_order(order.id) if is_sealed else bot.cancel_all_orders(order.symbol))
     assert await owner.fetch_open_orders() == []
+
+
+async def test_a_repeat_that_fits_only_the_old_steps_is_no_bad_request(tmp_path: Path) -> None:
+    with start_dev(tmp_path / "network") as dev:
+        key = hl.Key.load(tmp_path / "network/setup/bob.key")
+        async with hl.Client(dev.network, dev.urls, key) as client:
+            first = await client.create_order(MARKET, "limit", "sell", "0.25", 1000, client_id="a")
+            decide("market open BTC/EUR --size-step 0.1 --price-step 10", configs(dev, BTC, EUR))
+            await client.load_markets()
+            with pytest.raises(hl.MayHaveRun, match=first.id):
+                await client.create_order(MARKET, "limit", "sell", "0.25", 1000, client_id="a")
+            with pytest.raises(hl.BadRequest):
+                await client.create_order(MARKET, "limit", "sell", "0.25", 1000, client_id="b")

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import subprocess
 import sys
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
 from decimal import Decimal as D
 from pathlib import Path
 
@@ -279,8 +279,8 @@ async def test_a_transfer_pays_once_whichever_key_repeats_it(dev: Dev, trader: N
     for key in hl.Key.generate(), hl.Key.generate():
         async with hl.Client(dev.network, dev.urls, key, account=owner.account) as teller:
             await owner.grant_key(key.public, ["EUR"])
-            with pytest.raises(hl.Refused, match="not_authorised"):
-                await teller.transfer("EUR", 5, payee.account, client_id="sepa")
+            with nullcontext() if paid else pytest.raises(hl.Refused, match="not_authorised"):
+                paid.add(await teller.transfer("EUR", 5, payee.account, client_id="sepa"))
             await owner.grant_key(key.public, ["EUR"], daily_limits={"EUR": 5})
             paid.add(await teller.transfer("EUR", 5, payee.account, client_id="sepa"))
             with pytest.raises(hl.DuplicateId):
@@ -346,3 +346,13 @@ async def test_an_edit_keeps_what_it_does_not_name(trader: NewTrader) -> None:
     await other.create_order(MARKET, "limit", "sell", 1, 110, time_in_force="FOK")
     ended = await client.fetch_order(new.id)
     assert (ended.status, ended.filled, ended.timestamp) == ("closed", 1, new.timestamp)
+
+
+async def test_a_key_with_no_grant_is_not_told_that_anothers_payment_was_refused(
+    dev: Dev, trader: NewTrader
+) -> None:
+    owner, key = await trader(), hl.Key.generate()
+    await owner.transfer("EUR", 5, key.public, client_id="sepa")
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as teller:
+        with pytest.raises(hl.MayHaveRun):
+            await teller.transfer("EUR", 5, key.public, client_id="sepa")

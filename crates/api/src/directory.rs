@@ -4,6 +4,7 @@ use crate::app::App;
 use crate::call::Call;
 use crate::error::Result;
 use axum::response::Response;
+use futures_util::future::{BoxFuture, FutureExt, Shared};
 use harbourline_types::{MarketId, MarketState};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -14,22 +15,27 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 /// The most that a call waits to hear whether a known market has a successor.
 const CONFIRM_WITHIN: Duration = Duration::from_millis(500);
 
-/// When each market was last looked up, and under `None` all of them.
+type LookUp = Shared<BoxFuture<'static, ()>>;
+
+/// Each market's last look-up, and under `None` that of all of them.
 #[derive(Default)]
-pub struct Directory(Mutex<HashMap<Option<MarketId>, Instant>>);
+pub struct Directory(Mutex<HashMap<Option<MarketId>, (Instant, LookUp)>>);
 
 impl Directory {
-    fn is_due(&self, market: Option<MarketId>) -> bool {
+    /// Starts `look`, unless a recent one stands for it. All who ask meanwhile wait for that one.
+    fn share(&self, market: Option<MarketId>, look: impl Future + Send + 'static) -> LookUp {
         let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_due = all.get(&market).is_none_or(|at| at.elapsed() >= FRESH_FOR);
-        all.extend(is_due.then(|| (market, Instant::now())));
-        is_due
+        if all.get(&market).is_none_or(|(at, _)| at.elapsed() >= FRESH_FOR) {
+            let started = tokio::spawn(look.map(drop)).map(drop).boxed().shared();
+            all.insert(market, (Instant::now(), started));
+        }
+        all[&market].1.clone()
     }
 }
 
 impl App {
     /// Waits for the market's groups only if no open or halted market is known by that name.
-    /// Otherwise it gives the look-up that it may have started.
+    /// Otherwise it gives a wait for the latest look-up, which it may have started.
     pub async fn look_up(self: &Arc<Self>, name: &str) -> Result<impl Future<Output = ()> + use<>> {
         let (app, owned) = (self.clone(), name.to_owned());
         let look = async move {
@@ -38,9 +44,7 @@ impl App {
         let is_live = |id| self.genesis.market_state(id) <= MarketState::Halted;
         let started = match self.genesis.find_market(name) {
             Ok(_) if MarketId::named(name).is_some() => None,
-            Ok((id, _)) if is_live(id) => {
-                self.directory.is_due(Some(id)).then(|| tokio::spawn(look))
-            }
+            Ok((id, _)) if is_live(id) => Some(self.directory.share(Some(id), look)),
             _ => look.await.map(|_| None)?,
         };
         Ok(async {
@@ -61,21 +65,17 @@ impl App {
     pub async fn await_successor(self: &Arc<Self>, name: &str, market: MarketId) {
         while self.genesis.find_market(name).is_ok_and(|it| it.0 == market) {
             tokio::time::sleep(2 * FRESH_FOR).await;
-            if self.directory.is_due(Some(market))
-                && let Ok(client) = self.gateway.client().await
-            {
-                _ = client.find_market(name).await;
-            }
+            let (app, name) = (self.clone(), name.to_owned());
+            let look =
+                async move { app.gateway.client().await.ok()?.find_market(&name).await.ok() };
+            self.directory.share(Some(market), look).await;
         }
     }
 
     pub fn look_up_all_soon(self: &Arc<Self>) {
-        if self.directory.is_due(None) {
-            let app = self.clone();
-            tokio::spawn(
-                async move { Some(app.gateway.client().await.ok()?.learn_markets().await) },
-            );
-        }
+        let app = self.clone();
+        let look = async move { Some(app.gateway.client().await.ok()?.learn_markets().await) };
+        drop(self.directory.share(None, look));
     }
 }
 

@@ -123,6 +123,7 @@ impl From<SubmitError> for Error {
             SubmitError::TooManyPending => Code::Overloaded,
             SubmitError::Malformed => Code::Malformed,
             SubmitError::StaleLocks => Code::StaleLocks,
+            SubmitError::HeldBack => Code::Unavailable,
             // Either of the two may be the one that runs, so this is no `conflict`.
             SubmitError::Duplicate => {
                 return Code::Unavailable.because(format!("{error}; post this request again"));
@@ -145,7 +146,7 @@ impl From<harbourline_client::Error> for Error {
                 "members unconfirmed: this broker reaches no more than half of the groups",
             ),
             HalfShown(_) => Code::Unavailable.because(error),
-            Unresolved(_) => Code::Timeout.because(error),
+            Unresolved(_) | Unplaced(_) => Code::Timeout.because(error),
             Delayed { delay: Delay::NoBroker | Delay::Unconfirmed, .. } => {
                 Code::Unavailable.because(error)
             }

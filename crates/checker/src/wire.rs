@@ -197,7 +197,7 @@ formats! {
         Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
         Private, BadPass, KeyMayTrade,
         OffersNotGranted, FeeNotGranted, OverDailyLimit, TooSmall, StaleCitation, RefusedMeanwhile,
-        MarketHalted, MarketDelisted, WrongMarket, HiddenCharacter,
+        MarketHalted, MarketDelisted, WrongMarket, HiddenCharacter, GrantEnded,
     }
 
     #[derive(Copy)] pub enum Flag { No, Yes, NoAt(u64), YesAt(u64) }

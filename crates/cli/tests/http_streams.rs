@@ -353,6 +353,9 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     let first = bob(&api, &expiring);
     bob(&api, &format!("cancel {}", id(bob(&api, &ended))));
     let [edited, replaced] = [(); 2].map(|()| id(bob(&api, "buy BTC/EUR 1 40000 --tif post-only")));
+    let reprice =
+        format!("edit {} --price 40010 --client-id reduced", id(bob(&api, "buy BTC/EUR 1 40000")));
+    assert_eq!(bob(&api, &format!("reduce {} 0.5", id(bob(&api, &reprice))))["status"], "reduced");
     let taken = api.act(2, order("buy", "1", "50010", json!({})));
     let sell = || api.act(0, order("sell", "0.1", "50010", json!({ "tif": "ioc" })));
     sell();
@@ -362,6 +365,12 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     assert_eq!([&again["first"], &again["repeat"]], [&first["id"], &json!(true)], "{again}");
     assert_eq!(bob(&api, &expiring.replace("40000", "40010"))["status"], "client_id_used");
     assert_eq!(bob(&api, &ended)["status"], "pruned");
+    let again = bob(&api, &reprice);
+    assert!(again["status"] == "pruned" || again["repeat"] == true, "{again}");
+    assert_eq!(
+        bob(&api, &reprice.replace("price 40010", "price 40020"))["status"],
+        "client_id_used"
+    );
     for line in [
         format!("edit {edited} --price 40010 --client-id edit"),
         format!("buy BTC/EUR 1 40010 --replaces {replaced} --client-id replacement"),

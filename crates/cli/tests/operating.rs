@@ -19,6 +19,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_harbourline");
+const SPEC: &str = include_str!("../../../examples/network/network.toml");
 const NODE: &str = env!("CARGO_BIN_EXE_harbourline-node");
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -74,17 +75,20 @@ impl Network {
 
     /// With `settings` at the top of the spec.
     fn found_with(port: u16, settings: &str) -> Network {
+        Network::found_by(port, &format!("{settings}\n{SPEC}"), founders().collect())
+    }
+
+    fn found_by(port: u16, spec: &str, members: Vec<String>) -> Network {
         let network = Network { running: Vec::new(), root: tempfile::tempdir().unwrap(), port };
-        (1..).zip(founders()).for_each(|(host, name)| network.new_member(&name, host));
+        (1..).zip(&members).for_each(|(host, name)| network.new_member(name, host));
         let [seller, buyer] = ["seller", "buyer"].map(|trader| {
             network.json(&format!("key new --key {trader} --json"))["account"].to_string()
         });
         let balances = format!("account,asset,amount\n{seller},BTC,1\n{buyer},EUR,100000\n");
         fs::write(network.path("balances.csv"), balances).unwrap();
-        let spec = include_str!("../../../examples/network/network.toml");
-        fs::write(network.path("network.toml"), format!("{settings}\n{spec}")).unwrap();
-        network.assemble(founders().collect(), ".").unwrap();
-        for name in founders() {
+        fs::write(network.path("network.toml"), spec).unwrap();
+        network.assemble(members.clone(), ".").unwrap();
+        for name in members {
             network.ok(&format!("member config {name} --genesis genesis.json"));
         }
         network

@@ -154,6 +154,10 @@ pub enum SubmitError {
     TooManyPending,
     #[error("a handover has ended the locks of this seal; read the new ones and seal again")]
     StaleLocks,
+    #[error(
+        "a group of its batch did not tell its time, so only the cancels that could go were sent"
+    )]
+    HeldBack,
 }
 
 /// Names a read, a fetch or a seal that is passed on.

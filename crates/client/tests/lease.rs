@@ -1,6 +1,6 @@
 //! T3: a client reads answers only while over half of the groups have lately said who the members are.
 
-use harbourline_client::{Config, Core, Event, Options, Output};
+use harbourline_client::{Config, Core, Event, Options, Output, Trader};
 use harbourline_types::fixture::{self, Succession};
 use harbourline_types::io::Now;
 use harbourline_types::*;
@@ -21,6 +21,8 @@ struct Stage {
     /// The handovers that the last of those has pinned.
     pinned: Vec<Vec<Handover>>,
     questions: usize,
+    /// What has come with no seal.
+    plain: Vec<Action>,
 }
 
 impl Stage {
@@ -29,10 +31,13 @@ impl Stage {
         let config = Config { brokers: vec![BROKER], roam: false, ..Config::default() };
         let core = Core::new(genesis.clone(), config, [1; 32]);
         let now = Now { monotonic: 0, wall: 1_000_000 * MINUTE };
-        Stage { genesis, core, now, reach, pinned: Vec::new(), questions: 0 }
+        Stage { genesis, core, now, reach, pinned: Vec::new(), questions: 0, plain: Vec::new() }
     }
 
     fn answer(&mut self, message: ClientMessage) -> Option<BrokerMessage> {
+        if let ClientMessage::Submit(signed) = &message {
+            self.plain.extend(signed.request.actions.iter().map(|it| it.1.clone()));
+        }
         let ClientMessage::Read(Read { id, query }) = message else { return None };
         let reading = match &query {
             Query::Handovers(known) => {
@@ -142,4 +147,20 @@ fn a_client_at_work_never_waits_and_asks_under_ten_questions_a_minute() {
         assert_eq!(stage.read(), Some(0));
     }
     assert!((60 * 7..60 * 10).contains(&stage.questions), "{}", stage.questions);
+}
+
+#[test]
+fn with_no_lease_a_cancel_that_was_to_be_sealed_goes_plain_and_leaves_its_batch_behind() {
+    let (mut stage, trader) = (Stage::new(2), Trader::new(fixture::trader_key(0)));
+    let market = stage.genesis.founding_markets().next().unwrap();
+    let limit = Limit { market, side: Side::Sell, price: 1, lots: 1 };
+    let offer = Action::Place(Order::new(limit, TimeInForce::PostOnly));
+    let order = ActionId::new(stage.genesis.pair(market).base, 1, &trader.account(), 1);
+    for action in [offer.clone(), Action::Cancel { order }, offer] {
+        let options = Options { seal: true, ..Options::default() };
+        stage.core.submit(stage.now, &trader, action, options).unwrap();
+    }
+    stage.read();
+    stage.plain.dedup();
+    assert_eq!(stage.plain, [Action::Cancel { order }]);
 }

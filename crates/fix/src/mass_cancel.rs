@@ -233,7 +233,7 @@ impl Trading {
         match result {
             Ok(closed) => all.closed += u64::from(closed),
             Err(Failure { kind: FailureKind::Refused(Reason::NotAuthorised), .. })
-                if !self.genesis.is_founder(group)
+                if !self.genesis.expects_grants(group)
                     && self.left_by(&wire.state, &all, group).next().is_none() =>
             {
                 all.failures.push(format!("{}: {NO_GRANT}", self.genesis[group].symbol))

@@ -253,6 +253,12 @@ impl Genesis {
         group.index() < self.assets.len()
     }
 
+    /// Whether a call over all assets fails if its key has no grant in `group`. A grant cannot reach into
+    /// an asset that joins later, and nobody holds anything in one with no supply (L8).
+    pub fn expects_grants(&self, group: GroupId) -> bool {
+        self.is_founder(group) && self[group].supply > 0
+    }
+
     /// Every group that is known now, in order. A number after the founders' may be left out.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
         self.founders().chain(Vec::from_iter(self.newcomers().map(|it| it.group)))

@@ -96,7 +96,7 @@ pub enum Reason {
     #[error("the named offer is on the same side, or in another market")]
     WrongOffer,
     #[error(
-        "an earlier try under this client id may have run, and the ledger does not hold its answer; see the account's history"
+        "an earlier try under this client id may have run, and the ledger does not hold its answer, or this key has no grant to learn it; see the account's history"
     )]
     RetryTooOld,
     /// Only peers say this and the next.
@@ -134,4 +134,8 @@ pub enum Reason {
         "the client id or memo has a character that cannot be seen, such as a file's line ending or byte order mark, or the id has a space at either end"
     )]
     HiddenCharacter,
+    #[error(
+        "the key is revoked in this asset, or may not trade there, so any orders that it placed stay"
+    )]
+    GrantEnded,
 }

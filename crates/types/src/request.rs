@@ -191,6 +191,11 @@ impl Action {
         )
     }
 
+    /// Whether its owner's history shows that it has run, so that nothing there proves that it has not.
+    pub fn is_traced(&self) -> bool {
+        self.is_order() || matches!(self, Action::Transfer { .. })
+    }
+
     /// The order that it cancels or reduces. Its answer is filed under that.
     pub fn taken_back(&self) -> Option<ActionId> {
         match self {

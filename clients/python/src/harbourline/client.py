@@ -24,7 +24,6 @@ from .errors import (
     HistoryEnds,
     MayHaveRun,
     NeverRan,
-    NotKept,
     OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
@@ -37,7 +36,7 @@ from .keys import Key, parse_key
 from .lapsed_ids import old_order
 from .listings import every_asset, learn_markets, learning, look_for, look_up, rumoured
 from .loose_ends import narrow
-from .network import Amount, Asset, Market, Network
+from .network import Amount, Asset, Market, Network, OffStep
 from .old_transfers import old_transfer
 from .orders import read_orders
 from .own_offers import own_offers
@@ -230,7 +229,7 @@ class Client(Reader):
         # Another program may have reduced its amount, so that is read unless it is given.
         if (old := self._resting.pop(id, None)) is None or amount is None:
             with self._preparing(order.group, changes.get("client_id")):
-                old = await self._to_edit(order, changes.get("client_id"), market.symbol)
+                old = await self._to_edit(order, changes.get("client_id"), market)
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
         size = old.amount if amount is None else amount
@@ -244,6 +243,12 @@ class Client(Reader):
             raise OrderNotFound(f"{id} is not an open order of this account")
         # Without the old order's request, a repeat may sign other terms than its first try did.
         is_guess = old.status != "open" and old.time_in_force is None
+        # An amount that is taken from the first try's order may have been reduced since.
+        is_guess |= (
+            old.id != id
+            and amount is None
+            and market.price.count(limit) == market.price.count(old.price)
+        )
         if is_guess and isinstance(result, DuplicateId) and not isinstance(result, AlreadyRan):
             raise MayHaveRun(result.first)
         return _raising(result)
@@ -259,7 +264,7 @@ class Client(Reader):
                 raise
             raise meant from error
 
-    async def _to_edit(self, order: wire.Id, client_id: str | None, symbol: str) -> Order:
+    async def _to_edit(self, order: wire.Id, client_id: str | None, market: Market) -> Order:
         """A repeat signs what its first try did, though that has closed the order (O9)."""
         asset = self.network.assets[order.group]
         async with self._brokers.before_signing(f"the {asset.symbol} group"):
@@ -272,8 +277,15 @@ class Client(Reader):
         except HistoryEnds:
             # A first try that is still open has kept the terms, and the ledger compares the rest.
             with suppress(OrderNotFound):
-                return await self.fetch_open_order(client_id, symbol)
+                return await self.fetch_open_order(client_id, market.symbol)
+            for side in (it for it in wire.Side if market.payer(it) == order.group):
+                await self._unless_held(client_id, market, side)
             raise
+
+    async def _unless_held(self, client_id: str, market: Market, side: wire.Side) -> None:
+        """For a call that cannot sign what a first try did, before it says that nothing ran."""
+        if holder := await self._holder(client_id, market, side):
+            raise MayHaveRun(holder)
 
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         """Places a batch. Each order has its own result, so errors are returned, not raised."""
@@ -288,7 +300,15 @@ class Client(Reader):
         return results
 
     async def _create(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
-        places = [*map(self._place, orders)]
+        try:
+            places = [*map(self._place, orders)]
+        except OffStep as error:
+            # A first try may have fitted the steps of an earlier market of that name.
+            for it in orders:
+                market, side = self.network.market(it.symbol), _SIDES.get(it.side)
+                if it.client_id and side and market.since and market.symbol == error.market:
+                    await self._unless_held(it.client_id, market, side)
+            raise
         results = await self.batch([*map(self._item, orders, places)])
         times = iter(await self._receipts.times([a for a in results if isinstance(a, Answer)]))
         placed: list[Order | HarbourlineError] = []
@@ -633,7 +653,7 @@ class Client(Reader):
             between = self._owner, transfer.to
             try:
                 paid = await old_transfer(self._brokers, held, between, client_id, since)
-            except NotKept:
+            except Unavailable:
                 raise refusal from None
             if paid is None and first_tried is not None:
                 raise

@@ -21,7 +21,8 @@ class Coverage:
     def __init__(self, brokers: Brokers, is_whole: bool) -> None:
         self._brokers, self._is_whole = brokers, is_whole
         # A refusal in these groups is an error.
-        self._expected = set(range(brokers.network.genesis.founders))
+        founders = range(brokers.network.genesis.founders)
+        self._expected = {it for it in founders if brokers.network.assets[it].founded.supply}
         self.left_out: dict[int, str] = {}
 
     def expects(self, asset: Asset) -> bool:

@@ -33,7 +33,9 @@ class Switch:
             match action, outcome:
                 case wire.CancelAllAfter(), Answer():
                     self._covered.add(group)
-                case wire.CancelAllAfter(), Refused(reason=wire.Reason.NOT_AUTHORISED):
+                case wire.CancelAllAfter(), Refused(
+                    reason=wire.Reason.NOT_AUTHORISED | wire.Reason.GRANT_ENDED
+                ):
                     self._covered.discard(group)
 
     def overtook(self, asset: Asset, outcome: Outcome) -> bool:

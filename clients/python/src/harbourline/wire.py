@@ -82,6 +82,7 @@ class Reason(StrEnum):
     MARKET_DELISTED = auto()
     WRONG_MARKET = auto()
     HIDDEN_CHARACTER = auto()
+    GRANT_ENDED = auto()
 
 
 @struct

@@ -63,7 +63,7 @@ async fn read_together(
     loop {
         let ask =
             |group| async move {
-                let may_skip = call.means_all_assets() && !call.app.genesis.is_founder(group);
+                let may_skip = call.means_all_assets() && !call.app.genesis.expects_grants(group);
                 match call.read(group, query(accounts.to_vec())).await {
                     Err(error) if error.code != Code::Private => Err(error),
                     Err(_) if may_skip => Ok(None),

@@ -33,7 +33,13 @@ struct Posted {
 }
 
 impl Posted {
-    async fn send(self, app: &App, caller: &Visitor, options: Options) -> Result<Vec<Sent>> {
+    /// Also gives the actions that can have had no other try, and that history shows if they run.
+    async fn send(
+        self,
+        app: &App,
+        caller: &Visitor,
+        options: Options,
+    ) -> Result<(Vec<Sent>, Vec<ActionId>)> {
         let admit = |group, actions, slots, is_protective| {
             caller.charge_slots(slots, Instant::now().into_std())?;
             app.room.take((caller.address(), group), actions, is_protective)
@@ -57,7 +63,15 @@ impl Posted {
                 let place =
                     admit(request.group, request.actions.len(), slots, request.is_protective())?;
                 let options = Options { seal, ..options };
-                app.gateway.submit(SignedRequest::new(request, signature), options, place).await
+                let signed = SignedRequest::new(request, signature);
+                let is_traced = |at: &usize| {
+                    let request = &signed.request;
+                    request.actions[*at].1.is_traced()
+                        && request.extras_of(*at).client_id().is_none()
+                };
+                let traced =
+                    (0..signed.ids().len()).filter(is_traced).map(|at| signed.ids()[at]).collect();
+                Ok((app.gateway.submit(signed, options, place).await?, traced))
             }
             (None, Some(text)) => {
                 let seal: Seal = codec::decode(&bytes("seal", text)?).map_err(malformed)?;
@@ -65,7 +79,9 @@ impl Posted {
                     return Err(SubmitError::Malformed.into());
                 }
                 let place = admit(seal.group, seal.ids.len(), seal.slots(), false)?;
-                app.gateway.submit_sealed(SignedSeal { seal, signature }, options, place).await
+                let sent =
+                    app.gateway.submit_sealed(SignedSeal { seal, signature }, options, place);
+                Ok((sent.await?, Vec::new()))
             }
             _ => Err(malformed("give one of `request` and `seal`")),
         }
@@ -85,9 +101,11 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     if let Some(symbol) = &draft.asset {
         call.app.look_up_asset(symbol).await?;
     }
+    let mut confirmations = Vec::new();
     for name in draft.markets() {
-        drop(call.app.look_up(name).await?);
+        confirmations.push(call.app.look_up(name).await?);
     }
+    join_all(confirmations).await;
     let time = app.gateway.time(draft.group(&app.genesis)?).await?;
     let mut request = draft.build(&app.genesis, time.unwrap_or_else(crate::app::wall_clock))?;
     // A cancel goes by this machine's clock, though no answer to it can be believed (T3).
@@ -122,8 +140,8 @@ pub async fn submit(
     let [deadline, explain_at] =
         [DEFAULT_WAIT, EXPLAIN_AFTER].map(|usual| Instant::now() + wait.unwrap_or(usual));
     let app = &*call.app;
-    let outcomes = posted.send(app, &caller, options).await?.into_iter();
-    let outcomes = outcomes.map(|sent| sent.explained_from(explain_at));
+    let (sent, traced) = posted.send(app, &caller, options).await?;
+    let outcomes = sent.into_iter().map(|sent| sent.explained_from(explain_at));
     let mut outcomes = join_all(outcomes.map(|sent| Outcome::wait(app, sent, deadline))).await;
     for outcome in outcomes.iter_mut().filter(|_| is_readable) {
         outcome.await_own_offers(app, deadline).await;
@@ -131,7 +149,7 @@ pub async fn submit(
     let (is_light, slow_lane) = (Outcome::are_light(&outcomes), app.slow_lane.clone());
     let answer = async move {
         let mut sheet = Sheet::new(&call.app, is_readable);
-        let answers = outcomes.iter().map(|outcome| sheet.outcome(outcome));
+        let answers = outcomes.iter().map(|outcome| sheet.outcome(outcome, &traced));
         let answers = answers.collect::<Result<Value>>()?;
         call.proven(json!({ "answers": answers }), sheet.bundle).await
     };

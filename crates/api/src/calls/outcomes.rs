@@ -82,7 +82,12 @@ impl Sheet<'_> {
         Sheet { app, bundle: Bundle::default(), is_readable, room: limits::TRADES_IN_ANSWERS }
     }
 
-    pub fn outcome(&mut self, Outcome { id, ended, first }: &Outcome) -> Result<Value> {
+    /// The owner's history would show if one of the `traced` had run.
+    pub fn outcome(
+        &mut self,
+        Outcome { id, ended, first }: &Outcome,
+        traced: &[ActionId],
+    ) -> Result<Value> {
         let blank = json!({ "id": text(id), "record": null, "fills": [], "result": null });
         let (status, fields) = match (ended, first) {
             (Ok(answer), None) => ("answered", self.answer(answer)?),
@@ -102,10 +107,16 @@ impl Sheet<'_> {
                 let at = proof.records.first().ok_or_else(Error::senseless)?;
                 ("offer_gone", json!({ "record": self.record(*at)? }))
             }
-            (Err(failure), _) => ("unknown", json!({ "error": Error::from(failure.clone()) })),
+            (Err(failure), _) => {
+                // Its signer may not be let fetch this, and one broker's word for it proves nothing.
+                if let Failure::MayHaveRun(refusal) = failure {
+                    self.bundle.add_from(refusal.at, &refusal.evidence);
+                }
+                ("unknown", json!({ "error": Error::from(failure.clone()) }))
+            }
         };
-        let is_over = matches!(ended, Err(Failure::Forgotten(_) | Failure::Conflict(_)));
-        let might_run = status == "unknown" && !is_over;
+        let is_disproved = matches!(ended, Err(Failure::Forgotten(_))) && traced.contains(id);
+        let might_run = status == "unknown" && !is_disproved;
         Ok(merge(merge(blank, fields), json!({ "status": status, "might_run": might_run })))
     }
 

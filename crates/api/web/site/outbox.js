@@ -37,7 +37,9 @@ const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
 async function post(network, signed, locks) {
   try {
     const body = "id" in signed ? await seal(network, signed, locks ?? (await call("locks", { asset: signed.asset }))) : signed;
-    return (await call("requests", { wait_ms: WAIT_MS }, body)).answers[0];
+    const answer = (await call("requests", { wait_ms: WAIT_MS }, body)).answers[0];
+    // After these it may have run, but it will not run now, and asking again would tell no more.
+    return ["forgotten", "conflict"].includes(answer.error?.code) ? { ...answer, might_run: false } : answer;
   } catch (error) {
     const code = String(error instanceof Error && error.cause);
     return { status: "unknown", might_run: !HOPELESS.includes(code), result: null, fills: [], error: { code, message: reason(error) } };

@@ -61,7 +61,7 @@ impl Intent<'_> {
 /// An outcome that has yet to be shown.
 struct Attempt {
     result: Result<Answer, Error>,
-    cancelled: Option<ActionId>,
+    signed: Option<Action>,
     file: Option<NewFile>,
 }
 
@@ -75,7 +75,7 @@ impl Acting {
 
     /// The order that would replace `id` and change nothing.
     async fn replacement(&self, client: &Client, id: ActionId) -> Result<Option<Order>> {
-        Ok(match client.order_detail(self.online.signer.account()?, id).await? {
+        Ok(match client.order_once_placed(self.online.signer.account()?, id).await? {
             Some(open) => Some(Edit::default().of(&open)),
             None => self.ended_order(client, id).await.map(|old| Edit::default().to(id, old)),
         })
@@ -109,8 +109,8 @@ impl Acting {
             }
             file => file?,
         };
-        let cancelled = match &intent {
-            Intent::Sign(action, _) => action.taken_back(),
+        let signed = match &intent {
+            Intent::Sign(action, _) => Some(action.clone()),
             _ => None,
         };
         let result = match intent {
@@ -120,23 +120,25 @@ impl Acting {
                 this.recall(groups, rebuild).await.ok_or(error)?
             }
         };
-        Ok(Attempt { result, cancelled, file })
+        Ok(Attempt { result, signed, file })
     }
 
     async fn show(&self, client: &Client, attempt: Attempt) -> Result<()> {
-        let Attempt { result, cancelled, file } = attempt;
+        let Attempt { result, signed, file } = attempt;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),
             Err(Error::Refused { answer, .. }) => (**answer).clone(),
             Err(error) => {
-                self.online.print(show::unanswered(error))?;
+                let is_traced = self.client_id.is_none() && signed.is_some_and(|it| it.is_traced());
+                self.online.print(show::unanswered(error, is_traced))?;
                 return Err(error.clone().into());
             }
         };
         // The market only gives the sizes their unit, so the cancel has not waited for it.
-        let market = match cancelled {
-            Some(order) => client.market_of(order).await.ok().flatten(),
-            None => None,
+        let market = match (signed, &answer.facts.effect) {
+            (Some(Action::Reduce { market, .. }), _) => Some(market),
+            (_, &Effect::Cancelled { order, .. }) => client.market_of(order).await.ok().flatten(),
+            _ => None,
         };
         let mut report = show::answer(client.genesis(), &answer.facts, market);
         if answer.is_repeat {
@@ -221,8 +223,10 @@ pub struct Place {
 impl Place {
     pub async fn run(self, side: Side) -> Result<()> {
         let (client, genesis) = self.acting.online.connect().await?;
-        client.find_market_for(&self.market, side).await?;
-        let limit = genesis.parse_limit(&self.market, side, &self.size, &self.price)?;
+        let market = client.find_market_for(&self.market, side).await?;
+        let group = genesis.pair(market).paying_group(side);
+        let limit_in =
+            |market| genesis.parse_limit(&format!("id:{market}"), side, &self.size, &self.price);
         let tif = self.tif.map(|tif| match tif {
             Tif::Gtc => TimeInForce::Gtc,
             Tif::Ioc => TimeInForce::Ioc,
@@ -239,11 +243,11 @@ impl Place {
         }
         let mut expires_at = None;
         if let Some(lifetime) = self.expires_in {
-            let now = client.time(genesis.pair(limit.market).paying_group(side)).await?;
+            let now = client.time(group).await?;
             expires_at = Some(now.saturating_add(lifetime.as_millis() as u64));
         }
         let (replaces, fee) = (self.replaces, self.fee.fee());
-        let build = |old: Option<&Order>, expires_at: Option<_>| {
+        let build = |limit, old: Option<&Order>, expires_at: Option<_>| {
             let is_post_only = old.is_some_and(|old| old.tif == TimeInForce::PostOnly);
             let kept = if is_post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc };
             let expires_at = expires_at.or(old.and_then(|old| old.expires_at));
@@ -255,13 +259,24 @@ impl Place {
         let rebuild = |first: &Action| {
             let Action::Place(first) = first else { return None };
             let expires_at = if expires_at.is_some() { Some(first.expires_at?) } else { None };
-            Some(build(if lacks_old { Some(first) } else { old.as_ref() }, expires_at))
+            let is_namesake =
+                genesis.market_name(first.limit.market) == genesis.market_name(market);
+            let limit = limit_in(if is_namesake { first.limit.market } else { market }).ok()?;
+            Some(build(limit, if lacks_old { Some(first) } else { old.as_ref() }, expires_at))
         };
-        let rebuild = (lacks_old || expires_at.is_some()).then_some(&rebuild as Rebuild);
+        let intent = match limit_in(market) {
+            Ok(limit) => Intent::Sign(
+                build(limit, old.as_ref(), expires_at),
+                (lacks_old || expires_at.is_some()).then_some(&rebuild as Rebuild),
+            ),
+            // A first try may have fitted the steps of an earlier market of this name.
+            Err(error) if market.terms().is_some() => {
+                Intent::Recall { groups: [group].into(), rebuild: &rebuild, error: error.into() }
+            }
+            Err(error) => return Err(error.into()),
+        };
         let options = Options { full_size: self.full_size, ..Options::default() };
-        self.acting
-            .carry_out(&client, Intent::Sign(build(old.as_ref(), expires_at), rebuild), options)
-            .await
+        self.acting.carry_out(&client, intent, options).await
     }
 }
 
@@ -284,7 +299,7 @@ impl EditOrder {
     /// The order as it is, or as a first try found it, which may be after a reduction.
     async fn unchanged(&self, client: &Client) -> Result<Option<Order>> {
         let (id, owner) = (self.order, self.acting.online.signer.account()?);
-        if let Some(open) = client.order_detail(owner, id).await? {
+        if let Some(open) = client.order_once_placed(owner, id).await? {
             return Ok(Some(Edit::default().of(&open)));
         }
         let Some(old) = self.acting.ended_order(client, id).await else { return Ok(None) };
@@ -484,8 +499,14 @@ pub struct Reduce {
 
 impl Reduce {
     pub async fn run(self) -> Result<()> {
-        let ((client, genesis), order) = (self.acting.online.connect().await?, self.order);
-        let market = client.market_of_own(self.acting.online.signer.account()?, order).await?;
+        let ((client, genesis), mut order) = (self.acting.online.connect().await?, self.order);
+        let owner = self.acting.online.signer.account()?;
+        let mut market = client.market_of_own(owner, order).await?;
+        if market.is_none()
+            && let Some(first) = client.first_try_of(order).await?
+        {
+            (order, market) = (first, client.market_of_own(owner, first).await?);
+        }
         let market = market.with_context(|| format!("order {order} is not open"))?;
         let scales = genesis.scales(genesis.market(market).ok_or(Error::Nonsense)?);
         let lots = scales.size.parse(&self.size)?;

@@ -232,7 +232,7 @@ impl Assets {
     /// For a read of `account` that needs every one of its assets.
     pub async fn readable(&self, client: &Client, account: Account) -> Result<Vec<GroupId>> {
         let (mut groups, genesis) = (self.groups(client).await?, client.genesis());
-        let new = groups.iter().copied().filter(|it| self.is_all() && !genesis.is_founder(*it));
+        let new = groups.iter().copied().filter(|it| self.is_all() && !genesis.expects_grants(*it));
         let reads = client.balances(&Vec::from_iter(new), account).await.each.into_iter();
         let private = reads.filter(|(_, read)| read.as_ref().is_err_and(Error::is_private));
         let private = Vec::from_iter(private.map(|(group, _)| group));

@@ -106,9 +106,18 @@ impl Try<'_> {
                 Err(_) => Error::Unresolved(first),
             });
         };
-        match rebuild(&Action::Place(Edit::default().of(&open))) {
-            Some(action) => self.client.act(&self.trader, action, self.options).await,
-            None => different,
+        let as_it_is = Edit::default().of(&open);
+        let Some(action) = rebuild(&Action::Place(as_it_is.clone())) else { return different };
+        // Its size may have been reduced since. If this try takes that size over, a mismatch shows nothing.
+        let larger = Edit { price: None, lots: Some(as_it_is.limit.lots.saturating_add(1)) };
+        let takes_size =
+            rebuild(&Action::Place(larger.to(first, as_it_is))).as_ref() != Some(&action);
+        let may_be_it = takes_size && action.limits().all(|it| it.price == open.open.limit.price);
+        match self.client.act(&self.trader, action, self.options).await {
+            Err(Error::ClientIdUsed { .. }) if may_be_it => {
+                Err(Error::Delayed { id: first, delay: Delay::Pruned })
+            }
+            result => result,
         }
     }
 }

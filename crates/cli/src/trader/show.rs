@@ -35,6 +35,23 @@ impl<'a> Names<'a> {
         scales.map_or_else(|| format!("{lots} lots"), |scales| scales.size.format(lots))
     }
 
+    /// The same, which it also puts in `json`. If the market is not known, `name` is null there, and
+    /// `name_lots` has the number.
+    fn put_size(
+        &mut self,
+        json: &mut Value,
+        market: Option<MarketId>,
+        (name, lots): (&str, Lots),
+    ) -> String {
+        let (size, is_decimal) =
+            (self.size(market, lots), market.and_then(|it| self.scales(it)).is_some());
+        json[name] = is_decimal.then_some(&*size).into();
+        if !is_decimal {
+            json[format!("{name}_lots")] = lots.into();
+        }
+        size
+    }
+
     /// The market, side, size and price.
     pub fn limit(&mut self, limit: &Limit) -> [String; 4] {
         let name = self.genesis.market_name(limit.market);
@@ -91,15 +108,15 @@ impl<'a> Names<'a> {
             let whole = order.status == Status::Filled;
             return (if whole { "every leg" } else { "in several markets" }.to_owned(), json!({}));
         }
-        let [filled, resting] = [order.filled, order.resting].map(|n| self.size(order.market, n));
+        let mut json = json!({});
+        let [filled, resting] = [("filled", order.filled), ("resting", order.resting)]
+            .map(|it| self.put_size(&mut json, order.market, it));
         let mut detail = format!("{filled} traded, {resting} left in the book");
-        let mut json = json!({ "filled": filled, "resting": resting });
         if let Some(lots) = order.released {
-            let released = self.size(order.market, lots);
+            let released = self.put_size(&mut json, order.market, ("released", lots));
             if lots > 0 {
                 detail += &format!(", {released} released");
             }
-            json["released"] = released.into();
         }
         if let Some(reason) = order.reason {
             detail += &format!(", since {}", harbourline_types::Completed::explain(reason));
@@ -124,21 +141,21 @@ impl<'a> Names<'a> {
             }
             Effect::Refused(reason) => (reason.to_string(), json!({ "reason": reason })),
             Effect::Cancelled { order, filled, released } => {
-                let [filled, released] = [filled, released].map(|lots| self.size(market, lots));
-                (
-                    format!("order {order} had {filled} filled, and {released} released"),
-                    json!({ "order": order.to_string(), "filled": filled, "released": released }),
-                )
+                let mut json = json!({ "order": order.to_string() });
+                let [filled, released] = [("filled", filled), ("released", released)]
+                    .map(|it| self.put_size(&mut json, market, it));
+                (format!("order {order} had {filled} filled, and {released} released"), json)
             }
             Effect::Reduced { order, size, filled, released } => {
+                let mut json = json!({ "order": order.to_string() });
                 let [size, filled, released] =
-                    [size, filled, released].map(|lots| self.size(market, lots));
-                let order = order.to_string();
+                    [("size", size), ("filled", filled), ("released", released)]
+                        .map(|it| self.put_size(&mut json, market, it));
                 (
                     format!(
                         "order {order} is for {size}, with {filled} filled; {released} released"
                     ),
-                    json!({ "order": order, "size": size, "filled": filled, "released": released }),
+                    json,
                 )
             }
             Effect::NothingToCancel { order } => {
@@ -240,12 +257,13 @@ impl<'a> Names<'a> {
     fn side_effects(&mut self, mut head: Report, facts: &Facts) -> Report {
         if let (Some(old), Effect::Order(new)) = (facts.replaced, &facts.effect) {
             let order = old.order.to_string();
+            let mut json = json!({ "order": order });
             let [filled, reserved, counted] =
-                [old.filled, old.reserved, old.counted].map(|lots| self.size(new.market, lots));
+                [("filled", old.filled), ("reserved", old.reserved), ("counted", old.counted)]
+                    .map(|it| self.put_size(&mut json, new.market, it));
             let text = format!(
                 "  replaced {order}, which had {filled} filled and {reserved} in fills under way; {counted} counts toward this order"
             );
-            let json = json!({ "order": order, "filled": filled, "reserved": reserved, "counted": counted });
             head = head.with("replaced", Report::new(text, json));
         }
         if let (Some(totals), Effect::Order(order)) = (facts.totals, &facts.effect) {
@@ -292,11 +310,12 @@ pub fn answer(genesis: &Genesis, facts: &Facts, market: Option<MarketId>) -> Rep
     names.head(facts, market).with("trades", names.trades(facts))
 }
 
-/// The text form is empty, since the error itself is printed.
-pub fn unanswered(error: &Error) -> Report {
+/// The text form is empty, since the error itself is printed. `is_traced` if the owner's history would show
+/// that the action had run.
+pub fn unanswered(error: &Error, is_traced: bool) -> Report {
     let (status, id, might_run) = match error {
         Error::NeverRan { id, .. } => ("never_ran", Some(id), false),
-        Error::Forgotten(id) => ("forgotten", Some(id), false),
+        Error::Forgotten(id) => ("forgotten", Some(id), !is_traced),
         Error::MayHaveRun(_) => ("retry_too_old", None, true),
         Error::Delayed { id, delay: Delay::Pruned } => ("pruned", Some(id), true),
         Error::Delayed { id, delay: Delay::Private } => ("private", Some(id), true),
@@ -340,17 +359,19 @@ pub fn standing(genesis: &Genesis, id: ActionId, standing: &Standing) -> Report 
                 _ => None,
             });
             market = open.as_ref().map(|open| open.limit.market).or(answered);
-            let filled = Names::new(genesis).size(market, *filled);
+            let mut json = json!({});
+            let filled = Names::new(genesis).put_size(&mut json, market, ("filled", *filled));
             let fate = if open.is_some() { "open" } else { "done" };
             let answer = match standing.answer {
                 Some(_) => "was",
                 None if standing.is_private => "is private to its owner",
+                None if standing.is_out_of_reach => "cannot be had just now; ask again later",
                 None => "is no longer kept by any member that answers",
             };
             (
                 fate,
                 format!("{fate}, with {filled} filled; its answer {answer}"),
-                json!({ "filled": filled }),
+                json,
             )
         }
     };

@@ -300,3 +300,40 @@ fn the_place_of_one_leg_of_a_sweep_gives_the_whole_fill() {
     let verified = api.command(&["verify", "fill.json", "--genesis", "net/genesis.json"]);
     assert!(verified.status.success(), "{}", String::from_utf8_lossy(&verified.stderr));
 }
+
+#[test]
+fn a_forgotten_action_may_have_run_unless_history_would_show_it() {
+    let api = Api::start();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let pay = json!({ "type": "transfer", "to": account(1), "amount": "1" });
+    let mut named = pay.clone();
+    named["client_id"] = "a".into();
+    let actions = [json!({ "type": "grant_key", "key": account(1) }), named, pay];
+    let draft = json!({ "owner": account(0), "asset": "EUR", "admit_by": now - 600_000, "actions": actions });
+    let answers = api.submit(0, &api.sign(0, draft));
+    assert_eq!(
+        column(&column(&answers, "error"), "code"),
+        json!(["forgotten", "forgotten", "forgotten"])
+    );
+    assert_eq!(column(&answers, "might_run"), json!([true, true, false]));
+}
+
+#[test]
+fn a_third_groups_broker_prepares_its_next_order_for_the_successor() {
+    let api = Api::start();
+    let draft = json!({ "owner": account(0), "actions": [order("sell", "1", "60000", json!({}))] });
+    let place = || api.submit(8, &api.sign_at(8, 0, draft.clone()))[0]["result"]["status"].take();
+    let status = place();
+    for peer in [0, 1, 2, 4, 5, 6] {
+        let open = format!(
+            "market open BTC/EUR --size-step 0.1 --price-step 5 --config net/setup/{peer}.toml"
+        );
+        assert!(api.command(&Vec::from_iter(open.split(' '))).status.success());
+    }
+    let sell =
+        "sell BTC/EUR 1 60005 --genesis net/genesis.json --key net/setup/bob.key --broker BTC/0";
+    once(|| api.command(&Vec::from_iter(sell.split(' '))).status.success().then_some(()));
+    // For this long a broker goes by its last look-up.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(place(), status);
+}

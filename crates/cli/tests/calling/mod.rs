@@ -185,7 +185,12 @@ impl Api {
     /// The body for `/v1/requests`.
     #[track_caller]
     pub fn sign(&self, signer: u64, draft: Value) -> Value {
-        let prepared = self.call(1, "/v1/prepare", Some(&draft));
+        self.sign_at(1, signer, draft)
+    }
+
+    #[track_caller]
+    pub fn sign_at(&self, broker: usize, signer: u64, draft: Value) -> Value {
+        let prepared = self.call(broker, "/v1/prepare", Some(&draft));
         let message = BASE64_STANDARD.decode(prepared["message"].as_str().unwrap()).unwrap();
         let signature = fixture::trader_key(signer).sign(&message);
         json!({ "request": prepared["request"], "signature": signature })

@@ -43,14 +43,17 @@ fn pages_streams_trades_and_statements_name_a_fill_that_is_in_doubt() {
     (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::CONT));
 }
 
+/// Null if the command prints nothing.
+fn as_bob(api: &Api, line: &str) -> Value {
+    let common = "--genesis net/genesis.json --key net/setup/bob.key --broker EUR/0 --json";
+    let output = api.command(&line.split(' ').chain(common.split(' ')).collect::<Vec<_>>());
+    serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
+}
+
 #[test]
 fn the_command_line_reduces_an_order_whose_claim_is_in_doubt() {
     let api = Api::start();
-    let command = |line: &str| {
-        let common = "--genesis net/genesis.json --key net/setup/bob.key --broker EUR/0 --json";
-        let output = api.command(&line.split(' ').chain(common.split(' ')).collect::<Vec<_>>());
-        serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
-    };
+    let command = |line: &str| as_bob(&api, line);
     api.act(0, order("sell", "0.2", "60000", json!({})));
     command("buy BTC/EUR 0.1 60000 --tif ioc");
     let bid = order("buy", "1", "60000", json!({}));
@@ -61,4 +64,48 @@ fn the_command_line_reduces_an_order_whose_claim_is_in_doubt() {
     (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::CONT));
     assert_eq!(said["might_run"], true, "{said}");
     once(|| (command("orders --asset EUR") == json!([])).then_some(()));
+}
+
+#[test]
+fn a_filled_order_has_its_fate_while_the_sellers_group_is_down() {
+    let api = Api::start();
+    api.act(0, order("sell", "0.2", "60000", json!({})));
+    let buy = "buy BTC/EUR 0.1 60000 --tif ioc --client-id a";
+    let id = as_bob(&api, buy)["id"].take();
+    (0..4).for_each(|peer| api.signal(peer, Signal::STOP));
+    let fate = as_bob(&api, &format!("fate {} --timeout 5s", id.as_str().unwrap()));
+    let again = as_bob(&api, &format!("{buy} --timeout 5s"));
+    (0..4).for_each(|peer| api.signal(peer, Signal::CONT));
+    assert_eq!(
+        json!([fate["fate"], again["id"], again["status"]]),
+        json!(["done", id, "unreachable"])
+    );
+}
+
+#[test]
+fn no_replacement_is_signed_without_the_terms_of_an_order_that_is_still_on_its_way() {
+    let api = Api::start();
+    let bid = order("buy", "1", "50000", json!({ "tif": "post_only" }));
+    let draft = json!({ "owner": account(1), "actions": [bid] });
+    let id = api.call(5, "/v1/prepare", Some(&draft))["ids"][0].take();
+    let replace = format!("buy BTC/EUR 1 51000 --replaces {} --timeout 3s", id.as_str().unwrap());
+    let replace = format!("{replace} --genesis net/genesis.json --key net/setup/bob.key");
+    let said = String::from_utf8(api.command(&Vec::from_iter(replace.split(' '))).stderr).unwrap();
+    assert!(said.contains("has yet to be placed"), "{said}");
+}
+
+#[test]
+fn a_retrys_id_reduces_and_cancels_the_first_try() {
+    let api = Api::start();
+    let bid = order("buy", "1", "50000", json!({ "client_id": "a" }));
+    let first = api.act(1, bid.clone())["id"].take();
+    let retry = api.act(1, bid)["duplicate"]["id"].take();
+    assert_ne!(retry, first);
+    let retry = retry.as_str().unwrap();
+    for (command, status) in
+        [(format!("reduce {retry} 0.5"), "reduced"), (format!("cancel {retry}"), "cancelled")]
+    {
+        let said = as_bob(&api, &command);
+        assert_eq!(json!([said["status"], said["order"]]), json!([status, first]));
+    }
 }

@@ -14,6 +14,10 @@ impl Network {
         self.decide(&format!("market open TIN/EUR {STEPS}"), &["TIN", "EUR"]);
     }
 
+    pub(crate) fn accounts(&self) -> [harbourline_types::Account; 2] {
+        ["seller", "buyer"].map(|it| keyfile::load(&self.path(it)).unwrap().public())
+    }
+
     /// With two members stopped, no more than half of the founding groups answer.
     fn signal_btc(&self, signal: &str) {
         for (_, peer) in self.running.iter().filter(|it| it.0.starts_with("BTC")).take(2) {
@@ -76,6 +80,70 @@ fn a_cancel_reaches_a_new_asset_though_its_trader_cannot_confirm_the_members() {
     network.fails(&format!("cancel-all --key seller {lapsed}"), "members unconfirmed");
     network.signal_btc("CONT");
     assert!(!network.ok("orders --key seller").contains("TIN"));
+}
+
+#[test]
+fn every_way_of_taking_back_reaches_its_group_with_no_lease() {
+    let mut network = Network::found(17751);
+    network.start_all();
+    network.decide("market open EUR/BTC --size-step 1 --price-step 1", &["BTC", "EUR"]);
+    network.decide(&format!("market open BTC/EUR {STEPS}"), &["BTC", "EUR"]);
+    let take_back = |commands: [String; 2]| {
+        network.signal_btc("STOP");
+        std::thread::scope(|scope| {
+            for command in commands {
+                let (network, command) = (
+                    &network,
+                    format!("{command} --key buyer --broker EUR/0 {}", network.afresh()),
+                );
+                scope.spawn(move || network.run(&command).unwrap_err());
+            }
+        });
+        network.signal_btc("CONT");
+        network.json("orders --asset EUR --key buyer --json")
+    };
+    let place = |order| {
+        network.json(&format!("{order} --key buyer --json"))["id"].as_str().unwrap().to_owned()
+    };
+    let [sealed, reduced, _] =
+        ["buy BTC/EUR 3 20", "buy BTC/EUR 4 20", "sell EUR/BTC 5 20"].map(place);
+    let left = take_back([format!("cancel {sealed} --seal"), format!("reduce {reduced} 1")]);
+    let mut sizes =
+        Vec::from_iter(left.as_array().unwrap().iter().flat_map(|it| it["size"].as_str()));
+    sizes.sort_unstable();
+    let last = take_back(["BTC/EUR", "EUR/BTC"].map(|it| format!("cancel-all --market {it}")));
+    assert_eq!((sizes, last), (vec!["1.0", "5"], json!([])));
+}
+
+#[test]
+fn a_stop_fails_if_its_key_has_been_revoked_in_a_new_asset_alone() {
+    let mut network = Network::found(17753);
+    network.start_all();
+    network.list_tin("");
+    let [seller, buyer] = network.accounts();
+    let key = format!("--key buyer --account {seller}");
+    network.ok(&format!("key grant {buyer} --key seller"));
+    network.ok(&format!("sell TIN/EUR 1 20 {key}"));
+    network.ok(&format!("key revoke {buyer} --asset TIN --key seller"));
+    for stop in ["cancel-all", "cancel-all --after 1h"] {
+        network.fails(&format!("{stop} {key}"), "TIN: refused: the key is revoked");
+    }
+}
+
+#[test]
+fn a_key_needs_no_grant_in_a_witness() {
+    let witnesses = [0, 1, 2, 3].map(|firm| format!("WITNESS-{firm}"));
+    let spec = format!("{SPEC}\n[[asset]]\nsymbol = 'WITNESS'\ndecimals = 0");
+    let mut network =
+        Network::found_by(17759, &spec, founders().chain(witnesses.clone()).collect());
+    witnesses.iter().for_each(|name| network.start(name, "true"));
+    network.start_all();
+    network.await_groups(3);
+    let [seller, buyer] = network.accounts();
+    network.ok(&format!("key grant {buyer} --asset BTC,EUR --key seller"));
+    for command in ["statement day.csv", "trades", "balances", "cancel-all"] {
+        network.ok(&format!("{command} --key buyer --account {seller}"));
+    }
 }
 
 #[test]
@@ -153,8 +221,7 @@ fn known_issue_another_programs_switch_misses_an_asset_that_has_joined_since() {
 fn a_key_that_was_granted_before_an_asset_joined_goes_on_without_it() {
     let mut network = Network::found(17631);
     network.start_all();
-    let [seller, buyer] =
-        ["seller", "buyer"].map(|it| keyfile::load(&network.path(it)).unwrap().public());
+    let [seller, buyer] = network.accounts();
     network.ok(&format!("key grant {buyer} --key seller"));
     network.list_tin("");
     let key = format!("--key buyer --account {seller}");

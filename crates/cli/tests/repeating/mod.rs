@@ -105,3 +105,34 @@ fn a_replacement_keeps_the_fee_and_is_repeated() {
     network.ok("buy BTC/EUR 0.01 60000 --tif fok --key buyer");
     network.assert_bought("0.0101");
 }
+
+#[test]
+fn an_order_is_repeated_though_its_markets_successor_cannot_state_it() {
+    let mut network = Network::found(17755);
+    network.start_all();
+    let sell =
+        |size, name| format!("sell BTC/EUR {size} 60000 --client-id {name} --key seller --json");
+    let first = network.json(&sell("0.25", "a"));
+    network.decide("market open BTC/EUR --size-step 0.1 --price-step 10", &["BTC", "EUR"]);
+    assert_eq!(network.json(&sell("0.25", "a"))["id"], first["id"]);
+    network.fails(&sell("0.26", "a"), "client_id_used");
+    network.fails(&sell("0.25", "b"), "0.25");
+}
+
+#[test]
+fn a_key_that_may_no_longer_read_is_told_neither_a_refusal_nor_lots_for_a_size() {
+    let mut network = Network::found(17757);
+    network.start_all();
+    let [seller, buyer] = network.accounts();
+    let (pay, key) = (
+        format!("transfer BTC 0.01 {buyer} --client-id a"),
+        format!("--key buyer --account {seller} --json"),
+    );
+    network.ok(&format!("key grant {buyer} --daily-limit BTC=1 --expires-in 10s --key seller"));
+    network.ok(&format!("{pay} --key seller"));
+    let offer = network.json("sell BTC/EUR 0.1 60000 --key seller --json");
+    eventually("the grant to end", || network.run(&format!("balances --asset BTC {key}")).err());
+    let told = network.json(&format!("cancel {} {key}", offer["id"].as_str().unwrap()));
+    assert!(told["released"].is_null() && told["released_lots"].is_u64(), "{told}");
+    network.fails(&format!("{pay} {key}"), r#""might_run":true"#);
+}

@@ -174,6 +174,8 @@ pub struct Job {
     pub access: Option<Box<super::Access>>,
     /// The seal that was made as its request was signed, until the first copy takes it.
     pub first_seal: Option<Arc<SignedSeal>>,
+    /// When a cancel stops waiting for locks to seal it with.
+    pub plain_from: Option<Micros>,
 }
 
 impl Job {
@@ -276,6 +278,7 @@ impl Jobs {
             access,
             author: None,
             first_seal: None,
+            plain_from: None,
         };
         self.table.insert(number, job);
         self.unplaced.push_back(number);

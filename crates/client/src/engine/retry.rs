@@ -174,11 +174,12 @@ impl Core {
             Work::Request { body: Body::Plain(signed), .. } => {
                 ClientMessage::Submit(signed.clone())
             }
-            // Members cannot see what a seal holds, so a full disk refuses it like an order.
+            // A cancel goes plain if it cannot be sealed, or if a full disk refuses its seal like an order.
             Work::Request { body: Body::ToSeal(signed), .. }
                 if signed.request.is_protective()
-                    && job.refusals(Reason::DiskFull)
-                        >= AGREE_ON_REJECTION.min(self.pool.most_brokers()) =>
+                    && (!self.can_seal(group)
+                        || job.refusals(Reason::DiskFull)
+                            >= AGREE_ON_REJECTION.min(self.pool.most_brokers())) =>
             {
                 ClientMessage::Submit(signed.clone())
             }

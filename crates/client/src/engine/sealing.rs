@@ -7,12 +7,15 @@ use harbourline_seal::Sealer;
 use harbourline_types::{
     Action, ClientMessage, GroupId, Locks, Micros, PeerId, Query, Reading, SignedLocks, TimeInForce,
 };
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One may be faulty.
 const BROKERS_ASKED: usize = 2;
 /// How long a seal goes unanswered before its locks are read again, and the least gap between such reads.
 const DOUBT_AFTER: Micros = 1_000_000;
+/// How long a cancel waits for a lease and locks, before it goes plain.
+const CANCEL_WAITS: Micros = 2_000_000;
 
 #[derive(Default)]
 pub struct Sealers {
@@ -41,6 +44,11 @@ impl Core {
     /// The sealer for `group`, unless a handover has ended its locks.
     pub(super) fn sealer(&self, group: GroupId) -> Option<&Sealer> {
         self.sealers.known.get(&group).filter(|sealer| self.is_current(group, sealer.epoch()))
+    }
+
+    /// Retired members could read a seal for their locks, so none is made until the members are confirmed (T3).
+    pub(super) fn can_seal(&self, group: GroupId) -> bool {
+        self.sealer(group).is_some() && !self.is_surveying()
     }
 
     /// Brokers keep every group's locks. They are asked as they are dialled, so that the locks come
@@ -89,8 +97,7 @@ impl Core {
         epoch as usize >= self.roster.lineage(group).len()
     }
 
-    /// Whether the job must wait for its group's locks. It is never sent plain instead. Retired members
-    /// could read a seal for their locks, so none is made until the members are confirmed (T3).
+    /// Whether the job must wait for its group's locks. Only a cancel is ever sent plain instead.
     pub(super) fn awaits_locks(&mut self, number: u64) -> bool {
         let job = &self.jobs.table[&number];
         let (group, sent_at) =
@@ -99,8 +106,7 @@ impl Core {
             return false;
         }
         self.use_offered_locks(group);
-        let is_surveying = self.is_surveying();
-        if self.sealer(group).is_some() && !is_surveying {
+        if self.can_seal(group) {
             // An upgrade brings new locks with no handover, and its group drops what it cannot open (V3).
             let since = sent_at.map(|sent_at| sent_at.max(self.sealers.learnt[&group].1));
             let is_doubted = since.is_some_and(|since| since + DOUBT_AFTER <= self.now.monotonic);
@@ -109,11 +115,22 @@ impl Core {
             }
             return false;
         }
-        self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Locks);
-        if !is_surveying && self.sealers.asked.insert(group) {
+        if !self.is_surveying() && self.sealers.asked.insert(group) {
             self.ask(group, Query::Locks, Purpose::Locks, None);
         }
-        true
+        let Some(job) = self.jobs.table.get_mut(&number) else { return true };
+        if !matches!(&job.work, Work::Request { body: Body::ToSeal(it), .. } if it.request.is_protective())
+        {
+            job.wait = Wait::Locks;
+            return true;
+        }
+        let due = *job.plain_from.get_or_insert(self.now.monotonic + CANCEL_WAITS);
+        let waits = self.now.monotonic < due;
+        if waits {
+            job.wait = Wait::Until(due);
+            self.jobs.timers.push(Reverse((due, number)));
+        }
+        waits
     }
 
     /// If the group has yet to deal its locks, the jobs that wait ask again.
@@ -127,7 +144,11 @@ impl Core {
     }
 
     pub(super) fn resend_those_without_locks(&mut self) {
-        let waiting = self.jobs.table.iter().filter(|(_, job)| job.wait == Wait::Locks);
+        let waiting = self
+            .jobs
+            .table
+            .iter()
+            .filter(|(_, job)| job.wait == job.plain_from.map_or(Wait::Locks, Wait::Until));
         for number in waiting.map(|(number, _)| *number).collect::<Vec<_>>() {
             self.resend(number);
         }

@@ -13,7 +13,7 @@ use harbourline_types::{
     ActionId, BrokerMessage, Digest, GroupId, Handover, Kinship, Micros, Millis, PeerId, Query,
     Reading, Reason, Record, Roster, Seat, SignedHeader, Warrant, codec, lineage_digest,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// A few more groups are asked than must answer: this many, and one for each so many that must.
@@ -29,6 +29,7 @@ const GAP_UNDER_LEASE: Micros = 10 * SECOND;
 /// are sent again.
 const MOST_HELD: usize = 4096;
 const MOST_HELD_BYTES: usize = 64 << 20;
+const MOST_RUMOURS: usize = 256;
 
 #[derive(Default)]
 pub struct Survey {
@@ -45,6 +46,8 @@ pub struct Survey {
     is_wanted: bool,
     held: Vec<(PeerId, BrokerMessage)>,
     held_bytes: usize,
+    /// See [`Core::rumour`]. The newest is first.
+    rumours: VecDeque<((GroupId, Query), Reading)>,
 }
 
 struct Round {
@@ -94,6 +97,24 @@ impl Core {
     /// Whether answers wait because some groups answer, but too few to confirm who the members are.
     pub fn lacks_witnesses(&self) -> bool {
         self.is_surveying() && self.survey.round.as_ref().is_some_and(|it| !it.heard.is_empty())
+    }
+
+    /// What a group has said of its listings or of a fate since the lease ran out. Its signers may be
+    /// retired, so this is only for aiming a cancel, which a wrong market cannot turn to harm.
+    pub(crate) fn rumour(&self, asked: &(GroupId, Query)) -> Option<&Reading> {
+        self.survey.rumours.iter().find(|it| it.0 == *asked).map(|it| &it.1)
+    }
+
+    fn note_rumour(&mut self, group: GroupId, record: &Record) {
+        if let Record::Reading { query, reading, .. } | Record::Provisional { query, reading, .. } =
+            record
+            && matches!(**query, Query::Listings | Query::Fate(_))
+        {
+            let (asked, rumours) = ((group, Query::clone(query)), &mut self.survey.rumours);
+            rumours.retain(|it| it.0 != asked);
+            rumours.push_front((asked, reading.clone()));
+            rumours.truncate(MOST_RUMOURS);
+        }
     }
 
     /// Whether it has no lease, so that nothing but the survey's own answers may be believed.
@@ -152,6 +173,7 @@ impl Core {
                 self.drop_unwarranted(&mut deliveries);
                 for proven in deliveries.iter().flat_map(|delivery| &delivery.extracts) {
                     for (at, record) in proven.records() {
+                        self.note_rumour(at.group, record);
                         if let Record::Reading { id, query, reading } = record
                             && matches!(**query, Query::Handovers(_))
                             && id.group == at.group
@@ -239,6 +261,7 @@ impl Core {
         let Some(Round { began, asking, heard, .. }) = self.survey.round.take() else { return };
         asking.values().for_each(|(job, _)| drop(self.jobs.remove(*job)));
         let survey = &mut self.survey;
+        survey.rumours.clear();
         (survey.confirmed_at, survey.confirmed_since) = (Some(began.wall), Some(began.monotonic));
         survey.witnesses = (!survey.is_wanted).then(|| heard.into_keys().collect());
         (survey.settled, self.roster_has_news) = (self.roster.clone(), true);

@@ -47,6 +47,14 @@ pub(super) fn describe(id: ActionId, delay: Delay) -> String {
     }
 }
 
+impl Error {
+    /// Whether a read or fetch failed only for now.
+    pub(super) fn is_out_of_reach(&self) -> bool {
+        matches!(self, Error::Timeout)
+            || matches!(self, Error::Unserved(why @ Unserved::Rejected(_)) if !why.is_final())
+    }
+}
+
 impl Sent {
     /// Has the wait end from `time` on, if a group is then out of reach.
     pub fn explained_from(self, time: Instant) -> Sent {

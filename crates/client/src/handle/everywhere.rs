@@ -21,13 +21,13 @@ pub struct Everywhere<T = Answer> {
 }
 
 impl<T> Everywhere<T> {
-    /// Takes out the assets that have joined since the founding, and in which the key has no grant.
+    /// Takes out the assets that have joined since the founding or have no supply, and in which the key has no grant.
     /// Those stay as errors if no asset has let the key in.
     pub fn leave_out_ungranted(&mut self, genesis: &Genesis) -> Vec<GroupId> {
         let is_granted = self.each.iter().any(|(_, result)| result.is_ok());
         let is_out = |(group, result): &mut (_, Result<T, Error>)| {
             is_granted
-                && !genesis.is_founder(*group)
+                && !genesis.expects_grants(*group)
                 && result.as_ref().is_err_and(Error::lacks_grant)
         };
         self.each.extract_if(.., is_out).map(|(group, _)| group).collect()
@@ -171,7 +171,9 @@ impl Switches {
         }
         // The key may yet be granted there.
         let action = answer.facts.signed.as_ref().map(|it| &it.action);
-        if answer.refusal() == Some(Reason::NotAuthorised) && action.is_some_and(is_arming) {
+        if matches!(answer.refusal(), Some(Reason::NotAuthorised | Reason::GrantEnded))
+            && action.is_some_and(is_arming)
+        {
             switch.covered.retain(|group| *group != id.group);
         }
     }

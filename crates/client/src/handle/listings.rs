@@ -1,7 +1,7 @@
 //! Learns of the assets and markets that the genesis file does not have (L5, L7).
 
 use super::{Client, Error, PerGroup};
-use crate::{Certified, Trader};
+use crate::{Certified, Delay, Trader};
 use harbourline_types::{
     Action, GroupId, Listing, MarketId, MarketState, Query, Reading, Reason, Side, UnknownName,
 };
@@ -118,7 +118,7 @@ impl Client {
     }
 
     /// As [`Client::cancel_all`], for the market with this name. It waits for no look-up unless the name
-    /// is unknown, or has passed to a successor.
+    /// is unknown, or may have passed to a successor.
     pub async fn cancel_all_in(&self, trader: &Trader, name: &str) -> Result<PerGroup, Error> {
         let place =
             |hub: &mut super::Hub| hub.driver.core().sequence(&Action::CancelAll { market: None });
@@ -130,13 +130,42 @@ impl Client {
         };
         if let Ok((market, _)) = self.genesis.find_market(name) {
             let results = stop(market).await;
-            if !results.iter().any(|it| {
-                matches!(it.1, Err(Error::Refused { reason: Reason::MarketDelisted, .. }))
-            }) {
+            let any = |is_it: fn(&Error) -> bool| {
+                results.iter().any(|it| it.1.as_ref().is_err_and(is_it))
+            };
+            let is_delisted =
+                any(|it| matches!(it, Error::Refused { reason: Reason::MarketDelisted, .. }));
+            if !is_delisted
+                && !any(|it| matches!(it, Error::Delayed { delay: Delay::Unconfirmed, .. }))
+            {
                 return Ok(results);
             }
+            let present = self.market_to_stop(name).await?;
+            return Ok(if is_delisted || present != market {
+                stop(present).await
+            } else {
+                results
+            });
         }
-        Ok(stop(self.find_market(name).await?).await)
+        Ok(stop(self.market_to_stop(name).await?).await)
+    }
+
+    /// With no lease, it goes by what cannot be believed. An id states its assets, so the stop can
+    /// reach no market of another name.
+    async fn market_to_stop(&self, name: &str) -> Result<MarketId, Error> {
+        let (found, mut told) = (self.find_market(name).await, Vec::new());
+        for group in self.genesis.groups() {
+            if let Some(Reading::Listings(all)) = self.rumour(group, Query::Listings).await {
+                told.extend(all);
+            }
+        }
+        let has_name = |it: &Listing| {
+            self.genesis
+                .market_name(it.market)
+                .is_some_and(|it| it.eq_ignore_ascii_case(name.trim()))
+        };
+        told.retain(|it| it.state() <= MarketState::Halted && has_name(it));
+        told.iter().max_by_key(|it| it.since).map_or(found, |it| Ok(it.market))
     }
 
     async fn look_up_market(&self, name: &str, sides: &[Side]) -> Result<MarketId, Error> {

@@ -82,6 +82,10 @@ pub enum Error {
     /// Nothing was sent.
     #[error("{0} is not one of this account's open orders")]
     NotOpen(ActionId),
+    #[error(
+        "{0} has yet to be placed, so its terms are not known; nothing was sent, so try again or cancel it"
+    )]
+    Unplaced(ActionId),
     #[error("{id} was not admitted in time, and now never can be{}", hinted(.hint))]
     NeverRan { id: ActionId, proof: Arc<Proven>, hint: Option<Reason> },
     #[error(

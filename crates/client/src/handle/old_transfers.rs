@@ -9,7 +9,7 @@ use harbourline_types::{Account, Action, ActionId, ClientId, GroupId, Millis, Re
 enum Past {
     Paid(ActionId, RecordRef),
     Unpaid,
-    /// The part that would show it is no longer kept.
+    /// The part that would show it is no longer kept, or is not served.
     Unknown,
 }
 
@@ -33,8 +33,8 @@ impl Client {
         };
         let since = options.first_tried.filter(|time| *time <= refusal.time).unwrap_or(0);
         let own = self.reading_as(trader);
-        let (first, at) = match own.old_transfer((asset, trader.account(), to), name, since).await?
-        {
+        let past = own.old_transfer((asset, trader.account(), to), name, since).await;
+        let (first, at) = match past.unwrap_or(Past::Unknown) {
             Past::Paid(first, at) => (first, at),
             Past::Unpaid if options.first_tried.is_none() => {
                 let anew = Options { first_tried: Some(refusal.time), ..options };

@@ -83,6 +83,8 @@ pub struct Standing {
     pub answer: Option<Answer>,
     /// Whether the answer is kept from this reader.
     pub is_private: bool,
+    /// Whether the answer is left out since part of its proof cannot be had just now.
+    pub is_out_of_reach: bool,
 }
 
 pub(super) fn distinct(mut fills: Vec<FillId>) -> Vec<FillId> {
@@ -136,6 +138,10 @@ impl Client {
             Reply::Reading(value, proof) => Ok(Certified { value, proof }),
             _ => Err(Error::Nonsense),
         }
+    }
+
+    pub(super) async fn rumour(&self, group: GroupId, query: Query) -> Option<Reading> {
+        self.call(move |hub| hub.driver.core().rumour(&(group, query)).cloned()).await.ok()?
     }
 
     async fn read_as<T>(
@@ -238,12 +244,17 @@ impl Client {
     pub async fn fate(&self, id: ActionId) -> Result<Standing, Error> {
         let fate = self.fate_alone(id).await?;
         let answer = match fate.value {
-            Fate::Answered { answer, .. } => {
-                unless_private(if_served(self.answer_at(id, answer).await))?
-            }
-            _ => Some(None),
+            Fate::Answered { answer, .. } => if_served(self.answer_at(id, answer).await),
+            _ => Ok(None),
         };
-        Ok(Standing { fate, is_private: answer.is_none(), answer: answer.flatten() })
+        let is_out_of_reach = answer.as_ref().is_err_and(Error::is_out_of_reach);
+        let answer = if is_out_of_reach { Some(None) } else { unless_private(answer)? };
+        Ok(Standing {
+            fate,
+            is_private: answer.is_none(),
+            is_out_of_reach,
+            answer: answer.flatten(),
+        })
     }
 
     pub(super) async fn fate_alone(&self, id: ActionId) -> Result<Certified<Fate>, Error> {
@@ -294,24 +305,68 @@ impl Client {
         self.market_by(self.fate_alone(order).await?.value).await
     }
 
-    /// The same for an order of `owner`'s that may have no answer yet. It fails while that is not escrowed.
+    /// The same, for a reduction of an order of `owner`'s that may have no answer yet. With no lease it
+    /// may be wrong, and the ledger then refuses that reduction.
     pub async fn market_of_own(
         &self,
         owner: Account,
         order: ActionId,
     ) -> Result<Option<MarketId>, Error> {
+        match self.fate_alone(order).await.map(|fate| fate.value) {
+            Ok(Fate::NotYet | Fate::Pending { .. }) => {
+                match self.order_once_placed(owner, order).await? {
+                    Some(placed) => Ok(Some(placed.open.limit.market)),
+                    None => self.market_of(order).await,
+                }
+            }
+            Err(Error::Unconfirmed) => match self.rumour(order.group, Query::Fate(order)).await {
+                Some(Reading::Fate(Fate::Answered { open: Some(it), .. })) => {
+                    Ok(Some(it.limit.market))
+                }
+                _ => Err(Error::Unconfirmed),
+            },
+            fate => self.market_by(fate?).await,
+        }
+    }
+
+    /// As [`Client::order_detail`], but it waits for an order that is on its way or waits its turn, and
+    /// fails if that lasts. So after `None` the order will never be open.
+    pub async fn order_once_placed(
+        &self,
+        owner: Account,
+        order: ActionId,
+    ) -> Result<Option<OrderDetail>, Error> {
         let began = tokio::time::Instant::now();
         while began.elapsed() < self.read_timeout {
+            if let placed @ Some(_) = self.order_detail(owner, order).await? {
+                return Ok(placed);
+            }
             match self.fate_alone(order).await?.value {
-                Fate::NotYet | Fate::Pending { .. } => {}
-                fate => return self.market_by(fate).await,
+                Fate::NotYet | Fate::Pending { .. } => {
+                    tokio::time::sleep(super::trade::POLL_GAP).await
+                }
+                Fate::Answered { open: Some(_), .. } => {
+                    return self.order_detail(owner, order).await;
+                }
+                _ => return Ok(None),
             }
-            if let Some(claiming) = self.order_detail(owner, order).await? {
-                return Ok(Some(claiming.open.limit.market));
-            }
-            tokio::time::sleep(super::trade::POLL_GAP).await;
         }
-        Err(Error::Unresolved(order))
+        Err(Error::Unplaced(order))
+    }
+
+    /// The order that ran in the place of `id`, if that was a retry under its client id (O9).
+    pub async fn first_try_of(&self, id: ActionId) -> Result<Option<ActionId>, Error> {
+        self.first_try_by(&self.fate_alone(id).await?.value).await
+    }
+
+    pub(super) async fn first_try_by(&self, fate: &Fate) -> Result<Option<ActionId>, Error> {
+        let Fate::Answered { answer, filled: 0, open: None } = *fate else { return Ok(None) };
+        Ok(match unless_private(if_served(self.record(answer).await))?.flatten() {
+            Some(Certified { value: Record::Duplicate(retry), .. }) if retry.same => {
+                Some(retry.first)
+            }
+            _ => None,
+        })
     }
 
     async fn market_by(&self, fate: Fate) -> Result<Option<MarketId>, Error> {

@@ -5,9 +5,8 @@ use super::{Client, Error};
 use crate::engine::HEIGHTS_WITHIN;
 use crate::{Options, admitting_group};
 use harbourline_types::{Action, GroupId, Millis, Request, Seen, Stamp};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::task::JoinSet;
 
 impl Client {
     /// A group's time, from its certified headers. Use it for an order's `expires_at`.
@@ -60,12 +59,13 @@ impl Client {
     }
 
     async fn read_each(&self, groups: BTreeSet<GroupId>) -> Result<(), Error> {
-        let mut reads = JoinSet::new();
-        for group in groups {
-            let client = self.clone();
-            reads.spawn(async move { client.learn_time(group).await });
-        }
-        reads.join_all().await.into_iter().collect()
+        self.failures_to_read(groups).await.into_values().next().map_or(Ok(()), Err)
+    }
+
+    async fn failures_to_read(&self, groups: BTreeSet<GroupId>) -> BTreeMap<GroupId, Error> {
+        let read = |client: Client, group| async move { client.learn_time(group).await };
+        let reads = self.in_each(&Vec::from_iter(groups), read).await;
+        reads.into_iter().filter_map(|(group, read)| Some((group, read.err()?))).collect()
     }
 
     async fn try_to_read(&self, groups: BTreeSet<GroupId>) {
@@ -74,10 +74,12 @@ impl Client {
 
     /// Fixes each action's place among this client's calls, and then learns what its stamp needs. So
     /// a cancel-all that is called for later ends it, however long the learning takes.
+    ///
+    /// If that fails, it gives the cancels that can go all the same, and the positions of the rest.
     pub(super) async fn line_up(
         &self,
         mut actions: Vec<(Action, Options)>,
-    ) -> Result<Vec<(Action, Options)>, Error> {
+    ) -> Result<(Vec<(Action, Options)>, Vec<usize>), Error> {
         let lined_up = self.call(move |hub| {
             let now = hub.driver.now();
             let (core, mut needed, mut wanted) =
@@ -92,14 +94,24 @@ impl Client {
             }
             (actions, needed, wanted)
         });
-        let (actions, needed, wanted) = lined_up.await?;
-        if !(needed.is_empty() && wanted.is_empty()) {
-            match tokio::join!(self.read_each(needed), self.try_to_read(wanted)).0 {
-                // A cancel goes by this machine's clock, though no answer to it can be believed (T3).
-                Err(Error::Unconfirmed) if actions.iter().all(|it| it.0.is_protective()) => {}
-                learnt => learnt?,
-            }
+        let (mut actions, needed, wanted) = lined_up.await?;
+        if needed.is_empty() && wanted.is_empty() {
+            return Ok((actions, Vec::new()));
         }
-        Ok(actions)
+        let (failures, ()) = tokio::join!(self.failures_to_read(needed), self.try_to_read(wanted));
+        let Some(error) = failures.values().next() else { return Ok((actions, Vec::new())) };
+        let goes = |(action, options): &(Action, Options)| {
+            let home = admitting_group(&self.genesis, action, options.group);
+            action.is_protective() && home.is_ok_and(|it| failures.get(&it).is_none_or(lets_cancel))
+        };
+        let held_back = (0..actions.len()).filter(|at| !goes(&actions[*at])).collect();
+        actions.retain(goes);
+        if actions.is_empty() { Err(error.clone()) } else { Ok((actions, held_back)) }
     }
+}
+
+/// Whether a group that did not tell its time may yet take a cancel, which then goes by this machine's
+/// clock. There may be no lease to believe it under (T3), and brokers shed reads before cancels.
+fn lets_cancel(failure: &Error) -> bool {
+    matches!(failure, Error::Unconfirmed | Error::Unserved(_))
 }

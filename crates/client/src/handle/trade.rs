@@ -4,7 +4,7 @@ use super::past::unless_pruned;
 use super::resigning::is_arming;
 use super::tries::Earlier;
 use super::{Client, Error, Everywhere};
-use crate::{Answer, Effect, Options, Outcome, Signed, SubmitError, Trader, Unserved};
+use crate::{Answer, Delay, Effect, Options, Outcome, Signed, SubmitError, Trader, Unserved};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Duplicate, Fate, Fee, GroupId, Limit, Lots, MarketId, Millis,
     OpenOrder, Order, OrderDetail, PublicKey, Reason, Record, RecordRef, SignedRequest, SweepLeg,
@@ -179,6 +179,9 @@ impl Client {
                 {
                     tokio::time::sleep(POLL_GAP).await
                 }
+                Err(error) if error.is_out_of_reach() => {
+                    return Err(Error::Delayed { id: first, delay: Delay::Unproven });
+                }
                 found => break unless_pruned(found).map_err(unresolved)?,
             }
         };
@@ -231,14 +234,16 @@ impl Client {
         trader: &Trader,
         actions: Vec<(Action, Options)>,
     ) -> Result<Vec<Result<Sent, SubmitError>>, Error> {
-        let actions = self.line_up(actions).await?;
+        let (actions, held_back) = self.line_up(actions).await?;
         let armings = Vec::from_iter(actions.iter().map(|it| is_arming(&it.0).then(|| it.clone())));
         let sent = self.dispatch(trader, actions).await?.into_iter().zip(armings);
         let follow = |(sent, arming): (Result<Sent, _>, _)| match arming {
             Some(arming) => sent.map(|sent| sent.armed_again_if_superseded(trader.clone(), arming)),
             None => sent,
         };
-        Ok(sent.map(follow).collect())
+        let mut sent = Vec::from_iter(sent.map(follow));
+        held_back.into_iter().for_each(|at| sent.insert(at, Err(SubmitError::HeldBack)));
+        Ok(sent)
     }
 
     pub(super) async fn dispatch(
@@ -333,10 +338,27 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        match action.is_order() {
-            true => self.unless_placed_before(trader, action, options).await,
-            false => self.unless_paid_before(trader, action, options).await,
+        match action {
+            Action::Cancel { .. } => self.cancel_first_try(trader, action, options).await,
+            _ if action.is_order() => self.unless_placed_before(trader, action, options).await,
+            _ => self.unless_paid_before(trader, action, options).await,
         }
+    }
+
+    /// A trader whose retry went unanswered has only the retry's id, while the order has the first try's.
+    async fn cancel_first_try(
+        &self,
+        trader: &Trader,
+        cancel: Action,
+        options: Options,
+    ) -> Result<Answer, Error> {
+        let answer = self.act_in_time(trader, cancel, options).await?;
+        let Record::NothingToCancel { fate, .. } = &answer.record else { return Ok(answer) };
+        let first = self.reading_as(trader).first_try_by(fate).await;
+        let unproven = Error::Delayed { id: answer.id, delay: Delay::Unproven };
+        let Some(order) = first.or(Err(unproven))? else { return Ok(answer) };
+        let options = Options { client_id: None, first_tried: None, ..options };
+        self.act_in_time(trader, Action::Cancel { order }, options).await
     }
 
     /// Places a limit order. The answer is its receipt, or its fills.

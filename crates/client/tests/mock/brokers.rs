@@ -35,6 +35,8 @@ pub enum Manner {
     Drip,
     /// Turns every read down.
     Deny,
+    /// Has room for requests, and none for reads.
+    ShedReads,
     /// Leaves the signed requests and the claims out of history.
     Thin,
     /// Adds the old readings to a search, and leaves out what came after the first.
@@ -151,9 +153,11 @@ impl Brokers {
                         if let Manner::Crowded(refusal) = manner { refusal } else { None };
                     self.out.push((peer, BrokerMessage::Room { token, refusal }));
                 }
-                (Manner::Deny, ClientMessage::Read(Read { id, .. })) => {
-                    let (ids, reason) = (vec![id], Reason::GroupUnreachable);
-                    self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
+                (manner @ (Manner::Deny | Manner::ShedReads), ClientMessage::Read(read)) => {
+                    let is_cut_off = manner == Manner::Deny;
+                    let reason =
+                        if is_cut_off { Reason::GroupUnreachable } else { Reason::Overloaded };
+                    self.out.push((peer, BrokerMessage::Rejected { ids: vec![read.id], reason }));
                 }
                 (_, ClientMessage::Locks) => {
                     let all = self.ledger.locksmiths.iter().map(|it| it.locks.clone());

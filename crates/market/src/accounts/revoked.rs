@@ -1,7 +1,7 @@
 //! What must still hold of a revoked key, should it be granted again (O7, A2).
 
 use crate::accounts::rights::TradingKey;
-use harbourline_types::{LIMIT_DAY_MS, LONGEST_PASS_MS, PublicKey, Withdrawal};
+use harbourline_types::{PublicKey, Withdrawal};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,12 +26,20 @@ impl Revoked {
         self.find(key).map(|(_, at)| *at).or(self.dropped)
     }
 
-    /// Keeps at `most` so many, and none whose day and passes have run out.
+    /// Keeps at `most` so many, however old, since a key's orders outlast it.
     pub fn note(&mut self, key: TradingKey, at: Withdrawal, most: usize) {
-        let since = at.time.saturating_sub(LONGEST_PASS_MS.max(LIMIT_DAY_MS));
-        self.keys.retain(|(it, then)| it.key != key.key && then.time >= since);
+        self.keys.retain(|(it, _)| it.key != key.key);
         self.keys.push((key, at));
         let dropped = self.keys.drain(..self.keys.len().saturating_sub(most)).next_back();
         self.dropped = dropped.map(|(_, at)| at).or(self.dropped);
     }
+}
+
+#[test]
+fn no_revocation_is_forgotten_without_a_trace() {
+    let (mut revoked, keys) = (Revoked::default(), [1, 2, 3].map(|it| PublicKey([it; 32])));
+    for (year, key) in (1..).zip(keys) {
+        revoked.note(TradingKey::new(key), Withdrawal { height: year, time: year << 35 }, 2);
+    }
+    assert!(keys.iter().all(|key| revoked.of(key).is_some()));
 }

@@ -91,7 +91,19 @@ impl Accounts {
     /// Checks that the request's signer may do `action` for the owner now.
     pub fn authorise(&self, cx: &Context, request: &Request, action: &Action) -> Verdict {
         let seen = Signing::of(request, cx.group, cx.citations.height()).seen;
-        self.authorise_key(cx, (&request.owner, request.signer), seen, action)
+        let verdict = self.authorise_key(cx, (&request.owner, request.signer), seen, action);
+        // A stop over all assets passes over a newcomer that says `NotAuthorised` (L8).
+        let is_stop = matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. });
+        let must_fail =
+            || is_stop && !cx.genesis.is_founder(cx.group) && self.may_have_traded(request);
+        verdict.map_err(|reason| if must_fail() { Reason::GrantEnded } else { reason })
+    }
+
+    fn may_have_traded(&self, request: &Request) -> bool {
+        let known = self.settings_of(&request.owner).zip(request.signer);
+        known.is_some_and(|(it, key)| {
+            it.trading_key(&key).is_some() || it.revoked.of(&key).is_some()
+        })
     }
 
     /// The same for an action that is known to have been signed after the commit at `seen`.

@@ -82,7 +82,9 @@ impl Exchange {
                 Named { name, alias, key, action, text, term, bonded_until: None, in_range: None };
             let verdict = match is_unsure {
                 // At once, since the key could gain the right during a wait, and pay under its own name.
-                _ if is_forbidden => Err(Reason::NotAuthorised),
+                _ if is_forbidden && self.signer_may_read(request) => Err(Reason::NotAuthorised),
+                // It may not learn whether another key has paid, so it is never told that none has.
+                _ if is_forbidden => Err(Reason::RetryTooOld),
                 true => Err(Reason::RetryTooOld),
                 false if !is_plain => Err(Reason::HiddenCharacter),
                 false => self.find_room(party, &mut named, (request, position), out),
@@ -112,15 +114,15 @@ impl Exchange {
         asked: (&Action, Fingerprint),
     ) -> Name {
         let (names, shared) = (&self.actions.names, Name::new(&request.owner, text));
-        if !self.may_transfer(request, asked.0) {
-            return self.name_for_key(request, own, text);
-        }
         let is_held = |name: &Name| {
             names.open.called(name).is_some() || names.lapsing(name, asked, self.cx.now).is_some()
         };
-        self.paid_under(&request.owner, own, text)
-            .or_else(|| [shared, own].into_iter().find(is_held))
-            .unwrap_or(shared)
+        let paid = self.paid_under(&request.owner, own, text);
+        if self.may_transfer(request, asked.0) {
+            return paid.or_else(|| [shared, own].into_iter().find(is_held)).unwrap_or(shared);
+        }
+        let held = paid.or(Some(shared).filter(is_held)).filter(|_| self.signer_may_read(request));
+        held.unwrap_or_else(|| self.name_for_key(request, own, text))
     }
 
     /// Whether an order may have had this id within a day, though its answer is no longer held.

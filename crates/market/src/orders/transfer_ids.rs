@@ -24,13 +24,15 @@ impl Exchange {
         is_waiting.then(|| Name::new(&request.owner, text)).filter(signed_it).unwrap_or(own)
     }
 
-    /// The name under which `owner` has paid with the client id `text`. Earlier ledgers filed that
-    /// only under a hash with the signing key, so each key that is still known is tried.
+    /// Whether the signer could find the account's transfers in its history (A2).
+    pub(super) fn signer_may_read(&self, request: &Request) -> bool {
+        request.signer.is_none_or(|key| self.may_read(&request.owner, &key, self.cx.now))
+    }
+
+    /// The name under which `owner` has paid with the client id `text`. Before format 5 only an owner
+    /// could pay, but one that named itself as the signer had a name apart.
     pub(super) fn paid_under(&self, owner: &Account, own: Name, text: &ClientId) -> Option<Name> {
-        let keys = self.accounts.settings_of(owner).into_iter().flat_map(|settings| {
-            settings.keys.iter().chain(settings.revoked.keys.iter().map(|(key, _)| key))
-        });
-        let signers = [None, Some(owner)].into_iter().chain(keys.map(|it| Some(&it.key)));
+        let signers = [None, Some(owner)];
         let names = signers.map(|signer| Name::new(&Request::namer_of(owner, signer), text));
         let is_paid = |name: &Name| self.actions.names.transfers.search(name).is_some();
         [own].into_iter().chain(names).find(is_paid)

@@ -116,6 +116,37 @@ fn the_founders_decide_a_newcomers_fill_when_its_partner_is_cut_off() {
 }
 
 #[test]
+fn a_newcomer_tells_a_stop_by_a_key_that_has_lost_its_grant_from_one_that_never_had_any() {
+    let mut s = network();
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let by_owner = |s: &mut Script, action| {
+        let id = s.act(0, TIN, action);
+        assert!(s.outcome(id).is_ok());
+    };
+    let are_left_out = |s: &mut Script, key| {
+        [Action::CancelAll { market: None }, Action::CancelAllAfter { after_ms: Some(9_000) }].map(
+            |stop| {
+                let request =
+                    Request { signer: Some(account(key)), ..s.request(0, TIN, vec![stop]) };
+                let id = s.submit(key, &request);
+                s.outcome(id).unwrap_err() == Reason::NotAuthorised
+            },
+        )
+    };
+    let [revoked, demoted, later, viewer, stranger] = [1, 2, 3, 4, 5];
+    for key in [revoked, demoted, later].map(account) {
+        by_owner(&mut s, Action::GrantKey { key });
+    }
+    by_owner(&mut s, Action::GrantViewingKey { key: account(viewer) });
+    by_owner(&mut s, Action::grant(account(demoted), Rights { trade: false, ..Rights::default() }));
+    [revoked, later]
+        .into_iter()
+        .for_each(|it| by_owner(&mut s, Action::RevokeKey { key: account(it) }));
+    let told = [revoked, demoted, viewer, stranger].map(|key| are_left_out(&mut s, key));
+    assert_eq!(told, [false, false, true, true].map(|it| [it; 2]));
+}
+
+#[test]
 fn a_ledger_checks_a_newcomers_signatures_itself() {
     let mut s = network();
     s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));

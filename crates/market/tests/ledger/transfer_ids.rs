@@ -39,6 +39,10 @@ fn is_forbidden(answer: Record) -> bool {
     matches!(answer, Record::Refused { reason: Reason::NotAuthorised, .. })
 }
 
+fn is_untold(answer: Record) -> bool {
+    matches!(answer, Record::Refused { reason: Reason::RetryTooOld, .. })
+}
+
 fn deposit(s: &mut Script, key: u64) -> Record {
     named(s, key, pay(100))
 }
@@ -78,16 +82,16 @@ fn the_owner_and_its_keys_share_the_id_even_past_their_limits() {
 }
 
 #[test]
-fn a_key_that_may_not_transfer_cannot_take_bar_or_read_the_id() {
+fn a_key_that_may_not_transfer_cannot_take_or_bar_the_id_and_a_stranger_cannot_read_it() {
     let mut s = Script::new(2, 4);
     let (trader, stranger) = (NEXT_TELLER, PAYEE);
     grant(&mut s, TELLER, 100);
     grant(&mut s, trader, 0);
     let held = new_try(&mut s, TELLER, pay(100));
-    assert!(is_forbidden(deposit(&mut s, trader)) && is_forbidden(deposit(&mut s, stranger)));
+    assert!(is_forbidden(deposit(&mut s, trader)) && is_untold(deposit(&mut s, stranger)));
     let id = s.submit(TELLER, &held);
     assert!(matches!(s.answer(id), Record::Transferred { .. }));
-    assert!(is_forbidden(deposit(&mut s, trader)) && is_forbidden(deposit(&mut s, stranger)));
+    assert!(is_repeat(deposit(&mut s, trader)) && is_untold(deposit(&mut s, stranger)));
     let order = Action::Place(Order::new(buy(1, 1), Gtc));
     assert!(matches!(named(&mut s, trader, order), Record::Escrowed { .. }));
     assert!(is_repeat(deposit(&mut s, OWNER)));
@@ -103,7 +107,20 @@ fn a_revoked_key_is_still_told_what_it_paid_itself() {
         by_owner(&mut s, Action::RevokeKey { key: account(key) });
     }
     assert!(is_repeat(deposit(&mut s, TELLER)));
-    assert!(is_forbidden(deposit(&mut s, NEXT_TELLER)));
+    assert!(is_untold(deposit(&mut s, NEXT_TELLER)));
+    s.finish();
+}
+
+#[test]
+fn a_key_whose_grant_has_expired_is_not_told_that_a_payment_was_refused() {
+    let mut s = Script::new(2, 4);
+    let rights = Rights { daily_limit: 100, expires_at: Some(s.now + 500), ..Rights::default() };
+    by_owner(&mut s, Action::grant(account(TELLER), rights));
+    by_owner(&mut s, Action::GrantViewingKey { key: account(NEXT_TELLER) });
+    deposit(&mut s, OWNER);
+    s.run_for(600);
+    assert!(is_untold(deposit(&mut s, TELLER)));
+    assert!(is_repeat(deposit(&mut s, NEXT_TELLER)));
     s.finish();
 }
 
@@ -130,29 +147,6 @@ fn a_refusal_for_want_of_the_right_bars_that_keys_held_try() {
     let id = s.submit(TELLER, &held);
     assert_eq!(s.outcome(id), Err(Reason::RefusedMeanwhile));
     s.finish();
-}
-
-#[test]
-fn an_id_that_was_stored_only_under_its_key_holds_for_the_account() {
-    let mut s = Script::new(2, 4);
-    [TELLER, NEXT_TELLER].into_iter().for_each(|key| grant(&mut s, key, 1_000));
-    deposit(&mut s, TELLER);
-    s.run_for(100);
-    let shared = Digest::of(&[&account(OWNER).0[..], b"sepa-4711"].concat());
-    s.groups[QUOTE.index()].import(|mut row| {
-        if let Row::EndedId { name, .. } = &mut row
-            && shared.0.starts_with(name)
-        {
-            *name = [0; 16];
-        }
-        row
-    });
-    assert!(is_repeat(deposit(&mut s, NEXT_TELLER)));
-    by_owner(&mut s, Action::RevokeKey { key: account(TELLER) });
-    for key in [OWNER, TELLER, NEXT_TELLER] {
-        assert!(is_repeat(deposit(&mut s, key)));
-    }
-    assert_eq!(s.holds(OWNER, QUOTE), (-100, 0));
 }
 
 #[test]

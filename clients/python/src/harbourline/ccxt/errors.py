@@ -13,6 +13,7 @@ _REASONS = {
     Reason.IN_DOUBT: ccxt.InsufficientFunds,
     Reason.BOND_NEEDED: ccxt.InsufficientFunds,
     Reason.NOT_AUTHORISED: ccxt.PermissionDenied,
+    Reason.GRANT_ENDED: ccxt.PermissionDenied,
     Reason.OFFERS_NOT_GRANTED: ccxt.PermissionDenied,
     Reason.FEE_NOT_GRANTED: ccxt.PermissionDenied,
     Reason.OVER_DAILY_LIMIT: ccxt.PermissionDenied,
