@@ -125,7 +125,7 @@ impl Peer {
     }
 
     /// An input that finds the queue full is ordered again while the ledger waits for it.
-    fn order_own(&mut self, input: Input) {
+    pub(crate) fn order_own(&mut self, input: Input) {
         if let Ok(input) = self.member.replica.verifier().verify(input) {
             _ = self.member.replica.submit(input, Urgency::Urgent, self.cx.now);
         }

@@ -2,6 +2,9 @@
 //!
 //! Orders never come this way. An owner's pass for one question is judged alone. A lasting one, or that
 //! of a granted key, needs the ledger, and waits for a moment at which the ledger is not at work.
+//! A fetch that rests on what can be taken back also waits until the ledger is known to be current.
+
+mod freshness;
 
 use crate::history::search::Foreign;
 use crate::outbox::Asker;
@@ -9,10 +12,11 @@ use crate::outbox::links::Priority;
 use crate::peer::Peer;
 use crate::routing::pairing::serves_from_commits;
 use crate::wire::{Expiry, PeerMessage, PrivateRead};
+use freshness::Freshness;
 use harbourline_market::Exchange;
 use harbourline_types::{
-    Account, Asked, Credentials, Disclosure, Extract, Fetch, Input, Leave, Micros, Millis, Pass,
-    PeerId, Query, Reason, Record, Seat, Select, Sight,
+    Account, Asked, Committee, Credentials, Disclosure, Extract, Fetch, Input, Leave, Micros,
+    Millis, Pass, PeerId, Query, Reason, Record, Seat, Select, Sight,
 };
 
 /// Questions that may wait for the ledger. More are turned away as an overload.
@@ -31,6 +35,8 @@ enum Grantors {
     All(Vec<Account>),
     /// It is served as the first of these that has granted the key.
     Any(Vec<Account>),
+    /// The key is that of a custodian, or of an auditor whom they have named.
+    Custodians,
 }
 
 /// A question that stands if `grantors` have granted the key of `leave`.
@@ -39,10 +45,23 @@ struct Waiting {
     leave: Leave,
     grantors: Grantors,
     question: Question,
+    /// Whether the ledger may lack a revocation that was answered before it came. A read is ordered
+    /// anyway, and judged again by its answer.
+    may_be_outdated: bool,
+}
+
+fn is_named(disclosure: &Disclosure, committee: &Committee, key: Account) -> bool {
+    disclosure.auditors.contains(&key)
+        || Seat::ALL.into_iter().any(|seat| committee.key(seat) == Some(key))
 }
 
 impl Waiting {
-    fn is_granted(&mut self, ledger: &Exchange, now: Millis) -> bool {
+    fn new(from: PeerId, leave: Leave, grantors: Grantors, question: Question) -> Waiting {
+        let may_be_outdated = matches!(question, Question::Fetch { .. });
+        Waiting { from, leave, grantors, question, may_be_outdated }
+    }
+
+    fn is_granted(&mut self, ledger: &Exchange, committee: &Committee, now: Millis) -> bool {
         let has_granted = |account: &Account| ledger.honours(&self.leave, account, now);
         match (&self.grantors, &mut self.question) {
             (Grantors::All(accounts), _) => accounts.iter().all(has_granted),
@@ -51,6 +70,9 @@ impl Waiting {
                 sight.account.is_some()
             }
             (Grantors::Any(_), Question::Read(_)) => false,
+            (Grantors::Custodians, _) => {
+                is_named(&ledger.members().disclosures().agreed(), committee, self.leave.key)
+            }
         }
     }
 }
@@ -69,24 +91,51 @@ fn expiries(
     read.query.accounts().iter().filter(|account| **account != key).map(expiry).collect()
 }
 
-#[derive(Default)]
 pub struct Gate {
     /// What three members have said, as of the ledger's last revision.
     pub disclosure: Disclosure,
     waiting: Vec<Waiting>,
     waiting_since: Micros,
+    freshness: Freshness<Waiting>,
+    /// Whether some have been released since the gate was last tended.
+    has_news: bool,
+}
+
+impl Gate {
+    pub fn new(secret: harbourline_types::Digest) -> Gate {
+        let (disclosure, waiting, waiting_since, has_news) = Default::default();
+        Gate { disclosure, waiting, waiting_since, freshness: Freshness::new(secret), has_news }
+    }
+
+    pub fn next_wake(&self, now: Micros) -> Option<Micros> {
+        self.has_news.then_some(now).or(self.freshness.next_wake())
+    }
+
+    fn push(&mut self, now: Micros, waiting: Waiting) {
+        if self.waiting.is_empty() {
+            self.waiting_since = now;
+        }
+        self.waiting.push(waiting);
+    }
+
+    /// Has the fetches that waited for this commit judged again.
+    pub fn certified(&mut self, now: Micros, records: &[Record]) {
+        for waiting in self.freshness.released_by(records) {
+            self.push(now, Waiting { may_be_outdated: false, ..waiting });
+            self.has_news = true;
+        }
+    }
 }
 
 impl Peer {
     /// Whether the holder of `pass`, or anyone, may see all that this group has.
     fn sees_all(&self, pass: Option<&Pass>) -> bool {
-        let (Disclosure { is_public, auditors }, committee) =
+        let (disclosure, committee) =
             (&self.shared.gate.disclosure, self.member.replica.committee());
-        let is_custodian = |key| Seat::ALL.into_iter().any(|seat| committee.key(seat) == Some(key));
         let key = pass.filter(|pass| pass.leave.account.is_none()).map(|pass| pass.leave.key);
-        let is_named = key.is_some_and(|key| auditors.contains(&key) || is_custodian(key));
+        let is_named = key.is_some_and(|key| is_named(disclosure, committee, key));
         !self.cx.genesis.guards_accounts()
-            || (*is_public || is_named) && self.member.replica.is_caught_up()
+            || (disclosure.is_public || is_named) && self.member.replica.is_caught_up()
     }
 
     fn check_pass(
@@ -143,7 +192,13 @@ impl Peer {
         let sight = sight.map(|sight| sight.narrowed(only, &fetch.select));
         let question = |sight| Question::Fetch { token, fetch: fetch.clone(), sight };
         let sight = match sight {
-            Ok(sight) if sight.is_whole => return self.let_in(from, question(sight)),
+            Ok(sight) if sight.is_whole => {
+                let Some(pass) = pass.filter(|_| !self.sees_all(None)) else {
+                    return self.let_in(from, question(sight));
+                };
+                let (leave, grantors) = (pass.leave.clone(), Grantors::Custodians);
+                return self.await_ledger(Waiting::new(from, leave, grantors, question(sight)));
+            }
             Ok(sight) => sight,
             Err(reason) => return self.keep_out(from, question(Sight::default()), reason),
         };
@@ -205,26 +260,37 @@ impl Peer {
             self.let_in(from, question);
         } else {
             let grantors = Grantors::All(accounts);
-            self.await_ledger(Waiting { from, leave, grantors, question });
+            self.await_ledger(Waiting::new(from, leave, grantors, question));
         }
     }
 
     fn await_ledger(&mut self, waiting: Waiting) {
         let gate = &mut self.shared.gate;
-        if gate.waiting.len() >= MAX_WAITING {
+        if gate.waiting.len() + gate.freshness.len() >= MAX_WAITING {
             return self.keep_out(waiting.from, waiting.question, Reason::Overloaded);
-        } else if gate.waiting.is_empty() {
-            gate.waiting_since = self.cx.now.monotonic;
         }
-        gate.waiting.push(waiting);
+        gate.push(self.cx.now.monotonic, waiting);
+    }
+
+    pub(crate) fn tend_gate(&mut self) {
+        let now = self.cx.now.monotonic;
+        self.shared.gate.has_news = false;
+        for Waiting { from, question, .. } in self.shared.gate.freshness.given_up(now) {
+            self.keep_out(from, question, Reason::CatchingUp);
+        }
+        self.judge_by_ledger();
+        if let Some(read) = self.shared.gate.freshness.begin(now, self.cx.group()) {
+            self.order_own(Input::Read(read));
+            self.news = crate::poll::News::Other;
+        }
     }
 
     /// Judges the questions of granted keys. The end of a commit always brings a turn.
-    pub(crate) fn tend_gate(&mut self) {
+    fn judge_by_ledger(&mut self) {
         for foreign in std::mem::take(&mut self.member.searches.foreign) {
             let Foreign { asker: from, token, fetch, sight, leave, owners } = foreign;
             let question = Question::Fetch { token, fetch, sight };
-            self.await_ledger(Waiting { from, leave, grantors: Grantors::Any(owners), question });
+            self.await_ledger(Waiting::new(from, leave, Grantors::Any(owners), question));
         }
         let (gate, replica) = (&mut self.shared.gate, &mut self.member.replica);
         let can_wait = self.cx.now.monotonic < gate.waiting_since + LONGEST_WAIT;
@@ -236,15 +302,20 @@ impl Peer {
         }
         let now = replica.wall_time(self.cx.now.monotonic);
         let (mut others, ledger) = (std::mem::take(&mut gate.waiting), replica.machine());
-        let granted = Vec::from_iter(
-            others.extract_if(.., |it| replica.is_caught_up() && it.is_granted(&ledger, now)),
-        );
+        let granted = Vec::from_iter(others.extract_if(.., |it| {
+            replica.is_caught_up() && it.is_granted(&ledger, replica.committee(), now)
+        }));
         let ends = Vec::from_iter(granted.iter().map(|it| match &it.question {
             Question::Read(asked) => expiries(asked, |owner, key| ledger.reads_until(owner, key)),
             Question::Fetch { .. } => Vec::new(),
         }));
         drop(ledger);
-        for (Waiting { from, question, .. }, expiries) in granted.into_iter().zip(ends) {
+        for (waiting, expiries) in granted.into_iter().zip(ends) {
+            if waiting.may_be_outdated {
+                self.shared.gate.freshness.hold(waiting);
+                continue;
+            }
+            let Waiting { from, question, .. } = waiting;
             if let Question::Read(asked) = &question {
                 self.tell_expiries(from, asked, expiries);
             }
@@ -253,7 +324,9 @@ impl Peer {
         for Waiting { from, grantors, question, .. } in others {
             match grantors {
                 Grantors::All(..) => self.not_granted(from, question),
-                Grantors::Any(_) => self.keep_out(from, question, Reason::Private),
+                Grantors::Any(_) | Grantors::Custodians => {
+                    self.keep_out(from, question, Reason::Private)
+                }
             }
         }
     }

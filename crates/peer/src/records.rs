@@ -35,6 +35,7 @@ impl Peer {
         self.cx.effects.push(Effect::Disk(DiskOp::IndexHistory { height, fingerprints, bytes }));
         if self.cx.genesis.guards_accounts() {
             records.iter().for_each(|it| self.shared.feeds.viewers.note(now, &header.header, it));
+            self.shared.gate.certified(now, &records);
         }
         if !self.member.has_news(now) {
             return;

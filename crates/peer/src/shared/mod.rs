@@ -36,7 +36,7 @@ impl Shared {
             routing: Routing::new(cx.id, groups, cx.tuning.links.least_patience_us),
             admission: Admission::new(cx, secret),
             feeds: Feeds::new(cx.id, cx.genesis.assets.len()),
-            gate: Default::default(),
+            gate: crate::gate::Gate::new(secret),
             shown: Default::default(),
             sealed_claims: Default::default(),
             withheld: Vec::new(),

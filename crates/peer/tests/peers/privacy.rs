@@ -744,3 +744,61 @@ fn a_private_stream_is_opened_at_the_broker_that_has_it_before_that_is_blamed() 
     net.run(100);
     assert!(net.events.iter().any(|(_, event)| matches!(event, Event::Feed { .. })));
 }
+
+/// Cuts `member` off from the rest of its group, though brokers still reach it.
+fn cut_off(net: &mut Net, member: PeerId) {
+    net.tap = Box::new(move |wire, frame| match wire {
+        Wire::Peers { from, to } if from.group() == to.group() && [from, to].contains(&member) => {
+            Vec::new()
+        }
+        _ => vec![frame],
+    });
+}
+
+#[test]
+fn a_member_that_is_cut_off_serves_no_history_to_a_revoked_key_or_an_ended_pass() {
+    for (member, key) in (0..4).flat_map(|seat| [(PeerId(seat), 3), (PeerId(seat), 0)]) {
+        let mut net = guarded();
+        let (granted, _) = act(&mut net, 0, Action::GrantViewingKey { key: account(3) });
+        net.run(1_000);
+        let select = Select::Account { account: account(0), commits: 1 };
+        let history = Fetch { group: BASE, height: granted.at.height, select };
+        let access = holding(&net, key, Scope::Any);
+        fetch_as(&mut net, &access, history.clone()).unwrap();
+        cut_off(&mut net, member);
+        act(&mut net, 0, Action::RevokeKey { key: account(key) });
+        assert!(!serves(&mut net, member, key, history), "{member} serves key {key}");
+    }
+}
+
+/// Whether `member` gives a broker anything for `fetch`, on trader `key`'s lasting pass.
+fn serves(net: &mut Net, member: PeerId, key: u64, fetch: Fetch) -> bool {
+    let (has_served, mut tap) =
+        (Rc::new(RefCell::new(false)), std::mem::replace(&mut net.tap, Box::new(|_, it| vec![it])));
+    let noted = has_served.clone();
+    net.tap = Box::new(move |wire, frame| {
+        if matches!(wire, Wire::Peers { to: RIVAL, .. }) {
+            let mut messages = decode_frame(&frame).into_iter().flatten();
+            *noted.borrow_mut() |= messages.any(|it| matches!(it, PeerMessage::Fetched { .. }));
+        }
+        tap(wire, frame)
+    });
+    let credentials = Credentials { pass: Some(pass(net, key, RIVAL)), ..Default::default() };
+    let message = PeerMessage::Fetch { token: 1, fetch, credentials: Some(credentials.into()) };
+    net.inject(Wire::Peers { from: RIVAL, to: member }, codec::encode(&message).into());
+    net.run_until(5_000, |_| *has_served.borrow())
+}
+
+#[test]
+fn each_member_serves_an_auditor_only_while_it_could_hear_of_its_removal() {
+    for member in (0..4).map(PeerId) {
+        let word = Disclosure { is_public: false, auditors: vec![account(2)] };
+        let mut net =
+            Net::guarded(3, &[BROKER], (0..4).map(|it| (PeerId(it), word.clone())).collect());
+        trade(&mut net);
+        let whole = Fetch { group: BASE, height: 1, select: Select::Commits(1) };
+        assert!(serves(&mut net, member, 2, whole.clone()), "{member}");
+        cut_off(&mut net, member);
+        assert!(!serves(&mut net, member, 2, whole), "{member}");
+    }
+}
