@@ -25,6 +25,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const LARGE_AT_ONCE: usize = 64;
 /// The longest that a member is waited for, however slow its answers have been.
 const LONGEST_WAIT: Micros = 4 * WAIT;
+/// The wait for a member that has let a fetch go unanswered, unless nobody else can settle this one.
+const BRIEF_WAIT: Micros = WAIT / 20;
 
 /// Whether a fetch waits its turn. Single records do not, since they back the answers to orders.
 fn is_large(fetch: &Fetch) -> bool {
@@ -113,6 +115,8 @@ pub struct Fetches {
     tokens: u64,
     /// What each member's last answer took, if that was long and it has not since been given up.
     slow: Map<PeerId, Micros>,
+    /// The members that have answered nothing since a whole wait for them ran out.
+    mute: BTreeSet<PeerId>,
     /// A line for each group, so that one that is out of reach holds up no other.
     large: FairQueue<(SessionId, GroupId), Asked>,
     held: Held,
@@ -126,6 +130,7 @@ impl Default for Fetches {
             deadlines: BTreeSet::new(),
             tokens: 0,
             slow: Map::default(),
+            mute: BTreeSet::new(),
             large: FairQueue::new(LARGE_AT_ONCE),
             held: Held::default(),
         }
@@ -221,7 +226,11 @@ impl Fetches {
         let (fetch, credentials) = (asked.fetch.clone(), asked.credentials.clone());
         let message = PeerMessage::Fetch { token, fetch, credentials };
         cx.send(asked.member, Priority::Now, &message);
-        (asked.tries, asked.deadline) = (asked.tries + 1, (now + WAIT, token));
+        // What the first member is likely to have is not asked of two at once, since it may be large.
+        let is_search =
+            matches!(asked.fetch.select, Select::Mentions { .. }) || asked.denials.contains(&true);
+        let wait = if is_search && self.mute.contains(&asked.member) { BRIEF_WAIT } else { WAIT };
+        (asked.tries, asked.deadline) = (asked.tries + 1, (now + wait, token));
         asked.awaited[asked.member.seat().index()] = Some(token);
         self.hold(asked);
     }
@@ -244,9 +253,9 @@ impl Fetches {
     fn awaits_until(&self, asked: &Asked) -> Option<Micros> {
         let is_last_hope = asked.tries == SEATS && !matches!(asked.verdict(), Verdict::NotKept);
         let due = |(member, token): (PeerId, u64)| {
-            let took = self.slow.get(&member).filter(|_| is_last_hope);
+            let took = self.slow.get(&member).copied().unwrap_or(0);
             let usual = (member == asked.member).then_some(asked.deadline.0);
-            took.map(|took| token + LONGEST_WAIT.min(took + WAIT)).or(usual)
+            is_last_hope.then(|| token + LONGEST_WAIT.min(took + WAIT)).or(usual)
         };
         asked.unanswered().filter_map(due).max()
     }
@@ -255,6 +264,8 @@ impl Fetches {
         if let Some(until) = self.awaits_until(&asked).filter(|until| *until > cx.now.monotonic) {
             return self.hold(Asked { deadline: (until, asked.deadline.1), ..asked });
         }
+        let overdue = asked.unanswered().filter(|(_, token)| token + WAIT / 2 < cx.now.monotonic);
+        self.mute.extend(overdue.map(|(member, _)| member));
         if asked.tries == SEATS {
             asked.unanswered().for_each(|(member, _)| _ = self.slow.remove(&member));
         }
@@ -295,6 +306,7 @@ impl Fetches {
     }
 
     fn answered_by(&mut self, cx: &Context, from: PeerId, token: u64) -> Option<Asked> {
+        self.mute.remove(&from);
         match cx.now.monotonic.saturating_sub(token) {
             took if took > WAIT / 2 => self.slow.insert(from, took),
             _ => self.slow.remove(&from),

@@ -140,3 +140,27 @@ fn a_stored_commit_that_no_frame_could_hold_is_served_in_parts() {
     assert!(served == large.records);
     assert_eq!(fetch(&mut net, next).err(), Some(Unserved::NoSuchHistory));
 }
+
+#[test]
+fn a_member_that_is_down_holds_up_only_the_first_of_many_searches() {
+    for down in (0..4).map(PeerId) {
+        let mut net = network();
+        let mention = harbourline_types::Mention::Order(rest(&mut net, 0, Side::Sell, 10, 1));
+        net.silent.insert(down);
+        net.run(3_000);
+        let (session, began) = (net.connect(BROKER), net.elapsed);
+        net.run(10);
+        for (token, seat) in (0..).zip(harbourline_types::Seat::ALL.repeat(3)) {
+            let select = Select::Mentions { mention, seat: Some(seat) };
+            let fetch = Fetch { group: BASE, height: 999, select };
+            net.say(BROKER, session, &[ClientMessage::Fetch { token, fetch }]);
+            let denial = BrokerMessage::Fetched { token, extracts: Vec::new() };
+            assert!(
+                net.run_until(5_000, |net| net.heard[&session].contains(&denial)),
+                "{:?}",
+                net.heard[&session].last()
+            );
+        }
+        assert!(net.elapsed - began < 3_000, "{} ms without {down}", net.elapsed - began);
+    }
+}
