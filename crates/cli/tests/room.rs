@@ -252,3 +252,42 @@ fn an_export_undoes_the_trades_fees_and_pooled_payments_that_came_after_its_time
         assert!(has_pool);
     });
 }
+
+#[test]
+fn an_export_proves_a_pool_whose_earlier_payments_are_pruned() {
+    let mut api = Api::start();
+    (4..8).for_each(|peer| api.restart(peer, |config| config.history_retention_mb = Some(1)));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let trickle = async |client: &Client, count| {
+        assert_eq!(flood(client, 0, plain((0..count).map(|_| pay(9, 1)))).await, []);
+    };
+    runtime.block_on(async {
+        let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
+        assert_eq!(flood(&client, 0, plain([pay(9, 1_000_000)].into_iter())).await, []);
+        trickle(&client, 300).await;
+        let paid_by = client.health(EUR).await.unwrap().proof.header().height;
+        let has_pruned = |peer| {
+            let data = api.dir.path().join(format!("net/peers/{peer}"));
+            let status = harbourline_node::admin::status_as_json(&data).unwrap();
+            status["peer"]["history"]["first_height"].as_u64() > Some(paid_by)
+        };
+        for round in (0..).take_while(|_| !(4..8).all(has_pruned)) {
+            assert!(round < 2_000, "nothing is pruned");
+            assert_eq!(flood(&client, 1, plain((0..500).map(|_| pay(2, BOND)))).await, []);
+        }
+        let time = moment(&client).await;
+        trickle(&client, 5).await;
+        let everyone = (0..10).map(|number| trader_key(number).public()).collect();
+        let export = client.export((EUR, time), everyone).await.unwrap();
+        assert!(export.is_whole(&api.genesis));
+        let of_payee = |export: &Export| export.balances.get(&trader_key(9).public()).copied();
+        assert_eq!(of_payee(&export), Some(1_000_300));
+        // A later payment that is hidden must not pass for an earlier one.
+        for left_out in 0..export.evidence.len() {
+            let mut less = export.evidence.clone();
+            less.remove(left_out);
+            let less = Export::of(&api.genesis, time, less);
+            assert!(less.and_then(|it| of_payee(&it)) <= Some(1_000_300));
+        }
+    });
+}

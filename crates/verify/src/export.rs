@@ -20,6 +20,8 @@ pub struct Export {
     /// Free plus escrowed, with no zeros.
     pub balances: BTreeMap<Account, Atoms>,
     pub evidence: Vec<Arc<Proven>>,
+    /// The last commit that shows a pool of which the evidence leaves open how much was paid by then.
+    pub last_open_pool: Option<Height>,
 }
 
 /// What an account held from its change at `since` on, but for tiny payments that were yet to be pooled.
@@ -28,6 +30,8 @@ struct Held {
     since: Height,
     atoms: i128,
     pooled_later: Atoms,
+    /// The commit that shows those.
+    pooled_at: Height,
 }
 
 impl Export {
@@ -42,26 +46,49 @@ impl Export {
         let later = evidence.iter().filter(|it| it.header().height > height);
         let all = later.flat_map(|it| before_changes(genesis, it).into_iter().chain(as_read(it)));
         let mut held = BTreeMap::from_iter(all.filter(|(_, held)| held.since <= height));
-        let earlier = evidence.iter().filter(|it| it.header().height <= height);
-        let earlier =
-            BTreeMap::from_iter(earlier.flat_map(|it| it.records()).map(|it| (it.0, &it.1)));
-        for (at, record) in earlier {
-            if let Record::Trickled { to, amount, .. } = record
-                && let Some(held) = held.get_mut(to).filter(|held| held.since < at.height)
-            {
-                held.pooled_later = held.pooled_later.checked_sub(*amount)?;
-                held.atoms += i128::from(*amount);
-            }
-        }
+        split_pools(&mut held, height, &evidence)?;
+        let last_open_pool =
+            held.values().filter(|it| it.pooled_later > 0).map(|it| it.pooled_at).max();
         held.retain(|_, held| held.atoms != 0);
         let balances = held.into_iter().map(|(key, held)| Some((key, held.atoms.try_into().ok()?)));
-        Some(Export { asset, time, height, balances: balances.collect::<Option<_>>()?, evidence })
+        let balances = balances.collect::<Option<_>>()?;
+        Some(Export { asset, time, height, balances, evidence, last_open_pool })
     }
 
     pub fn is_whole(&self, genesis: &Genesis) -> bool {
         let sum = self.balances.values().try_fold(0, |sum: Atoms, it| sum.checked_add(*it));
         sum == Some(genesis[self.asset].supply)
     }
+}
+
+/// Credits each account with the part of its pool that had been paid by `height`: the payments shown
+/// up to there, or all but the later ones if whole commits show that there were no others.
+/// `None` if the payments exceed a pool.
+fn split_pools(
+    held: &mut BTreeMap<Account, Held>,
+    height: Height,
+    evidence: &[Arc<Proven>],
+) -> Option<()> {
+    let records = evidence.iter().flat_map(|it| it.records());
+    let payments = records.filter_map(|(at, record)| match record {
+        Record::Trickled { to, amount, .. } => Some((*at, (to, *amount))),
+        _ => None,
+    });
+    for (at, (to, amount)) in BTreeMap::from_iter(payments) {
+        let is_in_pool =
+            |it: &&mut Held| it.since < at.height && at.height <= it.pooled_at.max(height);
+        if let Some(held) = held.get_mut(to).filter(is_in_pool) {
+            held.pooled_later = held.pooled_later.checked_sub(amount)?;
+            held.atoms += if at.height <= height { i128::from(amount) } else { 0 };
+        }
+    }
+    let whole = evidence.iter().filter(|it| it.extract().is_whole());
+    let whole = BTreeSet::from_iter(whole.map(|it| it.header().height));
+    let whole_to = (height + 1..=Height::MAX).take_while(|it| whole.contains(it)).last();
+    for held in held.values_mut().filter(|it| Some(it.pooled_at) <= whole_to) {
+        held.atoms += i128::from(std::mem::take(&mut held.pooled_later));
+    }
+    Some(())
 }
 
 /// Those in whose histories the record `at` of `commit` belongs.
@@ -78,7 +105,7 @@ fn as_read(extract: &Proven) -> Vec<(Account, Held)> {
         if let (Query::Balances(accounts), Reading::Balances(found)) = (read.query, read.reading) {
             all.extend(accounts.iter().zip(found).map(|(account, it)| {
                 let atoms = i128::from(it.free) + i128::from(it.escrowed);
-                (*account, Held { since: it.height, atoms, pooled_later: 0 })
+                (*account, Held { since: it.height, atoms, ..Held::default() })
             }));
         }
     }
@@ -99,6 +126,7 @@ fn before_changes(genesis: &Genesis, commit: &Proven) -> Vec<(Account, Held)> {
             }
             if let Record::Pooled { amount, .. } = record {
                 held.pooled_later = held.pooled_later.saturating_add(*amount);
+                held.pooled_at = at.height;
             }
         }
     }

@@ -66,10 +66,13 @@ impl Client {
             it.read_balances(std::mem::take(&mut likely)).await?;
             // A trade's amounts need its market.
             self.all_assets().await?;
-            let export = Export::of(&self.genesis, time, it.evidence.clone());
-            let export = export.ok_or(Unserved::NoSuchHistory)?;
-            if export.is_whole(&self.genesis) || earliest == 1 || span == 0 {
+            let export = it.export(time)?;
+            if export.is_whole(&self.genesis) || earliest == 1 {
                 return Ok(export);
+            } else if span == 0 {
+                let Some(last) = export.last_open_pool else { return Ok(export) };
+                it.keep_whole_up_to(last).await?;
+                return it.export(time);
             }
         }
     }
@@ -117,6 +120,23 @@ impl Client {
 }
 
 impl Gathering<'_> {
+    fn export(&self, time: Millis) -> Result<Export, Error> {
+        let export = Export::of(&self.client.genesis, time, self.evidence.clone());
+        Ok(export.ok_or(Unserved::NoSuchHistory)?)
+    }
+
+    /// Tiny payments that are pruned are proved by their pool, less all that was paid since the time.
+    async fn keep_whole_up_to(&mut self, last: Height) -> Result<(), Error> {
+        let mut next = self.height + 1;
+        while next <= last {
+            for commit in self.page(next, last + 1).await? {
+                next = commit.header().height + 1;
+                self.evidence.push(commit);
+            }
+        }
+        Ok(())
+    }
+
     async fn page(&self, from: Height, end: Height) -> Result<Vec<Arc<Proven>>, Error> {
         self.client.written_commits(self.asset, from..end, self.written_by).await
     }
