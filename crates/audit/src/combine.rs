@@ -38,7 +38,7 @@ pub fn combine(
     let sound = groups.iter().filter(|(_, s)| s.gap.is_none() && s.violation.is_none());
     let sound: Vec<_> = sound.map(|(id, summary)| (*id, Group::new(summary))).collect();
     let whole = Whole { genesis, groups: sound.into_iter().collect(), live: scope.live };
-    if scope.distrusted.is_empty() {
+    if genesis.groups().all(|group| scope.covers(group)) {
         violations.extend(groups.values().filter_map(|group| group.evidence.irregular.clone()));
     }
     violations.extend(groups.values().filter_map(|group| group.evidence.outdated.clone()));

@@ -85,14 +85,15 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
         .is_some_and(|age| age < genesis.roster_lease());
     let key = args.key.as_deref().map(keyfile::load).transpose()?;
     let broker = Broker::new(url, ca.as_deref())?.serving(&genesis, key.as_ref(), now)?;
-    if args.assets.is_empty() || scope(&genesis, &args.assets).is_err() {
-        broker.learn_newcomers(&genesis)?;
-    }
+    let grounds = match args.assets.is_empty() || scope(&genesis, &args.assets).is_err() {
+        true => broker.learn_newcomers(&genesis, &mut roster)?,
+        false => Vec::new(),
+    };
     let scope = scope(&genesis, &args.assets)?;
     let network =
         Network::gather(genesis, (&scope, &args.openings), |asset| broker.opening(asset))?;
     let (report, is_confirmed_now) =
-        audit_url(&broker, &network, (&mut roster, is_confirmed), scope)?;
+        audit_url(&broker, &network, (&mut roster, is_confirmed), (scope, &grounds))?;
     if let Err(error) = roster_file::save_dated(
         &roster_path,
         &network.genesis,

@@ -149,18 +149,54 @@ impl Broker {
         answer.evidence.iter().map(decode).collect()
     }
 
-    /// Learns each newcomer that over half of the founding groups certify now (L7).
-    pub(crate) fn learn_newcomers(&self, genesis: &Arc<Genesis>) -> Result<()> {
+    /// Learns each newcomer that the present members of over half of the founding groups certify
+    /// now (L7). If some signers turn out to be retired, it asks anew and counts them no more.
+    pub(crate) fn learn_newcomers(
+        &self,
+        genesis: &Arc<Genesis>,
+        roster: &mut Roster,
+    ) -> Result<Vec<Arc<SignedHeader>>> {
+        loop {
+            let told = Arc::new(genesis.as_founded());
+            let grounds = self.ask_for_newcomers(&told, roster)?;
+            let has_spoken = |group: &GroupId| grounds.iter().any(|it| it.header.group == *group);
+            let mut verifier = Verifier::new(genesis.clone());
+            for group in genesis.founders().filter(has_spoken) {
+                self.learn_pins(&mut verifier, group, roster)?;
+            }
+            if are_present(genesis, roster, &grounds) {
+                for it in told.newcomers() {
+                    ensure!(
+                        genesis.learn_newcomer(it),
+                        "{} clashes with a known asset",
+                        it.asset.symbol
+                    );
+                }
+                return Ok(grounds);
+            }
+        }
+    }
+
+    /// Returns the headers on whose word it has learnt them, and that there are no more.
+    fn ask_for_newcomers(
+        &self,
+        genesis: &Arc<Genesis>,
+        roster: &Roster,
+    ) -> Result<Vec<Arc<SignedHeader>>> {
+        let mut grounds = Vec::new();
         loop {
             let (nonce, known) =
                 (Tag(rand::random()), genesis.newcomers().map(|it| it.group.to_string()));
             let query =
                 [("nonce", &*nonce.to_string()), ("known", &Vec::from_iter(known).join(","))];
-            let extracts = self.extracts("/v1/newcomers", &query)?;
+            let mut extracts = self.extracts("/v1/newcomers", &query)?;
             ensure!(
                 Verifier::new(genesis.clone()).all_valid(&extracts),
                 "the broker sent a forgery"
             );
+            extracts.retain(|it| genesis.is_founder(it.header.header.group));
+            extracts.retain(|it| roster.warrant(genesis, &it.header) == Warrant::Present);
+            grounds.extend(extracts.iter().map(|it| it.header.clone()));
             let told =
                 extracts.iter().flat_map(Extract::decoded).filter_map(
                     |(at, record)| match record {
@@ -181,7 +217,7 @@ impl Broker {
                 None => "the groups do not agree which assets have joined; try again".to_owned(),
             };
             let Some(next) = told.values().find(is_agreed).with_context(why)? else {
-                return Ok(());
+                return Ok(grounds);
             };
             let is_news = genesis.asset(next.group).is_none() && genesis.learn_newcomer(next);
             ensure!(is_news, "{} clashes with a known asset", next.asset.symbol);
@@ -207,22 +243,33 @@ impl Broker {
                 );
                 continue;
             }
-            let mut known: Vec<_> = roster.lineages().map(lineage_digest).collect();
-            while known.len() <= 2 * genesis.most_groups() {
-                let lineages = self.pinned(&mut verifier, group, &known)?;
-                let (signed, lineages) = lineages.with_context(|| no_answer(&asset.symbol))?;
-                answered.insert(group, signed);
-                for lineage in &lineages {
-                    let is_rival = roster.learn(&mut verifier, lineage) == Some(Kinship::Rival);
-                    ensure!(!is_rival, "{} has pinned rival handovers", asset.symbol);
-                }
-                known.extend(lineages.iter().map(|lineage| lineage_digest(lineage)));
-                if lineages.is_empty() {
-                    break;
-                }
-            }
+            answered.insert(group, self.learn_pins(&mut verifier, group, roster)?);
         }
         Ok(answered.values().filter(|it| roster.warrant(genesis, it) == Warrant::Present).count())
+    }
+
+    /// Adds the handovers that `group` has pinned, and returns the header of its last answer.
+    fn learn_pins(
+        &self,
+        verifier: &mut Verifier,
+        group: GroupId,
+        roster: &mut Roster,
+    ) -> Result<Arc<SignedHeader>> {
+        let genesis = verifier.genesis().clone();
+        let symbol = &genesis[group].symbol;
+        let mut known: Vec<_> = roster.lineages().map(lineage_digest).collect();
+        loop {
+            let (signed, lineages) =
+                self.pinned(verifier, group, &known)?.with_context(|| no_answer(symbol))?;
+            for lineage in &lineages {
+                let is_rival = roster.learn(verifier, lineage) == Some(Kinship::Rival);
+                ensure!(!is_rival, "{symbol} has pinned rival handovers");
+            }
+            known.extend(lineages.iter().map(|lineage| lineage_digest(lineage)));
+            if lineages.is_empty() || known.len() > 2 * genesis.most_groups() {
+                return Ok(signed);
+            }
+        }
     }
 
     fn pinned(
@@ -254,8 +301,7 @@ impl Broker {
         let groups = || genesis.groups().filter(|group| scope.covers(*group));
         let symbols: Vec<_> = groups().map(|group| &*genesis[group].symbol).collect();
         let query = [("nonce", &*nonce.to_string()), ("assets", &symbols.join(","))];
-        let extracts =
-            self.extracts("/v1/groups", &query[..if scope.distrusted.is_empty() { 1 } else { 2 }])?;
+        let extracts = self.extracts("/v1/groups", &query)?;
         ensure!(Verifier::new(genesis.clone()).all_valid(&extracts), "the broker sent a forgery");
         let is_ours = |record| matches!(record, Record::Reading { id, .. } if id.tag == nonce);
         let fresh = extracts.iter().filter(|extract| extract.decoded().any(|(_, r)| is_ours(r)));
@@ -272,6 +318,10 @@ impl Broker {
         };
         groups().map(head).collect()
     }
+}
+
+fn are_present(genesis: &Genesis, roster: &Roster, headers: &[Arc<SignedHeader>]) -> bool {
+    headers.iter().all(|it| roster.warrant(genesis, it) == Warrant::Present)
 }
 
 /// The lineages that a group has pinned, and the header under which it has said so.
@@ -325,12 +375,13 @@ impl History for RemoteHistory<'_> {
 
 /// Audits `network`, from its founding to now, through `broker`. The
 /// handovers that it learns are added to `roster`. One that `is_confirmed` needs no other groups.
-/// It also returns whether over half of the groups have confirmed it now.
+/// It also returns whether over half of the groups have confirmed it now. `grounds` are the
+/// headers under which it was told which assets there are.
 pub fn audit_url(
     broker: &Broker,
     network: &Network,
     (roster, is_confirmed): (&mut Roster, bool),
-    scope: Scope,
+    (mut scope, grounds): (Scope, &[Arc<SignedHeader>]),
 ) -> Result<(Report, bool)> {
     let genesis = &network.genesis;
     let answered = broker.survey(genesis, roster, &scope)?;
@@ -339,10 +390,29 @@ pub fn audit_url(
         is_confirmed || is_confirmed_now,
         "members unconfirmed: no more than half of the groups have said who the members are"
     );
+    if !are_present(genesis, roster, grounds) {
+        let told = Arc::new(genesis.as_founded());
+        broker.ask_for_newcomers(&told, roster)?;
+        ensure!(
+            genesis.newcomers().all(|it| told.newcomer(it.group) == Some(it)),
+            "the broker has told of an asset that only retired keys admitted; try another broker"
+        );
+    }
     let heads = broker.heads(genesis, roster, &scope)?;
+    // The histories may show a group that has joined since, of which there is no head.
+    let numbers = (0..genesis.most_groups() as u16).map(GroupId);
+    let later =
+        Vec::from_iter(numbers.filter(|it| scope.covers(*it) && genesis.asset(*it).is_none()));
+    scope.distrusted.extend(&later);
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();
     let history = RemoteHistory { broker, genesis, heads, failure: OnceLock::new() };
     let report = audit(network, &history, &witnesses, &Scope { live: true, ..scope });
+    for asset in later.into_iter().filter_map(|group| genesis.asset(group)) {
+        eprintln!(
+            "warning: {} joined after the audit began; run it again to cover that",
+            asset.symbol
+        );
+    }
     match history.failure.into_inner() {
         Some(error) => Err(error),
         None => Ok((report, is_confirmed_now)),
