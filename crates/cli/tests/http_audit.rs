@@ -1,46 +1,17 @@
 //! `harbourline audit --from`, through a broker that lies.
 
 mod calling;
+mod proxying;
 
 use base64::prelude::*;
 use calling::{Api, order};
 use harbourline_types::{Extract, codec};
+use proxying::proxy;
 use serde_json::{Value, json};
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
 /// Answers each path, given a way to ask the true broker.
 type Manner = fn(&str, &dyn Fn(&str) -> Vec<u8>) -> Vec<u8>;
-
-/// The address of a proxy for `broker`. `wrap` may add TLS.
-fn proxy<S: Read + Write>(
-    broker: String,
-    manner: Manner,
-    wrap: impl Fn(TcpStream) -> S + Send + 'static,
-) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let ask = move |path: &str| {
-        ureq::get(format!("{broker}{path}")).call().unwrap().body_mut().read_to_vec().unwrap()
-    };
-    std::thread::spawn(move || {
-        for mut socket in listener.incoming().flatten().map(wrap) {
-            let lines = BufReader::new(&mut socket).lines().map_while(Result::ok);
-            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-            let Some(first) = head.first() else { continue };
-            let body = manner(first.split(' ').nth(1).unwrap(), &ask);
-            let length = body.len();
-            write!(
-                socket,
-                "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n"
-            )
-            .unwrap();
-            socket.write_all(&body).and_then(|()| socket.flush()).unwrap();
-        }
-    });
-    address
-}
 
 fn audit(api: &Api, url: &str, more: &[&str]) -> Result<(), String> {
     let output =
@@ -66,7 +37,7 @@ fn a_broker_cannot_cut_an_audit_short_or_have_a_group_blamed() {
     let api = Api::start();
     api.act(0, order("sell", "1", "60000", json!({})));
     api.act(1, order("buy", "1", "60000", json!({})));
-    let through = |manner| {
+    let through = |manner: Manner| {
         audit(&api, &format!("http://{}", proxy(api.urls[0].clone(), manner, |plain| plain)), &[])
     };
     assert_eq!(through(|path, ask| ask(path)), Ok(()));

@@ -7,10 +7,12 @@ mod gateway;
 mod growing;
 mod handing_over;
 mod privacy;
+mod proxying;
 mod released;
 mod repeating;
 mod sickness;
 mod upgrading;
+mod voting;
 
 use serde_json::{Value, json};
 use std::fs::{self, File};

@@ -3,10 +3,11 @@
 use crate::wire::{Agreement, Notice};
 use crate::{frame, tls};
 use bytes::{Bytes, BytesMut};
-use harbourline_types::{NetworkId, PublicKey, limits};
-use rustls::{ClientConnection, StreamOwned};
+use harbourline_types::{NetworkId, PublicKey, SecretKey, limits};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use std::io::{self, BufRead, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A session with one broker, all of which must end by one deadline.
@@ -19,6 +20,25 @@ pub struct Session {
 impl Session {
     /// Connects to whichever peer of `network` is at `address`. See [`Session::key`].
     pub fn open(address: &str, network: &NetworkId, timeout: Duration) -> io::Result<Session> {
+        Session::dial(address, network, tls::client_config(network), timeout)
+    }
+
+    /// The same, proving `key`. The peer then expects a greeting.
+    pub fn open_as(
+        address: &str,
+        network: &NetworkId,
+        key: &SecretKey,
+        timeout: Duration,
+    ) -> io::Result<Session> {
+        Session::dial(address, network, tls::peer_config(network, key), timeout)
+    }
+
+    fn dial(
+        address: &str,
+        network: &NetworkId,
+        config: Arc<ClientConfig>,
+        timeout: Duration,
+    ) -> io::Result<Session> {
         let deadline = Instant::now() + timeout;
         let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
         for address in address.to_socket_addrs()? {
@@ -26,7 +46,7 @@ impl Session {
         }
         let socket = socket?;
         socket.set_nodelay(true)?;
-        let tls = ClientConnection::new(tls::client_config(network), tls::server_name());
+        let tls = ClientConnection::new(config, tls::server_name());
         let stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
         let mut session = Session { stream, buffer: BytesMut::new(), deadline };
         while session.stream.conn.is_handshaking() {

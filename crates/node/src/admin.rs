@@ -2,6 +2,7 @@
 //! its own machine can make them. A call is one line of JSON each way.
 
 use crate::Handle;
+pub use crate::net::greeting::operator_greeting;
 use anyhow::{Context, Result, anyhow};
 use harbourline_peer::sampling::Sighting;
 use harbourline_types::{NetworkId, PeerId, io::Lie};

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 /// Connections that are in their handshake or on their way out.
 const HANDSHAKES: usize = 512;
-/// For the disk, the admin socket, name lookups and the HTTP API's own sessions.
+/// For the disk, the admin socket, name lookups, and the operator's and the HTTP API's own sessions.
 const OWN: usize = 128;
 /// With fewer than this for callers, a peer does not start.
 const LEAST_SHARED: usize = 64;

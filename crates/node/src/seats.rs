@@ -88,14 +88,16 @@ impl Config {
     /// The seat of the holder of `key`.
     pub fn find_seat(&self, genesis: &Genesis, key: PublicKey) -> Result<PeerId> {
         let holds = |peer: &PeerId| genesis.member(*peer).is_some_and(|member| member.key == key);
-        let founded = genesis.peers().find(holds);
         let Some(name) = &self.seat else {
-            return founded.with_context(|| {
+            return genesis.peers().find(holds).with_context(|| {
                 format!("the genesis file has no key {key}; if it replaces a member, name its seat, and if its group joined later, its asset file")
             });
         };
         let seat = parse_seat(genesis, name)?;
-        let founded = founded.unwrap_or(seat);
+        // Another asset that has since joined with this key takes no seat from it.
+        let counts =
+            |peer: &PeerId| genesis.is_founder(peer.group()) || peer.group() == seat.group();
+        let founded = genesis.peers().filter(counts).find(holds).unwrap_or(seat);
         ensure!(founded == seat, "this key holds {}, not {name}", seat_name(genesis, founded));
         Ok(seat)
     }

@@ -206,8 +206,9 @@ impl OwnPeer {
 
     /// Sends `messages`, and learns the peer's status.
     pub fn ask(&mut self, messages: Vec<ClientMessage>) -> Result<()> {
-        let report = remote::ask(&self.network.genesis, &self.address, messages, TIMEOUT)
-            .with_context(|| format!("asking your peer at {}", self.address))?;
+        let report =
+            remote::ask_own(&self.network.genesis, (&self.address, &self.key), messages, TIMEOUT)
+                .with_context(|| format!("asking your peer at {}", self.address))?;
         ensure!(report.key == Some(self.key.public()), "another peer is at {}", self.address);
         for newcomer in &report.status.admissions.joined {
             self.network.genesis.learn_newcomer(newcomer);
@@ -276,11 +277,16 @@ impl OwnPeer {
         Ok(())
     }
 
-    /// Whether `member`'s peer runs at its address, set up for `seat`.
+    /// Whether `member`'s peer runs at its address, set up for `seat`, and could sign with two others.
     fn probe(&self, seat: PeerId, member: &Member) -> Result<()> {
         let status = Network::status_of(member, self.network.ask(&member.address, PROBE_TIMEOUT)?)?;
         let named = seat_name(&self.network.genesis, PeerId(status.peer));
         ensure!(status.peer == seat.0, "it is set up for {named}");
+        ensure!(
+            !status.has_lost_data,
+            "its data directory is a copy or is damaged, so it would sign nothing while any member \
+             is down. Start a new key on an empty one"
+        );
         Ok(())
     }
 

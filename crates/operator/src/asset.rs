@@ -80,6 +80,7 @@ fn propose(args: ProposeArgs) -> Result<String> {
     let group = args.group.map_or_else(|| free_number(&network), |it| Ok(GroupId(it)))?;
     let newcomer = Newcomer { group, asset };
     newcomer.check(&network.genesis).map_err(Error::msg)?;
+    network.check_keys_are_free(&newcomer)?;
     let mut lines = describe(&newcomer);
     let text =
         serde_json::to_string_pretty(&AssetFile { network: *network.genesis.id(), newcomer })?;
@@ -126,6 +127,7 @@ fn approve(ApproveArgs { file, own, despite_rival }: ApproveArgs) -> Result<Stri
     let admissions = &own.status.admissions;
     if !admissions.joined.contains(&newcomer) && !admissions.approved.contains(&newcomer) {
         own.check_approval(&newcomer).map_err(Error::msg)?;
+        own.network.check_keys_are_free(&newcomer)?;
         let heard = admissions.heard.get(&newcomer.group).map_or(0, |all| all.len());
         ensure!(
             despite_rival || heard == admissions.backers(&newcomer).len(),

@@ -55,7 +55,7 @@ pub fn run(command: Command) -> Result<String> {
         Command::Halt(named) => change(named, MarketChange::Halt),
         Command::Resume(named) => change(named, MarketChange::Resume),
         Command::Delist(named) => change(named, MarketChange::Delist),
-        Command::List(own) => Ok(own.open()?.list_markets()),
+        Command::List(own) => own.open()?.list_markets(),
     }
 }
 
@@ -177,7 +177,7 @@ impl OwnPeer {
         }
         let withdrawn = self.own_motion(&measure).filter(|it| it.measure != measure).is_some();
         self.make_motion(&measure, is_needed)?;
-        if self.decisions(market) == [Open, Unlisted] {
+        if matches!(self.decisions(market), [Open | Halted, Unlisted]) {
             self.wait_for_other_group(|own| own.decisions(market)[1] != Unlisted)?;
         }
         let described = self.describe_market(market);
@@ -222,7 +222,8 @@ impl OwnPeer {
         format!("{} {state}.", self.describe_terms(market))
     }
 
-    fn list_markets(&self) -> String {
+    fn list_markets(&mut self) -> Result<String> {
+        self.refresh_time()?;
         let genesis = &self.network.genesis;
         let listed =
             self.status.listings.iter().map(|it| it.market).filter(|id| id.terms().is_some());
@@ -231,6 +232,6 @@ impl OwnPeer {
             genesis.market(*id).is_some_and(|it| it.partner_of(self.id.group()).is_some())
         });
         let lines = own.map(|id| self.describe_market(id)).chain(self.describe_motions());
-        crate::files::plain_text(&lines.collect::<Vec<_>>())
+        Ok(crate::files::plain_text(&lines.collect::<Vec<_>>()))
     }
 }

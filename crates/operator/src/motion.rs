@@ -2,16 +2,37 @@
 
 use crate::approve::{GAP, OwnPeer, TIMEOUT};
 use anyhow::{Result, ensure};
-use harbourline_types::{ClientMessage, MAX_MOTIONS, Measure, Millis, Motion, Seat};
+use harbourline_types::{
+    ActionId, ClientMessage, MAX_MOTIONS, Measure, Millis, Motion, Query, Read, Seat, Tag,
+};
 use std::time::{Duration, Instant};
 
 const STANDS_FOR_MS: Millis = 24 * 3_600_000;
+/// A motion whose end is further than this from where group time puts it is made again.
+const MISDATED_BY_MS: Millis = 60_000;
 /// Time enough for another group to answer, if it has already decided.
 const ROUND_TRIP: Duration = Duration::from_millis(1_500);
 
 impl OwnPeer {
+    /// Motions lapse by this, whatever the peer's clock reads. It stands still in a quiet group.
+    fn group_time(&self) -> Millis {
+        self.status.ledger_time_ms.unwrap_or(self.status.clock_ms)
+    }
+
+    /// Has a quiet group commit a read, so that its time is the present. One that is stopped cannot.
+    pub(crate) fn refresh_time(&mut self) -> Result<()> {
+        let (before, clock) = (self.group_time(), self.status.clock_ms);
+        if before.abs_diff(clock) <= MISDATED_BY_MS / 2 {
+            return Ok(());
+        }
+        let tag = Tag(u128::from(clock).to_le_bytes());
+        let id = ActionId { admit_by: 0, group: self.id.group(), tag };
+        self.ask(vec![ClientMessage::Read(Read { id, query: Query::Health })])?;
+        self.wait_for_other_group(|own| own.group_time() != before)
+    }
+
     pub(crate) fn supporters(&self, measure: &Measure) -> Vec<Seat> {
-        self.status.motions.supporters(measure, self.status.clock_ms)
+        self.status.motions.supporters(measure, self.group_time())
     }
 
     /// This operator's motion that one for `measure` would replace.
@@ -26,13 +47,17 @@ impl OwnPeer {
         measure: &Measure,
         is_needed: impl Fn(&OwnPeer) -> bool,
     ) -> Result<()> {
+        self.refresh_time()?;
         let (group, by, deadline) = (self.id.group(), self.id.seat(), Instant::now() + TIMEOUT);
-        let (first, until) =
-            (self.status.motions.sequences[by.index()], self.status.clock_ms + STANDS_FOR_MS);
+        let first = self.status.motions.sequences[by.index()];
         loop {
             let last = self.status.motions.sequences[by.index()];
             let stands = self.own_motion(measure).map(|it| &it.measure);
-            if last > first && stands == is_needed(self).then_some(measure) {
+            let until = self.group_time() + STANDS_FOR_MS;
+            let is_misdated = self
+                .own_motion(measure)
+                .is_some_and(|it| it.until.abs_diff(until) > MISDATED_BY_MS);
+            if last > first && !is_misdated && stands == is_needed(self).then_some(measure) {
                 return Ok(());
             }
             let own = self
@@ -40,7 +65,7 @@ impl OwnPeer {
                 .motions
                 .standing
                 .iter()
-                .filter(|it| it.by == by && self.status.clock_ms < it.until);
+                .filter(|it| it.by == by && self.group_time() < it.until);
             ensure!(
                 stands.is_some() || own.count() < MAX_MOTIONS,
                 "{MAX_MOTIONS} of your motions stand, which is the most"

@@ -4,9 +4,9 @@ use crate::remote::{self, Report};
 use anyhow::{Result, ensure};
 use harbourline_console::eprintln;
 use harbourline_link::roster_file;
-use harbourline_node::Config;
+use harbourline_node::{Config, seat_name};
 use harbourline_peer::Status;
-use harbourline_types::{Genesis, Member, PeerId, Roster, Verifier};
+use harbourline_types::{Genesis, Member, Newcomer, PeerId, Roster, Verifier};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -36,6 +36,16 @@ impl Network {
     /// The present holder of one of this network's seats.
     pub fn member(&self, peer: PeerId) -> &Member {
         self.roster.member(&self.genesis, peer).expect("the seat is of this network")
+    }
+
+    /// Refuses a newcomer with a key that holds a seat, be it by a handover.
+    pub fn check_keys_are_free(&self, newcomer: &Newcomer) -> Result<()> {
+        for peer in self.genesis.peers().filter(|it| it.group() != newcomer.group) {
+            let key = self.member(peer).key;
+            let is_free = newcomer.asset.members.iter().all(|it| it.key != key);
+            ensure!(is_free, "the key {key} has a seat in {}", seat_name(&self.genesis, peer));
+        }
+        Ok(())
     }
 
     /// Asks whoever is at a published address.

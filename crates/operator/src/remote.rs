@@ -3,7 +3,9 @@
 use anyhow::{Result, bail};
 use harbourline_link::blocking::Session;
 use harbourline_peer::Status;
-use harbourline_types::{BrokerMessage, ClientMessage, Genesis, Handover, PublicKey, codec};
+use harbourline_types::{
+    BrokerMessage, ClientMessage, Genesis, Handover, PublicKey, Reason, SecretKey, codec,
+};
 use serde::Serialize;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -39,10 +41,43 @@ pub struct Report {
 pub fn ask(
     genesis: &Genesis,
     address: &str,
-    mut messages: Vec<ClientMessage>,
+    messages: Vec<ClientMessage>,
     timeout: Duration,
 ) -> Result<Report> {
-    let mut session = Session::open(address, genesis.id(), timeout)?;
+    converse(Session::open(address, genesis.id(), timeout)?, messages)
+}
+
+/// The same for the holder of that peer's `key`, who gets in though it has no room for clients.
+pub fn ask_own(
+    genesis: &Genesis,
+    (address, key): (&str, &SecretKey),
+    messages: Vec<ClientMessage>,
+    timeout: Duration,
+) -> Result<Report> {
+    // A peer that has yet to be upgraded knows only the clients' way in.
+    match ask(genesis, address, messages.clone(), timeout) {
+        Err(error) if error.is::<Full>() => {
+            let mut session = Session::open_as(address, genesis.id(), key, timeout)?;
+            session.send(&harbourline_node::admin::operator_greeting())?;
+            converse(session, messages).map_err(|why| why.context(Full))
+        }
+        report => report,
+    }
+}
+
+/// The peer runs, but takes no more clients.
+#[derive(Debug)]
+pub struct Full;
+
+impl std::fmt::Display for Full {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(
+            "overloaded: it has all the clients that `sessions` or `sessions_per_address` allows",
+        )
+    }
+}
+
+fn converse(mut session: Session, mut messages: Vec<ClientMessage>) -> Result<Report> {
     messages.push(ClientMessage::Status);
     let asked = Instant::now();
     session.send(&codec::encode(&messages))?;
@@ -56,6 +91,7 @@ pub fn ask(
                     return Ok(Report { key: session.key(), status, clock, lineages });
                 }
                 BrokerMessage::Lineage(lineage) => lineages.push(lineage),
+                BrokerMessage::Goodbye(Reason::Overloaded) => bail!(Full),
                 BrokerMessage::Rejected { reason, .. } | BrokerMessage::Goodbye(reason) => {
                     bail!(reason)
                 }

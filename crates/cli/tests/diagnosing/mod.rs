@@ -5,7 +5,7 @@ use harbourline_node::admin::{self, Fault, Filter};
 use harbourline_types::PeerId;
 
 impl Network {
-    fn inject(&self, names: &[String], fault: Fault) {
+    pub(crate) fn inject(&self, names: &[String], fault: Fault) {
         let inject = |name| admin::inject(&self.path(name).join("data"), fault.clone()).unwrap();
         names.iter().map(String::as_str).for_each(inject);
     }

@@ -14,12 +14,12 @@ impl Network {
         serde_json::from_slice(&fs::read(self.path(name).join("member.json")).unwrap()).unwrap()
     }
 
-    fn address(&self, name: &str) -> String {
+    pub(crate) fn address(&self, name: &str) -> String {
         self.descriptor(name)["address"].as_str().unwrap().to_owned()
     }
 
     /// The seat that a founder holds.
-    fn seat(&self, founder: &str) -> String {
+    pub(crate) fn seat(&self, founder: &str) -> String {
         let genesis = harbourline_node::load_genesis(&self.path("genesis.json")).unwrap();
         let key = self.descriptor(founder)["key"].as_str().unwrap().parse().unwrap();
         let peer = genesis.peers().find(|peer| genesis.member(*peer).unwrap().key == key);
@@ -27,7 +27,7 @@ impl Network {
     }
 
     /// Sets up `founder`'s successor on `host`, and returns its name.
-    fn successor(&self, founder: &str, host: u8) -> String {
+    pub(crate) fn successor(&self, founder: &str, host: u8) -> String {
         let name = format!("{founder}-next");
         self.new_member(&name, host);
         self.ok(&format!(
@@ -37,7 +37,7 @@ impl Network {
         name
     }
 
-    fn approve(&self, founder: &str, by: &str) -> Result<String, String> {
+    pub(crate) fn approve(&self, founder: &str, by: &str) -> Result<String, String> {
         self.approve_with(founder, by, "")
     }
 
@@ -54,7 +54,7 @@ impl Network {
     }
 
     /// Replaces `founder` as the manual says. With its own `host` it must stop first.
-    fn replace(&mut self, founder: &str, host: u8, ready: [u64; 2]) {
+    pub(crate) fn replace(&mut self, founder: &str, host: u8, ready: [u64; 2]) {
         let next = self.successor(founder, host);
         let keeps_address = self.address(&next) == self.address(founder);
         if keeps_address {

@@ -111,7 +111,7 @@ impl Network {
             return;
         }
         match (Agreement::of(tls), tls::remote_key(tls)) {
-            (Agreement::Wire, None) => self.open_session(id, connection.source),
+            (Agreement::Wire, None) => self.open_session(id, connection.source, false),
             (Agreement::Wire, Some(_)) => {}
             (Agreement::Notice, _) => {
                 self.writer(id).into_iter().for_each(|stream| stream.push(&Notice::own(&network)));

@@ -31,6 +31,13 @@ enum Greeting {
         run: u64,
         rules: Rules,
     },
+    /// From one who has proved this peer's own key, and wants a client's session.
+    Operator,
+}
+
+/// The first frame of an operator's session, for which a peer keeps room beyond its limits.
+pub fn operator_greeting() -> Vec<u8> {
+    codec::encode(&Greeting::Operator)
 }
 
 impl Network {
@@ -124,7 +131,14 @@ impl Network {
             Ok(Greeting::Handover(handover)) => return self.take_handover(id, &handover),
             Ok(Greeting::Hello { peer, run }) => (peer, run, UNSTATED),
             Ok(Greeting::Mate { peer, run, rules }) => (peer, run, rules),
-            Err(_) => return self.close(id, &"its greeting makes no sense"),
+            Ok(Greeting::Operator)
+                if is_accepted && tls::remote_key(tls) == Some(self.settings.key.public()) =>
+            {
+                return self.open_session(id, open.source, true);
+            }
+            Ok(Greeting::Operator) | Err(_) => {
+                return self.close(id, &"its greeting makes no sense");
+            }
         };
         let holds_seat = self.holds_seat(id, peer);
         if holds_seat && (peer.group() != self.mates.group() || rules == Rules::NEWEST) {

@@ -1,7 +1,7 @@
 //! All of a peer's connections, on one port and one thread.
 
 mod admit;
-mod greeting;
+pub mod greeting;
 mod links;
 mod reading;
 mod sessions;

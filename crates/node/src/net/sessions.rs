@@ -13,6 +13,8 @@ const IDLE: Duration = Duration::from_secs(60);
 const GOODBYE_TIME: Duration = Duration::from_secs(2);
 /// A client with this many bytes unread is too slow to keep.
 const MAX_BACKLOG: usize = 32 << 20;
+/// Sessions past the limit, for those who hold the peer's own key.
+const KEPT_FOR_OPERATOR: usize = 8;
 
 /// Counts sessions.
 #[derive(Default)]
@@ -62,14 +64,17 @@ impl Network {
         }
     }
 
-    pub(super) fn open_session(&mut self, id: Id, source: IpAddr) {
+    pub(super) fn open_session(&mut self, id: Id, source: IpAddr, is_operator: bool) {
         if self.filter.clients {
             return self.set_role(id, Role::Ignored);
         }
         let Census { total, by_source, .. } = &mut self.sessions;
         let from_source = by_source.get(&source).copied().unwrap_or(0);
         let crowding = from_source >= self.settings.limits.sessions_per_address;
-        if *total >= self.settings.limits.sessions || crowding && !source.is_loopback() {
+        let kept = if is_operator { KEPT_FOR_OPERATOR } else { 0 };
+        if *total >= self.settings.limits.sessions.saturating_add(kept)
+            || crowding && !source.is_loopback() && !is_operator
+        {
             self.counters.over_limit += 1;
             return self.say_goodbye(id, Reason::Overloaded);
         }

@@ -55,8 +55,11 @@ pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i6
         Some(those(holds)).filter(|seats| seats.len() >= TOO_MANY).map(|seats| seats.join(", "))
     };
     let mut found = Vec::new();
-    if those(&|_, status| status.working).len() < QUORUM {
+    let working = those(&|_, status| status.working).len();
+    if working + members.iter().filter(|row| row.is_full).count() < QUORUM {
         found.push(format!("fewer than {QUORUM} members are working"));
+    } else if working == 0 {
+        found.push("no working member has room for another client".into());
     } else if let Some(why) = failure(members, group) {
         found.push(format!("it certifies nothing: a read through each member failed ({why})"));
     }

@@ -5,7 +5,7 @@ mod probe;
 mod table;
 mod upgrade;
 
-use crate::remote::Clock;
+use crate::remote::{Clock, Full};
 use crate::{files, network::Network};
 use anyhow::{Context, Result, ensure};
 use harbourline_node::{Config, admin, seat_name};
@@ -50,6 +50,9 @@ struct Row {
     status: Option<Status>,
     error: Option<String>,
     clock: Option<Clock>,
+    /// It runs, but had no room for this command's session, so it may well be working.
+    #[serde(skip)]
+    is_full: bool,
     #[serde(skip)]
     answers: probe::Answers,
     /// What is wrong with it besides the problems that it states itself.
@@ -153,11 +156,15 @@ fn survey(network: &mut Network, timeout: Duration) -> Vec<Row> {
             report.iter().for_each(|report| network.learn(report));
             let clock = report.as_ref().ok().and_then(|report| report.clock);
             let status = report.and_then(|report| Network::status_of(&member, report));
+            let is_full = status.as_ref().is_err_and(|error| error.is::<Full>());
             let error = status.as_ref().err().map(|error| format!("{error:#}"));
             let (seat, status, clock) =
                 (seat_name(&genesis, peer), status.ok(), clock.filter(|_| error.is_none()));
             let (answers, findings) = Default::default();
-            rows.insert(peer, Row { seat, member, status, error, clock, answers, findings });
+            rows.insert(
+                peer,
+                Row { seat, member, status, error, clock, is_full, answers, findings },
+            );
         }
     }
 }
@@ -189,7 +196,7 @@ fn try_groups(network: &Network, rows: &mut [Row], timeout: Duration) {
     let has_quorum = |group: &GroupId| {
         rows[position(&network.genesis, *group) * SEATS..][..SEATS]
             .iter()
-            .filter(|row| is_working(row))
+            .filter(|row| is_working(row) || row.is_full)
             .count()
             >= QUORUM
     };
@@ -235,7 +242,10 @@ impl Group {
     fn new(network: &Network, group: GroupId, peers: Vec<Row>, troubles: Vec<String>) -> Group {
         let reports = || peers.iter().filter_map(|row| row.status.as_ref());
         let most = |field: fn(&Status) -> u64| reports().map(field).max().unwrap_or(0);
-        let unheard = (0..).zip(&peers).filter(|(_, row)| row.status.is_none()).map(|row| row.0);
+        let unheard = (0..)
+            .zip(&peers)
+            .filter(|(_, row)| row.status.is_none() && !row.is_full)
+            .map(|row| row.0);
         Group {
             asset: network.genesis[group].symbol.clone(),
             epoch: network.roster.epoch(group),
