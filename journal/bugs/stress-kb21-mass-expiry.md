@@ -27,3 +27,5 @@ Granting all 16,384 in one commit took 0.35 s, and 10,240 took 0.2 to 0.3 s, in 
 
 **Tried.** A budget of 8,192 records a commit, past which further extracts were left unacknowledged, to be said again. The expected failure then passed. But what is left out waits for its sender's next repeat, 500 ms or more, and it may be another group's grant
 or Ready with a deadline. One large extract still had to be applied whole. That trades a commit of 0.35 s, in which no fill is known to have been lost, for a longer wait, so it was dropped.
+
+A queue for extracts inside the ledger [failed in two other ways](../521-a-queue-for-streams.md).

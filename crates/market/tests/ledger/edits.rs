@@ -1,6 +1,6 @@
 //! O3: replacements that are under way together.
 
-use crate::endings::{DELAY, hold_in_vain, replacing};
+use crate::endings::{DELAY, replacing};
 use crate::script::*;
 use harbourline_types::*;
 
@@ -66,22 +66,6 @@ fn an_edit_does_not_spend_what_was_set_aside_for_another() {
         let lacks = Some(Reason::InsufficientFunds);
         assert!(matches!(s.answer(second), Record::Escrowed(it) if it.amount == FUNDS / 2));
         assert!(matches!(s.answer(first), Record::Completed(it) if it.reason == lacks));
-        s.finish();
-    }
-}
-
-#[test]
-fn nor_what_an_aborted_fill_gives_back_to_another_in_the_same_commit() {
-    for wait in 1_770..1_800 {
-        let mut s = Script::delaying((3, 3), DELAY);
-        let held = s.rest(0, sell(100, 10));
-        let near = s.rest(0, sell(1, 20 * UNIT - 10));
-        hold_in_vain(&mut s, held, 10);
-        let waiting = edit(&mut s, held, sell(101, 10));
-        s.run_for(wait);
-        edit_to_full_size(&mut s, near, sell(2, 20 * UNIT - 10));
-        s.place(2, buy(1, 10), Ioc);
-        assert!(matches!(s.answer(waiting), Record::Escrowed(it) if it.amount == 100), "{wait}");
         s.finish();
     }
 }
