@@ -21,5 +21,5 @@ Only a fetch that the old ledger would serve causes one.
 
 ## Cost
 
-A fetch by a granted key, a lasting pass or an auditor waits for one commit, or two if a read is under way. It gets "busy" while the group is stopped.
+A fetch by a granted key, a lasting pass or an auditor, like an auditor's read, waits for one commit, or two if a read is under way. It gets "busy" while the group is stopped.
 Public accounts, public records, signed requests and an owner's pass for one question wait for nothing. The added time was not measured on a quiet machine.

@@ -45,8 +45,8 @@ struct Waiting {
     leave: Leave,
     grantors: Grantors,
     question: Question,
-    /// Whether the ledger may lack a revocation that was answered before it came. A read is ordered
-    /// anyway, and judged again by its answer.
+    /// Whether the ledger may lack a revocation that was answered before it came. A granted key's
+    /// read is ordered anyway, and judged again by its answer.
     may_be_outdated: bool,
 }
 
@@ -57,7 +57,8 @@ fn is_named(disclosure: &Disclosure, committee: &Committee, key: Account) -> boo
 
 impl Waiting {
     fn new(from: PeerId, leave: Leave, grantors: Grantors, question: Question) -> Waiting {
-        let may_be_outdated = matches!(question, Question::Fetch { .. });
+        let may_be_outdated =
+            matches!(question, Question::Fetch { .. }) || matches!(grantors, Grantors::Custodians);
         Waiting { from, leave, grantors, question, may_be_outdated }
     }
 
@@ -166,6 +167,10 @@ impl Peer {
             Asked::Read(read.id.group, &read.query, *follows),
         ) {
             Ok(()) if self.sees_all(pass.as_ref()) => {
+                if let Some(Pass { leave, .. }) = pass.filter(|_| !self.sees_all(None)) {
+                    let (grantors, question) = (Grantors::Custodians, Question::Read(asked));
+                    return self.await_ledger(Waiting::new(from, leave, grantors, question));
+                }
                 let expiries = expiries(&asked, |_, _| (Millis::MAX, Millis::MAX));
                 self.tell_expiries(from, &asked, expiries);
                 self.let_in(from, Question::Read(asked));
@@ -306,6 +311,9 @@ impl Peer {
             replica.is_caught_up() && it.is_granted(&ledger, replica.committee(), now)
         }));
         let ends = Vec::from_iter(granted.iter().map(|it| match &it.question {
+            Question::Read(asked) if matches!(it.grantors, Grantors::Custodians) => {
+                expiries(asked, |_, _| (Millis::MAX, Millis::MAX))
+            }
             Question::Read(asked) => expiries(asked, |owner, key| ledger.reads_until(owner, key)),
             Question::Fetch { .. } => Vec::new(),
         }));

@@ -802,3 +802,28 @@ fn each_member_serves_an_auditor_only_while_it_could_hear_of_its_removal() {
         assert!(!serves(&mut net, member, 2, whole), "{member}");
     }
 }
+
+#[test]
+fn an_auditors_read_is_not_let_in_by_a_ledger_that_may_be_outdated() {
+    for is_cut_off in [false, true] {
+        let word = Disclosure { is_public: false, auditors: vec![account(2)] };
+        let mut net =
+            Net::guarded(3, &[BROKER], (0..4).map(|it| (PeerId(it), word.clone())).collect());
+        trade(&mut net);
+        let frames = overhear(&mut net, RIVAL);
+        if is_cut_off {
+            cut_off(&mut net, MEMBER);
+        }
+        let id = ActionId { admit_by: 0, group: BASE, tag: Tag([7; 16]) };
+        let read = Read { id, query: Query::Balances(vec![account(0)]) };
+        let asked = PrivateRead { read, pass: Some(pass(&net, 2, RIVAL)), follows: false };
+        net.inject(
+            Wire::Peers { from: RIVAL, to: MEMBER },
+            codec::encode(&PeerMessage::ReadAs(asked.into())).into(),
+        );
+        net.run(5_000);
+        let frames = if is_cut_off { overhear(&mut net, RIVAL) } else { frames };
+        net.run(5_000);
+        assert_eq!(frames.borrow().iter().any(|it| names_a_trader(it)), !is_cut_off);
+    }
+}
