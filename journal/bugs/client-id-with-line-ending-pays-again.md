@@ -14,4 +14,6 @@
 
 **Left.** The ledger keeps only a hash of a paid id. So if format 5 paid under such an id, its clean form is still unused. The changelog says to check for those.
 
+The first list had only the usual characters with no width. An independent test paid again with five others, so it now has all that Unicode calls ignorable.
+
 **Test.** `market` `transfer_ids::an_id_with_its_files_line_ending_or_mark_does_not_pay_again`, which fails without the fix, and `such_an_id_that_paid_before_an_upgrade_keeps_its_answer`.

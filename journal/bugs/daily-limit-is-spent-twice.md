@@ -15,4 +15,6 @@ Starting a forgotten key at the largest total that was dropped needs no table, b
 
 **Cost.** A key that used its limit at 17:00 no longer has it back the next morning. Format 5's total for a day counts until that day's end, as it did.
 
+**A fault of the fix.** An independent test found that the upgrade counted a total twice, if its key had been revoked and granted again that day. Only the first row counts now (`format_5s_total_for_a_key_that_was_granted_again_counts_once`).
+
 **Test.** `market` `rights::neither_midnight_nor_an_upgrade_restarts_its_day` and `no_number_of_other_keys_revocations_restarts_its_day`. Both fail without the fix.

@@ -92,8 +92,8 @@ impl ClientId {
     /// Whether a new action may take it. Any other looks like a second id, as one does that was read
     /// with its file's line ending or byte order mark.
     pub fn is_plain(&self) -> bool {
-        use hidden::{controls, has_no_width, is_space, marks_direction};
-        !self.0.contains(|it| controls(it) || marks_direction(it) || has_no_width(it))
+        use hidden::{controls, has_no_width, is_space};
+        !self.0.contains(|it| controls(it) || has_no_width(it))
             && self.0.trim_matches(is_space) == self.as_str()
     }
 

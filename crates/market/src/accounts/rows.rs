@@ -85,10 +85,11 @@ impl Accounts {
     }
 }
 
-/// A total for a UTC day counts until that day ends.
+/// A total for a UTC day counts until that day ends. A key that was granted again has its total in two rows.
 fn import_day(settings: &mut Settings, key: PublicKey, (day, amount): (u64, Atoms)) {
-    if amount > 0 {
-        settings.spending.add(key, day.saturating_mul(LIMIT_DAY_MS), amount);
+    let start = day.saturating_mul(LIMIT_DAY_MS);
+    if amount > 0 && settings.spending.of(&key, start) == 0 {
+        settings.spending.add(key, start, amount);
     }
 }
 

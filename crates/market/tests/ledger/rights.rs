@@ -201,6 +201,24 @@ fn neither_midnight_nor_an_upgrade_restarts_its_day() {
 }
 
 #[test]
+fn format_5s_total_for_a_key_that_was_granted_again_counts_once() {
+    use harbourline_market::rows::Row;
+    let (mut s, key) = (with_issuer(2), account(KEY));
+    let granting = Action::grant(key, Rights { daily_limit: 100, ..Rights::default() });
+    by_owner(&mut s, vec![granting.clone(), Action::RevokeKey { key }, granting]);
+    let day = s.now / LIMIT_DAY_MS;
+    s.groups[QUOTE.index()].import(|mut row| {
+        match &mut row {
+            Row::Rights { transferred, .. } => *transferred = (day, 50),
+            Row::Revocation { key: Some(revoked), .. } => revoked.1 = (day, 40),
+            _ => {}
+        }
+        row
+    });
+    assert_eq!(listed(&mut s)[0].transferred, 50);
+}
+
+#[test]
 fn a_new_grant_revives_nothing_that_a_revocation_barred() {
     let (key, limited) = (account(KEY), Rights { daily_limit: 900, ..Rights::default() });
     let (quote, arm) = (Order::new(buy(1, 1), Gtc), Action::CancelAllAfter { after_ms: Some(9) });

@@ -182,8 +182,15 @@ fn deposit_as(s: &mut Script, text: &str) -> Record {
 fn an_id_with_its_files_line_ending_or_mark_does_not_pay_again() {
     let mut s = Script::new(2, 4);
     deposit_as(&mut s, "sepa 4711");
-    for text in ["sepa 4711\r", "sepa 4711\n", "\u{feff}sepa 4711", " sepa 4711", "sepa 4711\u{a0}"]
-    {
+    for text in [
+        "sepa 4711\r",
+        "sepa 4711\n",
+        "\u{feff}sepa 4711",
+        " sepa 4711",
+        "sepa 4711\u{a0}",
+        "sepa 4711\u{fe0f}",
+        "sepa 4711\u{e0001}",
+    ] {
         let answer = deposit_as(&mut s, text);
         assert!(matches!(answer, Record::Refused { reason: Reason::HiddenCharacter, .. }));
     }
