@@ -553,3 +553,15 @@ fn a_header_is_vouched_for_only_by_two_members() {
     assert_eq!(answer(&[(3, false_), (0, real), (1, None)]), [Reading::Header(None)]);
     assert_eq!(answer(&[(3, false_), (0, None)]), []);
 }
+
+/// journal/bugs/no-handover-after-the-256th.md
+#[test]
+#[should_panic(expected = "handover 257 is refused")]
+fn known_issue_a_group_can_change_its_members_only_256_times() {
+    let mut ledger = Ledger::new();
+    for number in 1..=257 {
+        ledger.approve(&[0, 1, 2], (3, number));
+        assert_eq!(ledger.run(&[0, 1, 2]), Some(3), "handover {number} is refused");
+        ledger.hear_other();
+    }
+}

@@ -451,3 +451,17 @@ fn a_lost_proposal_is_not_signed_again_though_its_only_hearer_is_silent() {
 fn a_restored_snapshot_waits_for_the_only_member_that_knows_better() {
     restore_a_snapshot(2);
 }
+
+/// journal/bugs/doubt-beside-a-gone-member-stops-the-group.md
+#[test]
+#[should_panic(expected = "it waits for the member that is gone")]
+fn known_issue_a_member_on_a_damaged_disk_signs_nothing_while_another_is_gone() {
+    let mut world = healthy();
+    world.load(&SOUND, 200, 200 * MS);
+    world.crash(2);
+    crash(&mut world, 0, Fate::Corrupt, &MemoryDisk::default());
+    world.start(0);
+    world.submit(1, Urgency::Urgent);
+    world.run_for(60 * SECOND);
+    assert!(blocks_made(&world, 0) > 0, "it waits for the member that is gone");
+}

@@ -715,3 +715,19 @@ fn a_member_saves_a_checkpoint_that_it_passes_after_the_others_have_restarted() 
     world.run_for(5 * SECOND);
     assert_eq!(world.saved(2).map(|it| it.manifest), world.saved(0).map(|it| it.manifest));
 }
+
+/// journal/bugs/cut-off-restart-takes-no-cancels.md
+#[test]
+#[should_panic(expected = "it waits for another group's clocks")]
+fn known_issue_a_group_that_starts_cut_off_after_ten_minutes_serves_nothing() {
+    let mut world = World::beside_another_group(Conditions::default());
+    ALL.into_iter().for_each(|p| world.start(p));
+    world.run_for(10 * SECOND);
+    world.load(&ALL, 200, SECOND);
+    assert!(world.replica(0).height() > 1);
+    ALL.into_iter().for_each(|p| world.crash(p));
+    world.run_for(700 * SECOND);
+    ALL.into_iter().for_each(|p| world.start(p));
+    world.run_for(60 * SECOND);
+    assert!(!world.replica(0).status().awaits_clocks, "it waits for another group's clocks");
+}
