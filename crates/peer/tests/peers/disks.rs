@@ -9,8 +9,8 @@ use harbourline_peer::{Peer, Setup, Status};
 use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskReply, Event, Lie, Pack, Space};
 use harbourline_types::{
-    Bytes, ClientMessage, Consent, Digest, Fetch, Member, Record, Select, StoredCommit, codec,
-    fixture,
+    BrokerMessage, Bytes, ClientMessage, Consent, Digest, Fetch, Member, Record, Select,
+    StoredCommit, codec, fixture,
 };
 
 const MEMBERS: [PeerId; 4] = [PeerId(0), PeerId(1), PeerId(2), PeerId(3)];
@@ -612,29 +612,34 @@ fn ask_with_one_keeper(ail: impl FnOnce(&mut Net)) -> Option<Unserved> {
     net.reply(ticket).and_then(Result::err)
 }
 
-/// What each of three fetches of `height` gets, if the broker is over a second's round trip from `far`.
-fn fetch_from_afar(mut net: Net, far: &'static [PeerId], height: u64) -> [Option<Unserved>; 3] {
+/// How many commits each of three fetches gets, if the broker can tell. That is over a second's round trip
+/// from `far`. A real client would turn to another broker.
+fn fetch_from_afar(mut net: Net, far: &'static [PeerId], height: u64) -> [Option<usize>; 3] {
     let is_far = move |a, b| a == BROKER && far.contains(&b);
     let mut step = slow_links(&mut net, move |a, b| 600 * u64::from(is_far(a, b) || is_far(b, a)));
     [(); 3].map(|()| {
         let fetch = Fetch { group: BASE, height, select: Select::Commits(1) };
-        let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
+        let session = net.connect(BROKER);
+        net.say(BROKER, session, &[ClientMessage::Fetch { token: 0, fetch }]);
         (0..6_000).for_each(|_| step(&mut net));
-        net.reply(ticket).expect("an answer").err()
+        net.heard[&session].iter().find_map(|message| match message {
+            BrokerMessage::Fetched { extracts, .. } => Some(extracts.len()),
+            _ => None,
+        })
     })
 }
 
 #[test]
 fn a_far_broker_is_given_history_and_is_told_what_does_not_exist() {
-    assert_eq!(fetch_from_afar(with_a_past(), &MEMBERS, 1), [None; 3]);
-    assert_eq!(fetch_from_afar(with_a_past(), &MEMBERS, 999), [Some(Unserved::NoSuchHistory); 3]);
+    assert_eq!(fetch_from_afar(with_a_past(), &MEMBERS, 1), [Some(1); 3]);
+    assert_eq!(fetch_from_afar(with_a_past(), &MEMBERS, 999), [Some(0); 3]);
 }
 
 #[test]
 fn a_broker_learns_to_wait_for_the_one_keeper_if_that_is_far() {
     let mut net = with_a_past();
     prune(&mut net, &MEMBERS[1..], 10);
-    assert_eq!(fetch_from_afar(net, &MEMBERS[..1], 1)[1..], [None; 2]);
+    assert_eq!(fetch_from_afar(net, &MEMBERS[..1], 1)[1..], [Some(1); 2]);
 }
 
 #[test]
