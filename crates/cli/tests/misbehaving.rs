@@ -63,6 +63,9 @@ impl Dev {
         let mut config =
             harbourline_node::Config::new(self.path("genesis.json"), key, data.clone());
         config.listen = Some("127.0.0.1:0".parse().unwrap());
+        // It would not start if it could reach the first.
+        let first = config.network().unwrap().member(PeerId(peer)).unwrap().address.clone();
+        config.addresses.insert(first, "127.0.0.1:0".into());
         config.save(&file).unwrap();
         let mut command = harbourline();
         command.args(["node", "--config"]).arg(file).stderr(Stdio::null());

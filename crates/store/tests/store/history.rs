@@ -579,27 +579,6 @@ fn an_archive_that_comes_back_empty_has_its_losses_told_before_its_return() {
     disk.store.close();
 }
 
-/// The scrubber goes from the newest file down, and here the oldest goes while it reads the newest.
-#[test]
-fn a_deleted_file_is_missed_before_the_scrubber_comes_to_it() {
-    let directory = tempdir().unwrap();
-    write_files(directory.path(), &[1..2, 2..3, 3..4]);
-    let (oldest, (tell, told)) = (sorted_files(directory.path()).remove(0), mpsc::channel());
-    let reads = tell.clone();
-    let is_genuine = Arc::new(move |height, _: &[u8]| {
-        if height == 3 && fs::remove_file(&oldest).is_ok() {
-            std::thread::sleep(Duration::from_secs(3));
-        } else if height == 2 && !oldest.exists() {
-            _ = reads.send("the next file is read");
-        }
-        true
-    });
-    let options = Options { is_genuine, ..options(directory.path()) };
-    let store = Store::open(&options, move |_| _ = tell.send("a loss")).unwrap().0;
-    assert_eq!(told.recv(), Ok("a loss"));
-    store.close();
-}
-
 #[test]
 fn a_file_that_cannot_be_read_is_not_denied_until_it_is_deleted() {
     let directory = tempdir().unwrap();

@@ -474,3 +474,17 @@ impl Scrubber {
         chores
     }
 }
+
+#[test]
+fn a_deleted_file_is_missed_before_the_scrubber_comes_to_it() {
+    let data = tempfile::tempdir().unwrap();
+    let mut history = History::open(data.path(), None).unwrap();
+    history.append(1, "closed".into()).and_then(|()| history.close()).unwrap();
+    history.append(2, "open".into()).and_then(|()| history.sync()).unwrap();
+    super::list(&history.directory).unwrap().iter().for_each(|(_, path)| delete(path).unwrap());
+    let (history, (tell, told)) = (Arc::new(Mutex::new(history)), std::sync::mpsc::channel());
+    let tell = Box::new(move |reply| tell.send(reply).unwrap());
+    Scrubber::new(history.clone(), Arc::new(|_, _| true), None, tell).0.do_urgent_chores().unwrap();
+    assert!(told.try_iter().eq([DiskReply::HistoryLost, DiskReply::HistoryLost]));
+    assert!(crate::lock(&history).lookup().held().is_empty());
+}
