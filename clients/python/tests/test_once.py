@@ -366,10 +366,12 @@ async def test_a_repeated_edit_is_known_as_such_once_the_old_order_is_pruned(
     assert (await edit(price=20)).id == first.id
     with pytest.raises(hl.DuplicateId):
         await edit(price=30)
-    for amount in "0.005", 0:
-        await client.reduce_order(first.id, MARKET, amount)
-        with pytest.raises(hl.MayHaveRun):
-            await edit(price=20)
+    await client.reduce_order(first.id, MARKET, "0.005")
+    with pytest.raises(hl.MayHaveRun):
+        await edit(price=20)
+    await client.cancel_order(first.id)
+    with pytest.raises(hl.MayHaveRun):
+        await edit(price=20)
 
 
 async def test_a_taker_is_sealed_with_the_cancel_that_funds_it(

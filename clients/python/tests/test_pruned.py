@@ -20,6 +20,7 @@ from harbourline import wire
 from harbourline.answers import Answer, forgotten
 from harbourline.clock import Instant
 from harbourline.paging import Cursor
+from harbourline.streams import follow
 from harbourline.submitting import Submission
 from harbourline.times import Tape
 
@@ -318,3 +319,37 @@ async def test_a_retry_whose_fill_the_other_group_has_pruned_is_told_that_it_ran
     with pytest.raises(hl.AlreadyRan) as ran:
         await sell()
     assert ran.value.first == first.id
+
+
+@pytest.mark.parametrize("call", ["watch_trades", "watch_my_trades"])
+async def test_a_watch_goes_on_from_where_it_got_to_and_not_from_its_last_trade(
+    dev: Dev, trader: NewTrader, monkeypatch: pytest.MonkeyPatch, call: str
+) -> None:
+    """What came after that trade may have been pruned."""
+    maker, taker = await trader(), await trader()
+    starts, passed, fails = asyncio.Queue[int | None](), list[int](), asyncio.Event()
+
+    async def failing(chain: Any, after: int | None) -> AsyncIterator[Any]:
+        starts.put_nowait(after)
+        async with aclosing(follow(chain, after)) as links:
+            async for link in links:
+                yield link
+                passed.append(link.sequence)
+                if fails.is_set():
+                    raise hl.Unavailable("the broker has restarted")
+
+    for module in "my_trades", "successors":
+        monkeypatch.setattr(f"harbourline.{module}.follow", failing)
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, maker)) as bot:
+        watch = asyncio.create_task(getattr(bot, call)(MARKET))
+        await starts.get()
+        await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
+        await taker.create_order(MARKET, "limit", "buy", "0.1", 1000)
+        await watch
+        fails.set()
+        await maker.create_order(MARKET, "limit", "sell", "0.1", 90_000)
+        with pytest.raises(Exception, match="has restarted"):
+            await getattr(bot, call)(MARKET)
+        reached, watch = passed[-1], asyncio.create_task(getattr(bot, call)(MARKET))
+        assert await starts.get() == reached
+        watch.cancel()

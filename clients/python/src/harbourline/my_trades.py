@@ -12,7 +12,7 @@ from .network import Market
 from .paging import Cursor
 from .results import Trade
 from .settling import OtherLeg
-from .streams import follow
+from .streams import Passed, follow
 
 
 class MyTrades:
@@ -41,7 +41,9 @@ class MyTrades:
             paid, self.chain.history_away = None, True
         return replace(trade, fee=paid.fee) if paid else trade
 
-    async def watch(self, after: int | str | None) -> AsyncGenerator[Trade, None]:
+    async def watch(
+        self, after: int | str | None, passed: Passed[str] = None
+    ) -> AsyncGenerator[Trade, None]:
         cursor = Cursor.parse(0 if after is None else after)
         past, known = 0 if after is None else (await self.chain.head()).sequence, Instant.now()
         async with aclosing(follow(self.chain, None if after is None else cursor.whole)) as links:
@@ -49,3 +51,5 @@ class MyTrades:
                 known = known if link.sequence <= past else Instant.now()
                 for trade in cursor.later(self.of(link)):
                     yield await self._with_fee(trade, known, is_latest=False)
+                if passed:
+                    passed(f"{link.sequence}/{'-'.join(map(str, cursor.shown))}".removesuffix("/"))

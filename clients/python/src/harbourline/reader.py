@@ -52,7 +52,7 @@ from .results import (
     Trade,
 )
 from .steps import FillCertificate
-from .streams import follow, merged
+from .streams import Passed, follow, merged
 from .successors import markets_from, watch_trades, while_named
 from .times import Tape, with_trade_times
 from .transport import Query, Route
@@ -479,14 +479,19 @@ class Reader:
                     yield book
 
     def watch_trades(
-        self, symbol: str, after: int | None = None, *, began: Instant | None = None
+        self,
+        symbol: str,
+        after: int | None = None,
+        *,
+        began: Instant | None = None,
+        passed: Passed[int] = None,
     ) -> AsyncGenerator[list[PublicTrade], None]:
         """The market's trades after a `sequence`, or else since a moment of this program, or now.
 
         There is one list for each number.
         """
         start = (began or Instant.now()) if after is None else after
-        return watch_trades(self._brokers, symbol, start)
+        return watch_trades(self._brokers, symbol, start, passed)
 
     async def watch_account(
         self, asset: str, after: int | None = None
@@ -564,10 +569,12 @@ class Reader:
                 yield order
 
     def watch_my_trades(
-        self, symbol: str, after: int | str | None = None
+        self, symbol: str, after: int | str | None = None, *, passed: Passed[str] = None
     ) -> AsyncGenerator[Trade, None]:
         """The account's trades from now, or after a trade's `cursor` or the base's `sequence`."""
-        return MyTrades(self._brokers, self.network.market(symbol), self._owner, True).watch(after)
+        return MyTrades(self._brokers, self.network.market(symbol), self._owner, True).watch(
+            after, passed
+        )
 
 
 def _levels(limit: int) -> int:

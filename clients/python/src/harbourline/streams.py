@@ -13,6 +13,8 @@ from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Subscription
 
 T = TypeVar("T")
+# Is told each `after` from which a watch could go on, even where no trade came.
+Passed = Callable[[T], None] | None
 # So a broker is left once it is 2.5 s behind.
 _BETWEEN_READS, _TO_CATCH_UP = 1.5, 1.0
 # The share of `patience` after which a quiet broker is pinged, and in which it must answer that.

@@ -11,7 +11,7 @@ from .clock import Instant
 from .listings import has_successor
 from .network import Market, UnknownName
 from .results import PublicTrade
-from .streams import follow
+from .streams import Passed, follow
 from .tasks import running
 from .times import Tape
 from .wire import Side
@@ -60,7 +60,7 @@ async def while_named(
 
 
 async def watch_trades(
-    brokers: Brokers, symbol: str, start: int | Instant
+    brokers: Brokers, symbol: str, start: int | Instant, passed: Passed[int] = None
 ) -> AsyncGenerator[list[PublicTrade], None]:
     """A market's last trades, even of fills that were in doubt, come before its successor's."""
     market, since = brokers.network.market(symbol), 0
@@ -81,6 +81,8 @@ async def watch_trades(
                 after = link.sequence
                 if trades := [t for t in await tape.dated(tape.of(link)) if t.timestamp > since]:
                     yield trades
+                if passed:
+                    passed(after)
         if head and head.in_doubt:
             await asyncio.sleep(_LOOK_EVERY)
         elif head:

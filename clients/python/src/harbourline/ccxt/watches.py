@@ -104,9 +104,14 @@ class Watches(Calls):
     ) -> Any:
         accept(params)
         name, began = self._market(symbol).symbol, Instant.now()
+        after: int | None = None
 
-        def trades(last: list[PublicTrade] | None) -> AsyncGenerator[list[PublicTrade], None]:
-            return self._client.watch_trades(name, last[-1].sequence if last else None, began=began)
+        def passed(sequence: int) -> None:
+            nonlocal after
+            after = sequence
+
+        def trades(_: list[PublicTrade] | None) -> AsyncGenerator[list[PublicTrade], None]:
+            return self._client.watch_trades(name, after, began=began, passed=passed)
 
         since = self._first_since.setdefault(("trades", name), since)
         batches = await self._next(("trades", name), trades)
@@ -121,17 +126,21 @@ class Watches(Calls):
     ) -> Any:
         """A call may give `since`, or a trade's cursor as `after`, to start in the past."""
         name, after = self._market(symbol).symbol, accept(params, "after").get("after")
-        began = Instant.now()
+        began, start = Instant.now(), after
 
-        async def trades(last: Trade | None) -> AsyncGenerator[Trade, None]:
-            nonlocal after
-            after = last.cursor if last else after
-            if after is None and since is None:
-                after = await self._reader.sequence_before(self._market(name).base.symbol, began)
-            elif after is None and since is not None:
-                after = await self._reader.sequence_before_trades(name, since)
-            async with aclosing(self._reader.watch_my_trades(name, after)) as stream:
+        def passed(cursor: str) -> None:
+            nonlocal start
+            start = cursor
+
+        async def trades(_: Trade | None) -> AsyncGenerator[Trade, None]:
+            nonlocal start
+            if start is None and since is None:
+                start = await self._reader.sequence_before(self._market(name).base.symbol, began)
+            elif start is None and since is not None:
+                start = await self._reader.sequence_before_trades(name, since)
+            async with aclosing(self._reader.watch_my_trades(name, start, passed=passed)) as stream:
                 async for trade in stream:
+                    start = trade.cursor
                     yield trade
 
         feed, before = self._feeds.get(("mine", name)), self._starts.get(name, (None, None))
