@@ -8,7 +8,7 @@
 
 **Cause.** An order that is in no book yet was taken for one that has ended.
 
-**Fix.** Both wait until its fate is decided, or fail and send nothing.
+**Fix.** Both, and `Client::edit`, wait until its fate is decided, or fail and send nothing.
 
 **Cost.** One more read if the order is not open.
 

@@ -54,7 +54,7 @@ impl Intent<'_> {
     async fn can_only_repeat(&self, this: &Try<'_>) -> Result<bool> {
         let Intent::Sign(action, _) = self else { return Ok(true) };
         let group = admitting_group(this.client.genesis(), action, this.options.group)?;
-        this.is_held(group).await.context("an earlier try may have run")
+        this.is_held(group, action).await.context("an earlier try may have run")
     }
 }
 

@@ -66,10 +66,16 @@ impl Try<'_> {
         unknown.or(other)
     }
 
-    /// Whether any action holds the client id in `group`.
-    pub async fn is_held(&self, group: GroupId) -> Result<bool, Error> {
-        let Some(action) = expired_order(self.client.genesis(), group) else { return Ok(false) };
-        let options = Options { client_id: self.options.client_id, ..Options::default() };
+    /// Whether any action in `group` holds the client id that `asked` would take. A transfer's is the
+    /// account's, so only a transfer finds it.
+    pub async fn is_held(&self, group: GroupId, asked: &Action) -> Result<bool, Error> {
+        let question = match *asked {
+            Action::Transfer { to, .. } => Some(Action::Transfer { to, amount: 0 }),
+            _ => expired_order(self.client.genesis(), group),
+        };
+        let Some(action) = question else { return Ok(false) };
+        let Options { client_id, first_tried, .. } = self.options;
+        let options = Options { client_id, first_tried, ..Options::in_group(group) };
         match self.client.act(&self.trader, action, options).await {
             Err(Error::Refused { .. }) => Ok(false),
             Ok(_) | Err(Error::ClientIdUsed { .. }) => Ok(true),

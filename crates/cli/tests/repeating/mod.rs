@@ -89,6 +89,9 @@ fn a_command_that_saved_its_certificate_is_repeated() {
     let (first, again) = (network.json(&pay("a")), network.json(&pay("a")));
     assert_eq!([&again["id"], &again["repeat"]], [&first["id"], &json!(true)]);
     network.fails(&pay("b"), "already exists");
+    network.ok(&format!("key grant {payee} --daily-limit BTC=1 --key seller"));
+    let teller = format!("--key buyer --account {}", network.accounts()[0]);
+    assert_eq!(network.json(&pay("a").replace("--key seller", &teller))["id"], first["id"]);
     network.assert_bought("0.01");
 }
 

@@ -213,7 +213,7 @@ impl Client {
     ) -> Result<Answer, Error> {
         let options = Options { kept_size: edit.lots.is_none(), ..Options::default() };
         let try_once = || async {
-            let open = self.reading_as(trader).order_detail(trader.account(), order).await?;
+            let open = self.reading_as(trader).order_once_placed(trader.account(), order).await?;
             let new = edit.of(&open.ok_or(Error::NotOpen(order))?);
             self.act(trader, Action::Place(new), options).await
         };
