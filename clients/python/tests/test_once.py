@@ -428,7 +428,7 @@ async def test_asking_again_gives_a_call_only_its_own_outcome(
 
 
 @pytest.mark.parametrize("name", [None, "named"])
-async def test_no_repeat_calls_an_order_open_that_the_client_itself_has_cancelled(
+async def test_an_order_that_rests_though_turned_away_stays_and_its_repeat_finds_it(
     trader: NewTrader, liar: Liar, name: str | None
 ) -> None:
     client = await trader([liar.url], timeout=4)
