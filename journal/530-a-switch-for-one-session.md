@@ -17,7 +17,7 @@ All were weighed on paper, and only the last was built.
 | A short expiry on each order | Each renewal is a replacement, which loses the order's place. |
 | A session's switch as a stop, with a `Stopped` record and a bar on late orders | A new record for every decoder. The bar must be remembered, and the gateway must change sessions after a firing, which unorders its own mass cancels. |
 | A session's switch that kills offers at its time, as an expiry does | A maker could see an order, and then let a very short one lapse. |
-| A session's switch that fires as a cancel-all would | Chosen (O18). |
+| A session's switch that fires as a cancel-all would | Chosen (O18), and [changed since](531-when-a-sessions-switch-fires.md). |
 
 Every offer already keeps its stamp's session and sequence number, so offers are no larger. Three choices keep the rest small:
 

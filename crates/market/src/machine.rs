@@ -173,7 +173,7 @@ impl Exchange {
 
     /// Phase 2. No input may use an order whose time has passed, or pass a claim that was held up.
     fn clear_overdue(&mut self, actions: usize, out: &mut Output) {
-        if self.accounts.first_due_switch(&self.cx).is_some() {
+        if self.accounts.has_overdue_switches(&self.cx) {
             self.fire_switches(out);
             self.fire_busy_switches(out);
         }
@@ -191,7 +191,6 @@ impl Exchange {
         self.end_idle_takers(out);
         self.fire_timers(out);
         self.fire_switches(out);
-        self.fire_session_switches(out);
         self.continue_purges(out);
         self.clear_delisted(out);
         self.accounts.tend_room(&self.cx, out);

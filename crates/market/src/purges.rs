@@ -307,7 +307,10 @@ impl Purges {
     /// Whether an offer may still trade. It may be some commits until one that may not is closed.
     pub fn is_live(&self, cx: &Context, accounts: &Accounts, offer: &Offer) -> bool {
         let mut purges = self.purges_of((offer.owner, offer.placed()), |it| it == offer.market);
-        offer.is_live(cx.now) && purges.next().is_none() && !accounts.is_overdue(cx, offer.owner)
+        offer.is_live(cx.now)
+            && purges.next().is_none()
+            && !accounts.is_overdue(cx, offer.owner)
+            && !accounts.has_lapsed(offer.owner, offer.placed().serial, cx.now)
     }
 
     /// Lists what stopped orders trade in a fill, for the stops that wait for it.

@@ -179,7 +179,7 @@ impl Accounts {
 
     /// Whether some switches are due that no commit has had room to fire. They count as fired.
     pub fn has_overdue_switches(&self, cx: &Context) -> bool {
-        self.first_due_switch(cx).is_some()
+        self.first_due_switch(cx).is_some() || self.first_due_session(cx.now).is_some()
     }
 
     pub fn is_overdue(&self, cx: &Context, account: AccountNo) -> bool {

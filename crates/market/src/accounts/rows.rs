@@ -60,7 +60,7 @@ impl Accounts {
                 }
             }
             Row::SessionSwitch { owner, through, due } if owner < self.len() => {
-                let switch = SessionSwitch { through: through.into(), due };
+                let switch = SessionSwitch { through: through.into(), due, held: None };
                 self.set_session_switch(AccountNo(owner), switch);
             }
             Row::Bond { action, owner, amount, until } if owner < self.len() => {

@@ -48,6 +48,8 @@ pub enum End {
         order: Key,
         lots: harbourline_types::Lots,
     },
+    /// As `Setting`, of a session's switch (O18).
+    SessionSetting(u64),
 }
 
 impl End {
@@ -56,7 +58,7 @@ impl End {
         match self {
             End::Cancel { id, .. } | End::Reduction { id, .. } | End::Replacement(id) => Some(*id),
             End::CancelAll(purge) => purge.id.as_ref().map(Key::from),
-            End::SelfTrade(_) | End::Setting(_) => None,
+            End::SelfTrade(_) | End::Setting(_) | End::SessionSetting(_) => None,
         }
     }
 }
@@ -241,6 +243,13 @@ impl Endings {
             self.settings.insert(owner, (self.settings_made, due));
             self.begin(owner, End::Setting(self.settings_made), guard, out);
         }
+    }
+
+    /// Notes that a session's switch has been set to fire soon, and gives that setting's number.
+    pub fn note_session_setting(&mut self, owner: AccountNo, guard: Guard, out: &Output) -> u64 {
+        self.settings_made += 1;
+        self.begin(owner, End::SessionSetting(self.settings_made), guard, out);
+        self.settings_made
     }
 
     fn is_last_setting(&self, owner: AccountNo, number: u64) -> bool {

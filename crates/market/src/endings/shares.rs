@@ -33,7 +33,9 @@ impl Shares {
                 self.stops = moved(self.stops);
                 [Some(Alike::Stops(*owner)), it.id.map(|_| Alike::CancelAlls(*owner, it.market))]
             }
-            End::Replacement(_) | End::SelfTrade(_) | End::Setting(_) => [None; 2],
+            End::Replacement(_) | End::SelfTrade(_) | End::Setting(_) | End::SessionSetting(_) => {
+                [None; 2]
+            }
         };
         self.all = moved(self.all);
         for kind in kinds.into_iter().flatten().chain([Alike::Of(*owner)]) {

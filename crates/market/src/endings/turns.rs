@@ -67,7 +67,7 @@ impl Exchange {
     fn lacks_room(&self, ending: &Ending) -> bool {
         let is_stop = match ending.end {
             End::Setting(number) => self.endings.is_last_setting(ending.owner, number),
-            ref end => matches!(end, End::CancelAll(_)),
+            ref end => matches!(end, End::CancelAll(_) | End::SessionSetting(_)),
         };
         is_stop && !self.purges.beginning.has_room(ending.owner, 0)
     }
@@ -79,7 +79,7 @@ impl Exchange {
             End::Cancel { order, .. } | End::Reduction { order, .. } | End::SelfTrade(order) => {
                 Some(*order)
             }
-            End::CancelAll(_) | End::Setting(_) => None,
+            End::CancelAll(_) | End::Setting(_) | End::SessionSetting(_) => None,
         }
     }
 
@@ -126,6 +126,7 @@ impl Exchange {
                     self.close(slot, CloseCause::SelfTrade, out);
                 }
             }
+            End::SessionSetting(number) => self.finish_session_setting(owner, number, out),
             End::Setting(number) => {
                 if let Some(due) = self.endings.take_setting(owner, number) {
                     self.finish_setting(owner, due, out);

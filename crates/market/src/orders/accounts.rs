@@ -6,7 +6,6 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::Verdict;
-use crate::endings::Guard;
 use crate::exchange::Exchange;
 use harbourline_types::{
     Account, Action, Atoms, Memo, Millis, Output, Party, PublicKey, Reason, Record, Request,
@@ -108,10 +107,8 @@ impl Exchange {
         let account = self.enter_for_setting(party, false, out)?;
         due.map_or(Ok(()), |_| self.room_for_firing(account))?;
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
-        let latest =
-            |it: &Guard| out.time() + it.longest() + self.cx.genesis.timings.longest_hold_ms();
-        let soon = due.zip(self.guard_of_stop(account, None)).filter(|(due, it)| *due < latest(it));
-        let armed = soon.as_ref().map(|(_, guard)| latest(guard)).or(due);
+        let (guard, latest) = due.and_then(|due| self.hold_on_switch(account, due)).unzip();
+        let (soon, armed) = (due.zip(guard), latest.or(due));
         self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
         self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);

@@ -48,10 +48,10 @@ impl Exchange {
         Ok(())
     }
 
-    /// Goes on with a cancel-all or a session's switch whose turn has come (J7).
+    /// Goes on with a cancel-all whose turn has come (J7).
     pub(crate) fn finish_cancel_all(&mut self, owner: AccountNo, purge: Purge, out: &mut Output) {
         let purge = Purge { began: Mark::next(out), ..purge };
-        let Some(order) = purge.id else { return self.start_purge(owner, purge, out) };
+        let Some(order) = purge.id else { return };
         self.actions.resume(&order);
         let party = Party { order, owner: *self.accounts.key(owner) };
         self.cancel_all_now(party, purge, out);

@@ -1,13 +1,13 @@
 //! A session's switch cancels that session's orders, and no others (O18).
 //!
-//! Its firing waits as a cancel-all that came at that moment would (J7), so letting it lapse is no
-//! quicker way out of an offer.
+//! It fires as the account's does (O8): before anything else once it is due, but no sooner than a
+//! cancel-all that came with its last setting would run (J7). So it is no quicker way out of an offer.
 
+use crate::accounts::AccountNo;
 use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
-use crate::bounds::{CLOSES_PER_COMMIT, MAX_SESSION_SWITCHES};
-use crate::endings::End;
+use crate::bounds::MAX_SESSION_SWITCHES;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use harbourline_types::{Account, Action, Atoms, Millis, Output, Party, Reason, Request};
@@ -25,7 +25,17 @@ impl Exchange {
         let bond = self.room_for_session_switch(&party.owner, through)?;
         self.accounts.post_bond(&self.cx, party, bond, out);
         let account = self.accounts.enter(&party.owner);
-        self.accounts.set_session_switch(account, SessionSwitch { through, due });
+        // A setting never brings a switch forward, so settings give the same in any order.
+        let old =
+            self.accounts.session_switch(&party.owner, through).map(|it| (it.through, it.due));
+        let (through, due) =
+            old.map_or((through, due), |it| (through.or_later(it.0), due.max(it.1)));
+        if old != Some((through, due)) {
+            let held = self.hold_on_switch(account, due).map(|(guard, latest)| {
+                (self.endings.note_session_setting(account, guard, out), latest)
+            });
+            self.accounts.set_session_switch(account, SessionSwitch { through, due, held });
+        }
         self.acknowledge(party, 0, out);
         Ok(())
     }
@@ -58,17 +68,24 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn fire_session_switches(&mut self, out: &mut Output) {
-        for _ in 0..CLOSES_PER_COMMIT {
-            let Some((owner, switch)) = self.accounts.pop_session_switch(self.cx.now) else {
-                return;
-            };
-            let signed = Signing { serial: switch.through, seen: 0 };
-            let purge = Purge { signed, ..Purge::of_switch(out) };
-            match self.guard_of_stop(owner, None) {
-                Some(guard) => self.endings.begin(owner, End::CancelAll(purge.into()), guard, out),
-                None => self.start_purge(owner, purge, out),
-            }
-        }
+    /// Fires the owner's that has been due for longest, and says whether there was one.
+    pub(super) fn fire_session_switch(&mut self, owner: AccountNo, out: &mut Output) -> bool {
+        let Some(switch) = self.accounts.pop_session_switch(owner, self.cx.now) else {
+            return false;
+        };
+        let signed = Signing { serial: switch.through, seen: 0 };
+        self.start_purge(owner, Purge { signed, ..Purge::of_switch(out) }, out);
+        true
+    }
+
+    /// Goes on with a setting whose turn has come (J7).
+    pub(crate) fn finish_session_setting(
+        &mut self,
+        owner: AccountNo,
+        number: u64,
+        out: &mut Output,
+    ) {
+        self.accounts.release_session_switch(owner, number);
+        self.fire_session_switch(owner, out);
     }
 }

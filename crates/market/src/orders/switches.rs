@@ -1,21 +1,35 @@
-//! Fires the dead man's switches that are due (O8).
+//! Fires the dead man's switches that are due, of accounts (O8) and of sessions (O18).
 //!
 //! A commit has room for only so many. The rest are *overdue*: their offers are dead already, and
 //! each fires before anything else happens to its account.
 
 use crate::accounts::AccountNo;
 use crate::bounds::CLOSES_PER_COMMIT;
+use crate::endings::Guard;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::waits::ForOwner;
-use harbourline_types::{Account, Output};
+use harbourline_types::{Account, Millis, Output};
 
 impl Exchange {
     pub(crate) fn fire_switches(&mut self, out: &mut Output) {
         for _ in 0..CLOSES_PER_COMMIT {
-            let Some(account) = self.accounts.first_due_switch(&self.cx) else { return };
-            self.fire_apart(account, out);
+            if let Some(account) = self.accounts.first_due_switch(&self.cx) {
+                self.fire_apart(account, out);
+            } else if let Some(account) = self.accounts.first_due_session(self.cx.now) {
+                self.fire_session_switch(account, out);
+            } else {
+                return;
+            }
         }
+    }
+
+    /// If a switch that is set now could fire ahead of earlier orders when it is `due`: what its setting
+    /// must wait for, and the latest that its turn can come (J7).
+    pub(super) fn hold_on_switch(&self, owner: AccountNo, due: Millis) -> Option<(Guard, Millis)> {
+        let guard = self.guard_of_stop(owner, None)?;
+        let latest = self.cx.now + guard.longest() + self.cx.genesis.timings.longest_hold_ms();
+        (due < latest).then_some((guard, latest))
     }
 
     /// Fires the overdue switches of accounts with an order that waits or claims, which could
@@ -36,6 +50,11 @@ impl Exchange {
     pub(super) fn fire_if_overdue(&mut self, owner: &Account, out: &mut Output) {
         if let Some(account) = self.accounts.find_overdue(&self.cx, owner) {
             self.fire_apart(account, out);
+        }
+        if self.accounts.has_overdue_switches(&self.cx)
+            && let Some(account) = self.accounts.find(owner)
+        {
+            while self.fire_session_switch(account, out) {}
         }
     }
 

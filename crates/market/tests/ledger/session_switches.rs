@@ -75,15 +75,62 @@ fn an_order_that_comes_after_its_switch_was_due_is_refused() {
 }
 
 #[test]
-fn a_firing_passes_no_earlier_order_and_spares_the_sessions_next() {
+fn an_order_that_is_placed_after_it_was_due_gets_nothing() {
+    for delay in [0, 200] {
+        let mut s = Script::delaying((2, 2), delay);
+        let (due, offer) = (s.now + 7_000, rest(&mut s, 100, 7_000));
+        s.run_until(due);
+        let ioc = s.place(1, buy(100, 1), Ioc);
+        s.finish();
+        assert_eq!((s.outcome(ioc), cause(&s, offer)), (Ok(0), Some(LAPSED)), "{delay}");
+    }
+}
+
+#[test]
+fn it_holds_though_more_are_due_than_a_commit_can_fire() {
+    const MANY: u64 = 4_300;
+    let mut s = Script::new(2, MANY as u32 + 1);
+    (s.conditions.repeats, s.conditions.restores, s.conditions.seats) = (0.0, 0.05, 4);
+    let at = s.now + 1_000;
+    for trader in 0..MANY {
+        let actions =
+            vec![Action::CancelSessionAt { at }, Action::Place(Order::new(sell(9, 1), Gtc))];
+        let request = s.request(trader, BASE, actions);
+        s.submit(trader, &request);
+    }
+    s.run_until(at - 10);
+    let ioc = s.place(MANY, buy(9, 100), Ioc);
+    s.run_until(at - 5);
+    s.act(MANY - 1, BASE, Action::CancelSessionAt { at: at + 600_000 });
+    s.finish();
+    assert_eq!((s.outcome(ioc), s.holds(MANY - 1, BASE).1), (Ok(0), 0));
+}
+
+#[test]
+fn a_maker_that_stops_its_short_renewals_passes_no_earlier_order() {
     let mut s = Script::delaying((2, 2), 200);
-    let due = s.now + 1_000;
-    let (taken, left) = (rest(&mut s, 100, 1_000), rest(&mut s, 101, 500));
-    s.run_until(due - 1);
+    let (taken, left) = (rest(&mut s, 100, 5_000), rest(&mut s, 101, 500));
+    s.run_for(4_880);
+    for _ in 0..100 {
+        s.act(0, BASE, Action::CancelSessionAt { at: s.now + 8 });
+        s.run_for(1);
+    }
     let ioc = s.place(1, buy(100, 1), Ioc);
-    s.run_for(50);
-    let next = rest(&mut s, 102, 60_000);
+    s.finish();
+    assert_eq!(s.outcome(ioc), Ok(1));
+    assert_eq!([taken, left].map(|it| cause(&s, it)), [None, Some(LAPSED)]);
+}
+
+#[test]
+fn a_short_setting_passes_no_earlier_order_and_spares_the_sessions_next() {
+    let mut s = Script::delaying((2, 2), 200);
+    let (taken, left) = (s.rest(0, sell(100, 1)), s.rest(0, sell(101, 1)));
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    s.act(0, BASE, Action::CancelSessionAt { at: s.now + 7 });
+    s.run_for(150);
     assert_eq!(cause(&s, left), None);
+    s.run_for(150);
+    let next = rest(&mut s, 102, 60_000);
     s.finish();
     assert_eq!(s.outcome(ioc), Ok(1));
     assert_eq!([taken, left, next].map(|it| cause(&s, it)), [None, Some(LAPSED), None]);
