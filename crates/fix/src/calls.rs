@@ -9,7 +9,7 @@ use harbourline_types::{
 };
 use std::collections::HashMap;
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -119,9 +119,24 @@ impl Line {
         News::Prepared(group, prepared)
     }
 
+    /// As [`Line::call`], but once it is `recalled` no further copy leaves.
+    pub async fn call_until(
+        self,
+        call: Call,
+        author: Option<Trader>,
+        recalled: oneshot::Receiver<()>,
+    ) {
+        let (client, request) = (self.client.clone(), call.request.clone());
+        tokio::select! {
+            biased;
+            Ok(()) = recalled => client.abandon(request),
+            () = self.call(call, author) => {}
+        }
+    }
+
     /// Sends the same bytes until each action has an outcome, or its group has forgotten it.
     /// If an earlier run cannot have sent them, their `author` bars orders that are turned away for load.
-    pub async fn call(self, call: Call, mut author: Option<Trader>) {
+    async fn call(self, call: Call, mut author: Option<Trader>) {
         let Call { request, steps, .. } = call;
         let first = request.request.identified().take(1);
         let mut probe: JoinSet<_> = first.map(|it| self.clone().await_admission(it.0)).collect();

@@ -163,6 +163,11 @@ impl Hub {
         self.actions.get(id).is_some_and(|awaited| awaited.request.as_deref() == Some(signed))
     }
 
+    pub fn abandon(&mut self, id: ActionId) {
+        self.actions.remove(&id);
+        self.driver.core().abandon(id);
+    }
+
     pub fn await_reply(
         &mut self,
         ticket: Ticket,

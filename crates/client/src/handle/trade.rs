@@ -331,6 +331,11 @@ impl Client {
         sent.await?
     }
 
+    /// Sends `signed` no more, and ends every wait for its answers. A copy that has left may still run.
+    pub fn abandon(&self, signed: Arc<SignedRequest>) {
+        self.tell(move |hub| signed.request.identified().for_each(|(id, _)| hub.abandon(id)));
+    }
+
     /// Sends one action and waits for its answer.
     pub async fn act(
         &self,

@@ -18,7 +18,7 @@ use harbourline_client::{AccountCommit, Client, Config, Effect, Trader};
 use harbourline_types::{Account, ActionId, Genesis, GroupId, Millis, Reason, SecretKey};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 mod assets;
 mod signing;
@@ -76,6 +76,8 @@ pub struct Trading {
     pub fresh: HashSet<GroupId>,
     /// Calls that wait for the journal.
     unsent: Vec<Call>,
+    /// Calls that the client library has, each with the way to recall it.
+    dispatched: Vec<(Call, oneshot::Sender<()>)>,
     /// Calls that the last run left, or a client that has gone.
     resumed: Vec<Call>,
     /// Their orders go only once the cancels among the steps below this have barred them.
@@ -121,6 +123,7 @@ impl Trading {
             untraced: Default::default(),
             signed_at: Default::default(),
             haste: Default::default(),
+            dispatched: Vec::new(),
             resumed: Vec::new(),
             withheld_below: 0,
             symbols: Default::default(),
@@ -332,8 +335,16 @@ impl Trading {
         !self.unsent.is_empty()
     }
 
-    /// A request that has not left by now is sent only to learn its fate.
+    /// A request that has not left by now is sent only to learn its fate. The client library may still
+    /// hold any that is not known to be admitted, or may send it again.
     pub fn withhold_calls(&mut self, state: &State) {
+        let may_yet_place = |(Call { request, .. }, _): &mut (Call, _)| {
+            !request.request.is_protective()
+                && state.unadmitted_call(request.request.id_at(0)).is_some()
+        };
+        for (call, recall) in self.dispatched.extract_if(.., may_yet_place) {
+            self.resumed.extend(recall.send(()).is_ok().then_some(call));
+        }
         self.resumed.append(&mut self.unsent);
         self.withheld_below = state.serial;
     }
@@ -363,12 +374,20 @@ impl Trading {
         Ok(())
     }
 
+    fn start_call(&mut self, call: Call, author: Option<Trader>) -> Result<()> {
+        let (recall, recalled) = oneshot::channel();
+        tokio::spawn(self.line()?.call_until(call.clone(), author, recalled));
+        self.dispatched.push((call, recall));
+        Ok(())
+    }
+
     pub fn dispatch(&mut self, state: &State) -> Result<()> {
+        self.dispatched.retain(|(_, recall)| !recall.is_closed());
         for call in self.release_calls(state) {
-            tokio::spawn(self.line()?.call(call, None));
+            self.start_call(call, None)?;
         }
         for call in std::mem::take(&mut self.unsent) {
-            tokio::spawn(self.line()?.call(call, self.trader()));
+            self.start_call(call, self.trader())?;
         }
         for (step, streaks) in std::mem::take(&mut self.untraced) {
             tokio::spawn(self.line()?.trace(step, streaks));

@@ -180,3 +180,40 @@ fn each_request_of_orders_that_must_not_outlast_their_client_begins_with_the_swi
     assert!(rig.wire.state.calls.is_empty());
     assert!(matches!(rig.sign::<46>(BASE)[0].2, Action::CancelSessionAt { .. }));
 }
+
+#[tokio::test]
+async fn an_order_that_an_outage_has_kept_back_goes_only_behind_its_cancel_once_its_client_has_gone()
+ {
+    use crate::mock::{Manner, Served};
+    use tokio::time::{Duration, sleep, timeout};
+    let (served, mut rig) = (Served::start(Manner::Honest).await, Rig::new());
+    let (genesis, (events, mut news)) = (served.client.genesis().clone(), mpsc::channel(16));
+    served.brokers().ledger.answers_cancels = true;
+    (rig.trading.genesis, rig.trading.events) = (genesis, events);
+    let mut turn = async |rig: &mut Rig| {
+        rig.trading.advance(&rig.wire.state).unwrap();
+        rig.trading.dispatch(&rig.wire.state).unwrap();
+        let news = timeout(Duration::from_secs(60), news.recv());
+        let Ok(Some(Event::Network(news))) = news.await else { panic!("it has no outcome") };
+        rig.trading.take(&mut rig.wire, *news).unwrap();
+    };
+    rig.ask(&order("a", 2, "1", 60));
+    while !rig.trading.has_unsent() {
+        turn(&mut rig).await;
+    }
+    served.brokers().outage = true;
+    rig.trading.dispatch(&rig.wire.state).unwrap();
+    while served.brokers().submitted.is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    rig.trading.cancel_open_orders(&mut rig.wire);
+    sleep(Duration::from_millis(500)).await;
+    served.brokers().outage = false;
+    // Longer than the client library leaves between two copies.
+    sleep(Duration::from_secs(3)).await;
+    while !rig.wire.state.steps.is_empty() {
+        turn(&mut rig).await;
+    }
+    let ran = Vec::from_iter(served.brokers().ledger.requests.drain(..).flat_map(|it| it.actions));
+    assert!(matches!(ran[0].1, Action::Cancel { .. }), "{ran:?}");
+}
