@@ -18,4 +18,4 @@ Group 2 aborted its pair with the forger in that fill, as the [limits](../../doc
 
 **Why it is not fixed.** The ledger decides when to try again, and its rules were frozen. An earlier last attempt would have to be weighed against rival sweeps on slow links, which it is there to save.
 
-**Test.** `sim` `a_sweep_through_a_forging_group_ends_within_ten_seconds` is expected to fail.
+**Test.** `market` `contests::known_issue_a_sweeps_last_attempt_leaves_no_time_for_an_appeal` is expected to fail, and needs no forger. The seed no longer shows it, since format 6's other changes moved its timing. It stays as a plain test.

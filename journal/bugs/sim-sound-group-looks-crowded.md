@@ -13,4 +13,4 @@
 
 **Why it is not fixed.** The cause was found as the release closed. [A trial](../trials/ask-an-uncrowded-broker.patch) of two lines asks an uncrowded broker second, and passes both seeds. The same choice of broker sheds load in a real surge, so a change needs the surge tests and a new run of seeds.
 
-**Test.** `sim` `a_group_takes_orders_while_its_partner_is_down` and `a_group_takes_orders_while_it_cannot_hear_its_partner` are expected to fail.
+**Test.** `sim` `a_group_takes_orders_while_it_cannot_hear_its_partner` is expected to fail. Seed 7100710 no longer shows it, since format 6's other changes moved its timing. It stays as a plain test.

@@ -125,23 +125,19 @@ fn nor_does_one_while_a_group_joins() {
     simulate(32_004_605, &[], false).unwrap();
 }
 
-/// A known issue: journal/bugs/sim-sound-group-looks-crowded.md.
 #[test]
-#[should_panic(expected = "met overload")]
 fn a_group_takes_orders_while_its_partner_is_down() {
     simulate(7_100_710, &[], false).unwrap();
 }
 
-/// The same known issue.
+/// A known issue: journal/bugs/sim-sound-group-looks-crowded.md.
 #[test]
 #[should_panic(expected = "met overload")]
 fn a_group_takes_orders_while_it_cannot_hear_its_partner() {
     simulate(7_115_533, &[], false).unwrap();
 }
 
-/// A known issue: journal/bugs/sim-forging-group-delays-a-sweep.md.
 #[test]
-#[should_panic(expected = "ms for sound groups")]
 fn a_sweep_through_a_forging_group_ends_within_ten_seconds() {
     simulate(7_111_086, &[], false).unwrap();
 }

@@ -158,3 +158,28 @@ fn an_ioc_that_is_cancelled_in_line_takes_on_no_further_fill() {
     assert_eq!([first, third].map(|it| s.outcome(it)), [Ok(8_000), Ok(2_000)]);
     s.finish();
 }
+
+/// journal/bugs/sim-forging-group-delays-a-sweep.md
+#[test]
+#[should_panic(expected = "a sweep waits for over ten seconds")]
+fn known_issue_a_sweeps_last_attempt_leaves_no_time_for_an_appeal() {
+    for seed in 0..2_000 {
+        let mut s = network(seed, 3, 350..=550);
+        let rest = |market| (on(market, buy(200, 1)), [s.rest(0, on(market, sell(200, 1)))]);
+        let wanted = [0, 5, 3].map(rest);
+        let legs = Vec::from_iter(wanted.iter().map(|(limit, offer)| (*limit, &offer[..])));
+        s.run_for(2_000);
+        s.sweep(1, &legs);
+        s.run_for(seed * 37 % 500 + 1);
+        let younger = s.sweep(2, &[legs[1], legs[0]]);
+        let (began, gap) = (s.now, s.rng.random_range(1_000..2_500));
+        s.run_for(gap);
+        // The older sweep's second attempt now fails for good, and the younger cedes to it in vain.
+        s.cancel(0, wanted[2].1[0]);
+        s.run_until(began + 8_500);
+        // Its home still reaches a quorum.
+        s.cut.insert(GroupId(2));
+        s.run_for(2_000);
+        assert!(s.answers.contains_key(&younger), "a sweep waits for over ten seconds: {seed}");
+    }
+}
