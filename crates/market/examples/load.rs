@@ -3,7 +3,9 @@
 //!     cargo run --release -p harbourline-market --example load -- assets=60,rate=40000,seconds=20
 //!
 //! Groups commit every 20 ms, and every input travels for 5 to 25 ms of made-up time. A second
-//! argument multiplies those times, and a third adds so many milliseconds to each trip. To count instructions, run it under callgrind with
+//! argument multiplies those times, and a third adds so many milliseconds to each trip. With a fourth, one
+//! cancel in so many becomes a replacement. A fifth is a delay for cancels, in place of the fence.
+//! To count instructions, run it under callgrind with
 //! `--toggle-collect='*Group::apply'`.
 
 #[allow(dead_code, reason = "the tests use the rest")]
@@ -12,7 +14,7 @@ mod harness;
 
 use harbourline_market::Exchange;
 use harbourline_trace::{WARMUP, generate::Generator};
-use harbourline_types::{ActionId, Machine, Millis, Record};
+use harbourline_types::{ActionId, FENCED, Machine, Millis, Record};
 use harness::{Conditions, Group, Net, Player};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -28,15 +30,20 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (commit_ms, delay_ms) = (20 * slow, (5 * slow + lag, 25 * slow + lag));
     let conditions =
         Conditions { commit_ms, delay_ms, seats: 4, history: false, ..Conditions::CALM };
-    let mut player = Player::new(generator.setup(), conditions, 1);
+    let mut setup = generator.setup().clone();
+    let delay = std::env::args().nth(5).map_or(Ok(FENCED), |delay| delay.parse())?;
+    setup.markets.iter_mut().for_each(|it| it.cancel_delay_ms = (delay > 0).then_some(delay));
+    let mut player = Player::new(&setup, conditions, 1);
+    player.replaces_every = std::env::args().nth(4).map_or(Ok(0), |every| every.parse())?;
     let mut sent = BTreeMap::<_, Vec<_>>::new();
     let (mut began, mut frozen) = (None, (0, Vec::new()));
     let mut all = 0;
     for line in &mut generator {
         all += 1;
-        let (id, net) = (player.play(&line), &mut player.net);
+        let (Some(id), net) = (player.play(&line), &mut player.net) else { continue };
         let Some(tag) = line.tag.filter(|tag| **tag != *WARMUP) else { continue };
-        sent.entry(tag).or_default().push((id, net.now));
+        let kind = if player.replacements.contains(&id) { ", replacing" } else { "" };
+        sent.entry((tag, kind)).or_default().push((id, net.now));
         began.get_or_insert_with(|| {
             net.groups
                 .iter_mut()
@@ -58,7 +65,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("actions in all, the warm-up's included: {all}");
     println!("extracts that carried them: {}", net.extracts);
     report_line(net);
-    sent.iter().for_each(|(tag, sent)| report_waits(net, tag, sent));
+    sent.iter().for_each(|((tag, kind), sent)| report_waits(net, &format!("{tag}{kind}"), sent));
     let busiest = net.groups.iter_mut().max_by_key(|group| group.actions).ok_or("no groups")?;
     report_speed(busiest, seconds);
     report_size(busiest)

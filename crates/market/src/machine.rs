@@ -213,6 +213,7 @@ impl Exchange {
         }
         for market in self.offers.take_touched() {
             self.desk().loosen_ties(market);
+            self.desk().forget_unserved_if_clear(market);
             let best = self.desk().best_to_tell(market);
             self.tops.tell(&mut self.cx, market, best, out);
             self.feeds.publish_if_due(&mut self.cx, &mut self.offers, market, out);

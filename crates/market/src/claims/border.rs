@@ -5,9 +5,12 @@
 //! No rule of priority depends on this. It only saves the waits that a cross would cost (M6).
 
 use crate::book::offer::{Slot, rank};
-use crate::claims::Desk;
+use crate::claims::line::{Line, Wait};
 use crate::claims::yielding::OwnClaim;
+use crate::claims::{Claims, Desk};
+use crate::context::Context;
 use crate::tables::Mark;
+use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{FillId, FillKind, Height, Limit, Lots, MarketId, Output, Trade};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -33,6 +36,8 @@ pub struct Border {
     /// An order that would cross this rank of the other half is beyond the border.
     theirs: u64,
     last_order_at: Height,
+    /// The gtcs of this half whose claims have failed, and that so rest, since the book was last uncrossed.
+    unserved: usize,
     /// Oldest first, from when this group's oldest open claim was sent.
     answered: VecDeque<Answered>,
 }
@@ -40,6 +45,23 @@ pub struct Border {
 /// The worst rank in the other half that `limit` crosses.
 fn reach(limit: &Limit) -> u64 {
     rank(limit.side.opposite(), limit.price)
+}
+
+impl Claims {
+    fn unserved(&self, market: MarketId) -> usize {
+        self.borders.get(&market).map_or(0, |it| it.unserved)
+    }
+
+    /// Whether more gtcs have come to rest across the book than one match can clear, or soon may.
+    /// Matches go one at a time, so new gtcs could deepen such a cross faster than it clears (C10).
+    pub fn is_jammed(&self, cx: &Context, market: MarketId) -> bool {
+        let is_stuck = |line: &Line| {
+            matches!(line.wait, Wait::Cross | Wait::Match)
+                && line.turns.len() > MAX_TRADES
+                && line.turns[0].since + cx.genesis.timings.claim_wait_ms < cx.now
+        };
+        self.unserved(market) > MAX_TRADES || self.lines.get(market).is_some_and(is_stuck)
+    }
 }
 
 impl Desk<'_> {
@@ -54,6 +76,16 @@ impl Desk<'_> {
         let border = self.border(limit.market);
         let is_first = std::mem::replace(&mut border.last_order_at, out.height()) < out.height();
         border.theirs <= reach(limit) && (claims > 0 || !is_first) && claims < MAX_CLAIMS
+    }
+
+    pub fn note_unserved(&mut self, market: MarketId) {
+        self.border(market).unserved += 1;
+    }
+
+    pub fn forget_unserved_if_clear(&mut self, market: MarketId) {
+        if self.claims.unserved(market) > 0 && !self.is_crossed(market) {
+            self.border(market).unserved = 0;
+        }
     }
 
     /// The other half has an offer of this `rank`.

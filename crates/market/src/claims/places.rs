@@ -6,7 +6,7 @@ use crate::claims::line::{Holder, Kept};
 use crate::claims::{Claims, Desk};
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output, Place,
+    ActionId, FENCED, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output, Place,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -74,8 +74,18 @@ impl Desk<'_> {
     pub(super) fn is_behind_delay(&self, market: MarketId, fill: FillId) -> bool {
         let delay = self.cx.genesis.cancel_delay(market);
         self.claims.first_place(market).is_some_and(|place| {
-            self.claims.is_behind(fill, place) && self.cx.now < place.time + delay
+            let is_answered = delay == FENCED && self.tops.answered(market) >= place.height;
+            self.claims.is_behind(fill, place) && self.cx.now < place.time + delay && !is_answered
         })
+    }
+
+    /// Whether a place of this group, or the line here, has stood so long that no place should be added.
+    /// Each holds up the other line, and with it the ends for which that half's places wait.
+    pub fn is_backed_up(&self, market: MarketId) -> bool {
+        let place = self.claims.first_place(market).map(|it| it.time);
+        let turn = self.claims.lines.first(market).map(|it| it.since);
+        let long = self.cx.genesis.timings.claim_wait_ms / 2;
+        place.into_iter().chain(turn).any(|since| since + long < self.cx.now)
     }
 
     /// Keeps a place for an order of this group that will claim within `limit`.

@@ -114,7 +114,7 @@ impl Desk<'_> {
     }
 
     /// If so, a gtc's claim may wait for a match, which leaves offers to the claims that wait here (M2).
-    fn is_crossed(&self, market: MarketId) -> bool {
+    pub(super) fn is_crossed(&self, market: MarketId) -> bool {
         self.on_offer(market)
             .next()
             .is_some_and(|best| self.tops.will_cross(&self.offers[best].limit(0)))

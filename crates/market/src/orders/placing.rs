@@ -72,8 +72,13 @@ impl Exchange {
         match order.tif {
             TimeInForce::Ioc | TimeInForce::Fok => self.cx.can_claim(&order.limit),
             TimeInForce::PostOnly if self.tops.crosses(&order.limit) => Err(Reason::WouldTake),
+            TimeInForce::Gtc if self.would_deepen_jam(&order.limit) => Err(Reason::Contended),
             TimeInForce::Gtc | TimeInForce::PostOnly => Ok(()),
         }
+    }
+
+    fn would_deepen_jam(&self, limit: &Limit) -> bool {
+        self.claims.is_jammed(&self.cx, limit.market) && self.tops.will_cross(limit)
     }
 
     /// Escrows an order whose funds have been checked, and lets it claim or rest.
@@ -198,6 +203,10 @@ impl Exchange {
             return self.close(slot, CloseCause::WouldTake, out);
         }
         let was_served = matches!(aborted, None | Some(Reason::NotEnoughOffered));
+        if !was_served && self.is_live(&self.offers[slot]) {
+            let market = self.offers[slot].market;
+            self.desk().note_unserved(market);
+        }
         let has_missed = was_served
             && !was_cut_short
             && own.is_some_and(|own| !self.desk().may_rest(slot, &own));

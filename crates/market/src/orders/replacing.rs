@@ -167,6 +167,9 @@ impl Exchange {
             self.funded(&party.owner, promised)?;
         }
         self.check_entry(order)?;
+        if self.claims_at_once(order) && self.desk().is_backed_up(order.limit.market) {
+            return Err(Reason::Contended);
+        }
         let (id, successors) = (Key::from(&party.order), &self.endings.successors);
         if successors.of(old_id.into()).len() >= MAX_REPLACEMENTS
             || self.has_share_of_ends(old.owner)

@@ -10,8 +10,9 @@ use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
-    Account, Action, Balance, FillId, Holding, Joined, MAX_NEWCOMERS, MarketId, OrderDetail,
-    Output, Query, Read, Reading, Record, Request, TimeInForce, Watermark, Which,
+    Account, Action, ActionId, Balance, FillId, Holding, Joined, MAX_NEWCOMERS, MarketId,
+    OpenOrder, OrderDetail, Output, Query, Read, Reading, Record, Request, TimeInForce, Watermark,
+    Which,
 };
 use serde::Serialize;
 
@@ -69,8 +70,7 @@ impl Exchange {
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
                 let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });
-                let view = |slot| self.offers[slot].view(self.cx.group);
-                Reading::OpenOrders(page.into_iter().map(view).collect())
+                Reading::OpenOrders(page.into_iter().map(|slot| self.view(slot)).collect())
             }
             Query::Keys(owner) => {
                 let grants = self.accounts.grants(owner, self.cx.now);
@@ -116,12 +116,7 @@ impl Exchange {
         let Some(number) = self.accounts.find(owner) else { return Vec::new() };
         let one = match which {
             Which::Page { after, limit } => {
-                let owned =
-                    self.offers.owned(number, Pick::default(), after.as_ref().map(Key::from));
-                return owned
-                    .take(MAX_PAGE.min(*limit) as usize)
-                    .map(|(_, slot, _)| slot)
-                    .collect();
+                return self.page(owner, *after, *limit).flatten().collect();
             }
             Which::Id(order) => self.offers.slot_of(order),
             Which::Named { signer, client_id } => {
@@ -129,13 +124,45 @@ impl Exchange {
                 self.actions.names.open.called(&name).and_then(|named| self.offers.find(&named.key))
             }
         };
-        one.into_iter().filter(|slot| self.offers[*slot].owner == number).collect()
+        one.into_iter()
+            .filter(|slot| self.offers[*slot].owner == number && self.may_trade(*slot))
+            .collect()
+    }
+
+    /// A page of an owner's offers, with `None` for each that it passes over.
+    fn page(
+        &self,
+        owner: &Account,
+        after: Option<ActionId>,
+        limit: u32,
+    ) -> impl Iterator<Item = Option<Slot>> {
+        let (after, mut room) = (after.as_ref().map(Key::from), MAX_PAGE.min(limit));
+        let pick = Pick { market: None, skips_stopped: true };
+        let owned = self.accounts.find(owner).map(|it| self.offers.owned(it, pick, after));
+        owned.into_iter().flatten().map_while(move |(_, slot, _)| {
+            let listed = (room > 0).then(|| self.may_trade(slot).then_some(slot))?;
+            room -= u32::from(listed.is_some());
+            Some(listed)
+        })
+    }
+
+    /// An offer that has ended may still trade what fills hold of it (O11).
+    fn may_trade(&self, slot: Slot) -> bool {
+        self.is_live(&self.offers[slot]) || self.offers[slot].activity().reserved > 0
+    }
+
+    fn view(&self, slot: Slot) -> OpenOrder {
+        let mut view = self.offers[slot].view(self.cx.group);
+        if !self.is_live(&self.offers[slot]) {
+            view.limit.lots = view.filled + view.reserved;
+        }
+        view
     }
 
     fn detail(&self, slot: Slot) -> OrderDetail {
         let offer = &self.offers[slot];
         OrderDetail {
-            open: offer.view(self.cx.group),
+            open: self.view(slot),
             post_only: offer.flags.is_post_only(),
             fee: offer.activity().fee,
             placed_at: (offer.escrowed_at - u64::from(offer.ahead_ms)).min(self.cx.now),

@@ -45,6 +45,8 @@ fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
 
 /// The work of a read apart from the entries of its answer.
 const READ_WORK: usize = 4;
+/// The ended offers that a page of orders passes over. With more it waits for them to be closed.
+const MAX_DEAD_IN_PAGE: usize = 4096;
 
 /// What one commit has spent on reads.
 #[derive(Default)]
@@ -57,6 +59,10 @@ impl ReadAllowance {
 
     pub fn has_room(&mut self, seat: Seat, work: usize) -> bool {
         *self.spent(seat, work) < READ_WORK_PER_COMMIT
+    }
+
+    fn spend_on_dead(&mut self, seat: Seat, work: usize, offers: usize) {
+        *self.spent(seat, work) += offers / 4;
     }
 
     /// A provisional answer also pays for the fills that it names.
@@ -78,15 +84,24 @@ impl Exchange {
         let (mut lists_dead, mut undecideds) = (BTreeMap::new(), None);
         for (seat, arrival, read) in self.cx.waits.take(ForFills) {
             let (work, held) = (self.work_of_read(&read.query), &mut held[seat.index() % SEATS]);
+            let has_room = allowance.has_room(seat, work);
+            let exposure = has_room.then(|| self.exposure(subjects(&read.query)));
+            let awaited = exposure.as_ref().and_then(|it| it.awaited_by(arrival.height));
+            let may_wait = *held + size(&read.query) <= MAX_WAITING_READS;
+            // It is not charged while it waits for a fill, so its page is not looked at.
+            let may_look = has_room && !(awaited.is_some() && may_wait);
             let would_show_dead = match read.query {
                 Query::Book { market, .. } => *lists_dead.entry(market).or_insert_with(|| {
                     self.purges.leave_dead_offers_in(&self.cx, &self.accounts, &self.offers, market)
                 }),
-                _ => false,
+                _ if !may_look => false,
+                _ => {
+                    let dead = self.dead_in_page(&read.query);
+                    allowance.spend_on_dead(seat, work, dead);
+                    dead > MAX_DEAD_IN_PAGE
+                }
             };
-            let can_answer = allowance.has_room(seat, work) && !would_show_dead;
-            let exposure = can_answer.then(|| self.exposure(subjects(&read.query)));
-            let awaited = exposure.as_ref().and_then(|it| it.awaited_by(arrival.height));
+            let can_answer = has_room && !would_show_dead;
             if !can_answer {
                 self.cx.waits.wake_by(self.cx.now);
             }
@@ -96,10 +111,10 @@ impl Exchange {
             let is_early = !is_held && self.lists_arrivals(&read.query, arrival.height);
             allowance.spend(seat, if is_early { work } else { 0 }, 0);
             let waits = is_held || is_early;
-            if waits && *held + size(&read.query) <= MAX_WAITING_READS {
+            if waits && may_wait {
                 *held += size(&read.query);
                 self.cx.waits.push(ForFills, (seat, arrival, read));
-            } else if let Some(exposure) = exposure {
+            } else if let Some(exposure) = exposure.filter(|_| can_answer) {
                 let mut left_out = Vec::new();
                 if awaited.is_some() || exposure.is_in_doubt {
                     let all = undecideds.get_or_insert_with(|| self.undecideds());
@@ -112,6 +127,15 @@ impl Exchange {
                 self.read(&read, left_out, out);
             }
         }
+    }
+
+    fn dead_in_page(&self, query: &Query) -> usize {
+        let (Query::OpenOrders { owner, after, limit }
+        | Query::Orders { owner, which: Which::Page { after, limit } }) = query
+        else {
+            return 0;
+        };
+        self.page(owner, *after, *limit).filter(Option::is_none).take(MAX_DEAD_IN_PAGE + 1).count()
     }
 
     /// Whether the answer would list an order from `height` or before that is not yet on offer (O3).

@@ -27,6 +27,7 @@ mod fences;
 mod forks;
 mod harness;
 mod instant;
+mod jams;
 mod listings;
 mod matching;
 mod members;

@@ -97,3 +97,49 @@ fn a_balance_read_in_a_commit_that_changes_it_matches_its_sequence() {
     let heights: Vec<_> = s.groups[0].records.iter().map(|(at, _)| at.height).collect();
     assert_eq!(heights.first(), heights.last(), "the transfer and the read share a commit");
 }
+
+/// The size that each way of reading gives the first trader's asks.
+fn sizes_read(s: &mut Script, order: ActionId) -> [Lots; 3] {
+    let (owner, after, limit) = (account(0), None, 5);
+    let queries = [
+        Query::OpenOrders { owner, after, limit },
+        Query::Orders { owner, which: Which::Page { after, limit } },
+        Query::Orders { owner, which: Which::Id(order) },
+    ];
+    queries.map(|query| s.ask(BASE, query)).map(|id| {
+        match &s.answer(id).reading().unwrap().reading {
+            Reading::OpenOrders(all) => all.iter().map(|it| it.limit.lots).sum(),
+            Reading::Orders(all) => all.iter().map(|it| it.open.limit.lots).sum(),
+            other => panic!("{other:?}"),
+        }
+    })
+}
+
+#[test]
+fn an_ended_offer_is_read_with_only_the_size_that_is_in_doubt() {
+    let mut s = Script::new(2, 2);
+    let offer = s.rest(0, sell(100, 10));
+    s.place(1, buy(100, 1), Ioc);
+    s.run_for(7);
+    s.cut.insert(QUOTE);
+    s.run_for(20);
+    s.cancel(0, offer);
+    s.run_for(4_000);
+    assert_eq!(s.holds(0, BASE).1, 10, "one lot is in escrow");
+    assert_eq!(sizes_read(&mut s, offer), [1; 3]);
+    s.finish();
+}
+
+#[test]
+fn no_read_lists_expired_offers_that_have_yet_to_be_closed() {
+    for count in [3_000, 20_000] {
+        let mut s = Script::with(2, 1, crate::harness::Conditions::CALM, 1);
+        let expiry = s.now + 2_000;
+        let order = Order { expires_at: Some(expiry), ..Order::new(sell(100, 1), PostOnly) };
+        s.flood(0, order.clone(), count);
+        let last = s.order(0, order);
+        s.rest(0, sell(101, 70));
+        s.run_until(expiry - 5);
+        assert_eq!(sizes_read(&mut s, last), [70, 70, 0], "of {count}");
+    }
+}

@@ -40,6 +40,14 @@ pub fn for_each_seed(usual: &str, run: fn(u64)) {
     }
 }
 
+/// A small network with a delay for cancels in market 0, unless that is 0.
+pub fn with_delay((groups, traders): (u16, u32), delay: Millis) -> (Arc<Genesis>, Arc<Opening>) {
+    let (genesis, opening) = fixture::small_network(groups, traders, FUNDS);
+    let cancel_delays = (delay > 0).then(|| ("A0/A1".to_owned(), delay)).into_iter().collect();
+    let genesis = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
+    (genesis.unwrap().into(), opening)
+}
+
 /// A small network in which every input arrives twice and every ledger has a restored twin.
 pub struct Script {
     net: Net,
@@ -68,12 +76,9 @@ impl Script {
     }
 
     /// As [`Script::new`], with a delay for cancels in market 0 unless that is 0.
-    pub fn delaying((groups, traders): (u16, u32), delay: Millis) -> Script {
-        let (genesis, opening) = fixture::small_network(groups, traders, FUNDS);
-        let cancel_delays = (delay > 0).then(|| ("A0/A1".to_owned(), delay)).into_iter().collect();
-        let genesis = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
+    pub fn delaying(size: (u16, u32), delay: Millis) -> Script {
         let conditions = Conditions { repeats: 1.0, restores: 0.2, ..Conditions::CALM };
-        Script::on((genesis.unwrap().into(), opening), conditions, 1)
+        Script::on(with_delay(size, delay), conditions, 1)
     }
 
     pub fn with(groups: u16, traders: u32, conditions: Conditions, seed: u64) -> Script {

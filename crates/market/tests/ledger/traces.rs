@@ -14,7 +14,7 @@ fn play(spec: &str, conditions: Conditions) -> (Player, Exchange, BTreeMap<Strin
     for line in generator {
         naive.apply(&line);
         let tag = line.tag.as_deref().unwrap_or_default().to_owned();
-        tagged.entry(tag).or_default().push(player.play(&line));
+        tagged.entry(tag).or_default().extend(player.play(&line));
     }
     player.net.finish();
     assert!(tagged.values().flatten().all(|id| player.net.answers.contains_key(id)), "{spec}");

@@ -1,9 +1,10 @@
 //! Plays a generated trace into a [`Net`].
 
 use super::{Conditions, Net, START};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use harbourline_trace::{self as trace, Op, Setup, Tif, Timed};
 use harbourline_types::*;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 /// How long after it is sent an action may be admitted.
@@ -16,6 +17,10 @@ pub struct Player {
     /// Each offer of the trace, with its trader.
     offers: HashMap<u64, (ActionId, u32, Limit)>,
     sent: u64,
+    /// One cancel in so many is held back, and its half's next gtc then replaces that offer. 0 is none.
+    pub replaces_every: u64,
+    pub replacements: HashSet<ActionId>,
+    to_replace: HashMap<(MarketId, GroupId), (ActionId, u32)>,
 }
 
 fn limit(market: u32, side: trace::Side, price: u64, lots: u64) -> Limit {
@@ -43,7 +48,10 @@ fn network(setup: &Setup) -> (Arc<Genesis>, Arc<Opening>) {
     let assets: Vec<_> = setup.assets.iter().map(|a| (a.symbol.clone(), a.decimals)).collect();
     let markets = setup.markets.iter().map(market).collect();
     let genesis = fixture::network(&setup.name, &assets, markets, &opening, |_| String::new());
-    (Arc::new(genesis.expect("a generated network is valid")), Arc::new(opening))
+    let file = GenesisFile::clone(&genesis.expect("a generated network is valid"));
+    let delays = setup.markets.iter().filter_map(|it| Some((it.name.clone(), it.cancel_delay_ms?)));
+    let genesis = Genesis::new(GenesisFile { cancel_delays: delays.collect(), ..file });
+    (Arc::new(genesis.expect("its delays are valid")), Arc::new(opening))
 }
 
 impl Player {
@@ -52,13 +60,17 @@ impl Player {
             net: Net::new(network(setup), conditions, seed),
             offers: HashMap::default(),
             sent: 0,
+            replaces_every: 0,
+            replacements: HashSet::default(),
+            to_replace: HashMap::default(),
         }
     }
 
-    /// Runs the network up to the line's time, and sends it.
-    pub fn play(&mut self, line: &Timed) -> ActionId {
+    /// Runs the network up to the line's time, and sends it unless it is held back.
+    pub fn play(&mut self, line: &Timed) -> Option<ActionId> {
         self.net.run_until(START + line.at_us / 1000);
         let (trader, group, action) = self.translate(&line.op);
+        let (trader, action) = self.with_replacements(&line.op, group, (trader, action))?;
         self.sent += 1;
         let request = fixture::stamped(Request::new(
             self.net.opening.accounts[trader as usize],
@@ -72,6 +84,7 @@ impl Player {
         let id = request.id_at(0);
         if let (Op::Offer(offer), Action::Place(order)) = (&line.op, &request.actions[0].1) {
             self.offers.insert(offer.id, (id, trader, order.limit));
+            self.replacements.extend(order.replaces.map(|_| id));
         }
         // A ledger checks no signature but a sweep's.
         let request = if self.net.conditions.history || matches!(line.op, Op::Sweep { .. }) {
@@ -81,7 +94,31 @@ impl Player {
         };
         let broker = PeerId((trader as usize % self.net.genesis.peers().count()) as u16);
         self.net.send(group, Input::Request { request: Arc::new(request), broker });
-        id
+        Some(id)
+    }
+
+    fn with_replacements(
+        &mut self,
+        op: &Op,
+        group: GroupId,
+        (mut trader, mut action): (u32, Action),
+    ) -> Option<(u32, Action)> {
+        match (op, &mut action) {
+            (Op::Cancel { id }, _) if self.sent.is_multiple_of(self.replaces_every) => {
+                let (old, owner, limit) = self.offers[id];
+                if let Entry::Vacant(next) = self.to_replace.entry((limit.market, group)) {
+                    next.insert((old, owner));
+                    return None;
+                }
+            }
+            (_, Action::Place(order)) if order.tif == TimeInForce::Gtc => {
+                if let Some((old, owner)) = self.to_replace.remove(&(order.limit.market, group)) {
+                    (order.replaces, trader) = (Some(old), owner);
+                }
+            }
+            _ => {}
+        }
+        Some((trader, action))
     }
 
     fn translate(&self, op: &Op) -> (u32, GroupId, Action) {

@@ -1,0 +1,123 @@
+//! Holds a few calls that race against an instant exchange. No race is left out: one that it does not
+//! explain must be explained by known issues, each of which is an expected failure here.
+
+mod judge;
+mod race;
+
+use crate::script::*;
+use harbourline_types::*;
+use judge::{Call, Deed, is_explained};
+use race::{Mix, Race};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Known {
+    /// A gtc that has missed another takes at one moment, and rests at a later one (M9).
+    GtcInParts,
+    /// An order falls between an offer and its replacement (M7).
+    ReplacementInParts,
+    /// A match pairs crossed offers by price, whichever came first (M2).
+    MatchByPrice,
+}
+use Known::*;
+
+/// The fewest known issues that explain a race.
+fn issues_in(mix: Mix, seed: u64) -> &'static [Known] {
+    let mut race = Race::run(mix, seed);
+    if mix == Mix::Orders {
+        crate::passing::assert_none_passed(&race.s);
+    }
+    let (calls, trades) = (race.calls(), race.trades());
+    let claims = |id| race.s.claims_of.get(&id).map_or(0, BTreeSet::len);
+    let has_miss = race.ids().any(|id| claims(id) > 1);
+    let explains = |known: &&[Known]| {
+        let loosen = |(id, call): (ActionId, &Call)| {
+            let Deed::Place { tif, old, .. } = call.deed else { return *call };
+            let is_in_parts = known.contains(&GtcInParts) && has_miss && tif == Gtc;
+            let has_match = known.contains(&MatchByPrice) && race.s.matches > 0;
+            Call {
+                moments: 1 + if is_in_parts { claims(id) } else { 0 },
+                has_gap: known.contains(&ReplacementInParts) && old.is_some(),
+                may_cross: has_match && matches!(tif, Gtc | PostOnly),
+                ..*call
+            }
+        };
+        is_explained(&Vec::from_iter(race.ids().zip(&calls).map(loosen)), &trades)
+    };
+    let choices: [&[Known]; 8] = [
+        &[],
+        &[GtcInParts],
+        &[ReplacementInParts],
+        &[MatchByPrice],
+        &[GtcInParts, ReplacementInParts],
+        &[GtcInParts, MatchByPrice],
+        &[ReplacementInParts, MatchByPrice],
+        &[GtcInParts, ReplacementInParts, MatchByPrice],
+    ];
+    let known = choices.into_iter().find(explains);
+    known.unwrap_or_else(|| panic!("nothing explains {trades:?} from {calls:#?}"))
+}
+
+fn name_issues(mix: Mix, seed: u64) {
+    if let known @ [_, ..] = issues_in(mix, seed) {
+        println!("{mix:?}, seed {seed}: {known:?}");
+    }
+}
+
+#[test]
+fn orders_that_race_trade_as_in_an_instant_exchange_but_for_known_issues() {
+    for_each_seed("0..2000", |seed| name_issues(Mix::Orders, seed));
+}
+
+#[test]
+fn so_do_orders_that_race_with_edits_and_cancels() {
+    for_each_seed("0..600", |seed| name_issues(Mix::Edits, seed));
+}
+
+#[test]
+fn so_do_those_that_race_through_a_short_partition() {
+    for_each_seed("0..600", |seed| name_issues(Mix::Cuts, seed));
+}
+
+fn assert_never(known: Known, mix: Mix) {
+    for seed in 0..2_000 {
+        assert!(!issues_in(mix, seed).contains(&known), "seed {seed} needs {known:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "needs GtcInParts")]
+fn known_issue_a_gtc_that_misses_another_takes_effect_in_parts() {
+    assert_never(GtcInParts, Mix::Orders);
+}
+
+#[test]
+#[should_panic(expected = "needs ReplacementInParts")]
+fn known_issue_in_a_partition_an_order_falls_between_an_offer_and_its_replacement() {
+    assert_never(ReplacementInParts, Mix::Cuts);
+}
+
+#[test]
+#[should_panic(expected = "needs MatchByPrice")]
+fn known_issue_a_match_pairs_offers_by_price_whichever_came_first() {
+    assert_never(MatchByPrice, Mix::Orders);
+}
+
+fn assert_no_stall(seed: u64) {
+    for Call { deed, sent, answered, .. } in Race::run(Mix::Edits, seed).calls() {
+        let is_order = matches!(deed, Deed::Place { .. });
+        assert!(!is_order || answered - sent < 900, "seed {seed} stalls until a timer ends");
+    }
+}
+
+#[test]
+fn no_claim_stalls_behind_a_fence_that_has_its_answer() {
+    assert_no_stall(186);
+}
+
+/// A place waits for an end, that for a line, the line for a match, and the match heeds the place (M2).
+#[test]
+#[should_panic(expected = "stalls until a timer ends")]
+fn known_issue_a_ring_through_a_place_and_a_match_stands_for_a_second() {
+    (0..1_000).for_each(assert_no_stall);
+}
