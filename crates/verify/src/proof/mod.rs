@@ -12,8 +12,8 @@ pub use life::{Dated, End};
 use crate::saved::{SavedError, evidence, to_text};
 use crate::{Evidence, Form, OwnTrade, Signed, request_in};
 use harbourline_types::{
-    Account, ActionId, CloseCause, FillId, Genesis, Limit, NetworkId, Record, RecordRef, TapeEntry,
-    Verifier,
+    Account, ActionId, CloseCause, Fate, FillId, Genesis, Limit, NetworkId, Record, RecordRef,
+    TapeEntry, Verifier,
 };
 use life::{Life, Records, opened_for, records_of};
 use serde::{Deserialize, Serialize};
@@ -230,6 +230,11 @@ fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict 
         Record::Closed(ref closed) if closed.order == order => {
             Some(record.with(Some(closed.cause)))
         }
+        // That answers a bar, which leaves an order that has come as it is (O17).
+        Record::NothingToCancel {
+            fate: Fate::Pending { .. } | Fate::Answered { open: Some(_), .. },
+            ..
+        } => None,
         Record::NothingToCancel { order: id, owner, .. }
             if (id, Some(owner)) == (order, life.owner) =>
         {

@@ -387,3 +387,16 @@ fn a_claim_that_is_said_again_after_the_cancel_shows_no_broken_promise() {
     records.push(CORPUS.proven(&HISTORY.cut(&[*first])[0]));
     assert!(answer(question, &records).unwrap().holds);
 }
+
+#[test]
+fn a_bar_that_found_its_order_alive_is_no_cancel() {
+    let question = question(Kind::Cancel, "ioc");
+    let (life, mut records) = proof(Question { kind: Kind::Limit, ..question });
+    let (order, owner) = (question.order, life.owner.unwrap());
+    let fate = Fate::Pending { in_doubt: false };
+    let bar = Record::NothingToCancel { id: order, owner, order, fate };
+    let place = (order.group, life.end.at.height + 1, life.end.time);
+    let commit = fixture::certify(&CORPUS.genesis, place, Digest::ZERO, &[bar]);
+    records.push(CORPUS.proven(&commit.extract(&[0])));
+    assert_eq!(answer(question, &records), Err(ProofError::NoCancel));
+}
