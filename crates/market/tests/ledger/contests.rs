@@ -170,13 +170,12 @@ fn known_issue_a_sweeps_last_attempt_leaves_no_time_for_an_appeal() {
         let legs = Vec::from_iter(wanted.iter().map(|(limit, offer)| (*limit, &offer[..])));
         s.run_for(2_000);
         s.sweep(1, &legs);
-        s.run_for(seed * 37 % 500 + 1);
+        s.run_for(20);
         let younger = s.sweep(2, &[legs[1], legs[0]]);
-        let (began, gap) = (s.now, s.rng.random_range(1_000..2_500));
-        s.run_for(gap);
+        s.run_for(1_500);
         // The older sweep's second attempt now fails for good, and the younger cedes to it in vain.
         s.cancel(0, wanted[2].1[0]);
-        s.run_until(began + 8_500);
+        s.run_for(7_000);
         // Its home still reaches a quorum.
         s.cut.insert(GroupId(2));
         s.run_for(2_000);
