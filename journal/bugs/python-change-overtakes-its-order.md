@@ -6,8 +6,8 @@
 
 **Cause.** Unlike a cancel, a reduction or an edit bars nothing (O5), and the client took their refusal as final.
 
-**Fix.** A reduction now [bars such an order](reduction-lets-order-trade-on.md). Before it says so of an edit, the client waits for the order's fate. If the order is then open, it makes the change again. If the fate stays open for the whole timeout, it raises `Unavailable`.
+**Fix.** Before it says so, the client waits for the order's fate. If the order is then open, it makes the change again. If the fate stays open for the whole timeout, it raises `Unavailable`.
 
 **Cost.** Two more reads for a change that misses, unless this client has seen the order rest. For an order that was lost, up to 15 s.
 
-**Test.** `test_a_reduction_that_overtakes_its_order_bars_it`, `test_an_edit_that_overtakes_its_order_is_made_once_that_rests`, and the table's rows for `reduction` and `edit`.
+**Test.** `test_a_change_that_overtakes_its_order_is_made_once_that_rests`, and the table's rows for `reduction` and `edit`.

@@ -168,22 +168,17 @@ async def test_what_was_taken_back_never_trades(
     assert float(bought.filled) <= (0.01 if way in SHRINKS else 0)
 
 
-async def test_a_reduction_that_overtakes_its_order_bars_it(desk: Desk) -> None:
-    await desk.offer("given up")
-    with pytest.raises(hl.errors.OrderBarred):
-        await SHRINKS["reduction"](desk)
-    await deliver(desk.liar, desk.copies[0])
-    assert await desk.owner.fetch_open_orders() == []
-
-
-async def test_an_edit_that_overtakes_its_order_is_made_once_that_rests(desk: Desk) -> None:
+@pytest.mark.parametrize("way", ["reduction", "edit"])
+async def test_a_change_that_overtakes_its_order_is_made_once_that_rests(
+    desk: Desk, way: str
+) -> None:
     async def arrive(request: web.Request) -> web.Response:
         await deliver(desk.liar, desk.copies[0])
         return await desk.liar.relay(request)
 
     await desk.offer("given up")
     desk.liar.instead[f"/actions/{desk.id}"] = arrive
-    await SHRINKS["edit"](desk)
+    await SHRINKS[way](desk)
     assert [float(it.amount) for it in await desk.owner.fetch_open_orders()] == [0.01]
 
 

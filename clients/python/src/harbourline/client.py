@@ -195,7 +195,7 @@ class Client(Reader):
     async def _once_placed(
         self, id: str, change: Callable[[], Awaitable[T]], client_id: str | None = None
     ) -> T:
-        """Unlike a cancel, an edit that overtakes its order does not bar it. So it is repeated."""
+        """Unlike a cancel, a change that overtakes its order does not bar it. So it is repeated."""
         has_rested = id in self._resting
         try:
             return await change()
@@ -469,16 +469,18 @@ class Client(Reader):
     async def reduce_order(self, id: str, symbol: str, amount: Amount) -> Reduction | Cancellation:
         """Lowers an order's `amount`, which includes what has filled. It keeps its id and place.
 
-        The order is cancelled instead if fills have used that much up, or if it has yet to run.
-        A repeat changes nothing.
+        The order is cancelled instead if fills have used that much up. A repeat changes nothing.
         """
+        return await self._once_placed(id, partial(self._reduce, id, symbol, amount))
+
+    async def _reduce(self, id: str, symbol: str, amount: Amount) -> Reduction | Cancellation:
         order, market = self._action_id(id), self.network.market(symbol)
         action = wire.Reduce(order, market.number, market.size.count(amount))
         (said,) = await self.batch([(order.group, action)])
         if isinstance(said, Refused) and said.reason is wire.Reason.WRONG_MARKET:
             await look_up(self._brokers, market.symbol)
             if self.network.market(symbol).number != market.number:
-                return await self.reduce_order(id, symbol, amount)
+                return await self._reduce(id, symbol, amount)
             raise BadRequest(f"{id} is no order in {symbol}")
         if isinstance(said, Refused) and said.reason is wire.Reason.NOTHING_TO_REPLACE:
             raise OrderNotFound(f"{id} is not an open order of this account")

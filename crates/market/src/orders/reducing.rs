@@ -5,7 +5,7 @@ use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
 use crate::endings::{Alike, End};
 use crate::exchange::Exchange;
-use harbourline_types::{ActionId, Fate, Lots, MarketId, Output, Party, Reason, Record, Reduced};
+use harbourline_types::{Action, ActionId, Lots, MarketId, Output, Party, Reason, Record, Reduced};
 
 impl Exchange {
     pub(super) fn reduce(
@@ -17,10 +17,8 @@ impl Exchange {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
         }
-        // It has no size here yet, and must not get all that it was signed for.
-        if self.fate(order) == Fate::NotYet
-            || self.actions.stage(&order.into()) == Some(Stage::Waiting)
-        {
+        // It has no size here yet, and must not claim all that it was signed for.
+        if self.waiting_action(&party.owner, order).is_some_and(Action::is_order) {
             return self.cancel(party, order, out);
         }
         let old = self.replaceable(party, order)?;

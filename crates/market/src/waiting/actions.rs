@@ -144,8 +144,15 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
-        if let Action::Place(order) = action
-            && let Some(old) = order.replaces
+        // To end a waiting replacement for its reduction would leave the old offer whole.
+        let replaced = |it: &Action| if let Action::Place(it) = it { it.replaces } else { None };
+        let changed = match action {
+            Action::Reduce { order, .. } if !action.is_bar() => {
+                self.waiting_action(&party.owner, order).and_then(replaced).and(Some(*order))
+            }
+            _ => replaced(action),
+        };
+        if let Some(old) = changed
             && self.waits_before(&party.owner, ticket, old)
             && self.accounts.authorise(&self.cx, &signed.request, action).is_ok()
         {
@@ -173,6 +180,10 @@ impl Exchange {
             self.refuse(party, if is_bond { Reason::BondNeeded } else { reason }, out);
         }
         ruling != Ruling::Wait
+    }
+
+    pub(crate) fn waiting_action(&self, owner: &Account, id: &ActionId) -> Option<&Action> {
+        self.cx.waits.action(ForOwner(*owner), id).map(|(_, action)| action)
     }
 
     fn waits_before(&self, owner: &Account, ticket: Ticket, action: ActionId) -> bool {
