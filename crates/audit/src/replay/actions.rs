@@ -148,6 +148,12 @@ impl Actions {
         (!rivals.any(|(_, it)| replaces(it) == Some(own))).then_some(own.1)
     }
 
+    /// Whether its owner has asked to reduce `order`, and has no answer yet.
+    pub fn is_reducing(&self, order: ActionId, owner: &Account) -> bool {
+        let mut own = self.admitted.values().filter(|signed| signed.owner == *owner);
+        own.any(|signed| matches!(signed.action, Action::Reduce { order: it, .. } if it == order))
+    }
+
     /// The size that `id` asks for, if it is a reduction that has no answer yet.
     pub fn reduces_to(&self, id: &ActionId, owner: &Account) -> Option<harbourline_types::Lots> {
         if let Action::Reduce { lots, .. } = self.pending(id, owner)?.action {

@@ -348,7 +348,8 @@ impl Replay {
         }
         let is_dead = self.orders.get(&id).is_some_and(|order| self.is_dead(order));
         let is_reduced_away = self.rules.has(Rule::ReducedClaims)
-            && completed.reason == Some(CloseCause::Cancel(id).reason());
+            && completed.reason == Some(CloseCause::Cancel(id).reason())
+            && self.actions.is_reducing(id, &owner);
         self.change(id, |order| {
             require!(order.claiming && order.owner == owner, AtMostOnce, "{id} was answered");
             require!(!order.owes_effects, TrueRecords, "{id} hides earlier fills");
