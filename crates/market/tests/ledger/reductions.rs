@@ -245,3 +245,18 @@ fn a_waiting_order_is_cancelled_by_its_reduction_and_a_waiting_replacement_is_re
 fn known_issue_an_order_outlives_a_reduction_that_overtook_it() {
     assert!(reduce_before_it_runs(false, false) <= 40, "it rests at its full size");
 }
+
+#[test]
+#[should_panic(expected = "it traded long after its cancel")]
+fn known_issue_a_cancelled_edit_still_takes_once_it_is_placed() {
+    let mut s = Script::new(3, 3);
+    s.rest(2, buy(50, 9));
+    let old = s.rest(0, sell(100, 10));
+    hold_in_vain(&mut s, old, 1);
+    let new = s.act(0, BASE, replacing(old, sell(50, 10), Gtc));
+    s.run_for(20);
+    s.cancel(0, new);
+    s.run_for(1_000);
+    s.finish();
+    assert!(s.settled(BASE).is_empty(), "it traded long after its cancel");
+}
