@@ -67,9 +67,16 @@ impl Asker {
     }
 
     pub fn send_fetches(&self, cx: &mut Context, order: &mut Order, certifier: &Certifier) {
-        for seat in cx.others().iter() {
-            order.watch_for_gap(cx, seat);
-            if cx.fetcher.due(seat).is_some_and(|at| cx.is_due(at)) {
+        cx.others().iter().for_each(|seat| order.watch_for_gap(cx, seat));
+        // Nobody waits for a resting spare, and three copies of all that it lacks would keep it behind.
+        let gap = if cx.fetcher.is_heavy() { order.rest_lag(cx) } else { 0 };
+        let mut seats: [usize; SEATS] = std::array::from_fn(|seat| seat);
+        if gap > 0 {
+            seats.sort_by_key(|seat| cx.fetcher.asked_at(*seat));
+        }
+        let me = cx.me.index();
+        for seat in seats.into_iter().filter(|seat| *seat != me) {
+            if cx.fetcher.due_apart(seat, gap).is_some_and(|at| cx.is_due(at)) {
                 let asking = cx.fetcher.ask(seat, cx.now.monotonic);
                 let (certified, page) = (certifier.certified(), cx.fetcher.page(seat));
                 let mut fetch = order.fetch(cx, (self.run, asking), certified, page);

@@ -69,6 +69,8 @@ pub struct Fetcher {
     sources: [Source; SEATS],
     /// The member whose answers are bringing this one up to date, and until when that counts.
     supplier: Option<(usize, Micros)>,
+    /// Whether the last answer with blocks was so large that copies of the next would be dear.
+    is_heavy: bool,
 }
 
 impl Fetcher {
@@ -115,6 +117,9 @@ impl Fetcher {
         let source = &mut self.sources[seat];
         source.open_until?;
         let took = now.saturating_sub(source.open_since.replace(now)?);
+        if source.asked != Purpose::Certificates {
+            self.is_heavy = bytes >= LEAST_BYTES;
+        }
         // A small answer that is late says nothing of the link's rate.
         source.took = if bytes >= LEAST_BYTES { took } else { took.min(source.took) };
         let limit = source.bytes.unwrap_or(FIRST_BYTES);
@@ -133,6 +138,23 @@ impl Fetcher {
         }
         (source.open_until, source.open_since, source.timeout) = (None, None, 0);
         Some(source.asked_at)
+    }
+
+    pub fn is_heavy(&self) -> bool {
+        self.is_heavy
+    }
+
+    pub fn asked_at(&self, seat: usize) -> Micros {
+        self.sources[seat].asked_at
+    }
+
+    /// As [`Fetcher::due`], but each other member that was asked for blocks first has `gap` to answer.
+    pub fn due_apart(&self, seat: usize, gap: Micros) -> Option<Micros> {
+        let is_open = |(other, it): &(usize, &Source)| {
+            *other != seat && it.open_until.is_some() && it.asked != Purpose::Certificates
+        };
+        let open = self.sources.iter().enumerate().filter(is_open);
+        Some(open.fold(self.due(seat)?, |due, (_, it)| due.max(it.asked_at + gap)))
     }
 
     pub fn page(&self, seat: usize) -> EpochRound {
@@ -189,5 +211,21 @@ impl Fetcher {
         (source.asked_at, source.wanted_at) = (now, None);
         source.number = source.number.wrapping_add(1);
         Asking { purpose: source.asked, number: source.number, bytes: bytes as u32, have }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_member_is_asked_once_the_first_has_answered_or_had_its_time() {
+        let mut fetcher = Fetcher::default();
+        (0..2).for_each(|seat| fetcher.want(seat, 10));
+        let first = fetcher.ask(0, 10);
+        assert_eq!([0, 150].map(|gap| fetcher.due_apart(1, gap)), [Some(10), Some(160)]);
+        assert_eq!(fetcher.due_apart(2, 150), None);
+        fetcher.answered(0, first.number, 0, 20);
+        assert_eq!(fetcher.due_apart(1, 150), Some(10));
     }
 }
