@@ -12,6 +12,7 @@ No group may hold up another, so a group must be able to switch with a fill unde
 It rests on the streams. All that a group said under the old format arrives before its notice, and a group that has upgraded hears no panel. So once every party's notice is in, nothing more can be decided the old way.
 
 The price is that such a fill waits for all its participants. The drain keeps that to fills whose partner or panel was out of reach for 8 s.
+[Entry 500](500-one-wire-for-two-formats.md) has since let most of them end before all have upgraded.
 
 ## The model
 

@@ -24,7 +24,7 @@ Three other things had to hold before any fix could go under rules 4:
 
 **What is left.** A liar that stated 3 or more in a log of format 2 still raises its replay to 3 too early. Such a block looks just like an honest
 one of dd38be1, which did raise the rules. That member halts, and says so. `known_issue_a_liars_block_in_a_log_of_format_2_raises_the_rules_of_its_replay` is expected to fail.
-That test is in `e491091`, since only `harbourline-format-4`, which is built from that commit, still replays such logs.
+That test is in `e491091`, since only `harbourline-format-4`, which is built from that commit, still replays such logs. `scripts/check-previous` runs it.
 
 The blocks that vote for such a block would mostly tell the two apart, since sound ones state their own rules. But not in the last rounds before an upgrade, which either program may have executed,
 so a log that dd38be1 certified could then replay otherwise. That would put real logs at risk for one that nobody is known to hold.

@@ -14,3 +14,5 @@ Clients accepted a rest only if no tally had moved between two rounds, and those
 **Tried, and left.** The ledger cannot remove the rest. Rules 3 must replay as released, and nothing in a fill says which rules opened it. Setting all tallies to zero under rules 4 would spoil them for every fill that is under way at that upgrade.
 
 **Test.** `verify` `an_account_whose_tallies_leave_a_rest_is_whole_while_it_trades`, and `market` `waiting::the_rest_that_an_upgrade_from_rules_2_leaves_in_tallies_comes_back_only_when_they_are_whole`.
+
+**The rest is no bug.** It could break the promise that balances are right, or that those called whole show no fill by halves (S4). A tally holds no funds, and a rest can only make a client read once more or say `whole: false`.

@@ -426,6 +426,7 @@ fn a_member_with_no_roster_file_finds_out_the_format_of_mates_that_have_moved() 
     network.start_all();
     network.replace("BTC-0", 20, [4, 4]);
     network.replace("BTC-1", 21, [4, 4]);
+    network.replace("BTC-2", 22, [4, 4]);
     network.stop("BTC-3", "TERM");
     network.give_own_folder("BTC-3");
     network.ok("node --ask-mates --config BTC-3/node.toml");

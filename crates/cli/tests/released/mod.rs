@@ -264,6 +264,34 @@ fn a_damaged_label_and_a_config_with_later_settings_bar_no_upgrade() {
 }
 
 #[test]
+fn a_backup_of_format_1_that_is_restored_without_its_times_is_doubted() {
+    let mut stored = Stored::unpack("bc3b83e", 17406);
+    let restore = "cd BTC-1 && mv data backup && cp -r backup data";
+    let mut shell = Command::new("sh");
+    assert!(
+        shell.args(["-c", restore]).current_dir(&stored.network.root).status().unwrap().success()
+    );
+    stored.launch("BTC-1");
+    eventually("it to start", || {
+        stored.network.run("status --local --config BTC-1/node.toml").ok()
+    });
+    assert!(stored.network.path("BTC-1/data/doubt").exists());
+}
+
+#[test]
+#[should_panic(expected = "its parties see different times")]
+fn known_issue_a_trade_from_before_format_5_has_two_times() {
+    let stored = Stored::start("e491091", 17606);
+    let [sold, bought] = ["seller", "buyer"].map(|trader| {
+        let listed = stored.network.json(&format!("trades --key {trader} --json"));
+        let times = listed["trades"].as_array().unwrap().iter().map(|it| it["time"].to_string());
+        std::collections::BTreeSet::from_iter(times)
+    });
+    assert!(sold.len() > 1);
+    assert_eq!(sold, bought, "its parties see different times");
+}
+
+#[test]
 fn without_the_previous_program_a_node_changes_nothing_and_says_what_to_run() {
     let stored = Stored::unpack("e491091", 17607);
     let alone = tempfile::tempdir_in(Path::new(NODE).parent().unwrap()).unwrap();

@@ -90,3 +90,22 @@ fn a_stop_that_comes_just_before_the_switch_is_obeyed() {
         eventually("it to go on", || rig.has_upgraded("BTC-0").then_some(()));
     }
 }
+
+#[test]
+#[should_panic(expected = "a withdrawal names no payer")]
+fn known_issue_withdrawals_that_format_4_pooled_name_no_payer() {
+    let [programs, last, _] = each_upgrade();
+    let mut rig = Rig::start(programs, 17617);
+    let withdraw = || (0..65).for_each(|_| _ = rig.old("withdraw BTC 0.00000001 --key buyer"));
+    std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(withdraw)));
+    rig.kill(&everyone());
+    rig.programs = last;
+    everyone().iter().for_each(|name| rig.start_with(BINARY.as_ref(), name));
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    rig.newer("statement issuer.csv --asset BTC --key issuer");
+    let payer = rig.newer("key show --key buyer").trim().to_lowercase();
+    let rows = fs::read_to_string(rig.network.path("issuer.csv")).unwrap().to_lowercase();
+    let named = rows.lines().filter(|row| row.contains(&payer)).count();
+    assert!(named >= 256, "{named}");
+    assert!(named >= 260, "a withdrawal names no payer");
+}

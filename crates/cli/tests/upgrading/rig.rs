@@ -90,6 +90,9 @@ impl Rig {
         }
         fs::write(self.network.path("balances.csv"), balances).unwrap();
         let spec = include_str!("../../../../examples/network/network.toml");
+        let issuer = self.old("key new --key issuer");
+        let reserve = format!("symbol = \"BTC\"\nreserve = \"{}\"", issuer.trim());
+        let spec = spec.replace("symbol = \"BTC\"", &reserve);
         let spec = format!("test_network = true\n{spec}{MORE_ASSETS}");
         fs::write(self.network.path("network.toml"), spec).unwrap();
         let descriptors = everyone().join("/member.json ") + "/member.json";

@@ -96,7 +96,12 @@ impl CarriedFill {
             (Step::Gathered(relayed), _) => return self.note_gathered(world, from, &relayed),
             (Step::Ready(terms), _) => Word::Ready(terms, origin.at),
             (Step::GiveUp | Step::Concede, _) => Word::No,
-            (Step::Refused(_), _) => Word::Aborted,
+            (Step::Refused(_), _) => {
+                // A group that refuses ends its pairs too, and says no more in them (F3).
+                let pair = self.agreements.iter_mut().filter(|it| it.with == Some(from));
+                pair.for_each(|it| it.note(from, Word::Aborted));
+                Word::Aborted
+            }
             (step @ Step::Decided(_), _) if step == urging(from) => return,
             (Step::Decided(decision), _) => decision.terms.map_or(Word::Aborted, |terms| {
                 let proof = decision.proof.iter().take(most).copied().chain([origin.at]);

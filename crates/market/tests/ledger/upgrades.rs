@@ -235,3 +235,37 @@ fn known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel() {
     s.run_for(10_000);
     assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
 }
+
+/// A sweep of three groups that are cut apart so many milliseconds into it, until the `early` have upgraded.
+/// Gives whether the fill has ended once they reach each other.
+fn sweep_ends_before_all_upgrade(early: &[GroupId], cut_after: Millis) -> bool {
+    let mut s = Script::new(3, 2);
+    s.conditions.repeats = 0.0;
+    [sell(100, 1), on(1, sell(100, 1))].into_iter().for_each(|limit| _ = s.rest(0, limit));
+    s.sweep(1, &[(buy(100, 1), &[]), (on(1, buy(100, 1)), &[])]);
+    s.run_for(cut_after);
+    s.cut = s.genesis.groups().collect();
+    upgrade_only(&mut s, early);
+    s.cut.clear();
+    s.run_for(10_000);
+    let has_ended = s.groups.iter().all(|it| it.exchange.counts().open_fills == 0);
+    let late = Vec::from_iter(s.genesis.groups().filter(|it| !early.contains(it)));
+    upgrade_only(&mut s, &late);
+    s.finish();
+    assert!([0, 2].contains(&s.trades));
+    has_ended
+}
+
+#[test]
+fn a_sweep_that_crosses_an_upgrade_ends_while_the_old_format_has_a_quorum() {
+    for (early, cut_after) in (0..3).flat_map(|it| (7..40).step_by(5).map(move |ms| (it, ms))) {
+        assert!(sweep_ends_before_all_upgrade(&[GroupId(early)], cut_after), "{early} {cut_after}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for the last group")]
+fn known_issue_a_sweep_that_crosses_an_upgrade_can_wait_for_all_its_groups() {
+    let ends = (7..40).step_by(5).map(|ms| sweep_ends_before_all_upgrade(&[BASE, QUOTE], ms));
+    assert!(!Vec::from_iter(ends).contains(&false), "it waits for the last group");
+}

@@ -133,3 +133,21 @@ impl Seals {
         if self.lacks(group) { None } else { self.kept.remove(&group) }.into_iter().flatten()
     }
 }
+
+#[test]
+fn a_new_kind_of_action_never_goes_plain_to_a_group_that_may_be_too_old_for_it() {
+    use harbourline_types::{PeerId, Request, fixture};
+    let ((genesis, opening), id) = (fixture::small_network(2, 1, 1), PeerId(0));
+    let (key, trader, network) = (fixture::peer_key(id), fixture::trader_key(0), *genesis.id());
+    let (tuning, disclosure, recovered, now) = Default::default();
+    let setup = crate::Setup { genesis, opening, id, key, tuning, disclosure };
+    let mut peer = crate::Peer::open(setup, recovered, now).unwrap();
+    let goes_plain =
+        [Action::CancelAll { market: None }, Action::CancelSessionAt { at: 1 }].map(|action| {
+            let request = Request::new(trader.public(), GroupId(1), 1, vec![(0, action)]);
+            let input =
+                Input::Request { request: request.sign(&network, &trader).into(), broker: id };
+            matches!(peer.broker.seals.seal(&(input, true)), Some(Input::Request { .. }))
+        });
+    assert_eq!(goes_plain, [true, false]);
+}

@@ -1,0 +1,21 @@
+# A fill that crossed an upgrade kept its locks until its partner had upgraded
+
+**Two cases are still open.**
+
+**Found by** reading the upgrade's limits, and then shown on real peers by an independent test.
+
+**How it showed.** EUR's group was cut off with a fill open when its time came. Every group then ran and reached the others, but the buyer's funds stayed locked while BTC's kept the old format.
+
+**Cause.** The formats shared no wire, and a carried fill waited for every party's notice.
+
+**Fix.** The upgraded group [hears the late one, and has it end the fill](../500-one-wire-for-two-formats.md). Two groups that reach each other end their fill, whichever has upgraded.
+
+**What is open.**
+
+- An upgraded group that reaches a quorum, but not its partner, keeps its locks. The old panel may have decided for the partner. Format 5 exports no case, so an upgraded panel group has forgotten what it accepted, and a new appeal could decide otherwise. A patch cannot add rows, since mates that run the release must sign the same hash.
+- A fill of three or more groups can wait until all have upgraded, if the old format no longer has a quorum. That takes mixed stances, or a home that has given some party its notice before the last Ready came. Lifting the second condition was built, and the model check showed it to split a fill.
+
+**Tests.** In the ledger, `a_fill_ends_though_only_one_of_its_two_groups_has_upgraded`, `a_home_that_has_upgraded_settles_what_the_panel_of_the_old_format_committed` and `groups_of_different_formats_refuse_each_others_fills_and_lock_nothing`.
+`a_sweep_that_crosses_an_upgrade_ends_while_the_old_format_has_a_quorum` first failed, since a refusal did not count for its group's pairs.
+The model's `upgrade` checks, and on real peers `groups_that_upgrade_early_end_their_fills_and_serve_their_traders`.
+`known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel` and `known_issue_a_sweep_that_crosses_an_upgrade_can_wait_for_all_its_groups` are expected to fail.
