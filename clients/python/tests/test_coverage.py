@@ -212,12 +212,7 @@ async def test_a_name_that_cannot_be_looked_up_is_not_called_wrong(
                 await caller.cancel_all_orders("TIN/EUR")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a revoked key is refused as an unknown one is",
-)
-async def test_known_issue_a_new_programs_stop_fails_where_its_key_was_revoked(
+async def test_a_new_programs_stop_fails_where_its_key_was_revoked(
     dev: Dev, owner: hl.Client
 ) -> None:
     key = hl.Key.generate()
