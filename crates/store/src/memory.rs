@@ -26,6 +26,7 @@ pub struct MemoryDisk {
     pub trimmed_below: Height,
     /// As [`Holdings::is_nearly_full`].
     pub is_nearly_full: bool,
+    pub is_packing: bool,
     damaged: bool,
     evidence: BTreeMap<String, Bytes>,
     /// The rows for the next format.
@@ -105,7 +106,7 @@ impl MemoryDisk {
             DiskOp::MendHistory { .. } | DiskOp::FindGaps { .. } => {
                 return Some(mend(
                     &mut self.history,
-                    (self.trimmed_below.max(1), self.is_nearly_full),
+                    (self.trimmed_below.max(1), self.is_nearly_full, self.is_packing),
                     op,
                 ));
             }
@@ -115,7 +116,7 @@ impl MemoryDisk {
             }
             DiskOp::Chronicle(op) => {
                 return Some(DiskReply::Chronicle(
-                    mend(&mut self.chronicle, (1, false), *op).into(),
+                    mend(&mut self.chronicle, (1, false, false), *op).into(),
                 ));
             }
         }
@@ -196,7 +197,7 @@ fn read_down(kept: &BTreeMap<Height, Bytes>, op: DiskOp) -> DiskReply {
 
 fn mend(
     kept: &mut BTreeMap<Height, Bytes>,
-    (wanted_from, is_nearly_full): (Height, bool),
+    (wanted_from, is_nearly_full, is_packing): (Height, bool, bool),
     op: DiskOp,
 ) -> DiskReply {
     match op {
@@ -206,7 +207,11 @@ fn mend(
         }
         DiskOp::FindGaps { end } => {
             let held = kept.keys().map(|&height| height..height + 1);
-            DiskReply::Gaps(Holdings { is_nearly_full, ..Holdings::new(held, wanted_from..end) })
+            DiskReply::Gaps(Holdings {
+                is_nearly_full,
+                is_packing,
+                ..Holdings::new(held, wanted_from..end)
+            })
         }
         _ => unreachable!("{op:?}"),
     }

@@ -233,10 +233,15 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
         }
         linked => linked?,
     }
+    let is_own = by_first_commit(options.is_genuine.clone());
+    if options.history_retention.is_some()
+        && let Err(error) = crate::history::set_foreign_aside(data, &is_own)
+    {
+        tracing::warn!(%error, "could not set another group's history aside");
+    }
     // On a full disk, the retention and the archive make room for the log's new files.
     let history = History::open(data, options.history_retention)?;
-    let history =
-        Scrubber::make_room(history, by_first_commit(options.is_genuine.clone()), archive);
+    let history = Scrubber::make_room(history, is_own, archive);
     let (log, segments) = log.open(claim)?;
     claim.settle(data)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));

@@ -249,6 +249,8 @@ pub struct Holdings {
     pub unread_from: Option<Height>,
     /// Whether its retention is so nearly used that another member with the same may have pruned all below.
     pub is_nearly_full: bool,
+    /// Whether it may have room for more, once the files that it has fetched are packed.
+    pub is_packing: bool,
 }
 
 impl Holdings {

@@ -567,6 +567,19 @@ fn what_all_have_pruned_is_not_missed_by_a_newcomer_whose_retention_is_nearly_us
 }
 
 #[test]
+fn a_member_is_not_ready_while_packing_may_make_room_and_then_fetches_more() {
+    let mut net = with_a_past();
+    net.disks[MEMBER.index()].is_packing = true;
+    lose(&mut net, MEMBER, 0..0);
+    assert!(!net.run_until(10_000, |net| status(net, MEMBER).ready));
+    let disk = &mut net.disks[MEMBER.index()];
+    disk.history.retain(|height, _| *height >= 50);
+    disk.is_packing = false;
+    await_ready(&mut net, MEMBER);
+    assert!(net.disks[MEMBER.index()].history.contains_key(&1));
+}
+
+#[test]
 fn status_gives_the_first_height_that_the_retention_has_left() {
     let mut net = with_a_past();
     net.tell(MEMBERS[0], Event::Disk(DiskReply::HistoryTrimmed { first: 40 }));

@@ -139,6 +139,8 @@ pub struct Catalog {
     pub has_grown: bool,
     /// The files that are to be written again: why, from what group time, and the first height.
     pub to_rewrite: BTreeSet<(Aim, Millis, Height)>,
+    /// The first heights of those that were fetched unpacked, until packing them has been tried.
+    pub fetched_loose: BTreeSet<Height>,
     is_peer_busy: Arc<AtomicBool>,
     /// The group time of the last commit.
     pub time: Millis,
@@ -152,6 +154,11 @@ impl Catalog {
             listed.next().copied()
         };
         first(Aim::Thin).or_else(|| first(Aim::Pack).filter(|_| !self.is_peer_busy()))
+    }
+
+    /// No file may be being written again.
+    pub fn note_packing_tried(&mut self) {
+        self.fetched_loose.retain(|first| self.to_rewrite.contains(&(Aim::Pack, 0, *first)));
     }
 
     pub fn is_peer_busy(&self) -> bool {

@@ -6,6 +6,7 @@
 mod archive;
 mod block;
 mod catalog;
+mod foreign;
 mod lookup;
 mod open_file;
 mod pruned;
@@ -17,6 +18,7 @@ mod salvage;
 mod scrub;
 
 pub use archive::Archive;
+pub(crate) use foreign::set_foreign_aside;
 pub use lookup::Lookup;
 pub(crate) use lookup::pack_down;
 pub use reader::HistoryReader;
@@ -223,12 +225,15 @@ impl History {
     /// What is held and what is missing below `end`. All that has been mended is durable by then.
     pub fn holdings(&mut self, end: Height) -> Result<Holdings> {
         self.write_mended()?;
+        // This comes before the sizes, since a file may be packed at any moment.
+        let has_loose = !self.catalog.lock().fetched_loose.is_empty();
         let wanted = self.wanted_from()..end;
+        let is_packing = has_loose && self.trimmed_below == 0 && wanted.start > 1;
         let is_nearly_full = self.room() <= 2 * self.file_limit();
         let mut catalog = self.catalog.lock();
         let held = catalog.stretches();
         let unread_from = catalog.unreadable.iter().map(|file| file.heights.start).min();
-        Ok(Holdings { unread_from, is_nearly_full, ..Holdings::new(held, wanted) })
+        Ok(Holdings { unread_from, is_nearly_full, is_packing, ..Holdings::new(held, wanted) })
     }
 
     /// Makes all commits so far durable.
@@ -290,8 +295,14 @@ impl History {
         let Some((top, lowest)) = blocks.first().zip(blocks.last()) else { return Ok(()) };
         let (heights, draft) = (lowest.0.first..top.0.next_height(), self.directory.join("mended"));
         self.restore_directory()?;
+        let is_loose = rewriting::is_loose(&Vec::from_iter(blocks.iter().map(|it| it.0)));
         let file = ClosedFile::write(&draft, heights, blocks.into_iter().rev().map(Ok))?;
-        self.catalog.lock().insert(file);
+        let mut catalog = self.catalog.lock();
+        if is_loose && self.retention.is_some() {
+            catalog.to_rewrite.insert((rewriting::Aim::Pack, 0, file.heights.start));
+            catalog.fetched_loose.insert(file.heights.start);
+        }
+        catalog.insert(file);
         Ok(())
     }
 
@@ -324,7 +335,15 @@ impl History {
         self.trim_below(0);
     }
 
-    /// The same, once all below `first` has been deleted on purpose.
+    /// Wants back what the retention has deleted, since that has counted a file which was not ours.
+    fn forget_trimming(&mut self) {
+        self.trimmed_below = 0;
+        if let Err(error) = pruned::forget(&self.directory) {
+            tracing::warn!(%error, "could not delete the note of how much history has been deleted");
+        }
+    }
+
+    /// As [`Self::trim`], once all below `first` has been deleted on purpose.
     fn trim_below(&mut self, first: Height) {
         let Some(retention) = self.retention else { return };
         let expired = self.catalog.lock().expire(retention - self.file_limit(), self.file_limit());

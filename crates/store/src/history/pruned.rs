@@ -24,3 +24,8 @@ pub fn note(directory: &Path, first: Height, retention: u64) -> Result<()> {
     let mut earlier = earlier.into_iter().filter(|other| *other != name);
     earlier.try_for_each(|other| super::delete(&other.path(directory, EXTENSION)))
 }
+
+pub fn forget(directory: &Path) -> Result<()> {
+    let mut names = files::names(directory, EXTENSION)?.into_iter();
+    names.try_for_each(|name| super::delete(&name.path(directory, EXTENSION)))
+}

@@ -75,8 +75,8 @@ impl Surplus {
 /// Whether a file of these blocks is worth packing.
 pub fn is_loose(blocks: &[Block]) -> bool {
     let quick = blocks.iter().filter(|block| block.method == Method::Quick);
-    let loose: u64 = quick.map(|block| block.end() - block.offset).sum();
-    loose >= LEAST_LOOSE.max(blocks.last().map_or(0, Block::end) / 4)
+    let size = |block: &Block| block.end() - block.offset;
+    quick.map(size).sum::<u64>() >= LEAST_LOOSE.max(blocks.iter().map(size).sum::<u64>() / 4)
 }
 
 /// Replaces a file in one step, once its successor has been read back from the disk. Before each block

@@ -632,3 +632,54 @@ fn all_is_fetched_that_the_retention_would_keep() {
     let found = history.holdings(70).unwrap();
     assert!(found.is_nearly_full && found.gaps.iter().eq([&(1..2)]));
 }
+
+/// Commits 1 to 6, and in `place` higher ones of another group, which alone pass the retention.
+fn with_foreign_files(options: Options, place: &Path) -> Options {
+    let stranger = tempdir().unwrap();
+    write_files(&options.directory, &[1..4, 4..7]);
+    let mut other = History::open(stranger.path(), None).unwrap();
+    for height in 500..520 {
+        other.append(height, item(!height, SIZE)).and_then(|()| other.close()).unwrap();
+    }
+    for file in sorted_files(stranger.path()) {
+        fs::copy(&file, place.join(file.file_name().unwrap())).unwrap();
+    }
+    Options { history_retention: Some(16 * SIZE as u64), ..options }
+}
+
+#[test]
+fn foreign_files_do_not_count_against_the_retention() {
+    let directory = tempdir().unwrap();
+    let options = with_foreign_files(options(directory.path()), &directory.path().join("history"));
+    let mut disk = open_with(&options).unwrap().0;
+    assert!(disk.read(1) == commits(1..7));
+    disk.store.close();
+}
+
+#[test]
+fn what_foreign_files_in_the_archive_have_pushed_out_is_wanted_again() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let (options, own) = archived(directory.path(), elsewhere.path());
+    let options = with_foreign_files(options, &own);
+    for _ in 0..2 {
+        let mut disk = open_with(&options).unwrap().0;
+        eventually("it is missed", || {
+            let reply = disk.ask_history(DiskOp::FindGaps { end: 7 });
+            matches!(reply, DiskReply::Gaps(found) if found.gaps.iter().eq([&(1..7)]))
+        });
+        disk.store.close();
+    }
+}
+
+#[test]
+fn a_new_retention_keeps_what_fits_though_the_archive_is_full() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let data = directory.path();
+    write_files(data, &[1..3, 3..41]);
+    let (options, own) = archived(data, elsewhere.path());
+    shell(data, &format!("mv history/*.history {}", own.display()));
+    std::os::unix::fs::symlink("/dev/full", own.join("cut")).unwrap();
+    let options = Options { history_retention: Some(32 * SIZE as u64), ..options };
+    open_with(&options).unwrap().0.store.close();
+    assert!(streamed(data).ends_with(&Vec::from_iter((17..41).map(Some))));
+}

@@ -125,3 +125,54 @@ fn another_member_is_given_whole_blocks_as_they_are_stored() {
         assert_eq!(tight > 250, page > 100, "{tight}");
     }
 }
+
+/// A busy member that has filled its retention with unpacked blocks, down to the height that it gives.
+fn filled_by_fetching(data: &Path) -> (Disk, Options, u64) {
+    let usual = Options::new(data.into(), Digest::ZERO, PeerId(0));
+    let options = Options { is_busy: true, history_retention: Some(33 << 20), ..usual };
+    let (mut disk, mut first) = (open_with(&options).unwrap().0, 1000);
+    let mut mend = |disk: &mut Disk, commits: &[Bytes]| {
+        first -= commits.len() as u64;
+        let reply = disk
+            .ask(DiskOp::MendHistory { first, packs: commits.chunks(5).map(quickly).collect() });
+        // Each makes a file of its own, so that only the first is large enough to be packed.
+        disk.ask(DiskOp::FindGaps { end: 1000 });
+        reply == DiskReply::Mended { has_room: true }
+    };
+    mend(&mut disk, &past());
+    while mend(&mut disk, &[item(0, 1 << 20)]) {}
+    (disk, options, first)
+}
+
+/// Whether it wants all below `first`, once it no longer says that it is packing.
+fn wants_the_rest(disk: &mut Disk, first: u64) -> bool {
+    let disk = std::cell::RefCell::new(disk);
+    let survey = || {
+        let mut disk = disk.borrow_mut();
+        disk.store.submit(DiskOp::FindGaps { end: 1000 });
+        let gaps = |reply| if let Ok(DiskReply::Gaps(found)) = reply { Some(found) } else { None };
+        disk.replies.iter().find_map(gaps).unwrap()
+    };
+    disk.borrow().store.set_busy(false);
+    await_that(|| !survey().is_packing);
+    survey().gaps.iter().eq([&(1..first)])
+}
+
+#[test]
+fn what_packing_fetched_files_makes_room_for_is_wanted() {
+    let directory = tempdir().unwrap();
+    let (mut disk, _, first) = filled_by_fetching(directory.path());
+    assert!(wants_the_rest(&mut disk, first));
+    disk.store.close();
+}
+
+/// journal/bugs/wipes-lose-packed-history.md
+#[test]
+#[should_panic(expected = "it has pruned by the unpacked size")]
+fn known_issue_a_member_that_prunes_before_it_has_packed_fetches_no_more() {
+    let directory = tempdir().unwrap();
+    let (disk, options, first) = filled_by_fetching(directory.path());
+    disk.store.close();
+    let mut disk = open_with(&options).unwrap().0;
+    assert!(wants_the_rest(&mut disk, first), "it has pruned by the unpacked size");
+}

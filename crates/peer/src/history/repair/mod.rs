@@ -102,7 +102,8 @@ impl Repair {
 
     /// Whether no other member can have anything that this one wants and lacks, so that any may be wiped.
     pub fn is_complete(&self) -> bool {
-        self.is_settled() && self.awaited().next().is_none() && !self.lacks_archive()
+        let may_want_more = self.lacks_archive() || self.pass.is_packing();
+        self.is_settled() && self.awaited().next().is_none() && !may_want_more
     }
 
     fn is_settled(&self) -> bool {
@@ -128,7 +129,7 @@ impl Repair {
         let (commits, headers) = (self.pass.status(), self.headers.status());
         HistoryStatus {
             missing_headers: headers.missing_commits,
-            repairing: !self.is_settled(),
+            repairing: !self.is_settled() || self.pass.is_packing(),
             awaited: self.awaited().map(|seat| seat.0).collect(),
             damaged_files: commits.damaged_files + headers.damaged_files,
             ..commits

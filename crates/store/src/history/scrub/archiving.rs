@@ -12,14 +12,20 @@ impl Scrubber {
         if self.local_bytes.is_none() || archive::is_absent(&self.directory) {
             return Ok(());
         }
-        let expired = self.catalog.lock().to_delete.clone();
-        expired.iter().try_for_each(|path| delete(path))?;
-        self.catalog.lock().to_delete.drain(..expired.len());
+        self.delete_expired()?;
         if !std::mem::take(&mut self.catalog.lock().has_grown) {
             return Ok(());
         }
         let due = self.past_share();
         due.iter().take_while(|_| !self.is_stopping()).try_for_each(|file| self.move_file(file))
+    }
+
+    /// The archive must be there.
+    pub(super) fn delete_expired(&self) -> Result<()> {
+        let expired = self.catalog.lock().to_delete.clone();
+        expired.iter().try_for_each(|path| delete(path))?;
+        self.catalog.lock().to_delete.drain(..expired.len());
+        Ok(())
     }
 
     /// The files that belong in the archive and are not there, oldest first.

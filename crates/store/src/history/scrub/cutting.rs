@@ -14,16 +14,23 @@ impl Scrubber {
         let Some(Straddler { height, room, piece }) = straddler else { return Ok(()) };
         let Some(file) = self.catalog.lock().closed_at(height).cloned() else { return Ok(()) };
         let Some(mut found) = self.read_whole(&file) else { return Ok(()) };
+        if file.is_archived() {
+            self.delete_expired()?;
+        }
+        let spare = self.directory.join("cut");
         let (draft, mut pieces) = (file.path.with_file_name("cut"), Vec::new());
         let mut kept = newest(&found.whole, room);
         let first = kept.first().map_or(file.heights.end, |block| block.first);
         while !kept.is_empty() {
             let (rest, run) = kept.split_at(kept.len() - newest(kept, piece).len().max(1));
-            match salvage::copy(&file.path, &mut found.reader, run, &draft) {
-                // Room comes first. The rest is a gap, which the other members may fill.
-                Err(StoreError::Io(_, error)) if files::is_full(&error) => break,
-                copied => pieces.push(copied?),
-            }
+            let mut copy = |draft| match salvage::copy(&file.path, &mut found.reader, run, draft) {
+                Err(StoreError::Io(_, error)) if files::is_full(&error) => None,
+                copied => Some(copied),
+            };
+            // What a full archive cannot take waits in the data directory. If that is full too, room
+            // comes first. The rest is then a gap, which the other members may fill.
+            let Some(copied) = copy(&draft).or_else(|| copy(&spare)) else { break };
+            pieces.push(copied?);
             kept = rest;
         }
         let is_kept = pieces.iter().any(|piece| piece.path == file.path);
@@ -36,7 +43,7 @@ impl Scrubber {
         if !kept.is_empty() {
             self.report(&file.path, "had no room to be cut to the retention");
         }
-        deleted
+        deleted.and(delete(&spare))
     }
 }
 

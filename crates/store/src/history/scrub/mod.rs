@@ -176,6 +176,7 @@ impl Scrubber {
         for (aim, file) in std::iter::from_fn(|| self.next_to_rewrite()).take(REWRITES) {
             self.rewrite(aim, &file)?;
         }
+        self.catalog.lock().note_packing_tried();
         Ok(!self.is_stopping())
     }
 
@@ -291,7 +292,7 @@ impl Scrubber {
         if let Err(error) = self.restore_directory() {
             tracing::warn!(%error, "could not make the directory of history again");
         }
-        let mut is_unreadable = false;
+        let (mut is_unreadable, mut was_foreign) = (false, false);
         let (problem, pieces) = match self.read(&file.path, true) {
             _ if self.is_stopping() => return,
             // It may be back, and would not fit here. The member is not ready meanwhile.
@@ -306,6 +307,7 @@ impl Scrubber {
             }
             // It is left for the operator, since it may be somebody's only copy of something.
             Ok(Findings { is_foreign: true, .. }) => {
+                was_foreign = true;
                 let aside = file.path.with_extension("foreign");
                 ("is not this group's", files::rename(&file.path, &aside).map(|()| Vec::new()))
             }
@@ -330,7 +332,11 @@ impl Scrubber {
         catalog.unreadable.extend(Some(file).filter(|_| is_unreadable).cloned());
         pieces.into_iter().flatten().for_each(|piece| catalog.insert(piece));
         catalog.insert_readable(others);
+        catalog.straddler.take_if(|_| was_foreign);
         drop(catalog);
+        if was_foreign {
+            crate::lock(&self.history).forget_trimming();
+        }
         self.report(&file.path, problem);
     }
 

@@ -156,6 +156,11 @@ impl Pass {
         self.is_settled && !self.is_stale
     }
 
+    /// As [`Holdings::is_packing`].
+    pub fn is_packing(&self) -> bool {
+        self.holdings.is_packing
+    }
+
     fn gaps(&self) -> impl Iterator<Item = &Range<Height>> {
         self.given_up.iter().chain(self.holdings.gaps.iter().rev())
     }
@@ -310,8 +315,9 @@ impl Pass {
                 tracing::warn!(?missing, "some of the group's history could not be fetched");
             }
             (self.step, self.is_settled) = (Step::Idle, true);
-            let rest = if self.awaits_any() { TIMEOUT } else { RETRY };
-            self.retry_at = (!self.holdings.gaps.is_empty()).then_some(cx.now.monotonic + rest);
+            let rest = if self.awaits_any() || self.is_packing() { TIMEOUT } else { RETRY };
+            let may_want = !self.holdings.gaps.is_empty() || self.is_packing();
+            self.retry_at = may_want.then_some(cx.now.monotonic + rest);
         } else {
             self.sources = Default::default();
             self.start_gap(cx);
