@@ -129,7 +129,7 @@ impl Node {
             "--allow-faults works only on a test network, and {:?} is not one",
             genesis.name
         );
-        twin::wait_until_alone(&config, &genesis, id, key);
+        twin::wait_until_alone(&config, &genesis, id, key)?;
         let (committees, news) = std::sync::mpsc::channel();
         let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie, committees)?;
         memory::settle();

@@ -2,8 +2,10 @@
 //! sign, which is proof of lying (K7).
 
 use crate::Config;
+use anyhow::{Result, bail};
 use harbourline_link::blocking::Session;
-use harbourline_types::{Genesis, PeerId, PublicKey};
+use harbourline_types::{Genesis, PeerId, PublicKey, Seat};
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::time::Duration;
 
@@ -11,36 +13,68 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// Returns once no such peer answers. It cannot see one that is paused or out of reach.
-pub fn wait_until_alone(config: &Config, genesis: &Genesis, id: PeerId, key: PublicKey) {
+pub fn wait_until_alone(
+    config: &Config,
+    genesis: &Genesis,
+    id: PeerId,
+    key: PublicKey,
+) -> Result<()> {
     // One that has this very port makes the start fail, and that says more.
     if !config.listen_address(genesis, key).is_ok_and(|it| TcpListener::bind(it).is_ok()) {
-        return;
+        return Ok(());
     }
-    // Old addresses may each take the whole wait, so only a new disk tries those.
-    let most = if config.data_dir.join("identity").exists() { 1 } else { usize::MAX };
-    for address in addresses(config, genesis, id, key).iter().take(most) {
+    let answers = |address: &String| {
         let dialled = config.addresses.get(address).unwrap_or(address);
-        let answers = || {
-            Session::open(dialled, genesis.id(), ANSWER_WITHIN)
-                .is_ok_and(|it| it.key() == Some(key))
-        };
-        if answers() {
+        Session::open(dialled, genesis.id(), ANSWER_WITHIN).is_ok_and(|it| it.key() == Some(key))
+    };
+    let [known, told] = addresses(config, genesis, id, key);
+    // If it waited, it would take over whenever that one paused.
+    if let Some(address) = told.difference(&known).find(|it| answers(it)) {
+        bail!("this member has moved to {address}, and runs there; disable its service here");
+    }
+    at_once(known, |address| {
+        if answers(&address) {
             tracing::warn!(
                 address,
                 "a peer with this key runs there; this one starts once it stops"
             );
-            while answers() {
+            while answers(&address) {
                 std::thread::sleep(LOOK_EVERY);
             }
         }
-    }
+    });
+    Ok(())
 }
 
-/// Where `key` has held the seat, newest first.
-fn addresses(config: &Config, genesis: &Genesis, id: PeerId, key: PublicKey) -> Vec<String> {
-    let roster = crate::roster::load(config, genesis).unwrap_or_default();
-    let later = roster.lineages().flatten().map(|handover| &handover.replacement);
-    let later = later.filter(|it| PeerId::new(it.group, it.seat) == id).map(|it| &it.member);
-    let holders = Vec::from_iter(genesis.member(id).into_iter().chain(later));
-    holders.iter().rev().filter(|it| it.key == key).map(|it| it.address.clone()).collect()
+/// Where `key` has held the seat, by the roster file and by the mates. A host that it has moved from
+/// hears of that only from them.
+fn addresses(
+    config: &Config,
+    genesis: &Genesis,
+    id: PeerId,
+    key: PublicKey,
+) -> [BTreeSet<String>; 2] {
+    let known = crate::roster::load(config, genesis).unwrap_or_default();
+    let seats = Seat::ALL.into_iter().map(|seat| PeerId::new(id.group(), seat));
+    let mates = seats.filter(|peer| *peer != id).filter_map(|peer| known.member(genesis, peer));
+    let told = at_once(mates, |mate| {
+        crate::upgrade::roster_by(config, genesis, known.clone(), &mate.address)
+    });
+    [vec![known], told].map(|rosters| {
+        let handovers = rosters.iter().flat_map(|roster| roster.lineage(id.group()));
+        let later = handovers.map(|it| &it.replacement).filter(|it| it.seat == id.seat());
+        let holders = genesis.member(id).into_iter().chain(later.map(|it| &it.member));
+        holders.filter(|it| it.key == key).map(|it| it.address.clone()).collect()
+    })
+}
+
+/// Gives each item a thread, since each may take a whole wait.
+fn at_once<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| work(item))));
+        threads.into_iter().map(|it| it.join().expect("dialling does not panic")).collect()
+    })
 }

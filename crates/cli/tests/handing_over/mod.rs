@@ -374,6 +374,57 @@ fn a_second_peer_with_a_members_key_starts_only_once_the_first_has_stopped() {
 }
 
 #[test]
+fn the_host_that_a_member_has_moved_from_does_not_start_beside_it() {
+    let mut network = Network::found_without_gap(17871);
+    network.start_all();
+    network.stop("BTC-0", "TERM");
+    let (mut descriptor, file) = (network.descriptor("BTC-0"), network.path("BTC-0/node.toml"));
+    // The old host has its own genesis file, and so its own roster.
+    let copy =
+        "mkdir old && cp -a BTC-0/data old && find \"$0\" -maxdepth 1 -type f -exec cp {} old ';'";
+    let config = Config::load(&file).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", copy]).arg(config.genesis.parent().unwrap()).current_dir(&network.root);
+    assert!(shell.status().unwrap().success());
+    let (genesis, data_dir) = (network.path("old/genesis.json"), network.path("old/data"));
+    Config { genesis, data_dir, ..config }.save(&network.path("old/node.toml")).unwrap();
+    let address = network.address("BTC-0").replace(".1:", ".11:");
+    descriptor["address"] = address.clone().into();
+    fs::write(network.path("BTC-0/member.json"), descriptor.to_string()).unwrap();
+    Config { listen: address.parse().ok(), ..Config::load(&file).unwrap() }.save(&file).unwrap();
+    network.start("BTC-0", "true");
+    let approve = format!("member approve BTC-0/member.json --seat {}", network.seat("BTC-0"));
+    (1..4).for_each(|by| drop(network.ok(&format!("{approve} --config BTC-{by}/node.toml"))));
+    assert_eq!(network.await_ready([4, 4])[0]["epoch"], 1);
+    network.start("old", "true");
+    let (code, log) = network.await_end("old");
+    assert!(code == Some(1) && log.contains(&format!("has moved to {address}")), "{log}");
+}
+
+/// journal/bugs/old-host-starts-after-a-move.md
+#[test]
+#[should_panic(expected = "both run with one key")]
+fn known_issue_the_old_host_starts_beside_a_move_that_is_not_yet_approved() {
+    let mut network = Network::found_without_gap(17873);
+    network.start_all();
+    network.stop("BTC-0", "TERM");
+    fs::create_dir(network.path("moved")).unwrap();
+    let listen = network.address("BTC-0").replace(".1:", ".11:").parse().ok();
+    let config = Config::load(&network.path("BTC-0/node.toml")).unwrap();
+    let config = Config { listen, data_dir: network.path("moved/data"), ..config };
+    config.save(&network.path("moved/node.toml")).unwrap();
+    let have_started = ["moved", "BTC-0"].map(|name| {
+        network.start(name, "true");
+        eventually("it to start or find the other", || {
+            let log = fs::read_to_string(network.path(name).join("log")).unwrap();
+            let has_started = log.contains("\"started\"");
+            (has_started || log.contains("runs there")).then_some(has_started)
+        })
+    });
+    assert!(have_started != [true; 2], "both run with one key");
+}
+
+#[test]
 fn a_member_moves_to_a_new_address_with_its_key_and_its_disk() {
     let mut network = Network::found_without_gap(17416);
     network.start_all();

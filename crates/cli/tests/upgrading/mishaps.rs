@@ -2,6 +2,7 @@
 
 use super::rig::{Programs, Rig, everyone, members};
 use crate::*;
+use harbourline_node::Config;
 
 /// Format 4 to 5, the last format to this one, and this one to the next.
 fn each_upgrade() -> [Programs; 3] {
@@ -41,6 +42,23 @@ fn a_withdrawal_holds_though_the_service_already_starts_the_new_program() {
         let upgrade = rig.status("BTC-0").unwrap()["upgrade"].take();
         assert!(upgrade["phase"] == "trading" && !rig.has_upgraded("BTC-0"), "{upgrade}");
     }
+}
+
+#[test]
+fn a_copy_of_a_running_members_directory_of_the_last_format_waits_for_it() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17872);
+    let installed = install(&rig);
+    let network = &mut rig.network;
+    fs::create_dir_all(network.path("moved/data")).unwrap();
+    fs::copy(network.path("BTC-0/data/identity"), network.path("moved/data/identity")).unwrap();
+    let listen = network.address("BTC-0").replace(".1:", ".111:").parse().ok();
+    let config = Config::load(&network.path("BTC-0/node.toml")).unwrap();
+    let config = Config { listen, data_dir: network.path("moved/data"), ..config };
+    config.save(&network.path("moved/node.toml")).unwrap();
+    rig.start_with(&installed, "moved");
+    let log = || fs::read_to_string(rig.network.path("moved/log")).unwrap();
+    eventually("it to find the first", || log().find("a peer with this key runs there"));
+    assert!(!log().contains("handing over"));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use crate::Config;
 use anyhow::{Result, ensure};
 use harbourline_link::{blocking::Session, keyfile};
 use harbourline_types::{
-    BrokerMessage, ClientMessage, Kinship, PeerId, PublicKey, Roster, Rules, Seat, SignedExport,
-    Verifier, codec, kinship,
+    BrokerMessage, ClientMessage, Genesis, Kinship, PeerId, PublicKey, Roster, Rules, Seat,
+    SignedExport, Verifier, codec, kinship,
 };
 use rand::seq::IteratorRandom;
 use serde_json::Value;
@@ -63,6 +63,13 @@ pub fn ask_mates(config: &Config) -> Result<()> {
     };
     ensure!(statuses().filter(has_upgraded).count() >= 2, "the group has not upgraded");
     Ok(())
+}
+
+/// `roster`, with the handovers that the peer at `address` proves.
+pub fn roster_by(config: &Config, genesis: &Genesis, roster: Roster, address: &str) -> Roster {
+    let mut asker = Asker { config, verifier: Verifier::new(Arc::new(genesis.clone())), roster };
+    _ = asker.ask(address);
+    asker.roster
 }
 
 impl Asker<'_> {

@@ -4,7 +4,7 @@
 
 mod ask;
 
-pub use ask::ask_mates;
+pub use ask::{ask_mates, roster_by};
 
 use crate::handle::{Handle, Message};
 use crate::{Args, Config, logging};
@@ -155,6 +155,9 @@ fn run_previous(mut args: Args, config: &Config, found: Rules) -> Result<Infalli
         config.data_dir.display(),
         previous.display(),
     );
+    // That program does not look for a twin.
+    let setup = crate::seats::setup(config)?;
+    crate::twin::wait_until_alone(config, &setup.genesis, setup.id, setup.key.public())?;
     args.upgrade_to.push(own);
     run(&previous, &args)
 }
