@@ -7,6 +7,7 @@
 **Cause.** The other two sent unpacked blocks, which filled the retention. Packing then made room, and nothing looked again.
 
 **Fix.** Fetched files are queued for packing at once. While they wait and the retention is full, the member is not ready, and looks again every 2 s. Packing blocks as they come would hold up the thread that writes new history.
+With that alone, a keeper stayed at 24.7 MB where its mate had 16.6. Packing asked for 4 MiB of unpacked blocks, which a small file from several donors lacks. A quarter of a 4 MiB file is now enough.
 
 **Cost.** Such a member is ready later. A busy one puts packing off, so it waits until it is calm or first prunes.
 

@@ -20,7 +20,7 @@ const DRAFT: &str = "thinned";
 /// Thinning a file must gain this much, and one part in so many.
 const LEAST_BYTES: u64 = 256 << 10;
 const LEAST_SHARE: u64 = 16;
-/// A file is worth packing with this much in quick blocks.
+/// A file is worth packing from this size, if a quarter of it is in quick blocks.
 const LEAST_LOOSE: u64 = 4 << 20;
 /// Most reads are of commits that are younger than this, and a quick block is quicker to read too.
 const OFTEN_READ_MS: Millis = 15_000;
@@ -76,7 +76,8 @@ impl Surplus {
 pub fn is_loose(blocks: &[Block]) -> bool {
     let quick = blocks.iter().filter(|block| block.method == Method::Quick);
     let size = |block: &Block| block.end() - block.offset;
-    quick.map(size).sum::<u64>() >= LEAST_LOOSE.max(blocks.iter().map(size).sum::<u64>() / 4)
+    let total: u64 = blocks.iter().map(size).sum();
+    total >= LEAST_LOOSE && quick.map(size).sum::<u64>() >= total / 4
 }
 
 /// Replaces a file in one step, once its successor has been read back from the disk. Before each block
@@ -156,4 +157,13 @@ fn gather(
         commits.extend(run.commits.into_iter().map(|commit| Thinned::new(commit, now).commit));
     }
     Ok(commits)
+}
+
+#[test]
+fn a_small_file_that_was_fetched_half_packed_is_worth_packing() {
+    let body = Bytes::from(vec![0; LEAST_LOOSE as usize / 2]);
+    let block =
+        |method| Block::of(1, Pack { method, count: 1, plain_length: 0, body: body.clone() }).0;
+    assert!(is_loose(&[Method::Quick, Method::Tight].map(block)));
+    assert!(!is_loose(&[Method::Tight; 2].map(block)) && !is_loose(&[block(Method::Quick)]));
 }
