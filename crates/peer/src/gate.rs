@@ -6,7 +6,7 @@
 
 mod freshness;
 
-use crate::history::search::Foreign;
+use crate::history::search::{Attempt, Foreign};
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::peer::Peer;
@@ -15,8 +15,8 @@ use crate::wire::{Expiry, PeerMessage, PrivateRead};
 use freshness::Freshness;
 use harbourline_market::Exchange;
 use harbourline_types::{
-    Account, Asked, Committee, Credentials, Disclosure, Extract, Fetch, Input, Leave, Micros,
-    Millis, Pass, PeerId, Query, Reason, Record, Seat, Select, Sight,
+    Account, Asked, Committee, Credentials, Disclosure, Extract, Fetch, Input, Leave, Mention,
+    Micros, Millis, Pass, PeerId, Query, Reason, Record, Seat, Select, Sight,
 };
 
 /// Questions that may wait for the ledger. More are turned away as an overload.
@@ -48,6 +48,7 @@ struct Waiting {
     /// Whether the ledger may lack a revocation that was answered before it came. A granted key's
     /// read is ordered anyway, and judged again by its answer.
     may_be_outdated: bool,
+    was_tried_without_pass: bool,
 }
 
 fn is_named(disclosure: &Disclosure, committee: &Committee, key: Account) -> bool {
@@ -59,7 +60,27 @@ impl Waiting {
     fn new(from: PeerId, leave: Leave, grantors: Grantors, question: Question) -> Waiting {
         let may_be_outdated =
             matches!(question, Question::Fetch { .. }) || matches!(grantors, Grantors::Custodians);
-        Waiting { from, leave, grantors, question, may_be_outdated }
+        Waiting { from, leave, grantors, question, may_be_outdated, was_tried_without_pass: false }
+    }
+
+    /// Gives, once, the fetch with only what cannot be taken back. A search leaves out what it may not
+    /// show, so none is made unless other credentials bear on it.
+    fn without_pass(&mut self) -> Option<((PeerId, u64), Fetch, Sight)> {
+        let Question::Fetch { token, fetch, sight } = &self.question else { return None };
+        if std::mem::replace(&mut self.was_tried_without_pass, true) {
+            return None;
+        }
+        let Sight { actions, places, shares, .. } = sight;
+        let may_do = match fetch.select {
+            Select::Records(_) => true,
+            Select::Mentions { mention: Mention::Order(id), .. } => actions.contains(&id),
+            Select::Among(_) | Select::Mentions { mention: Mention::Fill(_), .. } => {
+                !(actions.is_empty() && places.is_empty() && shares.is_empty())
+            }
+            _ => false,
+        };
+        let sight = Sight { is_whole: false, account: None, leave: None, ..sight.clone() };
+        may_do.then(|| ((self.from, *token), fetch.clone(), sight))
     }
 
     fn is_granted(&mut self, ledger: &Exchange, committee: &Committee, now: Millis) -> bool {
@@ -284,6 +305,13 @@ impl Peer {
             self.keep_out(from, question, Reason::CatchingUp);
         }
         self.judge_by_ledger();
+        let (cx, shared, member) = (&mut self.cx, &mut self.shared, &mut self.member);
+        for (asker, fetch, sight) in
+            shared.gate.freshness.late(now).filter_map(Waiting::without_pass)
+        {
+            let how = (sight, Attempt::Early);
+            member.searches.serve(cx, &mut shared.admission, &member.cache, asker, fetch, how);
+        }
         if let Some(read) = self.shared.gate.freshness.begin(now, self.cx.group()) {
             self.order_own(Input::Read(read));
             self.news = crate::poll::News::Other;
@@ -394,7 +422,7 @@ impl Peer {
                     &member.cache,
                     (from, token),
                     fetch,
-                    sight,
+                    (sight, Attempt::Last),
                 );
             }
         }

@@ -8,10 +8,14 @@ use harbourline_types::{ActionId, Digest, GroupId, Micros, Query, Read, Record, 
 
 /// A broker waits no longer than this for a member.
 const GIVE_UP_AFTER: Micros = 4 * WAIT;
+/// A broker still listens to a member for as long again.
+const LATE_AFTER: Micros = WAIT / 2;
 
 /// A read that is being ordered, and the questions that came before it.
 struct Barrier<T> {
     id: ActionId,
+    /// `None` once it is late.
+    due: Option<Micros>,
     until: Micros,
     held: Vec<T>,
 }
@@ -38,7 +42,7 @@ impl<T> Freshness<T> {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.under_way.as_ref().map(|it| it.until)
+        self.under_way.as_ref().map(|it| it.due.unwrap_or(it.until))
     }
 
     /// The read to order now, if any.
@@ -49,13 +53,24 @@ impl<T> Freshness<T> {
         self.secret = Digest::of(&[b"freshness", &self.secret.0[..]].concat());
         let tag = Tag(std::array::from_fn(|index| self.secret.0[index]));
         let (id, held) = (ActionId { admit_by: 0, group, tag }, std::mem::take(&mut self.next));
-        self.under_way = Some(Barrier { id, until: now + GIVE_UP_AFTER, held });
+        let due = Some(now + LATE_AFTER);
+        self.under_way = Some(Barrier { id, due, until: now + GIVE_UP_AFTER, held });
         Some(Read { id, query: Query::Health })
     }
 
     /// The questions that the ledger may judge, now that a commit with `records` is certified.
     pub fn released_by(&mut self, records: &[Record]) -> Vec<T> {
         self.end_if(|it| records.iter().filter_map(Record::reading).any(|read| read.id == it.id))
+    }
+
+    /// All that are held, if the read under way is late. They stay held.
+    pub fn late(&mut self, now: Micros) -> impl Iterator<Item = &mut T> {
+        let late = self.under_way.as_mut().filter(|it| it.due.is_none_or(|due| due <= now));
+        let all = late.map(|it| {
+            it.due = None;
+            it.held.iter_mut().chain(&mut self.next)
+        });
+        all.into_iter().flatten()
     }
 
     /// Those whose read has had no answer in time.

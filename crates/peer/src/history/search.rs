@@ -39,6 +39,7 @@ struct Search {
     sight: Sight,
     /// Whether it names a record that the asker may not see.
     is_denied: bool,
+    attempt: Attempt,
     /// The owners of the first such record.
     owners: Vec<Account>,
     deadline: Micros,
@@ -82,6 +83,13 @@ pub struct Searches {
     is_caught_up: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attempt {
+    /// The gate still holds the fetch and will answer it, so finding nothing is not told.
+    Early,
+    Last,
+}
+
 impl Default for Searches {
     fn default() -> Searches {
         Searches {
@@ -107,7 +115,7 @@ impl Searches {
         cache: &RecordCache,
         (asker, token): (PeerId, u64),
         fetch: Fetch,
-        sight: Sight,
+        (sight, attempt): (Sight, Attempt),
     ) {
         if fetch.group != cx.group()
             || !admission.charge(cx, Asker::Peer(asker), Traffic::Fetches, fetch_cost(&fetch))
@@ -121,6 +129,7 @@ impl Searches {
             select: fetch.select,
             sight,
             is_denied: false,
+            attempt,
             owners: Vec::new(),
             deadline: cx.now.monotonic + TIME_ALLOWED,
             found: Vec::new(),
@@ -206,7 +215,9 @@ impl Searches {
     }
 
     fn conclude(&mut self, cx: &mut Context, search: Search) {
-        if search.is_denied {
+        if search.attempt == Attempt::Early && (search.is_denied || search.found.is_empty()) {
+            return;
+        } else if search.is_denied {
             return self.deny(cx, search);
         }
         let Search { asker, token, height, found: extracts, next, select, .. } = search;

@@ -773,6 +773,11 @@ fn a_member_that_is_cut_off_serves_no_history_to_a_revoked_key_or_an_ended_pass(
 
 /// Whether `member` gives a broker anything for `fetch`, on trader `key`'s lasting pass.
 fn serves(net: &mut Net, member: PeerId, key: u64, fetch: Fetch) -> bool {
+    let shown = Credentials { pass: Some(pass(net, key, RIVAL)), ..Default::default() };
+    serves_on(net, member, shown, fetch)
+}
+
+fn serves_on(net: &mut Net, member: PeerId, credentials: Credentials, fetch: Fetch) -> bool {
     let (has_served, mut tap) =
         (Rc::new(RefCell::new(false)), std::mem::replace(&mut net.tap, Box::new(|_, it| vec![it])));
     let noted = has_served.clone();
@@ -783,7 +788,6 @@ fn serves(net: &mut Net, member: PeerId, key: u64, fetch: Fetch) -> bool {
         }
         tap(wire, frame)
     });
-    let credentials = Credentials { pass: Some(pass(net, key, RIVAL)), ..Default::default() };
     let message = PeerMessage::Fetch { token: 1, fetch, credentials: Some(credentials.into()) };
     net.inject(Wire::Peers { from: RIVAL, to: member }, codec::encode(&message).into());
     net.run_until(5_000, |_| *has_served.borrow())
@@ -826,4 +830,32 @@ fn an_auditors_read_is_not_let_in_by_a_ledger_that_may_be_outdated() {
         net.run(5_000);
         assert_eq!(frames.borrow().iter().any(|it| names_a_trader(it)), !is_cut_off);
     }
+}
+
+#[test]
+fn a_pass_that_cannot_be_judged_opens_nothing_and_takes_nothing_from_a_signed_request() {
+    let mut net = guarded();
+    act(&mut net, 0, Action::GrantViewingKey { key: account(3) });
+    let [shown, other] = [10, 11].map(|price| rest(&mut net, 0, Side::Sell, price, 1));
+    net.run(1_000);
+    let [(request, opened), (_, closed)] = [shown, other].map(|id| {
+        let select = Select::Mentions { mention: Mention::Order(id), seat: None };
+        let search = Fetch { group: BASE, height: 1, select };
+        let Ok(Reply::Commits(found)) = fetch_as(&mut net, &reader(3, 0), search.clone()) else {
+            panic!("a granted key is served");
+        };
+        let mut records = found.iter().flat_map(|it| it.records());
+        let (at, request) = records.find_map(|(at, it)| Some((*at, it.request()?))).unwrap();
+        let select = Select::Records(vec![at.index]);
+        let request = Arc::new(harbourline_types::SignedRequest::clone(request));
+        (request, [search, Fetch { group: BASE, height: at.height, select }])
+    });
+    cut_off(&mut net, MEMBER);
+    let is_served = |net: &mut Net, fetch| {
+        let (pass, request) = (Some(pass(net, 3, RIVAL)), Some(request.clone()));
+        serves_on(net, MEMBER, Credentials { pass, request, records: Vec::new() }, fetch)
+    };
+    assert_eq!(opened.map(|it| is_served(&mut net, it)), [true; 2]);
+    act(&mut net, 0, Action::RevokeKey { key: account(3) });
+    assert_eq!(closed.map(|it| is_served(&mut net, it)), [false; 2]);
 }
