@@ -16,4 +16,4 @@
 
 Until then, name the assets in the stop, or grant the key in the newcomer.
 
-**Test.** `known_issue_a_third_revocation_fails_the_stop_of_a_key_that_was_never_granted` in `crates/market/tests/ledger/newcomers.rs`.
+**Test.** `known_issue_a_third_revocation_fails_the_stop_of_a_key_that_was_never_granted` in `crates/market/tests/ledger/rights.rs`.

@@ -436,3 +436,32 @@ fn a_key_that_is_granted_anew_no_longer_withdraws_to_a_leaked_reserve() {
     assert_eq!(steal_from_the_reserve(&mut s), Err(Reason::InsufficientFunds));
     s.finish();
 }
+
+/// journal/bugs/third-revocation-fails-every-stop.md
+#[test]
+#[should_panic(expected = "taken for a revoked key after 3 revocations")]
+fn known_issue_a_third_revocation_fails_the_stop_of_a_key_that_was_never_granted() {
+    const TIN: GroupId = GroupId(4);
+    let (genesis, opening) = fixture::small_network(4, 2, FUNDS);
+    let (tin, mut opening) =
+        (fixture::newcomer(TIN, "TIN", account(0), FUNDS), Opening::clone(&opening));
+    genesis.learn_newcomer(&tin);
+    opening.join(&tin.opening(), TIN);
+    let mut s = Script::on((genesis, opening.into()), crate::harness::Conditions::CALM, 1);
+    let (owner, bot) = (1, 9);
+    for count in 1..=3 {
+        let key = account(owner + count);
+        for action in [Action::GrantViewingKey { key }, Action::RevokeKey { key }] {
+            let id = s.act(owner, TIN, action);
+            assert!(s.outcome(id).is_ok());
+        }
+        let stop = s.request(owner, TIN, vec![Action::CancelAll { market: None }]);
+        let id = s.submit(bot, &Request { signer: Some(account(bot)), ..stop });
+        let told = s.outcome(id).unwrap_err();
+        assert_eq!(
+            told,
+            Reason::NotAuthorised,
+            "taken for a revoked key after {count} revocations"
+        );
+    }
+}
