@@ -84,7 +84,8 @@ impl Desk<'_> {
     pub fn is_backed_up(&self, market: MarketId) -> bool {
         let place = self.claims.first_place(market).map(|it| it.time);
         let turn = self.claims.lines.first(market).map(|it| it.since);
-        let long = self.cx.genesis.timings.claim_wait_ms / 2;
+        let delay = Some(self.cx.genesis.cancel_delay(market)).filter(|it| *it != FENCED);
+        let long = self.cx.genesis.timings.claim_wait_ms / 2 + delay.unwrap_or(0);
         place.into_iter().chain(turn).any(|since| since + long < self.cx.now)
     }
 

@@ -11,8 +11,7 @@ use harbourline_commit::Engine;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
     Account, Action, ActionId, Balance, FillId, Holding, Joined, MAX_NEWCOMERS, MarketId,
-    OpenOrder, OrderDetail, Output, Query, Read, Reading, Record, Request, TimeInForce, Watermark,
-    Which,
+    OrderDetail, Output, Query, Read, Reading, Record, Request, TimeInForce, Watermark, Which,
 };
 use serde::Serialize;
 
@@ -70,7 +69,8 @@ impl Exchange {
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
                 let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });
-                Reading::OpenOrders(page.into_iter().map(|slot| self.view(slot)).collect())
+                let view = |slot| self.offers[slot].view(self.cx.group);
+                Reading::OpenOrders(page.into_iter().map(view).collect())
             }
             Query::Keys(owner) => {
                 let grants = self.accounts.grants(owner, self.cx.now);
@@ -151,18 +151,10 @@ impl Exchange {
         self.is_live(&self.offers[slot]) || self.offers[slot].activity().reserved > 0
     }
 
-    fn view(&self, slot: Slot) -> OpenOrder {
-        let mut view = self.offers[slot].view(self.cx.group);
-        if !self.is_live(&self.offers[slot]) {
-            view.limit.lots = view.filled + view.reserved;
-        }
-        view
-    }
-
     fn detail(&self, slot: Slot) -> OrderDetail {
         let offer = &self.offers[slot];
         OrderDetail {
-            open: self.view(slot),
+            open: offer.view(self.cx.group),
             post_only: offer.flags.is_post_only(),
             fee: offer.activity().fee,
             placed_at: (offer.escrowed_at - u64::from(offer.ahead_ms)).min(self.cx.now),

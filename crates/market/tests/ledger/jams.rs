@@ -1,6 +1,7 @@
 //! A market between sites keeps serving its takers, and serves them again soon after an overload (C10, J9).
 
 use crate::harness::{Conditions, Player};
+use crate::script::*;
 use harbourline_trace::generate::Generator;
 use harbourline_types::*;
 use std::ops::Range;
@@ -54,4 +55,39 @@ fn replacements_that_cross_have_no_other_takers_refused() {
     let (sent, failed) =
         unserved("assets=2,traders=20000,rate=8000,seconds=10,resting=10000", (100, 1), 0..0, 0);
     assert!(sent > 5_000 && failed == 0, "{failed} of {sent} takers failed");
+}
+
+/// Replaces an offer with an ioc that finds nothing.
+fn replace_by_ioc(s: &mut Script, trader: u64, old: ActionId) -> ActionId {
+    let limit = if old.group == BASE { sell(500, 1) } else { buy(2, 1) };
+    s.act(trader, old.group, crate::endings::replacing(old, limit, Ioc))
+}
+
+#[test]
+fn a_long_delay_alone_has_no_replacement_refused() {
+    let mut s = Script::delaying((2, 2), 900);
+    let old = [0, 1].map(|trader| s.rest(trader, sell(500, 1)));
+    replace_by_ioc(&mut s, 0, old[0]);
+    s.run_for(600);
+    let second = replace_by_ioc(&mut s, 1, old[1]);
+    assert_eq!(s.outcome(second), Ok(0));
+}
+
+#[test]
+#[should_panic(expected = "another's edit is refused")]
+fn known_issue_one_keys_replacements_have_anothers_refused() {
+    let mut s = Script::delaying((2, 2), FENCED);
+    let own = Vec::from_iter((0..200).map(|_| [sell(500, 1), buy(2, 1)].map(|it| s.rest(0, it))));
+    let others = Vec::from_iter((0..10).map(|_| s.rest(1, sell(500, 1))));
+    s.conditions.delay_ms = (100, 140);
+    let mut edits = Vec::new();
+    for (second, other) in own.chunks(20).zip(others) {
+        for pair in second {
+            pair.iter().for_each(|old| _ = replace_by_ioc(&mut s, 0, *old));
+            s.run_for(50);
+        }
+        edits.push(replace_by_ioc(&mut s, 1, other));
+    }
+    let is_refused = edits.into_iter().any(|id| s.outcome(id) == Err(Reason::Contended));
+    assert!(!is_refused, "another's edit is refused");
 }
