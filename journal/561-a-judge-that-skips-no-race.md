@@ -15,3 +15,5 @@ Of 2,000 races of new orders, 9 needed only the first, and 17 the third.
 **What failed.** A plain search did not get through 400 races in ten minutes. It now drops a state once some order can no longer make its trades. Three early findings were the judge's own faults: it lost the order that a switch ends, did not count a replaced order's fills towards a reduction, and forgot that a refused replacement leaves its old order for a stop to end.
 
 **Left.** Pairing a match in order of escrow makes it pass better, newer offers, which the audit forbids. The audit could allow that only where each offer passed is later than both orders of the trade. For that it needs the legs' times from the home's history. A trade's time gives the skew between the two clocks.
+
+A second reader found that every new race is fenced, and that nothing limits how many an open bug excuses. So the old test, of markets with no delay, stays as `instant_with_no_delay`.

@@ -8,7 +8,7 @@
 
 **Cause.** A reduction waited until its order rested. That was meant for one short claim. But a claim that is cut short opens the next in the same step, so the order was never between two. And only an escrowed order could be reduced.
 
-**Fix.** A reduction whose turn has come is filed under its order, and runs before that claims again. So the fill that is open is the last that can exceed the new size, as with a cancel. A reduction of an order that waits to run acts as a cancel. If that is a replacement, the reduction waits behind it. From rules 6 the audit expects those records, and still checks that a signed reduction asked for each.
+**Fix.** A reduction whose turn has come is filed under its order, and runs before that claims again. So the fill that is open is the last that can exceed the new size, as with a cancel. A reduction of an order that waits to run acts as a cancel. If that is a replacement, the reduction waits behind it. So does one that takes nothing off, which an independent test found to cancel its order. From rules 6 the audit expects those records, and still checks that a signed reduction asked for each.
 
 **Options.** With no wait at all, every reduction of a claiming order would act as a cancel, since the claim holds all of its size. Up to 8% of quotes claim first. To keep the reduction waiting behind every such order would let that order claim its full size first.
 

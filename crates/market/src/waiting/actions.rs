@@ -144,13 +144,15 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
-        // To end a waiting replacement for its reduction would leave the old offer whole.
-        let replaced = |it: &Action| if let Action::Place(it) = it { it.replaces } else { None };
         let changed = match action {
-            Action::Reduce { order, .. } if !action.is_bar() => {
-                self.waiting_action(&party.owner, order).and_then(replaced).and(Some(*order))
+            Action::Place(order) => order.replaces,
+            // To end a waiting replacement for its reduction would leave the old offer whole.
+            Action::Reduce { order, lots, .. } if !action.is_bar() => {
+                let stays = |it: &Order| it.replaces.is_some() || it.limit.lots <= *lots;
+                let waiting = self.waiting_action(&party.owner, order);
+                matches!(waiting, Some(Action::Place(it)) if stays(it)).then_some(*order)
             }
-            _ => replaced(action),
+            _ => None,
         };
         if let Some(old) = changed
             && self.waits_before(&party.owner, ticket, old)

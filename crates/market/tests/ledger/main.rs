@@ -27,6 +27,7 @@ mod fences;
 mod forks;
 mod harness;
 mod instant;
+mod instant_with_no_delay;
 mod jams;
 mod listings;
 mod matching;

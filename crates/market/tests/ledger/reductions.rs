@@ -217,8 +217,8 @@ fn an_order_that_takes_in_fill_after_fill_is_reduced_before_its_next() {
     }
 }
 
-/// Reduces to 4 an offer of 10 that needs the funds of one that is ending. Gives what is then in escrow.
-fn reduce_before_it_runs(replaces: bool, has_arrived: bool) -> Atoms {
+/// Reduces an offer of 10 that needs the funds of one that is ending. Gives what is then in escrow.
+fn reduce_before_it_runs(lots: Lots, replaces: bool, has_arrived: bool) -> Atoms {
     let mut s = Script::delaying((2, 2), 200);
     let replaces = replaces.then(|| s.rest(0, sell(99, 5)));
     let ending = s.rest(0, sell(100, FUNDS / 10 - 5));
@@ -228,7 +228,7 @@ fn reduce_before_it_runs(replaces: bool, has_arrived: bool) -> Atoms {
     let request = s.request(0, BASE, vec![Action::Place(order)]);
     has_arrived.then(|| s.submit(0, &request));
     s.run_for(20);
-    let id = reduce(&mut s, request.id_at(0), 4);
+    let id = reduce(&mut s, request.id_at(0), lots);
     s.answer(id);
     s.submit(0, &request);
     s.finish();
@@ -237,13 +237,14 @@ fn reduce_before_it_runs(replaces: bool, has_arrived: bool) -> Atoms {
 
 #[test]
 fn a_waiting_order_is_cancelled_by_its_reduction_and_a_waiting_replacement_is_reduced() {
-    assert_eq!([false, true].map(|replaces| reduce_before_it_runs(replaces, true)), [0, 40]);
+    assert_eq!([false, true].map(|replaces| reduce_before_it_runs(4, replaces, true)), [0, 40]);
+    assert_eq!(reduce_before_it_runs(10, false, true), 100, "this one takes nothing off");
 }
 
 #[test]
 #[should_panic(expected = "it rests at its full size")]
 fn known_issue_an_order_outlives_a_reduction_that_overtook_it() {
-    assert!(reduce_before_it_runs(false, false) <= 40, "it rests at its full size");
+    assert!(reduce_before_it_runs(4, false, false) <= 40, "it rests at its full size");
 }
 
 #[test]
