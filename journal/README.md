@@ -307,3 +307,22 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 461 [The outside check of format 5](461-the-outside-check-of-format-5.md)
 - 462 [Forks of a large book](462-forks-of-a-large-book.md)
 - 463 [The last seeds](463-the-last-seeds.md)
+
+## Format 6
+
+- 500 [One wire for formats 5 and 6](500-one-wire-for-two-formats.md)
+- 510 [Ready by denials](510-ready-by-denials.md)
+- 520 [Piles: work that grows with what waits](520-piles.md)
+- 521 [A queue for other groups' messages, not kept](521-a-queue-for-streams.md)
+- 530 [A switch for one session](530-a-switch-for-one-session.md)
+- 531 [When a session's switch fires](531-when-a-sessions-switch-fires.md)
+- 532 [One copy for a spare that is behind](532-one-copy-for-a-spare-that-is-behind.md)
+- 540 [Taking an order back by its name](540-taking-an-order-back-by-its-name.md)
+- 541 [What Freqtrade takes for granted](541-what-freqtrade-takes-for-granted.md)
+- 550 [What a revocation bars once its key is granted again](550-what-a-revocation-bars.md)
+- 560 [Refusing what feeds a jam](560-refusing-what-feeds-a-jam.md)
+- 561 [A judge that skips no race](561-a-judge-that-skips-no-race.md)
+- 570 [With no lease, a cancel is aimed by what cannot be believed](570-aiming-a-cancel-with-no-lease.md)
+- 571 [What a key with no right is told](571-what-a-key-with-no-right-is-told.md)
+- 580 [A current ledger for the gate](580-a-current-ledger-for-the-gate.md)
+- 590 [What format 6's fixes cost](590-what-format-6s-fixes-cost.md)

@@ -1,0 +1,31 @@
+# What format 6's fixes cost
+
+48 peers on one 32-core machine, with private accounts and a new market's delay for cancels. Both programs were built with the profile `quick`, and ran in turn.
+
+```sh
+harbourline replay gen:seed=6201,assets=12,traders=200000,resting=50000,rate=12000,fills=2700,seconds=10 --as-founded --dir run --report report.json
+```
+
+The sites add `--sites 3 --site-delay-ms 40`. Waits are a taker's p50 / p99 in milliseconds. This load has no replacement, granted key or fault, so it shows nothing of what the fixes to those cost. Entries 520, 530, 532 and 560 have that.
+
+## After the ledger's new bounds
+
+| | Format 5 | `f42ec127` |
+|---|---|---|
+| One room | 94 / 230\*, 91 / 169\*, 29 / 55 | 71 / 298\*, 28 / 55, 29 / 56 |
+| Three sites | 462 / 671\*, 356 / 484\*, 337 / 460 | 362 / 498\*, 331 / 453, 332 / 457 |
+
+\* The machine's cores waited 140 to 226 s for their host in these runs, and under 1 s in the others.
+
+Of 16,717 takers, 5 to 40 found too little on offer, and none was refused for another reason.
+
+## Reads by granted keys and auditors
+
+An independent test timed [the gate](580-a-current-ledger-for-the-gate.md), once each on shared cores, with 25 ms between members.
+
+| Seconds | Format 5 | `e6f16c4b` |
+|---|---|---|
+| A granted key's `trades` | 0.2 | 1.2 |
+| Its `statement` | 0.6 | 1.7 |
+| `export` | 0.7 | 3.0 |
+| `audit` | 0.5 | 1.3 |
