@@ -29,6 +29,7 @@ mod harness;
 mod instant;
 mod instant_with_no_delay;
 mod jams;
+mod known_issues;
 mod listings;
 mod matching;
 mod members;

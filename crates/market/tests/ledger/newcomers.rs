@@ -216,3 +216,20 @@ fn a_founder_that_hears_of_a_newcomer_only_after_the_upgrade_trades_with_it() {
     crate::upgrades::upgrade_all(&mut s);
     trades_with_tin(&mut s, late);
 }
+
+#[test]
+#[should_panic(expected = "neither joins")]
+fn known_issue_founders_that_split_between_two_assets_bar_both() {
+    let joined = |for_zinc: &[u16]| {
+        let (mut s, tin) = (network(), newcomer(TIN, "TIN"));
+        s.cut.extend((0..FOUNDERS).map(GroupId));
+        s.approve(&[0, 1], &tin);
+        s.approve(for_zinc, &newcomer(TIN, "ZINC"));
+        s.finish();
+        s.approve(&[0, 1, 2, 3], &tin);
+        s.approve(&[0, 1, 2, 3], &newcomer(LEAD, "TIN"));
+        s.joined(0) == ["TIN"]
+    };
+    assert!(joined(&[]));
+    assert!(joined(&[2, 3]), "neither joins");
+}

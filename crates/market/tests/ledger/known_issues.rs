@@ -1,0 +1,175 @@
+//! Open bugs of docs/known-issues.md. Each test first passes without its trigger.
+
+use crate::client_ids::{dated, wait};
+use crate::script::*;
+use harbourline_market::bounds::Room;
+use harbourline_types::*;
+
+const DELAY: Millis = 200;
+const OWNER: u64 = 0;
+const KEY: u64 = 1;
+const OTHER: u64 = 2;
+
+fn grant(s: &mut Script, group: GroupId) {
+    let id = s.act(OWNER, group, Action::grant(account(KEY), Rights::default()));
+    assert_eq!(s.outcome(id), Ok(0));
+}
+
+fn sell_by_key(s: &mut Script, limit: Limit) -> Result<Lots, Reason> {
+    let sale = vec![Action::Place(Order::new(limit, Ioc))];
+    let request = Request { signer: Some(account(KEY)), ..s.request(OWNER, BASE, sale) };
+    let id = s.submit(KEY, &request);
+    s.outcome(id)
+}
+
+fn ioc(s: &mut Script, trader: u64, limit: Limit) -> Lots {
+    let id = s.place(trader, limit, Ioc);
+    s.outcome(id).unwrap_or(0)
+}
+
+#[test]
+#[should_panic(expected = "the key ended a bid in a group where it has no grant")]
+fn known_issue_a_key_ends_its_owners_offers_in_another_asset() {
+    let bid_stays = |others_price| {
+        let mut s = Script::new(2, 3);
+        grant(&mut s, BASE);
+        let bid = s.rest(OWNER, buy(100, 10));
+        s.rest(OTHER, buy(others_price, 1));
+        _ = sell_by_key(&mut s, sell(others_price, 1));
+        s.finish();
+        s.closed(bid).is_none()
+    };
+    assert!(bid_stays(101));
+    assert!(bid_stays(99), "the key ended a bid in a group where it has no grant");
+}
+
+#[test]
+#[should_panic(expected = "the thief has all the funds")]
+fn known_issue_a_key_that_cannot_transfer_trades_the_funds_to_its_thief() {
+    let loot = |is_granted| {
+        let mut s = Script::new(2, 3);
+        if is_granted {
+            grant(&mut s, BASE);
+        }
+        s.rest(OTHER, buy(1, FUNDS / 10));
+        _ = sell_by_key(&mut s, sell(1, FUNDS / 10));
+        s.finish();
+        s.holds(OTHER, BASE).0
+    };
+    assert_eq!(loot(false), 0);
+    assert!(loot(true) < FUNDS as i64, "the thief has all the funds");
+}
+
+#[test]
+#[should_panic(expected = "the revoked key still pays")]
+fn known_issue_an_owners_key_cannot_be_revoked() {
+    let trades_once_revoked = |key| {
+        let mut s = Script::new(2, 3);
+        grant(&mut s, BASE);
+        s.rest(OTHER, buy(1, 1));
+        let revocation = s.act(OWNER, BASE, Action::RevokeKey { key: account(key) });
+        assert_eq!(s.outcome(revocation), Ok(0));
+        match key {
+            OWNER => ioc(&mut s, OWNER, sell(1, 1)) > 0,
+            _ => sell_by_key(&mut s, sell(1, 1)).is_ok(),
+        }
+    };
+    assert!(!trades_once_revoked(KEY));
+    assert!(!trades_once_revoked(OWNER), "the revoked key still pays");
+}
+
+#[test]
+#[should_panic(expected = "the offer traded after its switch was due")]
+fn known_issue_a_short_switch_fires_late() {
+    let taken_after = |span| {
+        let mut s = Script::delaying((2, 3), DELAY);
+        s.rest(OWNER, sell(100, 1));
+        let setting = s.act(OWNER, BASE, Action::CancelAllAfter { after_ms: Some(span) });
+        assert_eq!(s.outcome(setting), Ok(0));
+        s.run_for(span + 20);
+        ioc(&mut s, OTHER, buy(100, 1))
+    };
+    assert_eq!(taken_after(2 * DELAY), 0);
+    assert_eq!(taken_after(DELAY / 4), 0, "the offer traded after its switch was due");
+}
+
+#[test]
+#[should_panic(expected = "a later order passed the replacement")]
+fn known_issue_a_replacement_that_comes_to_cross_has_no_place() {
+    let later_order_gets = |crosses_at_first| {
+        let mut s = Script::delaying((2, 3), DELAY);
+        let old = s.rest(0, sell(200, 1));
+        if crosses_at_first {
+            s.rest(1, buy(100, 1));
+        }
+        s.order(0, Order { replaces: Some(old), ..Order::new(sell(100, 1), Gtc) });
+        s.run_for(20);
+        if !crosses_at_first {
+            s.rest(1, buy(100, 1));
+        }
+        ioc(&mut s, 2, sell(100, 1))
+    };
+    assert_eq!(later_order_gets(true), 0);
+    assert_eq!(later_order_gets(false), 0, "a later order passed the replacement");
+}
+
+#[test]
+#[should_panic(expected = "a later ioc took what the gtc could not")]
+fn known_issue_an_offer_that_gives_way_is_hidden_from_a_gtc_but_not_from_a_later_ioc() {
+    let later_order_gets = |gives_way| {
+        let mut s = Script::delaying((2, 3), DELAY);
+        s.rest(0, sell(100, 1));
+        if gives_way {
+            ioc(&mut s, 0, buy(100, 1));
+            s.run_for(40);
+        }
+        s.rest(1, buy(100, 1));
+        ioc(&mut s, 2, buy(100, 1))
+    };
+    assert_eq!(later_order_gets(false), 0);
+    assert_eq!(later_order_gets(true), 0, "a later ioc took what the gtc could not");
+}
+
+#[test]
+#[should_panic(expected = "an order that was signed before the stop traded after it")]
+fn known_issue_an_order_that_cites_a_future_height_outlives_a_stop() {
+    let trades = |heights_ahead| {
+        let mut s = Script::new(2, 3);
+        s.rest(OTHER, buy(100, 1));
+        let mut held = s.request(OWNER, BASE, vec![Action::Place(Order::new(sell(100, 1), Ioc))]);
+        let heights = s.groups.iter().map(|it| (it.origin.group, it.height + heights_ahead));
+        held.seen = heights.collect();
+        s.session = Some(2);
+        let stop = s.act(OWNER, BASE, Action::CancelAll { market: None });
+        assert_eq!(s.outcome(stop), Ok(0));
+        (0..heights_ahead).for_each(|_| _ = s.rest(OTHER, sell(200, 1)));
+        let order = s.submit(OWNER, &held);
+        s.outcome(order) == Ok(1)
+    };
+    assert!(!trades(0));
+    assert!(!trades(10), "an order that was signed before the stop traded after it");
+}
+
+#[test]
+#[should_panic(expected = "an id that was never used is said to have perhaps run")]
+fn known_issue_a_crowded_group_takes_a_skipped_client_id_for_a_used_one() {
+    let skipped = |room| {
+        let mut s = Script::new(2, 3);
+        s.set_room(room);
+        s.rest(OTHER, buy(9, 1_000));
+        let trade = |s: &mut Script, number: u64| {
+            let sale = Action::Place(Order::new(sell(9, 1), Ioc));
+            let order = dated(s, OWNER, (&format!("desk-{number:05}"), None), &sale);
+            s.outcome(order)
+        };
+        (0..120).for_each(|number| assert_eq!(trade(&mut s, 2 * number), Ok(1)));
+        wait(&mut s, 3 * limits::OTHER_ID_MS);
+        trade(&mut s, 201)
+    };
+    assert_eq!(skipped(Room::STANDARD), Ok(1));
+    assert_ne!(
+        skipped(Room { order_answers: 2, free_order_ids: 50, ..Room::STANDARD }),
+        Err(Reason::RetryTooOld),
+        "an id that was never used is said to have perhaps run"
+    );
+}
