@@ -19,6 +19,15 @@ The sites add `--sites 3 --site-delay-ms 40`. Waits are a taker's p50 / p99 in m
 
 Of 16,717 takers, 5 to 40 found too little on offer, and none was refused for another reason.
 
+## After the fixes to jams and to the spare
+
+| | Format 5 | `216b257e` |
+|---|---|---|
+| One room | 27 / 53, 29 / 55, 28 / 56 | 28 / 55, 27 / 55, 28 / 57 |
+| Three sites | 333 / 458, 337 / 461, 327 / 451 | 335 / 457, 325 / 448, 333 / 457 |
+
+In each run 4 to 34 takers found too little on offer, and none was refused for another reason.
+
 ## Reads by granted keys and auditors
 
 An independent test timed [the gate](580-a-current-ledger-for-the-gate.md), once each on shared cores, with 25 ms between members.
