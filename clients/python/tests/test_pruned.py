@@ -3,7 +3,7 @@
 import asyncio
 import json
 from collections.abc import AsyncIterator, Awaitable
-from contextlib import aclosing, asynccontextmanager
+from contextlib import ExitStack, aclosing, asynccontextmanager
 from dataclasses import replace
 from decimal import Decimal as D
 from functools import partial
@@ -36,6 +36,20 @@ async def prune_all(liar: Liar, client: hl.Client, code: str = "not_found") -> i
 
     liar.prune(max(await times()) + 1, code)
     return max(await times()) + 1
+
+
+async def until_both_streams_run(liar: Liar) -> None:
+    while sum(seen.get("type") == "resumed" for seen in liar.seen) < 2:  # noqa: ASYNC110
+        await asyncio.sleep(0.01)
+
+
+async def sell_in_two_commits(taker: hl.Client, maker: hl.Client) -> None:
+    """A taker has its answer before the maker's group settles, and a watch tells whole commits."""
+    for amount in ("0.4", "0.7"):
+        before = (await maker.fetch_balance(["EUR"]))["EUR"].total
+        await taker.create_order(MARKET, "limit", "sell", amount, 1000, time_in_force="IOC")
+        while (await maker.fetch_balance(["EUR"]))["EUR"].total == before:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
 
 
 async def test_history_whose_keeper_is_away_ends_a_list_but_is_never_called_pruned(
@@ -94,13 +108,11 @@ async def test_a_watch_tells_how_orders_end_whose_receipts_are_pruned(
     await prune_all(liar, maker)
     async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
         waiting = asyncio.ensure_future(anext(orders))
-        while sum(seen.get("type") == "resumed" for seen in liar.seen) < 2:  # noqa: ASYNC110
-            await asyncio.sleep(0.01)
+        await until_both_streams_run(liar)
         new = await maker.create_order(MARKET, "limit", "buy", 1, 990)
         assert (await waiting).id == new.id
         # All of this is over before the watch is asked again.
-        for amount in ("0.4", "0.7"):
-            await taker.create_order(MARKET, "limit", "sell", amount, 1000, time_in_force="IOC")
+        await sell_in_two_commits(taker, maker)
         await maker.cancel_all_orders()
         told = [await anext(orders) for _ in range(5)]
     states = {id: [(o.status, o.filled) for o in told if o.id == id] for id in {o.id for o in told}}
@@ -138,8 +150,7 @@ async def test_a_watch_tells_the_ends_of_old_orders_that_its_first_read_missed(
     await prune_all(liar, maker)
     async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
         async with before_the_first_read(liar, anext(orders)) as first:
-            for amount in ("0.4", "0.7"):
-                await taker.create_order(MARKET, "limit", "sell", amount, 1000, time_in_force="IOC")
+            await sell_in_two_commits(taker, maker)
             await maker.cancel_all_orders()
         told = [await first] + [await anext(orders) for _ in range(4)]
         new = await maker.create_order(MARKET, "limit", "buy", 1, 980)
@@ -153,6 +164,34 @@ async def test_a_watch_tells_the_ends_of_old_orders_that_its_first_read_missed(
         cancelled.id: [(MARKET, "open", None), (MARKET, "canceled", lots)],
         untouched.id: [(None, "canceled", 0)],
     }
+
+
+@pytest.mark.parametrize("is_read_first", [True, False])
+async def test_an_old_order_that_fills_wholly_under_its_cancel_is_not_called_canceled(
+    dev: Dev, trader: NewTrader, liar: Liar, stack: ExitStack, is_read_first: bool
+) -> None:
+    def delay_the_takers_group(ms: int) -> None:
+        for peer in range(4):
+            dev.inject(peer, {"delay": {"to": [4, 5, 6, 7], "ms": ms}})
+
+    async def fill_and_cancel() -> None:
+        stack.callback(delay_the_takers_group, 0)
+        delay_the_takers_group(300)
+        await taker.create_order(MARKET, "limit", "sell", 1, 1000, time_in_force="IOC")
+        await maker.cancel_all_orders()
+
+    maker, taker = await trader([liar.url], timeout=600), await trader()
+    old = await maker.create_order(MARKET, "limit", "buy", 1, 1000)
+    await prune_all(liar, maker)
+    async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
+        async with before_the_first_read(liar, anext(orders)) as first:
+            if not is_read_first:
+                await fill_and_cancel()
+        if is_read_first:
+            await until_both_streams_run(liar)
+            await fill_and_cancel()
+        told = await first
+    assert (told.id, told.status) == (old.id, "closed")
 
 
 async def test_ccxts_watch_tells_the_end_of_such_an_order(

@@ -36,11 +36,14 @@ class OldOrders:
         if not closed and (held := await read_orders(brokers, self._owner, self._asset, id)):
             return held[0]
         end, later = (closed, []) if closed else await self._rest_of(id, link)
+        # A cancel that waited for a fill may have found nothing left.
+        is_canceled = closed is not None and closed.released > 0
         if not (order := self._open.get(str(id))):
+            is_open = not closed and (end or later)
             return BareOrder(
                 str(id),
                 next((trade.symbol for trade in (*trades, *later)), None),
-                "canceled" if closed else "open" if end or later else "closed",
+                "canceled" if is_canceled else "open" if is_open else "closed",
                 closed.filled if closed else None,
                 link.timestamp,
             )
@@ -53,7 +56,7 @@ class OldOrders:
             order,
             filled=size.show(filled),
             remaining=size.show(lots - filled),
-            status="canceled" if closed else "closed" if filled == lots else "open",
+            status="closed" if filled >= lots else "canceled" if closed else "open",
             as_of=link.timestamp,
             in_doubt=(),
         )
