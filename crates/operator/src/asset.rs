@@ -56,7 +56,7 @@ pub struct ApproveArgs {
     file: PathBuf,
     #[command(flatten)]
     own: Own,
-    /// Go on though some group has approved another asset under this number. If neither gets a quorum, both symbols may be lost
+    /// Go on though some group has approved another asset under this number. If neither gets a quorum, both must be proposed anew
     #[arg(long)]
     despite_rival: bool,
 }
@@ -161,6 +161,11 @@ impl OwnPeer {
             (&self.network.genesis, &self.status.admissions, &newcomer.asset.symbol);
         if admissions.joined.contains(newcomer) {
             format!("{symbol} has joined as group {}.", newcomer.group)
+        } else if admissions.has_given_up(self.id.group(), newcomer.group) {
+            format!(
+                "The founders are split over group {}. Propose {symbol} anew once all are in reach.",
+                newcomer.group
+            )
         } else if admissions.approved.contains(newcomer) {
             let (backers, needed) = (admissions.backers(newcomer), Panel::full(genesis).quorum());
             format!(

@@ -58,6 +58,11 @@ impl Newcomer {
         }
     }
 
+    /// Whether it only says that its sender gives its number up (L6).
+    pub fn is_nobody(&self) -> bool {
+        self.asset.symbol.is_empty()
+    }
+
     /// Says why it cannot be in one network with `other`.
     pub fn check_beside(&self, group: GroupId, other: &Asset) -> Result<(), String> {
         let is_shared = |key| other.members.iter().any(|it| it.key == key);

@@ -22,6 +22,7 @@ impl Replay {
 
     pub(super) fn note_approval(&mut self, message: &Message) {
         if let Message::Newcomer(it) = message
+            && !it.is_nobody()
             && self.genesis.asset(it.group).is_none()
             && !self.evidence.approved.contains(it)
         {

@@ -3,11 +3,17 @@
 //! Each founding group approves one newcomer for each number, symbol and key, and tells the others.
 //! Two quorums share a sound group, so no two ledgers admit rivals. A founding group that has admitted
 //! one then speaks for it to every group, whatever it approved, so that all come to admit it.
+//!
+//! A founder that sees that nobody can get a quorum under a number gives the number up, and admits
+//! nobody there. Once all have, no sound ledger has admitted anybody, so those approvals bind no longer.
 
 use crate::exchange::Exchange;
-use harbourline_types::{Digest, Genesis, GroupId, Newcomer, Output, Panel, Record};
+use harbourline_types::{Asset, Digest, Genesis, GroupId, Newcomer, Output, Panel, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// In place of the digest that a founder has spoken for. It says so by a newcomer with no symbol.
+const GIVEN_UP: Digest = Digest::ZERO;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admissions {
@@ -34,6 +40,23 @@ impl Admissions {
         heard.into_iter().flatten().filter(|(_, it)| **it == digest).map(|(by, _)| *by).collect()
     }
 
+    /// Whether `founder` will admit nobody under `number`.
+    pub fn has_given_up(&self, founder: GroupId, number: GroupId) -> bool {
+        self.word(founder, number) == Some(&GIVEN_UP)
+    }
+
+    fn word(&self, founder: GroupId, number: GroupId) -> Option<&Digest> {
+        self.heard.get(&number)?.get(&founder)
+    }
+
+    fn is_split(&self, genesis: &Genesis, number: GroupId) -> bool {
+        let words = || self.heard.get(&number).into_iter().flat_map(BTreeMap::values);
+        let backing = words().filter(|it| **it != GIVEN_UP);
+        let most = backing.map(|one| words().filter(|it| *it == one).count()).max();
+        let unheard = genesis.founders().count() - words().count();
+        most.unwrap_or(0) + unheard < Panel::full(genesis).quorum()
+    }
+
     /// Says why `group` cannot approve `newcomer`, or cannot again.
     pub fn check_approval(
         &self,
@@ -45,9 +68,17 @@ impl Admissions {
             return Err("only the groups of the genesis file approve new ones".to_owned());
         }
         newcomer.check(genesis)?;
+        let number = newcomer.group;
+        if self.has_given_up(group, number) {
+            return Err(format!("the founders are split over group {number}; propose it anew"));
+        }
         let clash =
             self.approved.iter().try_for_each(|it| newcomer.check_beside(it.group, &it.asset));
-        clash.map_err(|why| format!("by what this group has approved before, {why}"))
+        clash.map_err(|why| format!("by what this group has approved before, {why}"))?;
+        match self.word(group, number) {
+            Some(_) => Err(format!("this group has approved another as group {number}")),
+            None => Ok(()),
+        }
     }
 }
 
@@ -76,12 +107,45 @@ impl Exchange {
         out: &mut Output,
     ) {
         let (genesis, admissions) = (&self.cx.genesis, &mut self.cx.listings.admissions);
-        if !genesis.is_founder(from) || newcomer.check(genesis).is_err() {
+        let (own, number, gives_up) = (self.cx.group, newcomer.group, newcomer.is_nobody());
+        let is_free = number.index() < genesis.most_groups() && genesis.asset(number).is_none();
+        let is_sound = if gives_up { is_free } else { newcomer.check(genesis).is_ok() };
+        if !genesis.is_founder(from) || !is_sound || admissions.has_given_up(from, number) {
             return;
         }
-        admissions.heard.entry(newcomer.group).or_default().insert(from, newcomer.digest());
-        if admissions.backers(newcomer).len() >= Panel::full(genesis).quorum() {
+        let word = if gives_up { GIVEN_UP } else { newcomer.digest() };
+        admissions.heard.entry(number).or_default().insert(from, word);
+        if admissions.has_given_up(own, number) {
+            if genesis.founders().all(|it| admissions.has_given_up(it, number)) {
+                admissions.approved.retain(|it| it.group != number);
+            }
+            // It ignored our word, if it had yet to upgrade then.
+            self.speak_for(newcomer, gives_up.then_some(from), out);
+        } else if admissions.backers(newcomer).len() >= Panel::full(genesis).quorum() {
             self.admit_newcomer(newcomer, out);
+        } else {
+            self.give_up_if_split(number, newcomer, out);
+        }
+    }
+
+    /// For splits that an upgrade has carried over.
+    pub(super) fn give_up_split_numbers(&mut self, any: &Newcomer, out: &mut Output) {
+        for number in Vec::from_iter(self.cx.listings.admissions.heard.keys().copied()) {
+            self.give_up_if_split(number, any, out);
+        }
+    }
+
+    fn give_up_if_split(&mut self, number: GroupId, any: &Newcomer, out: &mut Output) {
+        let (genesis, admissions, own) =
+            (&self.cx.genesis, &self.cx.listings.admissions, self.cx.group);
+        if genesis.is_founder(own)
+            && !admissions.has_given_up(own, number)
+            && admissions.is_split(genesis, number)
+        {
+            let asset = Asset { symbol: String::new(), ..any.asset.clone() };
+            let nobody = Newcomer { group: number, asset };
+            self.speak_for(&nobody, genesis.founders(), out);
+            self.hear_of_newcomer(own, &nobody, out);
         }
     }
 

@@ -218,8 +218,7 @@ fn a_founder_that_hears_of_a_newcomer_only_after_the_upgrade_trades_with_it() {
 }
 
 #[test]
-#[should_panic(expected = "neither joins")]
-fn known_issue_founders_that_split_between_two_assets_bar_both() {
+fn an_asset_over_whose_number_the_founders_split_joins_under_another() {
     let joined = |for_zinc: &[u16]| {
         let (mut s, tin) = (network(), newcomer(TIN, "TIN"));
         s.cut.extend((0..FOUNDERS).map(GroupId));
@@ -232,4 +231,28 @@ fn known_issue_founders_that_split_between_two_assets_bar_both() {
     };
     assert!(joined(&[]));
     assert!(joined(&[2, 3]), "neither joins");
+}
+
+#[test]
+fn a_split_frees_no_symbol_while_a_founder_might_have_admitted_it() {
+    let (mut s, again) = (network(), newcomer(LEAD, "TIN"));
+    s.cut.insert(GroupId(3));
+    for (group, symbol) in [(0, "TIN"), (1, "ZINC"), (2, "IRON")] {
+        s.approve(&[group], &newcomer(TIN, symbol));
+    }
+    s.approve(&[0, 1, 2], &again);
+    assert!(s.joined(0).is_empty());
+    s.finish();
+    s.approve(&[0, 1, 2], &again);
+    assert!((0..FOUNDERS).all(|group| s.joined(group) == ["TIN"]));
+}
+
+#[test]
+#[should_panic(expected = "neither joins")]
+fn known_issue_founders_that_split_between_two_numbers_for_one_symbol_bar_it() {
+    let (mut s, files) = (network(), [TIN, LEAD].map(|number| newcomer(number, "TIN")));
+    s.approve(&[0, 1], &files[0]);
+    s.approve(&[2, 3], &files[1]);
+    files.iter().for_each(|it| s.approve(&[0, 1, 2, 3], it));
+    assert!(s.joined(0) == ["TIN"], "neither joins");
 }
