@@ -3,7 +3,6 @@
 import csv
 import json
 import subprocess
-import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -141,17 +140,4 @@ async def test_known_issue_a_certificate_file_lacks_an_added_assets_charter(
     founding, added = (hl.certificate_file(buyer.network, [it]) for it in fills)
     assert not objection(dev, "fill.json", founding)
     if "does not verify" in objection(dev, "fill.json", added):
-        raise Shown
-
-
-@known("the genesis file's path is written whole")
-def test_known_issue_a_peers_folder_cannot_be_mounted_elsewhere(dev: Dev, tmp_path: Path) -> None:
-    (folder := tmp_path / "host").mkdir()
-    (folder / "genesis.json").write_bytes(dev.genesis.read_bytes())
-    seat = "--firm", "new", "--asset", "BTC", "--address", "127.0.0.1:7000"
-    run("member", "new", "btc", *seat, cwd=folder)
-    run("member", "config", "btc", "--genesis", "genesis.json", "--seat", "BTC/0", cwd=folder)
-    genesis = tomllib.loads((folder / "btc/node.toml").read_text())["genesis"]
-    assert json.loads((folder / "btc" / genesis).read_text())
-    if not (folder.rename(tmp_path / "peer") / "btc" / genesis).exists():
         raise Shown

@@ -246,6 +246,16 @@ fn unusual_timers_are_shown_and_impossible_ones_refused() {
 }
 
 #[test]
+fn a_peer_starts_in_a_folder_that_has_another_path_as_under_a_containers_mount() {
+    let mut network = Network::found(17921);
+    let moved = tempfile::tempdir().unwrap();
+    fs::rename(&network.root, &moved).unwrap();
+    network.root = moved;
+    network.start_all();
+    network.trade("fill.json");
+}
+
+#[test]
 fn a_member_is_replaced_while_trading_goes_on() {
     let mut network = Network::found(17402);
     network.start_all();

@@ -213,7 +213,7 @@ impl OwnPeer {
         for newcomer in &report.status.admissions.joined {
             self.network.genesis.learn_newcomer(newcomer);
         }
-        self.network.learn(&report);
+        self.network.learn(&report.lineages);
         self.network.remember();
         self.status = report.status;
         for listing in &self.status.listings {

@@ -92,8 +92,12 @@ pub fn config(args: ConfigArgs) -> Result<String> {
     Ok(format!("Wrote {path} for {seat}. Start the peer with: harbourline-node --config {path}"))
 }
 
-/// A path inside `dir` is kept relative, so that the directory can be moved.
+/// Relative if it was given so or lies inside `dir`, so that the folder can be moved or mounted.
 fn seen_from(dir: &Path, path: &Path) -> Result<PathBuf> {
-    let (dir, path) = (std::path::absolute(dir)?, std::path::absolute(path)?);
-    Ok(path.strip_prefix(dir).unwrap_or(&path).to_owned())
+    // `..` leaves where a link leads, so the folders are resolved. The file keeps its own name.
+    let (dir, whole) = (dir.canonicalize()?, std::path::absolute(path)?);
+    let (folder, name) = whole.parent().zip(whole.file_name()).context("it names no file")?;
+    let real = folder.canonicalize()?.join(name);
+    let moves_along = path.is_relative() || real.starts_with(&dir);
+    Ok(pathdiff::diff_paths(real, dir).filter(|_| moves_along).unwrap_or(whole))
 }

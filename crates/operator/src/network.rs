@@ -6,7 +6,7 @@ use harbourline_console::eprintln;
 use harbourline_link::roster_file;
 use harbourline_node::{Config, seat_name};
 use harbourline_peer::Status;
-use harbourline_types::{Genesis, Member, Newcomer, PeerId, Roster, Verifier};
+use harbourline_types::{Genesis, Handover, Member, Newcomer, PeerId, Roster, Verifier};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -58,9 +58,9 @@ impl Network {
         self.addresses.get(address).map_or(address, String::as_str)
     }
 
-    /// Adopts the report's handovers that verify and extend the known ones.
-    pub fn learn(&mut self, report: &Report) {
-        for lineage in &report.lineages {
+    /// Adopts the handovers that verify and extend the known ones.
+    pub fn learn(&mut self, lineages: &[Vec<Handover>]) {
+        for lineage in lineages {
             self.roster.learn(&mut self.verifier, lineage);
         }
     }

@@ -65,9 +65,10 @@ pub fn run(args: Args) -> Result<String> {
         Ok(())
     })?;
     let when = if at <= Timestamp::now() { ", which has passed" } else { "" };
+    let asker = if found == FIRST_TO_STAGE { "harbourline-format-4" } else { "harbourline" };
     Ok(format!(
         "Staged format {next} for {at}{when}.\nThe group switches once three members have staged \
-         that time. `harbourline status` shows who has."
+         that time. `{asker} status` shows who has."
     ))
 }
 

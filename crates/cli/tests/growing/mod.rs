@@ -187,6 +187,33 @@ fn an_asset_joins_trades_replaces_a_member_and_is_delisted() {
 }
 
 #[test]
+fn status_finds_an_added_group_whose_first_members_have_all_gone() {
+    let mut network = Network::found_without_gap(17923);
+    network.start_all();
+    network.propose("TIN", 10, "").unwrap();
+    network.decide("asset approve TIN.json", &["BTC", "EUR"]);
+    network.start_group("TIN", "");
+    for old in 0..4 {
+        network.await_groups(3);
+        let (seats, firm) =
+            (network.json("status --json")[2]["peers"].take(), format!("firm-{old}"));
+        let seat = seats.as_array().unwrap().iter().position(|it| it["firm"] == firm).unwrap();
+        let (new, seat) = (format!("TIN-{}", old + 4), format!("--seat TIN/{seat}"));
+        network.new_member(&new, 14 + old);
+        network.ok(&format!("member config {new} --genesis genesis.json --asset TIN.json {seat}"));
+        network.start(&new, "true");
+        for by in old + 1..old + 4 {
+            let approval =
+                format!("member approve {new}/member.json {seat} --config TIN-{by}/node.toml");
+            eventually("the approval", || network.run(&approval).ok());
+        }
+        network.stop(&format!("TIN-{old}"), "KILL");
+    }
+    network.await_groups(3);
+    assert_eq!(network.json(&format!("status --json {}", network.afresh()))[2]["epoch"], 4);
+}
+
+#[test]
 fn two_assets_that_joined_at_different_times_trade_with_each_other() {
     let mut network = Network::found(17573);
     network.start_all();

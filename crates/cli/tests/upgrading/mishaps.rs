@@ -23,6 +23,14 @@ fn install(rig: &Rig) -> PathBuf {
 }
 
 #[test]
+fn status_names_the_program_that_can_ask_a_group_of_format_4() {
+    let [programs, ..] = each_upgrade();
+    let said = Rig::start(programs, 17925).network.run("status").unwrap_err();
+    assert!(said.contains("it may be working; run `harbourline-format-4 status`"), "{said}");
+    assert!(!said.contains("fewer than 3 members"), "{said}");
+}
+
+#[test]
 fn a_withdrawal_holds_though_the_service_already_starts_the_new_program() {
     for programs in each_upgrade() {
         let (mut rig, btc) = (Rig::start(programs, 17610), members("BTC"));

@@ -1,6 +1,7 @@
 //! What no one peer can tell: whose clock is wrong, and what keeps a whole group from trading well.
 
 use super::Row;
+use harbourline_link::wire::Mismatch;
 use harbourline_peer::Status;
 use harbourline_types::{Genesis, GroupId, PeerId, QUORUM};
 use std::time::Duration;
@@ -25,6 +26,14 @@ pub fn ahead_or_behind(ms: i64) -> String {
 }
 
 impl Row {
+    fn program_that_can_ask(&self) -> Option<&'static str> {
+        match self.mismatch.as_ref()? {
+            Mismatch::Older(_) => Some("`harbourline-format-4 status`"),
+            Mismatch::Newer(_) => Some("the newer program's `status`"),
+            _ => None,
+        }
+    }
+
     /// By how much its clock is surely wrong, if true time is `reference` ahead of this machine's.
     pub fn clock_error(&self, reference: i64) -> Option<i64> {
         let clock = self.clock?;
@@ -56,8 +65,15 @@ pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i6
     };
     let mut found = Vec::new();
     let working = those(&|_, status| status.working).len();
-    if working + members.iter().filter(|row| row.is_full).count() < QUORUM {
+    let counted = working + members.iter().filter(|row| row.is_full).count();
+    let programs = Vec::from_iter(members.iter().filter_map(Row::program_that_can_ask));
+    if counted + programs.len() < QUORUM {
         found.push(format!("fewer than {QUORUM} members are working"));
+    } else if counted < QUORUM {
+        found.push(format!(
+            "this program cannot ask it, and it may be working; run {}",
+            programs[0]
+        ));
     } else if working == 0 {
         found.push("no working member has room for another client".into());
     } else if let Some(why) = failure(members, group) {

@@ -8,6 +8,7 @@ mod upgrade;
 use crate::remote::{Clock, Full};
 use crate::{files, network::Network};
 use anyhow::{Context, Result, ensure};
+use harbourline_link::wire::Mismatch;
 use harbourline_node::{Config, admin, seat_name};
 use harbourline_peer::Status;
 use harbourline_types::{Genesis, GroupId, Member, PeerId, QUORUM, SEATS};
@@ -53,6 +54,9 @@ struct Row {
     /// It runs, but had no room for this command's session, so it may well be working.
     #[serde(skip)]
     is_full: bool,
+    /// It runs, but this program cannot talk to it.
+    #[serde(skip)]
+    mismatch: Option<Mismatch>,
     #[serde(skip)]
     answers: probe::Answers,
     /// What is wrong with it besides the problems that it states itself.
@@ -105,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
         (Network::load(&config)?, Duration::from_millis(args.timeout_ms.into()));
     for address in &args.peer {
         let report = network.ask(address, timeout).with_context(|| format!("asking {address}"))?;
-        network.learn(&report);
+        network.learn(&report.lineages);
     }
     let mut rows = survey(&mut network, timeout);
     network.remember();
@@ -144,26 +148,38 @@ fn at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<
 /// Asks the known members, and then any that a verified handover puts in their place.
 fn survey(network: &mut Network, timeout: Duration) -> Vec<Row> {
     let (genesis, mut rows) = (network.genesis.clone(), BTreeMap::<PeerId, Row>::new());
+    let mut lineages = Vec::new();
     loop {
         let is_unasked = |p: &PeerId| rows.get(p).is_none_or(|r| r.member != *network.member(*p));
         let unasked = genesis.peers().filter(is_unasked).take(AT_ONCE);
         let unasked: Vec<_> = unasked.map(|peer| (peer, network.member(peer).clone())).collect();
-        if unasked.is_empty() && !learn_newcomers(&genesis, &rows) {
-            return rows.into_values().collect();
+        if unasked.is_empty() {
+            if !learn_newcomers(&genesis, &rows) {
+                return rows.into_values().collect();
+            }
+            // A newcomer's handovers verify only now.
+            network.learn(&lineages);
         }
         let reports = at_once(&unasked, |(_, member)| network.ask(&member.address, timeout));
         for ((peer, member), report) in unasked.into_iter().zip(reports) {
-            report.iter().for_each(|report| network.learn(report));
+            if let Ok(report) = &report {
+                network.learn(&report.lineages);
+                let new = report.lineages.iter().filter(|it| !lineages.contains(*it));
+                lineages.extend(Vec::from_iter(new.cloned()));
+            }
             let clock = report.as_ref().ok().and_then(|report| report.clock);
             let status = report.and_then(|report| Network::status_of(&member, report));
             let is_full = status.as_ref().is_err_and(|error| error.is::<Full>());
+            let mismatch = status.as_ref().err().and_then(|error| {
+                error.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref().cloned()
+            });
             let error = status.as_ref().err().map(|error| format!("{error:#}"));
             let (seat, status, clock) =
                 (seat_name(&genesis, peer), status.ok(), clock.filter(|_| error.is_none()));
             let (answers, findings) = Default::default();
             rows.insert(
                 peer,
-                Row { seat, member, status, error, clock, is_full, answers, findings },
+                Row { seat, member, status, error, clock, is_full, mismatch, answers, findings },
             );
         }
     }
