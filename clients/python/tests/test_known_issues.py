@@ -1,7 +1,6 @@
 """Open bugs of statements, saved files and the operator's tools. Each first passes a control."""
 
 import csv
-import json
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack

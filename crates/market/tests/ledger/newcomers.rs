@@ -256,3 +256,13 @@ fn known_issue_founders_that_split_between_two_numbers_for_one_symbol_bar_it() {
     files.iter().for_each(|it| s.approve(&[0, 1, 2, 3], it));
     assert!(s.joined(0) == ["TIN"], "neither joins");
 }
+
+#[test]
+fn a_split_between_two_numbers_ends_once_one_of_them_is_split_too() {
+    let (mut s, tin) = (network(), newcomer(TIN, "TIN"));
+    s.approve(&[0, 1], &tin);
+    s.approve(&[2, 3], &newcomer(LEAD, "TIN"));
+    s.approve(&[0, 1], &newcomer(LEAD, "OTHER"));
+    s.approve(&[2, 3], &tin);
+    assert!((0..FOUNDERS).all(|group| s.joined(group) == ["TIN"]));
+}
