@@ -1,6 +1,6 @@
 # An edit trades a second after it was cancelled
 
-**Open.** Format 5 has it too.
+**Fixed.** Format 5 has it too.
 
 **Found by** an independent test of the fixes to reductions, 4 times of 4 on real peers.
 
@@ -8,6 +8,9 @@
 
 **Cause.** An end of a replacement waits until that is placed, and a replacement that crosses claims as it is placed.
 
-**Left to try.** A cancel whose turn has come could mark the replacement as a stop does, and a reduction could lower its size. The audit and the clients must then expect that answer. No attempt has been made.
+**Fix.** The ends whose turn has come run in the step that places the edit, before its first claim. If it would only rest, they run before the claims that came after them. An ioc is not placed. A second edit had the same fault, and is treated alike.
+A reduction of an edit that waits for funds is [kept for it](reduction-lets-order-trade-on.md). [Entry 620](../620-ends-that-come-before-their-order.md) has the options.
 
-**Test.** `market` `reductions::known_issue_a_cancelled_edit_still_takes_once_it_is_placed` is expected to fail.
+**Cost.** None seen. An edit that is placed on time still takes before a cancel that was sent after it.
+
+**Test.** `market` `reductions::an_edit_that_is_held_up_past_the_turn_of_its_end_trades_only_what_that_leaves`.

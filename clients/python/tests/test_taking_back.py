@@ -238,3 +238,32 @@ async def test_a_closed_client_pays_nothing(trader: NewTrader, is_under_way: boo
     with pytest.raises(hl.BadRequest, match="closed"):
         await paying
     assert (await payee.fetch_balance(["EUR"]))["EUR"].total == 100_000
+
+
+@pytest.mark.parametrize("way", ["cancel", "ccxt cancel", "reduction"])
+async def test_a_retrys_id_takes_back_the_first_try(desk: Desk, way: str) -> None:
+    await desk.offer("resting")
+    first, desk.id = desk.id, ""
+    await desk.client.create_order(MARKET, "limit", "sell", "0.1", 1000, client_id="ask")
+    assert desk.id not in ("", first)
+    await (WAYS | SHRINKS)[way](desk)
+    left = [(it.id, float(it.amount)) for it in await desk.owner.fetch_open_orders()]
+    assert left == ([(first, 0.01)] if way in SHRINKS else [])
+
+
+async def test_a_cancel_has_its_sizes_though_its_order_was_not_open_when_looked_for(
+    desk: Desk, bank: hl.Client
+) -> None:
+    async def too_soon(ids: list[str]) -> list[hl.Order]:
+        found = await look_for(ids)
+        await desk.release()
+        await bank.create_order(MARKET, "limit", "buy", "0.04", 1000, time_in_force="IOC")
+        return found
+
+    await desk.offer("given up")
+    look_for = desk.client.fetch_open_orders_by_id
+    desk.patch.setattr(desk.client, "fetch_open_orders_by_id", too_soon)
+    desk.patch.setattr("harbourline.ccxt.calls._LOOK_UP_WITHIN", 60)
+    desk.patch.setattr("harbourline.ccxt.calls._SEARCH_WITHIN", 60, raising=False)
+    said = await desk.bot.cancel_order(None, MARKET, NAMED)
+    assert [said[it] for it in ("symbol", "amount", "filled")] == [MARKET, 0.1, 0.04]

@@ -62,6 +62,7 @@ pub enum Section {
     IdTrends(Millis),
     ComingRanges(Millis),
     UsedRanges(Millis),
+    Retries(Millis),
 }
 
 /// The chunks of a section that holds one value.

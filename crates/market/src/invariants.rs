@@ -63,7 +63,8 @@ impl Exchange {
             "stops count the orders that they await"
         );
         self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
-        for id in self.endings.iter().filter_map(|it| it.end.action()) {
+        let ends = self.endings.iter().filter_map(|it| it.end.action());
+        for id in ends.chain(self.endings.early.ids()) {
             find(&id.id(self.cx.group), Stage::Ending);
         }
         for (ForEnd(order), cancel) in self.cx.waits.all() {

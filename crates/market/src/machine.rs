@@ -190,6 +190,7 @@ impl Exchange {
         self.follow_through(out);
         self.end_idle_takers(out);
         self.fire_timers(out);
+        self.dismiss_lapsed_reductions(self.cx.now, out);
         self.fire_switches(out);
         self.continue_purges(out);
         self.clear_delisted(out);

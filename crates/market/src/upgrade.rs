@@ -139,6 +139,8 @@ impl Exchange {
             self.end_waiting(&owner, may_go, Reason::GroupUnreachable, out);
         }
         self.end_takers_in_no_fill(out);
+        // No order that was signed before an upgrade can run after it (O8).
+        self.dismiss_lapsed_reductions(Millis::MAX, out);
     }
 
     /// Ends the ledger if all that is left waits for undecided fills. It comes after the markets' turn.

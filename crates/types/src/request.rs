@@ -204,6 +204,14 @@ impl Action {
         }
     }
 
+    /// The same cancel or reduction of another `order`.
+    pub fn taking_back(&self, order: ActionId) -> Action {
+        match *self {
+            Action::Reduce { market, lots, .. } => Action::Reduce { order, market, lots },
+            _ => Action::Cancel { order },
+        }
+    }
+
     /// The reduction that takes nothing off, in no market. It bars `order` if that has yet to arrive,
     /// and otherwise only tells its fate (O17).
     pub fn bar(order: ActionId) -> Action {

@@ -27,6 +27,7 @@ from .errors import (
     OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
+    RanAs,
     Refused,
     RetryTooOld,
     Unavailable,
@@ -477,6 +478,8 @@ class Client(Reader):
         order, market = self._action_id(id), self.network.market(symbol)
         action = wire.Reduce(order, market.number, market.size.count(amount))
         (said,) = await self.batch([(order.group, action)])
+        if isinstance(said, RanAs):
+            return await self._reduce(said.first, symbol, amount)
         if isinstance(said, Refused) and said.reason is wire.Reason.WRONG_MARKET:
             await look_up(self._brokers, market.symbol)
             if self.network.market(symbol).number != market.number:
@@ -505,6 +508,11 @@ class Client(Reader):
             self._resting.pop(id, None)
         outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
         results = [_cancellation(each) if isinstance(each, Answer) else each for each in outcomes]
+        if firsts := {n: it.first for n, it in enumerate(results) if isinstance(it, RanAs)}:
+            distinct = [*dict.fromkeys(firsts.values())]
+            done = await self.cancel_orders(distinct, return_errors=True)
+            by_id = dict(zip(distinct, done, strict=True))
+            results = [by_id[firsts[n]] if n in firsts else it for n, it in enumerate(results)]
         if not return_errors and any(isinstance(each, HarbourlineError) for each in results):
             raise CancelFailed(ids, results)
         return results

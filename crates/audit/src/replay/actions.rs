@@ -148,10 +148,13 @@ impl Actions {
         (!rivals.any(|(_, it)| replaces(it) == Some(own))).then_some(own.1)
     }
 
-    /// Whether its owner has asked to reduce `order`, and has no answer yet.
-    pub fn is_reducing(&self, order: ActionId, owner: &Account) -> bool {
+    /// Whether its owner has asked to cancel, reduce or replace `order`, and has no answer yet.
+    pub fn is_taking_back(&self, order: ActionId, owner: &Account) -> bool {
         let mut own = self.admitted.values().filter(|signed| signed.owner == *owner);
-        own.any(|signed| matches!(signed.action, Action::Reduce { order: it, .. } if it == order))
+        own.any(|signed| match &signed.action {
+            Action::Place(new) => new.replaces == Some(order),
+            other => other.taken_back() == Some(order),
+        })
     }
 
     /// The size that `id` asks for, if it is a reduction that has no answer yet.

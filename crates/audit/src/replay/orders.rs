@@ -57,6 +57,8 @@ pub(super) struct Order {
     claiming: bool,
     /// Whether it waits for its Closed record.
     closing: bool,
+    /// Whether its answer has said that it was taken back, and no record yet by what.
+    owes_cause: bool,
     pub claims: Claims,
 }
 
@@ -122,6 +124,7 @@ impl Order {
             open: true,
             claiming: false,
             closing: false,
+            owes_cause: false,
             claims: Claims::default(),
         })
     }
@@ -347,9 +350,9 @@ impl Replay {
             self.actions.client_ids.ended(&id, self.time);
         }
         let is_dead = self.orders.get(&id).is_some_and(|order| self.is_dead(order));
-        let is_reduced_away = self.rules.has(Rule::ReducedClaims)
+        let is_taken_back = self.rules.has(Rule::ReducedClaims)
             && completed.reason == Some(CloseCause::Cancel(id).reason())
-            && self.actions.is_reducing(id, &owner);
+            && self.actions.is_taking_back(id, &owner);
         self.change(id, |order| {
             require!(order.claiming && order.owner == owner, AtMostOnce, "{id} was answered");
             require!(!order.owes_effects, TrueRecords, "{id} hides earlier fills");
@@ -359,9 +362,9 @@ impl Replay {
             // A dead offer whose fill ends before it is closed has no Closing. Its Closed must follow.
             let would_take =
                 order.tif == TimeInForce::PostOnly && completed.reason == Some(Reason::WouldTake);
-            if (is_dead || would_take || is_reduced_away) && order.open && resting == 0 && left > 0
-            {
+            if (is_dead || would_take || is_taken_back) && order.open && resting == 0 && left > 0 {
                 (order.open, order.closing) = (false, true);
+                order.owes_cause = is_taken_back;
             }
             let stays = resting == left || (resting == 0 && !order.open);
             require!(stays, StaysFillable, "{id} has {left} left, not {resting}");
@@ -411,8 +414,9 @@ impl Replay {
     pub(super) fn closing(&mut self, id: ActionId, owner: &Account, cause: CloseCause) -> Check {
         let order = self.orders.get(&id).filter(|order| order.owner == *owner);
         let order = order.ok_or_else(|| fault!(TrueRecords, "{id} is not open"))?;
+        let has_cause = order.closing && !order.owes_cause;
         let justified = match cause {
-            _ if order.closing => true,
+            _ if has_cause => true,
             CloseCause::Expired => order.expires_at <= self.time,
             CloseCause::DeadMansSwitch if self.session_has_lapsed(order) => true,
             CloseCause::DeadMansSwitch => {
@@ -436,11 +440,11 @@ impl Replay {
             _ => self.actions.asked_to_close(id, owner, cause),
         };
         require!(justified, StaysFillable, "{id} is closed without cause: {cause:?}");
-        if cause == CloseCause::Replaced && (!order.closing || self.vacated.contains_key(&id)) {
+        if cause == CloseCause::Replaced && (!has_cause || self.vacated.contains_key(&id)) {
             self.vacated.insert(id, Vacated::of(order));
         }
         self.change(id, |order| {
-            (order.open, order.closing) = (false, true);
+            (order.open, order.closing, order.owes_cause) = (false, true, false);
             Ok(())
         })
     }

@@ -37,7 +37,7 @@ pub(super) enum Rule {
     PayersIds,
     /// A revocation and a daily limit hold across a new grant, and that limit across midnight (O5, O7).
     LastingRevocations,
-    /// An order that is still taking is reduced between two of its claims (O17).
+    /// An order can be taken back just before a claim of its own (O3, O17).
     ReducedClaims,
 }
 

@@ -503,7 +503,8 @@ impl Reduce {
         let owner = self.acting.online.signer.account()?;
         let mut market = client.market_of_own(owner, order).await?;
         if market.is_none()
-            && let Some(first) = client.first_try_of(order).await?
+            && let Some(first) =
+                client.first_try_of(&self.acting.online.signer.trader()?, order).await?
         {
             (order, market) = (first, client.market_of_own(owner, first).await?);
         }

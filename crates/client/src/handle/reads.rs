@@ -354,21 +354,6 @@ impl Client {
         Err(Error::Unplaced(order))
     }
 
-    /// The order that ran in the place of `id`, if that was a retry under its client id (O9).
-    pub async fn first_try_of(&self, id: ActionId) -> Result<Option<ActionId>, Error> {
-        self.first_try_by(&self.fate_alone(id).await?.value).await
-    }
-
-    pub(super) async fn first_try_by(&self, fate: &Fate) -> Result<Option<ActionId>, Error> {
-        let Fate::Answered { answer, filled: 0, open: None } = *fate else { return Ok(None) };
-        Ok(match unless_private(if_served(self.record(answer).await))?.flatten() {
-            Some(Certified { value: Record::Duplicate(retry), .. }) if retry.same => {
-                Some(retry.first)
-            }
-            _ => None,
-        })
-    }
-
     async fn market_by(&self, fate: Fate) -> Result<Option<MarketId>, Error> {
         let answer = match fate {
             Fate::Answered { open: Some(open), .. } => return Ok(Some(open.limit.market)),

@@ -121,6 +121,9 @@ impl Client {
                     first => first,
                 }
             }
+            (Record::Duplicate(it), _) if it.instead().is_some() => {
+                Err(Error::RanAs { first: it.first, answer: Box::new(answer) })
+            }
             (_, &Effect::Duplicate { first, .. }) => {
                 Err(Error::ClientIdUsed { first, answer: Box::new(answer) })
             }
@@ -344,26 +347,44 @@ impl Client {
         options: Options,
     ) -> Result<Answer, Error> {
         match action {
-            Action::Cancel { .. } => self.cancel_first_try(trader, action, options).await,
+            _ if action.taken_back().is_some() => self.take_back(trader, action, options).await,
             _ if action.is_order() => self.unless_placed_before(trader, action, options).await,
             _ => self.unless_paid_before(trader, action, options).await,
         }
     }
 
     /// A trader whose retry went unanswered has only the retry's id, while the order has the first try's.
-    async fn cancel_first_try(
+    async fn take_back(
         &self,
         trader: &Trader,
-        cancel: Action,
+        action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let answer = self.act_in_time(trader, cancel, options).await?;
-        let Record::NothingToCancel { fate, .. } = &answer.record else { return Ok(answer) };
-        let first = self.reading_as(trader).first_try_by(fate).await;
-        let unproven = Error::Delayed { id: answer.id, delay: Delay::Unproven };
-        let Some(order) = first.or(Err(unproven))? else { return Ok(answer) };
-        let options = Options { client_id: None, first_tried: None, ..options };
-        self.act_in_time(trader, Action::Cancel { order }, options).await
+        match self.act_in_time(trader, action.clone(), options).await {
+            Err(Error::RanAs { first, .. }) => {
+                let options = Options { client_id: None, first_tried: None, ..options };
+                self.act_in_time(trader, action.taking_back(first), options).await
+            }
+            result => result,
+        }
+    }
+
+    /// The open order that ran in the place of `id`, if that was a retry under its client id (O9).
+    pub async fn first_try_of(
+        &self,
+        trader: &Trader,
+        id: ActionId,
+    ) -> Result<Option<ActionId>, Error> {
+        // It is in no market, so it changes nothing.
+        let question = Action::Reduce { order: id, market: MarketId::LAST, lots: Lots::MAX - 1 };
+        match self.act_in_time(trader, question, Options::default()).await {
+            Err(Error::RanAs { first, .. }) => Ok(Some(first)),
+            Ok(_)
+            | Err(Error::Refused {
+                reason: Reason::NothingToReplace | Reason::WrongMarket, ..
+            }) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Places a limit order. The answer is its receipt, or its fills.

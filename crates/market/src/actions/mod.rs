@@ -6,11 +6,13 @@
 
 mod horizon;
 pub mod names;
+mod retries;
 mod rows;
 mod tries;
 
 use crate::actions::horizon::Horizon;
 use crate::actions::names::Names;
+use crate::actions::retries::Retries;
 use crate::actions::tries::Tries;
 use crate::book::offer::Offer;
 use crate::checkpoint::{Section, buckets, read_bucket};
@@ -55,6 +57,7 @@ pub struct Actions {
     horizon: Horizon,
     pub names: Names,
     pub tries: Tries,
+    pub retries: Retries,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -177,6 +180,7 @@ impl Actions {
         assert!(self.running.is_empty(), "an action has neither ended nor gone on");
         let horizon = self.remembers_from(cx);
         self.tries.forget(cx);
+        self.retries.forget((cx.now, horizon), cx.room.order_answers);
         self.prompt.forget_before(horizon);
         self.late.forget_before(horizon);
         self.barred.forget_before(cx.now);
@@ -189,7 +193,8 @@ impl Actions {
             .chain(buckets(Section::Prompt, self.prompt.freeze()))
             .chain(buckets(Section::Late, self.late.freeze()))
             .chain(buckets(Section::Barred, self.barred.freeze()))
-            .chain(buckets(Section::Tries, self.tries.0.freeze()));
+            .chain(buckets(Section::Tries, self.tries.0.freeze()))
+            .chain(buckets(Section::Retries, self.retries.0.freeze()));
         (SavedActions(self.under_way.sorted(), self.horizon.clone()), tables)
     }
 
@@ -200,6 +205,7 @@ impl Actions {
             Section::Late(at) => read_bucket(bytes, at, &mut self.late),
             Section::Barred(at) => read_bucket(bytes, at, &mut self.barred),
             Section::Tries(at) => read_bucket(bytes, at, &mut self.tries.0),
+            Section::Retries(at) => read_bucket(bytes, at, &mut self.retries.0),
             _ => self.names.load(section, bytes),
         }
     }

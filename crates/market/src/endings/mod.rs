@@ -7,6 +7,7 @@
 mod ahead;
 mod announced;
 mod clock;
+mod early;
 mod guard;
 mod shares;
 mod successors;
@@ -20,12 +21,14 @@ use crate::purges::Purge;
 use crate::tables::Key;
 use announced::Announced;
 use clock::{Clock, Fence};
+use early::Early;
 use harbourline_types::{FENCED, Height, Input, MarketId, Millis, Output, Seat};
 use serde::{Deserialize, Serialize};
 use shares::Shares;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 use successors::Successors;
 
+pub use early::EarlyReduction;
 pub use guard::Guard;
 pub use shares::Alike;
 
@@ -103,6 +106,7 @@ pub struct Endings {
     #[serde(skip)]
     pub shares: Shares,
     pub successors: Successors,
+    pub early: Early,
     /// The number of each owner's last setting, and when that is to fire, while it is an [`End`].
     settings: BTreeMap<AccountNo, (u64, Millis)>,
     settings_made: u64,

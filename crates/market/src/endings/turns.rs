@@ -5,7 +5,7 @@ use crate::endings::ahead::Ahead;
 use crate::endings::{End, Ending};
 use crate::exchange::Exchange;
 use crate::tables::Key;
-use harbourline_types::{CloseCause, Millis, Output, Party};
+use harbourline_types::{CloseCause, Lots, Millis, Output, Party};
 
 /// After so many looks at ends that had to wait, the rest are not tried again until later.
 const SECOND_LOOKS: usize = 4096;
@@ -34,7 +34,7 @@ impl Exchange {
 
     /// Gives each end that is due one chance, and keeps the order of those that are left.
     fn pass_over_due(&mut self, room: &mut usize, out: &mut Output) {
-        let (mut left, mut ahead) = (Vec::new(), Ahead::default());
+        let (mut left, mut ahead, mut placed) = (Vec::new(), Ahead::default(), None);
         while *room > 0
             && let Some(ending) = self.endings.due.pop_front()
         {
@@ -49,7 +49,16 @@ impl Exchange {
                 self.endings.before_claim.entry(order).or_default().push(ending);
             } else {
                 *room -= 1;
+                if let End::Replacement(id) = ending.end {
+                    placed = self.endings.behind.contains_key(&id).then_some(id);
+                }
                 left.extend(self.take_turn(ending, out));
+            }
+            // The ends that have waited for a replacement go before the claims that came after them.
+            placed.take_if(|id| {
+                self.endings.due.front().and_then(|it| self.order_of(it)) != Some(*id)
+            });
+            if placed.is_none() || *room == 0 {
                 self.follow_through(out);
             }
         }
@@ -60,6 +69,40 @@ impl Exchange {
     pub(crate) fn reduce_before_claim(&mut self, order: Key, out: &mut Output) {
         for reduction in self.endings.before_claim.remove(&order).unwrap_or_default() {
             self.take_turn(reduction, out);
+        }
+    }
+
+    /// Whether a cancel's turn has come while the replacement `order` was held up. That never rests, so
+    /// a reduction below its `size` becomes one.
+    pub(crate) fn cancel_unplaced_taker(&mut self, order: Key, size: Lots) -> bool {
+        let Some(mut ends) = self.endings.behind.remove(&order) else { return false };
+        for ending in &mut ends {
+            if let End::Reduction { id, lots, .. } = ending.end
+                && lots < size
+            {
+                self.endings.count(ending, (1, 0));
+                ending.end = End::Cancel { id, order };
+                self.endings.count(ending, (0, 1));
+            }
+        }
+        let is_cancelled = ends.iter().any(|it| matches!(it.end, End::Cancel { .. }));
+        self.endings.behind.insert(order, ends);
+        is_cancelled
+    }
+
+    /// Carries out the ends whose turn came while the replacement `order` was held up, before its first
+    /// claim. It is on offer to nobody yet, so they pass no claim.
+    pub(crate) fn end_before_first_claim(&mut self, order: Key, out: &mut Output) {
+        let mut ends = self.endings.behind.remove(&order).unwrap_or_default().into_iter();
+        while let Some(ending) = ends.next() {
+            if let End::Replacement(next) = ending.end {
+                // It is placed in its own turn, since a chain of them may be long.
+                self.vacate(ending.owner, next, out);
+                self.renew_promise(ending.owner, order);
+                self.endings.behind.insert(order, [ending].into_iter().chain(ends).collect());
+                return;
+            }
+            self.take_turn(ending, out);
         }
     }
 
@@ -95,7 +138,8 @@ impl Exchange {
         let (endings, hold) = (&self.endings, self.cx.genesis.timings.longest_hold_ms());
         let held = endings.due.iter().map(|it| it.fence.time + hold).filter(|at| *at > self.cx.now);
         let behind = endings.is_behind.then_some(self.cx.now);
-        held.take(1).chain(behind).chain(endings.next_fence(self.cx.now)).min()
+        let timers = [behind, endings.next_fence(self.cx.now), endings.early.next_lapse()];
+        held.take(1).chain(timers.into_iter().flatten()).min()
     }
 
     /// Gives back one that needs another turn.

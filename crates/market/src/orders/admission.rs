@@ -85,6 +85,9 @@ impl Exchange {
             if self.actions.is_barred(request.admit_by, &party) {
                 return Err(Reason::CancelledFirst);
             }
+            if !matches!(action, Action::Place(it) if it.replaces.is_some()) {
+                self.check_uncut(party, action)?;
+            }
             self.check_stops(&party.owner, action, signing)?;
             self.check_guarded(request)?;
         }
@@ -95,6 +98,9 @@ impl Exchange {
         }
         if !request.extras.is_empty() {
             self.post_owed_bond(party, out)?;
+        }
+        if self.refer_to_first_try(party, action, out) {
+            return Ok(());
         }
         let serial = signing.serial;
         match action {
@@ -134,6 +140,11 @@ impl Exchange {
     }
 
     pub(crate) fn refuse(&mut self, party: Party, reason: Reason, out: &mut Output) {
+        self.refuse_alone(party, reason, out);
+        self.dismiss_reductions(party, out);
+    }
+
+    pub(super) fn refuse_alone(&mut self, party: Party, reason: Reason, out: &mut Output) {
         let Party { order: id, owner } = party;
         let named = self.actions.names.open.remove(&(&id).into());
         self.actions.answer(&id, Record::Refused { id, owner, reason }, 0, out);

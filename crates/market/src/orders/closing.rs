@@ -50,7 +50,7 @@ impl Exchange {
             None => self.takers.get(order).filter(|t| !t.answered).map(|taker| taker.owner),
         };
         let Some(owner) = owner else {
-            self.bar_if_unseen(Party { order: *order, ..party })?;
+            self.bar_if_unseen(Party { order: *order, ..party }, out)?;
             self.nothing_to_cancel(party, order, out);
             return Ok(());
         };
@@ -79,26 +79,30 @@ impl Exchange {
         } else if self.offers.slot_of(order).is_some_and(|it| self.party(it).owner != party.owner) {
             return Err(Reason::NotAuthorised);
         }
-        self.bar_if_unseen(Party { order: *order, ..party })?;
+        self.bar_if_unseen(Party { order: *order, ..party }, out)?;
         self.nothing_to_cancel(party, order, out);
         Ok(())
     }
 
-    /// O5: makes sure that an order which could still be admitted never is.
-    fn bar_if_unseen(&mut self, party: Party) -> Verdict {
-        if self.fate(&party.order) != Fate::NotYet {
-            return Ok(());
-        }
+    /// Whether `order` has yet to arrive, and could still be admitted.
+    pub(super) fn is_unseen(&self, order: &ActionId) -> Result<bool, Reason> {
+        let is_unseen = self.fate(order) == Fate::NotYet;
         // Twice the window, because the order may have been signed by a clock that runs ahead.
-        let ahead = party.order.admit_by - self.cx.now;
-        if ahead / 2 > self.cx.genesis.timings.admit_window_ms {
-            return Err(Reason::Malformed);
+        let ahead = order.admit_by.saturating_sub(self.cx.now);
+        let is_too_far = is_unseen && ahead / 2 > self.cx.genesis.timings.admit_window_ms;
+        if is_too_far { Err(Reason::Malformed) } else { Ok(is_unseen) }
+    }
+
+    /// O5: makes sure that an order which could still be admitted never is.
+    fn bar_if_unseen(&mut self, party: Party, out: &mut Output) -> Verdict {
+        if self.is_unseen(&party.order)? {
+            self.actions.bar(party.order.admit_by, party);
+            self.dismiss_reductions(party, out);
         }
-        self.actions.bar(party.order.admit_by, party);
         Ok(())
     }
 
-    fn nothing_to_cancel(&mut self, cancel: Party, order: &ActionId, out: &mut Output) {
+    pub(super) fn nothing_to_cancel(&mut self, cancel: Party, order: &ActionId, out: &mut Output) {
         let Party { order: id, owner } = cancel;
         let record = Record::NothingToCancel { id, owner, order: *order, fate: self.fate(order) };
         self.actions.answer(&id, record, 0, out);

@@ -179,7 +179,11 @@ impl Exchange {
         self.accounts.count_offer(offer.owner, 1);
         self.actions.rest(&id);
         let slot = self.offers.insert(offer);
-        if claiming {
+        self.reduce_on_arrival(party, order.limit.market, out);
+        if takes {
+            self.end_before_first_claim((&id).into(), out);
+        }
+        if claiming && self.offers.get(slot).is_some() {
             self.continue_arrival(slot, takes.then(Bearing::default), out);
         }
     }

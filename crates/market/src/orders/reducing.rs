@@ -3,9 +3,12 @@
 
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
-use crate::endings::{Alike, End};
+use crate::bounds::{EARLY, MAX_EARLY, MAX_WAITING};
+use crate::endings::{Alike, EarlyReduction, End};
 use crate::exchange::Exchange;
-use harbourline_types::{Action, ActionId, Lots, MarketId, Output, Party, Reason, Record, Reduced};
+use harbourline_types::{
+    Action, ActionId, Lots, MarketId, Millis, Order, Output, Party, Reason, Record, Reduced,
+};
 
 impl Exchange {
     pub(super) fn reduce(
@@ -17,9 +20,20 @@ impl Exchange {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
         }
-        // It has no size here yet, and must not claim all that it was signed for.
-        if self.waiting_action(&party.owner, order).is_some_and(Action::is_order) {
-            return self.cancel(party, order, out);
+        let early =
+            EarlyReduction { id: (&party.order).into(), market, lots, has_cancelled: false };
+        // To end a replacement for its reduction would leave the old offer whole.
+        let stays = |it: &Order| it.replaces.is_some() || it.limit.lots <= lots;
+        match self.waiting_action(&party.owner, order) {
+            Some(Action::Place(it)) if stays(it) => {
+                return self.keep_reduction(party, order, early);
+            }
+            Some(waiting) if waiting.is_order() => return self.cancel(party, order, out),
+            _ if !self.is_unseen(order)? => {}
+            // With no funds it replaces nothing, and history would keep no record of a wait (K9).
+            _ if !self.accounts.has_funds(&party.owner) => return self.cancel(party, order, out),
+            _ if self.actions.is_barred(order.admit_by, &Party { order: *order, ..party }) => {}
+            _ => return self.keep_reduction(party, order, early),
         }
         let old = self.replaceable(party, order)?;
         if old.market != market {
@@ -30,6 +44,76 @@ impl Exchange {
         self.endings.begin(old.owner, end, self.guard(old.market), out);
         self.actions.go_on(&party.order, Stage::Ending);
         Ok(())
+    }
+
+    /// Has a reduction wait until `order` is placed, or never can be.
+    fn keep_reduction(&mut self, party: Party, order: &ActionId, it: EarlyReduction) -> Verdict {
+        let (early, order) = (&mut self.endings.early, (order.into(), party.owner));
+        let (own, all) = early.held(&party.owner);
+        if EARLY.is_used(own, all) || all >= MAX_EARLY || early.of(order).len() >= MAX_WAITING {
+            return Err(Reason::Overloaded);
+        }
+        early.keep(order, it);
+        self.actions.go_on(&party.order, Stage::Ending);
+        Ok(())
+    }
+
+    /// Those that have waited for `order`, each with its own id.
+    fn take_early(&mut self, order: Party) -> Vec<(Party, EarlyReduction)> {
+        let all = self.endings.early.take(((&order.order).into(), order.owner)).into_iter();
+        all.map(|it| (Party { order: it.id.id(self.cx.group), ..order }, it)).collect()
+    }
+
+    /// Carries them out on an offer that has just been escrowed in `market`, and has yet to claim.
+    pub(super) fn reduce_on_arrival(&mut self, offer: Party, market: MarketId, out: &mut Output) {
+        for (party, it) in self.take_early(offer) {
+            match it.market == market {
+                true => self.finish_reduction(party, (&offer.order, it.lots), out),
+                false => self.refuse(party, Reason::WrongMarket, out),
+            }
+        }
+    }
+
+    /// An order that never rests cannot shrink, so it does not run if it has been taken back in part.
+    pub(super) fn check_uncut(&mut self, party: Party, order: &Action) -> Verdict {
+        if !order.only_takes() {
+            return Ok(());
+        }
+        let key = (&party.order).into();
+        let mut is_cut =
+            matches!(order, Action::Place(it) if self.cancel_unplaced_taker(key, it.limit.lots));
+        for early in self.endings.early.of_mut((key, party.owner)) {
+            let legs = order.limits().filter(|it| it.market == early.market);
+            early.has_cancelled = early.lots < legs.map(|it| it.lots).fold(0, Lots::saturating_add);
+            is_cut |= early.has_cancelled;
+        }
+        if is_cut { Err(Reason::CancelledFirst) } else { Ok(()) }
+    }
+
+    /// Answers those that have waited for `order`, unless that waits here and may yet be placed.
+    pub(crate) fn dismiss_reductions(&mut self, order: Party, out: &mut Output) {
+        let Party { order: id, owner } = &order;
+        let may_be_placed = || match self.actions.stage(&id.into()) {
+            Some(Stage::Waiting) => self.waiting_action(owner, id).is_some_and(Action::is_order),
+            _ => self.successor_of(owner, id).is_some(),
+        };
+        if !self.endings.early.of((id.into(), *owner)).is_empty() && !may_be_placed() {
+            for (party, it) in self.take_early(order) {
+                let reduction = Action::Reduce { order: *id, market: it.market, lots: it.lots };
+                if it.has_cancelled {
+                    self.nothing_to_cancel(party, id, out);
+                } else if !self.refer_to_first_try(party, &reduction, out) {
+                    self.refuse_alone(party, Reason::NothingToReplace, out);
+                }
+            }
+        }
+    }
+
+    /// The same for the orders that cannot be admitted at `now`.
+    pub(crate) fn dismiss_lapsed_reductions(&mut self, now: Millis, out: &mut Output) {
+        while let Some((order, owner)) = self.endings.early.pop_lapsed(now) {
+            self.dismiss_reductions(Party { order: order.id(self.cx.group), owner }, out);
+        }
     }
 
     /// Goes on with a reduction whose turn has come.

@@ -154,6 +154,7 @@ impl Exchange {
         let old = self.replaceable(party, old_id)?;
         if manner.keeps_size
             && (old.size < order.limit.lots
+                || !self.endings.early.of((old_id.into(), party.owner)).is_empty()
                 || self.endings.is_reducing(old_id.into(), out.height()))
         {
             return Err(Reason::Superseded);
@@ -252,13 +253,14 @@ impl Exchange {
         if let Err(reason) = self.place_successor(party, &successor, (old, vacated.bond), out) {
             self.complete_unplaced(party, old, reason, out);
         }
+        self.dismiss_reductions(party, out);
         self.desk().leave_place(order.limit.market, party.order, out);
         self.desk().note_replacement(id, order.limit, since);
         true
     }
 
     /// Closes the old offer, unless something has ended it already.
-    fn vacate(&mut self, owner: AccountNo, id: Key, out: &mut Output) {
+    pub(crate) fn vacate(&mut self, owner: AccountNo, id: Key, out: &mut Output) {
         let old = self.endings.successors.get(owner, id).and_then(|it| self.offers.find(&it.old));
         let Some(slot) = old.filter(|it| self.is_live(&self.offers[*it])) else { return };
         let (offer, successor) = (&self.offers[slot], self.endings.successors.get_mut(owner, id));
@@ -287,7 +289,7 @@ impl Exchange {
     }
 
     /// Promises what the closing offer `old` has just given back to its replacement.
-    pub(super) fn renew_promise(&mut self, owner: AccountNo, old: Key) {
+    pub(crate) fn renew_promise(&mut self, owner: AccountNo, old: Key) {
         let successors = &self.endings.successors;
         let needs = |id: &Key| Some((*id, self.needs_once_vacated(successors.get(owner, *id)?)?));
         if let Some((id, needs)) = successors.of(old).iter().find_map(needs) {
@@ -319,6 +321,7 @@ impl Exchange {
         } else if lots == 0 {
             return Err(Reason::AlreadyFilled);
         }
+        self.check_uncut(party, &Action::Place(order.clone()))?;
         self.check_expiry(order)?;
         self.cx.check_open(order.limit.market)?;
         let (signer, seen) = ((&party.owner, manner.signer), manner.seen);

@@ -172,6 +172,11 @@ pub enum Row {
         hour: Millis,
         amount: Atoms,
     },
+    /// The order that a retry found open under its client id (O9).
+    Retry {
+        id: ActionId,
+        first: ActionId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

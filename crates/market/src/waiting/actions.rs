@@ -144,24 +144,17 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
-        let changed = match action {
-            Action::Place(order) => order.replaces,
-            // To end a waiting replacement for its reduction would leave the old offer whole.
-            Action::Reduce { order, lots, .. } if !action.is_bar() => {
-                let stays = |it: &Order| it.replaces.is_some() || it.limit.lots <= *lots;
-                let waiting = self.waiting_action(&party.owner, order);
-                matches!(waiting, Some(Action::Place(it)) if stays(it)).then_some(*order)
-            }
-            _ => None,
-        };
-        if let Some(old) = changed
+        if let Action::Place(Order { replaces: Some(old), .. }) = *action
             && self.waits_before(&party.owner, ticket, old)
             && self.accounts.authorise(&self.cx, &signed.request, action).is_ok()
         {
             return false;
         }
         self.lacking = None;
-        let Err(reason) = self.run(party, (signed, position), out) else { return true };
+        let Err(reason) = self.run(party, (signed, position), out) else {
+            self.dismiss_reductions(party, out);
+            return true;
+        };
         let ruling = match (reason, action) {
             (Reason::InDoubt, _) if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
                 Ruling::Refuse(Reason::InDoubt)

@@ -395,3 +395,33 @@ fn an_id_from_the_last_minute_of_format_2_holds_for_the_term_of_the_action_that_
     wait(&mut s, 2 * limits::ORDER_ID_MS);
     assert_eq!([holder(&mut s, "pay", &pay), holder(&mut s, "ioc", &ioc)], [Some(first[0]), None]);
 }
+
+#[test]
+fn taking_back_a_retry_leads_to_the_first_try_for_as_long_as_that_is_open() {
+    let mut s = Script::new(2, 2);
+    let order = Action::Place(Order::new(sell(9, 10), Gtc));
+    let first = named(&mut s, 0, "a", &order);
+    let retry = new_try(&mut s, order);
+    let cancel = Action::Cancel { order: retry.id_at(0) };
+    let reduction = Action::Reduce { order: retry.id_at(0), market: MarketId(0), lots: 1 };
+    let instead = |s: &mut Script, id| duplicate(s, id).and_then(|it| it.instead().cloned());
+
+    let overtaking = s.act(0, BASE, reduction.clone());
+    s.run_for(100);
+    s.submit(0, &retry);
+    assert_eq!(instead(&mut s, overtaking), Some(reduction.taking_back(first)));
+    wait(&mut s, 3_600_000);
+    while s.read(BASE, Query::Fate(retry.id_at(0))) != Reading::Fate(Fate::Forgotten) {
+        s.run_for(1_000);
+    }
+    for action in [&cancel, &reduction] {
+        let [own, strangers] = [0, 1].map(|trader| named(&mut s, trader, "b", action));
+        assert_eq!(instead(&mut s, own), Some(action.taking_back(first)));
+        assert_eq!(instead(&mut s, strangers), None);
+    }
+    let end = named(&mut s, 0, "b", &cancel.taking_back(first));
+    let late = s.act(0, BASE, cancel);
+    assert!(matches!(s.answer(late), Record::NothingToCancel { .. }));
+    s.finish();
+    assert_eq!(s.closed(first), Some((CloseCause::Cancel(end), 0, 10)));
+}

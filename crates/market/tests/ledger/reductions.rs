@@ -229,8 +229,9 @@ fn reduce_before_it_runs(lots: Lots, replaces: bool, has_arrived: bool) -> Atoms
     has_arrived.then(|| s.submit(0, &request));
     s.run_for(20);
     let id = reduce(&mut s, request.id_at(0), lots);
-    s.answer(id);
+    s.run_for(20);
     s.submit(0, &request);
+    s.answer(id);
     s.finish();
     s.holds(0, BASE).1
 }
@@ -242,22 +243,118 @@ fn a_waiting_order_is_cancelled_by_its_reduction_and_a_waiting_replacement_is_re
 }
 
 #[test]
-#[should_panic(expected = "it rests at its full size")]
-fn known_issue_an_order_outlives_a_reduction_that_overtook_it() {
-    assert!(reduce_before_it_runs(4, false, false) <= 40, "it rests at its full size");
+fn a_reduction_that_overtakes_its_order_waits_for_it() {
+    assert_eq!([false, true].map(|replaces| reduce_before_it_runs(4, replaces, false)), [40, 40]);
+}
+
+fn sold(s: &Script) -> Lots {
+    s.settled(BASE).iter().map(|it| it.lots).sum()
 }
 
 #[test]
-#[should_panic(expected = "it traded long after its cancel")]
-fn known_issue_a_cancelled_edit_still_takes_once_it_is_placed() {
-    let mut s = Script::new(3, 3);
-    s.rest(2, buy(50, 9));
-    let old = s.rest(0, sell(100, 10));
-    hold_in_vain(&mut s, old, 1);
-    let new = s.act(0, BASE, replacing(old, sell(50, 10), Gtc));
-    s.run_for(20);
-    s.cancel(0, new);
-    s.run_for(1_000);
+fn an_order_takes_no_more_than_a_reduction_that_came_before_it_was_placed() {
+    // The last is what the order sells once it is reduced to 2.
+    for (tif, replaces, waits, sells) in [
+        (Gtc, false, false, 2),
+        (Gtc, true, false, 2),
+        (Gtc, true, true, 2),
+        (Ioc, false, false, 0),
+        (Ioc, true, false, 0),
+        (Ioc, true, true, 0),
+        (Fok, false, false, 0),
+    ] {
+        for (lots, sells) in [(0, 0), (2, sells), (10, 10)] {
+            let mut s = Script::delaying((2, 2), 200);
+            s.rest(1, buy(50, 20));
+            let replaces = replaces.then(|| s.rest(0, sell(99, 5)));
+            if waits {
+                let ending = s.rest(0, sell(100, FUNDS / 10 - 5));
+                s.cancel(0, ending);
+                s.run_for(20);
+            }
+            let order = Order { replaces, ..Order::new(sell(50, 10), tif) };
+            let request = s.request(0, BASE, vec![Action::Place(order)]);
+            waits.then(|| s.submit(0, &request));
+            s.run_for(20);
+            let id = reduce(&mut s, request.id_at(0), lots);
+            s.run_for(3_000);
+            s.submit(0, &request);
+            s.run_for(1_000);
+            assert!(s.answers.contains_key(&id), "{tif:?}, {replaces:?}, {waits}, {lots}");
+            s.finish();
+            let case = (tif, replaces, waits, lots);
+            assert_eq!((sold(&s), s.holds(0, BASE).1), (sells, 0), "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn an_early_reduction_ends_when_its_order_cannot_come_and_touches_nobody_elses() {
+    let mut s = Script::new(3, 2);
+    let [lost, barred, late] =
+        [1, 2, 3].map(|it| s.request(0, BASE, vec![Action::Place(Order::new(sell(it, 10), Gtc))]));
+    let [of_lost, of_barred] = [&lost, &barred].map(|it| reduce(&mut s, it.id_at(0), 1));
+    let cut = |market| Action::Reduce { order: late.id_at(0), market: MarketId(market), lots: 1 };
+    let (strangers, astray) = (s.act(1, BASE, cut(0)), s.act(0, BASE, cut(1)));
+    s.run_for(100);
+    s.cancel(0, barred.id_at(0));
+    s.submit(0, &late);
+    assert_eq!(s.outcome(of_barred), Err(Reason::NothingToReplace));
+    assert_eq!(s.outcome(astray), Err(Reason::WrongMarket));
+    assert!(s.now < lost.admit_by - 9_000);
+    assert_eq!(s.outcome(of_lost), Err(Reason::NothingToReplace));
+    assert!(s.now > lost.admit_by, "until then the order could have come");
+    assert_eq!(s.outcome(strangers), Err(Reason::NothingToReplace));
     s.finish();
-    assert!(s.settled(BASE).is_empty(), "it traded long after its cancel");
+    assert_eq!(s.holds(0, BASE).1, 100);
+}
+
+#[test]
+fn an_owner_has_only_a_share_of_the_room_for_early_reductions() {
+    let mut s = Script::new(2, 2);
+    let admit_by = s.now + 5_000;
+    let cut = |number| {
+        let order = ActionId::new(BASE, admit_by, &account(0), number);
+        Action::Reduce { order, market: MarketId(0), lots: 1 }
+    };
+    for batch in 0..4 {
+        let request = s.request(0, BASE, (0..256).map(|it| cut(256 * batch + it)).collect());
+        s.submit(0, &request);
+    }
+    s.run_for(100);
+    let outcomes = [0, 1].map(|trader| s.act(trader, BASE, cut(9_999))).map(|id| s.outcome(id));
+    assert_eq!(outcomes, [Err(Reason::Overloaded), Err(Reason::NothingToReplace)]);
+    s.finish();
+}
+
+#[test]
+fn an_edit_that_is_held_up_past_the_turn_of_its_end_trades_only_what_that_leaves() {
+    type End = fn(ActionId) -> Action;
+    let cancel: End = |order| Action::Cancel { order };
+    let reduction: End = |order| Action::Reduce { order, market: MarketId(0), lots: 2 };
+    let edit: End = |order| replacing(order, sell(100, 10), Gtc);
+    for (tif, end, sells, rests) in [
+        (Gtc, cancel, 0, 0),
+        (Gtc, reduction, 2, 0),
+        (Gtc, edit, 0, 100),
+        (Ioc, cancel, 0, 0),
+        (Ioc, reduction, 0, 0),
+    ] {
+        for takes in [true, false] {
+            let mut s = Script::new(3, 3);
+            takes.then(|| s.rest(2, buy(50, 9)));
+            let old = s.rest(0, sell(100, 10));
+            hold_in_vain(&mut s, old, 1);
+            let new = s.act(0, BASE, replacing(old, sell(50, 10), tif));
+            s.run_for(20);
+            let id = s.act(0, BASE, end(new));
+            s.run_for(100);
+            (!takes).then(|| s.place(2, buy(50, 9), Gtc));
+            s.run_for(1_000);
+            s.finish();
+            s.answer(id);
+            let case = (tif, end(new), takes);
+            assert_eq!((sold(&s), s.holds(0, BASE).1), (sells, rests), "{case:?}");
+        }
+    }
 }

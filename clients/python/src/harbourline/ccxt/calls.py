@@ -52,6 +52,7 @@ _LIMIT = 100
 _MOST_KNOWN = 50_000
 # A cancel waits no longer than this to learn the market of an order that was not seen here.
 _LOOK_UP_WITHIN = 1.0
+_SEARCH_WITHIN = 5
 _LOOK_UPS_AT_ONCE = 32
 _BETWEEN_LOOKS = 0.05
 _NEEDED = ("symbol", "type", "side", "amount")
@@ -436,9 +437,12 @@ class Calls(Connection):
         good = [id for id in ids if id not in bad]
         try:
             terms = await self._terms(good)
-            done = iter(await client.cancel_orders(good, return_errors=True))
+            results = await client.cancel_orders(good, return_errors=True)
         except HarbourlineError as error:
             return [bad.get(id, error) for id in ids]
+        closed = {it.id for it in results if isinstance(it, Cancellation)}
+        terms |= await self._terms_of_closed(closed - terms.keys())
+        done = iter(results)
         return [
             self._cancelled(it, terms.get(it.id)) if isinstance(it, Cancellation) else it
             for it in [bad.get(id) or next(done) for id in ids]
@@ -509,6 +513,21 @@ class Calls(Connection):
                 async with asyncio.timeout(_LOOK_UP_WITHIN):
                     found = await self._signer.fetch_open_orders_by_id(unknown)
                     terms |= {order.id: order for order in found}
+        return terms
+
+    async def _terms_of_closed(self, ids: set[str]) -> dict[str, Order]:
+        """For orders that were not found open before their cancels, such as unplaced edits."""
+        terms, turns = dict[str, Order](), asyncio.Semaphore(_LOOK_UPS_AT_ONCE)
+
+        async def look_for(id: str) -> None:
+            with suppress(HarbourlineError):
+                async with turns:
+                    terms[id] = self._known.get(id) or await self._signer.fetch_order(id)
+
+        # The cancels have run, so a look-up that fails or lasts must not hide that.
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SEARCH_WITHIN):
+                await asyncio.gather(*map(look_for, ids))
         return terms
 
     def _cancelled(self, done: Cancellation, order: Order | None) -> Any:
