@@ -14,13 +14,15 @@ A request that a revocation had barred [ran after a new grant](bugs/new-grant-re
 
 ## How it is refused
 
-`stale_citation` was the first guess. But the libraries sign that again by themselves, which would revive the very payment. It is `not_authorised`, as it would have been had it come a moment earlier.
+`stale_citation` was the first guess. But the libraries sign that again by themselves, which would revive the very payment. It is `not_authorised`, as it would have been had it come a moment earlier. That also [refused sound calls](bugs/python-refused-after-a-new-grant.md), so a request whose stamp is later than the revocation now does get `stale_citation`.
 
 ## Cancels
 
 O5 says that a revocation bars every request. O8 says that no cancel is refused for its citation. A cancel that was signed before the revocation has the same bytes as one that was signed after the new grant by a program that has heard nothing since, as one with no lease has not. So both rules cannot hold for it.
 
-It runs. To refuse the later one leaves an offer open against its owner's will. To run the earlier one ends an offer that a key which the owner trusts again had asked to end. A setting of the switch is barred, since it could put off a firing.
+At first it ran. To refuse the later one leaves an offer open against its owner's will. To run the earlier one ends an offer that a key which the owner trusts again had asked to end. A setting of the switch is barred, since it could put off a firing.
+
+The bytes are the same only if the earlier signer's clock was ahead, so [the times in the request now decide](bugs/new-grant-revives-a-cancel.md).
 
 ## An upgrade
 

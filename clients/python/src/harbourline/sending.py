@@ -278,7 +278,7 @@ class Sender:
         if self.follow_for and _cannot_be_repeated(signed, outcomes):
             await self._follow(signed, signed_at, outcomes, progress)
         reasons = {it.reason for it in outcomes if isinstance(it, Refused)}
-        if reasons & {wire.Reason.STOPPED, wire.Reason.STALE_CITATION}:
+        if reasons & {wire.Reason.STOPPED, wire.Reason.STALE_CITATION, wire.Reason.NOT_AUTHORISED}:
             # The refusal shows the home's height, but what it missed may be in another payer.
             for payer in self._other_payers(signed.request.group, items[0][1]):
                 self._brokers.clocks.forget(payer)

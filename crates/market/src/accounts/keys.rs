@@ -89,7 +89,9 @@ impl Accounts {
             if settings.trading_key(key).is_none() {
                 let before = settings.revoked.as_it_was(key).cloned();
                 let before = before.unwrap_or(TradingKey::new(*key));
-                settings.keys.push(TradingKey { revoked_at, ..before });
+                let last = settings.revoked.of(key).filter(|it| it.height == revoked_at);
+                let revoked_by = last.map_or(cx.now, |it| it.time);
+                settings.keys.push(TradingKey { revoked_at, revoked_by, ..before });
             }
             let held = settings.keys.iter_mut().filter(|it| it.key == *key);
             held.for_each(|it| it.grant(rights, signed, height));
@@ -127,10 +129,14 @@ impl Accounts {
         out: &Output,
     ) -> Result<bool, Reason> {
         let is_backed = self.is_backed(cx, self.key(account));
+        let has_orders = self.balance(self.key(account)).escrowed > 0;
         let settings = self.settings_mut(account);
         let was_granted = settings.has_granted(key);
         if was_granted && settings.has_later_change(key, signed.serial) {
             return Err(Reason::Superseded);
+        }
+        if has_orders && settings.trading_key(key).is_some() {
+            settings.revoked.note_orders_left(key, is_backed);
         }
         if was_granted {
             settings.revoke(key, Withdrawal { height: out.height(), time: cx.now }, is_backed);

@@ -7,6 +7,7 @@ use crate::actions::Verdict;
 use crate::context::Context;
 use harbourline_types::{
     Account, Action, Atoms, Fee, Grant, Height, Millis, PublicKey, Reason, Request, Rights,
+    Withdrawal,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,13 +19,15 @@ pub struct TradingKey {
     pub(super) granted: (Serial, Height),
     /// Where it may last have been revoked. Whatever cites less may have been signed before that (O5).
     pub revoked_at: Height,
+    /// A time by which that was.
+    pub(super) revoked_by: Millis,
 }
 
 impl TradingKey {
     /// With the default rights.
     pub fn new(key: PublicKey) -> TradingKey {
-        let (rights, granted, revoked_at) = Default::default();
-        TradingKey { key, rights, granted, revoked_at }
+        let (rights, granted, revoked_at, revoked_by) = Default::default();
+        TradingKey { key, rights, granted, revoked_at, revoked_by }
     }
 
     pub fn was_granted_before(&self, signed: Signing) -> bool {
@@ -87,23 +90,44 @@ impl Context {
     }
 }
 
+/// A stop over all assets passes over a newcomer that says `NotAuthorised` (L8).
+fn refusal(cx: &Context, action: &Action, may_have_orders: bool) -> Reason {
+    let is_stop = matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. });
+    let must_fail = is_stop && may_have_orders && !cx.genesis.is_founder(cx.group);
+    if must_fail { Reason::GrantEnded } else { Reason::NotAuthorised }
+}
+
 impl Accounts {
     /// Checks that the request's signer may do `action` for the owner now.
     pub fn authorise(&self, cx: &Context, request: &Request, action: &Action) -> Verdict {
         let seen = Signing::of(request, cx.group, cx.citations.height()).seen;
-        let verdict = self.authorise_key(cx, (&request.owner, request.signer), seen, action);
-        // A stop over all assets passes over a newcomer that says `NotAuthorised` (L8).
-        let is_stop = matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. });
-        let must_fail =
-            || is_stop && !cx.genesis.is_founder(cx.group) && self.may_have_traded(request);
-        verdict.map_err(|reason| if must_fail() { Reason::GrantEnded } else { reason })
-    }
-
-    fn may_have_traded(&self, request: &Request) -> bool {
-        let known = self.settings_of(&request.owner).zip(request.signer);
-        known.is_some_and(|(it, key)| {
-            it.trading_key(&key).is_some() || it.revoked.of(&key).is_some()
-        })
+        let signer = (&request.owner, request.signer);
+        let verdict = self.authorise_key(cx, signer, seen, action);
+        let Some(key) = request.signer.filter(|key| *key != request.owner) else { return verdict };
+        let Some(settings) = self.settings_of(&request.owner) else { return verdict };
+        let Some(held) = settings.trading_key(&key) else {
+            return Err(refusal(cx, action, settings.revoked.may_have_left_orders(&key)));
+        };
+        let signed_at = request.stamp.map_or(0, |it| it.time);
+        // A cancel need cite nothing (O8), so the times in its request may stand in for a citation.
+        let precedes = |revocation: Withdrawal| {
+            (seen + 1..=held.revoked_at).contains(&revocation.height)
+                && signed_at <= revocation.time
+                && request.admit_by <= revocation.time + cx.genesis.timings.admit_window_ms
+        };
+        // As in O9, the stamp chooses only the reason. A signer that trusts its time may sign again.
+        let lacks_only_a_citation = || {
+            (request.group, signed_at > held.revoked_by) == (cx.group, true)
+                && self.authorise_key(cx, signer, held.revoked_at, action) != verdict
+        };
+        match verdict {
+            Ok(()) if seen < held.revoked_at && settings.revoked.of(&key).is_some_and(precedes) => {
+                Err(refusal(cx, action, true))
+            }
+            Err(Reason::NotAuthorised) if lacks_only_a_citation() => Err(Reason::StaleCitation),
+            Err(Reason::NotAuthorised) => Err(refusal(cx, action, true)),
+            _ => verdict,
+        }
     }
 
     /// The same for an action that is known to have been signed after the commit at `seen`.

@@ -46,17 +46,24 @@ impl Accounts {
                 self.settings_mut(AccountNo(owner)).passes_withdrawn = Some(withdrawal);
             }
             Row::Revocation { owner, key, height, time } if owner < self.len() => {
+                let has_orders = self.balance(self.key(AccountNo(owner))).escrowed > 0;
                 let (settings, at) =
                     (self.settings_mut(AccountNo(owner)), Withdrawal { height, time });
                 match key.as_deref() {
                     Some(&(key, transferred)) => {
                         import_day(settings, key, transferred);
                         settings.revoked.keys.push((TradingKey::new(key), at));
+                        has_orders.then(|| settings.revoked.note_orders_left(&key, true));
                     }
-                    None => settings.revoked.dropped = Some(at),
+                    None => {
+                        (settings.revoked.dropped, settings.revoked.any_left_orders) =
+                            (Some(at), has_orders)
+                    }
                 }
                 for held in &mut settings.keys {
-                    held.revoked_at = settings.revoked.of(&held.key).map_or(0, |it| it.height);
+                    let last = settings.revoked.of(&held.key);
+                    (held.revoked_at, held.revoked_by) =
+                        last.map_or((0, 0), |it| (it.height, it.time));
                 }
             }
             Row::SessionSwitch { owner, through, due } if owner < self.len() => {

@@ -82,7 +82,9 @@ impl Exchange {
                 Named { name, alias, key, action, text, term, bonded_until: None, in_range: None };
             let verdict = match is_unsure {
                 // At once, since the key could gain the right during a wait, and pay under its own name.
-                _ if is_forbidden && self.signer_may_read(request) => Err(Reason::NotAuthorised),
+                _ if is_forbidden && self.signer_may_read(request) => {
+                    self.accounts.authorise(&self.cx, request, asked)
+                }
                 // It may not learn whether another key has paid, so it is never told that none has.
                 _ if is_forbidden => Err(Reason::RetryTooOld),
                 true => Err(Reason::RetryTooOld),

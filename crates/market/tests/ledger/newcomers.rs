@@ -266,3 +266,28 @@ fn a_split_between_two_numbers_ends_once_one_of_them_is_split_too() {
     s.approve(&[2, 3], &tin);
     assert!((0..FOUNDERS).all(|group| s.joined(group) == ["TIN"]));
 }
+
+#[test]
+fn a_newcomer_fails_the_stop_of_a_key_that_may_have_left_orders_however_many_were_revoked() {
+    let mut s = network();
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let market = s.open(TIN, BASE);
+    s.rest(0, within(market, sell(7, 3)));
+    let stop = |s: &mut Script, owner, key| {
+        let stop = s.request(owner, TIN, vec![Action::CancelAll { market: None }]);
+        let id = s.submit(key, &Request { signer: Some(account(key)), ..stop });
+        s.outcome(id).unwrap_err()
+    };
+    // Trader 0 has an offer, and trader 1 has nothing.
+    for (owner, first_key_gets) in [(0, Reason::GrantEnded), (1, Reason::NotAuthorised)] {
+        for key in (10..80).map(account) {
+            for action in [Action::GrantKey { key }, Action::RevokeKey { key }] {
+                let id = s.act(owner, TIN, action);
+                s.answer(id);
+            }
+        }
+        assert_eq!(stop(&mut s, owner, 9), Reason::NotAuthorised, "it was never granted");
+        assert_eq!(stop(&mut s, owner, 10), first_key_gets);
+    }
+    s.finish();
+}

@@ -244,7 +244,7 @@ fn a_new_grant_revives_nothing_that_a_revocation_barred() {
 }
 
 #[test]
-fn a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_cancel() {
+fn a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_later_cancel() {
     let (mut s, key) = (Script::delaying((2, 3), 200), account(KEY));
     let granting = Action::grant(key, Rights { daily_limit: 900, ..Rights::default() });
     by_owner(&mut s, vec![granting.clone()]);
@@ -255,9 +255,32 @@ fn a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_cancel() {
     s.submit(KEY, &waiting);
     s.run_for(30);
     by_owner(&mut s, vec![Action::RevokeKey { key }, granting]);
-    s.submit(KEY, &cancel);
+    let held_up = s.submit(KEY, &cancel);
+    assert_eq!(s.outcome(held_up), Err(Reason::NotAuthorised));
+    let later = s.request(OWNER, QUOTE, vec![Action::Cancel { order: other }]);
+    s.submit(KEY, &Request { signer: Some(key), seen: Seen::default(), ..later });
     s.finish();
     assert_eq!(s.holds(OWNER, QUOTE), (0, 0));
+}
+
+#[test]
+fn a_key_that_has_not_heard_of_its_revocation_and_new_grant_is_told_to_sign_again() {
+    let (mut s, key) = (with_issuer(2), account(KEY));
+    let granting = Action::grant(key, Rights { daily_limit: 900, ..Rights::default() });
+    by_owner(&mut s, vec![granting.clone()]);
+    let seen = s.request(OWNER, QUOTE, Vec::new()).seen;
+    by_owner(&mut s, vec![Action::RevokeKey { key }, granting]);
+    s.run_for(10);
+    let (quote, arm) = (Order::new(buy(1, 1), Gtc), Action::CancelAllAfter { after_ms: Some(9) });
+    let actions =
+        vec![pay(MAKER, 1), pay(MAKER, 2), Action::Place(quote), arm, Action::GrantKey { key }];
+    let mut request = Request { signer: Some(key), seen, ..s.request(OWNER, QUOTE, actions) };
+    request.extras.push((0, Extra::ClientId(7.into())));
+    s.submit(KEY, &request);
+    let told = [0, 1, 2, 3].map(|at| s.outcome(request.id_at(at)));
+    assert_eq!(told, [Err(Reason::StaleCitation); 4]);
+    assert_eq!(s.outcome(request.id_at(4)), Err(Reason::NotAuthorised), "no citation helps that");
+    s.finish();
 }
 
 #[test]
@@ -435,33 +458,4 @@ fn a_key_that_is_granted_anew_no_longer_withdraws_to_a_leaked_reserve() {
     assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Err(Reason::NotAuthorised));
     assert_eq!(steal_from_the_reserve(&mut s), Err(Reason::InsufficientFunds));
     s.finish();
-}
-
-/// journal/bugs/third-revocation-fails-every-stop.md
-#[test]
-#[should_panic(expected = "taken for a revoked key after 3 revocations")]
-fn known_issue_a_third_revocation_fails_the_stop_of_a_key_that_was_never_granted() {
-    const TIN: GroupId = GroupId(4);
-    let (genesis, opening) = fixture::small_network(4, 2, FUNDS);
-    let (tin, mut opening) =
-        (fixture::newcomer(TIN, "TIN", account(0), FUNDS), Opening::clone(&opening));
-    genesis.learn_newcomer(&tin);
-    opening.join(&tin.opening(), TIN);
-    let mut s = Script::on((genesis, opening.into()), crate::harness::Conditions::CALM, 1);
-    let (owner, bot) = (1, 9);
-    for count in 1..=3 {
-        let key = account(owner + count);
-        for action in [Action::GrantViewingKey { key }, Action::RevokeKey { key }] {
-            let id = s.act(owner, TIN, action);
-            assert!(s.outcome(id).is_ok());
-        }
-        let stop = s.request(owner, TIN, vec![Action::CancelAll { market: None }]);
-        let id = s.submit(bot, &Request { signer: Some(account(bot)), ..stop });
-        let told = s.outcome(id).unwrap_err();
-        assert_eq!(
-            told,
-            Reason::NotAuthorised,
-            "taken for a revoked key after {count} revocations"
-        );
-    }
 }
