@@ -15,7 +15,7 @@ from test_refused_retry import deliver
 
 import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline import sending, wire
+from harbourline import records, sending, wire
 from harbourline.answers import action_ids
 
 MARKET, NAMED = "BTC/EUR", {"clientOrderId": "ask"}
@@ -178,7 +178,13 @@ async def test_a_change_that_overtakes_its_order_is_made_once_that_rests(
 
     await desk.offer("given up")
     desk.liar.instead[f"/actions/{desk.id}"] = arrive
-    await SHRINKS[way](desk)
+    change, desk.id = asyncio.ensure_future(SHRINKS[way](desk)), ""
+    if way == "reduction":
+        # It waits in the ledger, where an edit waits in the client.
+        while not desk.id or isinstance(await desk.owner.fetch_fate(desk.id), records.NotYet):  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+        await deliver(desk.liar, desk.copies[0])
+    await change
     assert [float(it.amount) for it in await desk.owner.fetch_open_orders()] == [0.01]
 
 
