@@ -253,14 +253,13 @@ async def test_a_cancel_all_lists_a_fill_that_was_under_way(dev: Dev, trader: Ne
     maker, taker = await trader(dev.urls[:4]), await trader(dev.urls[4:8])
     offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     for peer in range(4):
-        dev.inject(peer, {"delay": {"to": [*range(4, 8)], "ms": 700}})
+        dev.inject(peer, {"delay": {"to": [*range(4, 8)], "ms": 1200}})
     try:
-        buying = asyncio.ensure_future(
-            taker.create_order(MARKET, "limit", "buy", "0.4", 1000, time_in_force="IOC")
-        )
-        await asyncio.sleep(0.3)
-        stop = await maker.cancel_all_orders(MARKET)
-        bought = await buying
+        # The order is granted while the stop waits for its fence, and settles only after that.
+        stopping = asyncio.ensure_future(maker.cancel_all_orders(MARKET))
+        await asyncio.sleep(0.5)
+        bought = await taker.create_order(MARKET, "limit", "buy", "0.4", 1000, time_in_force="IOC")
+        stop = await stopping
     finally:
         for peer in range(4):
             dev.inject(peer, {"delay": {}})

@@ -2,7 +2,7 @@
 
 mod replaying;
 
-use harbourline_types::{Genesis, MarketId, genesis::fitting_cancel_delay};
+use harbourline_types::{FENCED, Genesis, MarketId};
 use replaying::{EXAMPLE, Run, assert_succeeded, harbourline};
 use serde_json::json;
 
@@ -29,7 +29,7 @@ fn as_founded_and_with_client_ids_the_example_gives_the_same_balances() {
     let genesis = std::fs::read_to_string(run.path("dir/genesis.json")).unwrap();
     let genesis = Genesis::from_json(&genesis).unwrap();
     assert!(genesis.guards_accounts());
-    assert_eq!(genesis.cancel_delay(MarketId(0)), fitting_cancel_delay(0));
+    assert_eq!(genesis.cancel_delay(MarketId(0)), FENCED);
 }
 
 #[test]

@@ -212,7 +212,7 @@ impl Line {
     /// A cancel is answered only when its order's fills have ended, which a partition can put off.
     /// So it is taken to have run once its request is admitted and any delay has passed (J7).
     async fn await_admission(self, id: ActionId) {
-        let delay = Duration::from_millis(self.client.genesis().longest_cancel_delay(id.group));
+        let delay = Duration::from_millis(self.client.genesis().cancel_wait_in(id.group).longest());
         loop {
             sleep(RETRY_GAP).await;
             let fate = self.client.fate(id).await.map(|standing| standing.fate.value);

@@ -160,7 +160,7 @@ impl Call {
     /// unless its market delays the end of its offer (J7). No order follows a cancel in its request.
     pub fn is_shown_by(&self, genesis: &Genesis, position: usize) -> bool {
         let Request { group, actions, .. } = &self.request.request;
-        genesis.longest_cancel_delay(*group) == 0
+        genesis.cancel_wait_in(*group).longest() == 0
             || actions[position..].iter().all(|(_, it)| matches!(it, Action::Place(_)))
     }
 }

@@ -75,8 +75,8 @@ pub enum GenesisCommand {
     /// follow the amount, since 250,000 could be either. Keep the cells as text, since spreadsheets round past
     /// 15 digits.
     ///
-    /// A market in the spec may set `cancel_delay_ms`, to at most 1000 or to "fence". The default is 50 plus
-    /// four round trips, or a fence if `round_trip_ms` is 20 or more. A `timings` table may set any timer that
+    /// Cancels wait for their market's other group. A market in the spec may add a least wait, `cancel_delay_ms`, of
+    /// up to 1000, or turn both off with 0. A `timings` table may set any timer that
     /// genesis.json lists, up to a day. `handover_gap_ms` must be at least 5000, or 0 for a trial. A shorter one
     /// also shortens the partition that clients outlast.
     ///

@@ -4,8 +4,8 @@ use crate::approve::{Own, OwnPeer};
 use crate::cancel_delay::CancelDelay;
 use crate::spec;
 use anyhow::{Context, Result, bail, ensure};
+use harbourline_types::FENCED;
 use harbourline_types::MarketState::{Delisted, Halted, Open, Unlisted};
-use harbourline_types::genesis::fitting_cancel_delay;
 use harbourline_types::{
     Listing, MAX_LISTINGS, MarketChange, MarketId, MarketState, MarketTerms, Measure, Millis, Pair,
     QUORUM,
@@ -44,7 +44,7 @@ pub struct OpenArgs {
     /// Prices are multiples of this
     #[arg(long, value_name = "DECIMAL")]
     price_step: String,
-    /// How long cancels wait [default: as in the market that it succeeds, or the genesis file's longest]
+    /// How long cancels wait [default: as in the market that it succeeds, or a fence]
     #[arg(long, value_name = "MS|fence")]
     cancel_delay_ms: Option<CancelDelay>,
 }
@@ -73,11 +73,11 @@ fn open(OpenArgs { named, size_step, price_step, cancel_delay_ms }: OpenArgs) ->
         !has_other_assets,
         "the genesis file gives the name {name} to a market of other assets"
     );
-    let usual = genesis.cancel_delays.values().copied().max().unwrap_or(fitting_cancel_delay(0));
+
     let delay = cancel_delay_ms
         .map(|it| it.0)
         .or(last.map(|(id, _)| genesis.cancel_delay(id)))
-        .unwrap_or(usual);
+        .unwrap_or(FENCED);
     let same = last.filter(|&(id, its)| (its, genesis.cancel_delay(id)) == (pair, delay));
     let market = match same.filter(|(id, _)| genesis.market_state(*id) != Delisted) {
         Some((id, _)) => id,

@@ -3,7 +3,7 @@
 use crate::cancel_delay::CancelDelay;
 use crate::descriptor::Descriptor;
 use anyhow::{Context, Result, anyhow, ensure};
-use harbourline_types::genesis::fitting_cancel_delay;
+use harbourline_types::FENCED;
 use harbourline_types::{
     Account, Asset, Digest, Genesis, GenesisFile, Market, Member, SEATS, Timings, codec,
 };
@@ -21,9 +21,9 @@ pub struct Spec {
     name: String,
     #[serde(default)]
     test_network: bool,
-    /// The longest between any two peers. A market's delay for cancels follows from it.
-    #[serde(default)]
-    round_trip_ms: u64,
+    /// Nothing follows from it, since a fence fits any distance.
+    #[serde(default, rename = "round_trip_ms")]
+    _round_trip_ms: u64,
     #[serde(rename = "asset")]
     assets: Vec<AssetSpec>,
     #[serde(rename = "market", default)]
@@ -78,8 +78,7 @@ impl Spec {
                 [&market.size_step, &market.price_step],
             )
             .with_context(name)?;
-            let delay =
-                market.cancel_delay_ms.map_or(fitting_cancel_delay(self.round_trip_ms), |it| it.0);
+            let delay = market.cancel_delay_ms.map_or(FENCED, |it| it.0);
             if delay > 0 {
                 file.cancel_delays.insert(in_atoms.name.clone(), delay);
             }

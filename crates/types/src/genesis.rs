@@ -12,14 +12,27 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The longest delay for cancels that a market may choose.
 pub const MAX_CANCEL_DELAY_MS: Millis = 1_000;
 
-/// In place of a delay: an end waits for the answer of the market's other group, and this long at most (J7).
+/// The longest that an end waits for the answer of its market's other group (J7). As a market's stated
+/// delay, which is the default, it means that fence alone.
 pub const FENCED: Millis = MAX_CANCEL_DELAY_MS + 1;
 
-/// A new market's delay for cancels. It is longer than a claim takes from its opening to the offer's
-/// group, even if a member holds that up (J7). Between sites a fence is quicker. In one room it is
-/// not, and costs takers a tenth (journal 282).
-pub fn fitting_cancel_delay(round_trip_ms: Millis) -> Millis {
-    if round_trip_ms < 20 { 50 + 4 * round_trip_ms } else { FENCED }
+/// How long the ends of offers wait, in one market or in the slowest of several (J7).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CancelWait {
+    /// They wait this long whatever happens.
+    pub delay: Millis,
+    /// Whether they also wait for the other group's answer. Only a stated delay of 0 turns that off.
+    pub is_fenced: bool,
+}
+
+impl CancelWait {
+    fn stated(delay: Millis) -> CancelWait {
+        CancelWait { delay: if delay == FENCED { 0 } else { delay }, is_fenced: delay > 0 }
+    }
+
+    pub fn longest(self) -> Millis {
+        if self.is_fenced { FENCED } else { self.delay }
+    }
 }
 
 /// What `genesis.json` says. Its hash is the network's id.
@@ -146,7 +159,7 @@ pub struct Genesis {
     file: GenesisFile,
     id: NetworkId,
     /// By group.
-    longest_cancel_delays: Vec<Millis>,
+    cancel_waits: Vec<CancelWait>,
     growth: growth::Growth,
 }
 
@@ -168,19 +181,15 @@ impl Genesis {
     /// Checks `file` and names the network.
     pub fn new(file: GenesisFile) -> Result<Genesis, GenesisError> {
         check(&file).map_err(GenesisError)?;
-        let mut longest_cancel_delays = vec![0; file.assets.len()];
+        let mut cancel_waits = vec![CancelWait::default(); file.assets.len()];
         for Market { name, base, quote, .. } in &file.markets {
             for group in [base, quote] {
-                let longest = &mut longest_cancel_delays[group.index()];
-                *longest = file.cancel_delays.get(name).map_or(*longest, |it| *it.max(longest));
+                let longest = &mut cancel_waits[group.index()];
+                let stated = file.cancel_delays.get(name).copied().unwrap_or(0);
+                *longest = CancelWait::stated(stated).max(*longest);
             }
         }
-        Ok(Genesis {
-            id: network_id(&file),
-            file,
-            longest_cancel_delays,
-            growth: Default::default(),
-        })
+        Ok(Genesis { id: network_id(&file), file, cancel_waits, growth: Default::default() })
     }
 
     /// Reads the text of `genesis.json`.
@@ -230,7 +239,7 @@ impl Genesis {
         (0..self.markets.len() as u64).map(MarketId)
     }
 
-    /// How long a cancel waits in `market` before it takes effect (J7).
+    /// The delay for cancels that the terms of `market` state.
     pub fn cancel_delay(&self, market: MarketId) -> Millis {
         match self.founding_market(market) {
             Some(founded) => self.cancel_delays.get(&founded.name).copied().unwrap_or(0),
@@ -238,10 +247,14 @@ impl Genesis {
         }
     }
 
-    /// The longest such wait in the markets of `group`.
-    pub fn longest_cancel_delay(&self, group: GroupId) -> Millis {
-        let founded = self.longest_cancel_delays.get(group.index()).copied().unwrap_or(0);
-        founded.max(self.longest_listed_delay(group))
+    pub fn cancel_wait(&self, market: MarketId) -> CancelWait {
+        CancelWait::stated(self.cancel_delay(market))
+    }
+
+    /// The longest in the markets of `group`.
+    pub fn cancel_wait_in(&self, group: GroupId) -> CancelWait {
+        let founded = self.cancel_waits.get(group.index()).copied().unwrap_or_default();
+        founded.max(self.longest_listed_wait(group))
     }
 
     /// The groups of the genesis file. They alone are the panel.

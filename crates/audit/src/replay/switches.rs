@@ -79,7 +79,7 @@ impl Replay {
         }
         switch.due = after_ms.and_then(|after| self.time.checked_add(after));
         if self.rules >= ENDINGS {
-            let delay = self.genesis.longest_cancel_delay(self.group);
+            let delay = self.genesis.cancel_wait_in(self.group).longest();
             switch.held_until = self.time + delay + self.genesis.timings.longest_hold_ms();
         }
         // The first rules fired switches with no record.

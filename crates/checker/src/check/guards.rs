@@ -22,13 +22,14 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
     }
 }
 
-/// In place of a delay, a wait of at most this long for the other group (J7).
+/// The longest wait for a market's other group (J7). As a stated delay it means that wait alone.
 const FENCED: u64 = 1_001;
 
-/// The longest delay for cancels among the markets in which `group` holds offers.
-fn longest_delay(view: &View, group: u16) -> u64 {
+/// The least and the most that a cancel-all waits in `group`, by the delays of its markets.
+fn cancel_waits(view: &View, group: u16) -> (u64, u64) {
     let own = view.genesis.markets.iter().filter(|it| [it.base, it.quote].contains(&group));
-    own.filter_map(|it| view.genesis.cancel_delays.get(&it.name)).copied().max().unwrap_or(0)
+    let stated = own.filter_map(|it| view.genesis.cancel_delays.get(&it.name));
+    stated.map(|delay| (delay % FENCED, FENCED)).max().unwrap_or((0, 0))
 }
 
 /// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after that time.
@@ -44,8 +45,8 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
         {
             let switch = switches.entry((act.request.owner, id.group)).or_default();
             let sent_ms = act.sent_us() / 1000;
-            let delay = longest_delay(view, id.group);
-            let due = if delay == FENCED { *after_ms } else { delay.max(*after_ms) };
+            let (least, delay) = cancel_waits(view, id.group);
+            let due = least.max(*after_ms);
             let held =
                 if troubles.is_calm(sent_ms, sent_ms + due.max(delay)) { 0 } else { longest_hold };
             switch.push((armed.at, armed.time + due, armed.time + due.max(delay + held)));

@@ -6,7 +6,7 @@ use crate::claims::line::{Holder, Kept};
 use crate::claims::{Claims, Desk};
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, FENCED, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output, Place,
+    ActionId, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output, Place,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -72,10 +72,11 @@ impl Desk<'_> {
 
     /// Whether it stands behind one whose end is not yet due, and so is held up by no claim.
     pub(super) fn is_behind_delay(&self, market: MarketId, fill: FillId) -> bool {
-        let delay = self.cx.genesis.cancel_delay(market);
+        let wait = self.cx.genesis.cancel_wait(market);
         self.claims.first_place(market).is_some_and(|place| {
-            let is_answered = delay == FENCED && self.tops.answered(market) >= place.height;
-            self.claims.is_behind(fill, place) && self.cx.now < place.time + delay && !is_answered
+            let is_answered = self.tops.answered(market) >= place.height;
+            let due = place.time + if is_answered { wait.delay } else { wait.longest() };
+            self.claims.is_behind(fill, place) && self.cx.now < due
         })
     }
 
@@ -84,8 +85,8 @@ impl Desk<'_> {
     pub fn is_backed_up(&self, market: MarketId) -> bool {
         let place = self.claims.first_place(market).map(|it| it.time);
         let turn = self.claims.lines.first(market).map(|it| it.since);
-        let delay = Some(self.cx.genesis.cancel_delay(market)).filter(|it| *it != FENCED);
-        let long = self.cx.genesis.timings.claim_wait_ms / 2 + delay.unwrap_or(0);
+        let delay = self.cx.genesis.cancel_wait(market).delay;
+        let long = self.cx.genesis.timings.claim_wait_ms / 2 + delay;
         place.into_iter().chain(turn).any(|since| since + long < self.cx.now)
     }
 

@@ -1,4 +1,4 @@
-//! What stands between an end and its turn: the market's delay, or its other group's answer (J7).
+//! What stands between an end and its turn: the market's delay, and its other group's answer (J7).
 //!
 //! The question is one for that group's best price. Streams are in order, so the answer comes behind
 //! every claim that the group had opened when it was asked.
@@ -53,11 +53,8 @@ impl Exchange {
             Some(market) => self.guard(market),
             None => {
                 let guard = self.guard_of(None, self.offers.markets_of(owner));
-                let longest = self.cx.genesis.longest_cancel_delay(self.cx.group);
-                Guard {
-                    delay: guard.delay.max(if longest == FENCED { 0 } else { longest }),
-                    ..guard
-                }
+                let longest = self.cx.genesis.cancel_wait_in(self.cx.group).delay;
+                Guard { delay: guard.delay.max(longest), ..guard }
             }
         })
     }
@@ -65,10 +62,9 @@ impl Exchange {
     fn guard_of(&self, market: Option<MarketId>, all: impl IntoIterator<Item = MarketId>) -> Guard {
         let mut guard = Guard { market, delay: 0, fenced: Vec::new() };
         for market in all {
-            match self.cx.genesis.cancel_delay(market) {
-                FENCED => guard.fenced.extend(self.cx.serves(market).then_some(market)),
-                delay => guard.delay = guard.delay.max(delay),
-            }
+            let wait = self.cx.genesis.cancel_wait(market);
+            guard.delay = guard.delay.max(wait.delay);
+            guard.fenced.extend((wait.is_fenced && self.cx.serves(market)).then_some(market));
         }
         guard
     }

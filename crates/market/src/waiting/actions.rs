@@ -11,8 +11,7 @@ use crate::waiting::exposure::Subject;
 use crate::waiting::room::load_of;
 use crate::waits::{Arrival, ForOwner, Since, Ticket, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, FENCED, Height, Order, Output, Party, Reason, Request,
-    SignedRequest,
+    Account, Action, ActionId, Atoms, Height, Order, Output, Party, Reason, Request, SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -221,11 +220,11 @@ impl Exchange {
     ) -> Ruling {
         let (market, arrival, now) = (order.limit.market, since.arrival, self.cx.now);
         // A maker that moves both its quotes may cross its own, which ends in the other group meanwhile.
-        let delay = self.cx.genesis.cancel_delay(market);
-        let (moved_at, question) = (arrival.time + delay, *self.tops.question(market));
-        let is_answered = delay == FENCED && question.answered >= arrival.height;
-        if order.replaces.is_some() && now < moved_at && !is_answered {
-            if delay == FENCED && question.asked < arrival.height {
+        let (wait, question) = (self.cx.genesis.cancel_wait(market), *self.tops.question(market));
+        let is_answered = question.answered >= arrival.height;
+        let moved_at = arrival.time + if is_answered { wait.delay } else { wait.longest() };
+        if order.replaces.is_some() && now < moved_at {
+            if wait.is_fenced && question.asked < arrival.height {
                 self.ask_if_in_reach(market, out);
             }
             self.cx.waits.wake_by(moved_at);

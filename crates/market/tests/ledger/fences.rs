@@ -1,10 +1,14 @@
-//! In a fenced market an end waits for the other group's answer, in place of a delay (J7).
+//! An end waits for the other group's answer, whatever delay its market was founded with (J7).
 
 use crate::script::*;
 use harbourline_types::*;
 
 fn fenced(link_ms: Millis) -> (Script, ActionId) {
-    let mut s = Script::delaying((3, 2), FENCED);
+    founded_with(FENCED, link_ms)
+}
+
+fn founded_with(delay: Millis, link_ms: Millis) -> (Script, ActionId) {
+    let mut s = Script::delaying((3, 2), delay);
     let offer = s.rest(0, sell(100, 1));
     s.conditions.delay_ms = (link_ms, link_ms);
     (s, offer)
@@ -30,8 +34,8 @@ fn time_to_close(s: &mut Script, offer: ActionId) -> Millis {
 
 #[test]
 fn no_way_back_passes_an_order_that_had_opened_however_late_its_claim_is() {
-    for way in 0..5 {
-        let (mut s, offer) = fenced(1);
+    for (way, delay) in (0..5).flat_map(|way| [(way, FENCED), (way, 50)]) {
+        let (mut s, offer) = founded_with(delay, 1);
         let ioc = s.place(1, buy(100, 1), Ioc);
         s.conditions.delay_ms = (400, 400);
         s.run_for(3);

@@ -69,17 +69,25 @@ fn a_member_whose_claim_did_not_come_holds_cancels_only_briefly_for_a_minute() {
     assert!(wait(&[2], 0, 1) > 290 && wait(&[1], 60_000, 1) > 290 && wait(&[1, 2], 0, 2) > 290);
 }
 
+/// How long a cancel takes, with or without a word for a claim that never comes.
+fn cancel_beside_a_word(delay: Millis, is_false: bool) -> Millis {
+    let mut s = Script::delaying((2, 1), delay);
+    let offer = s.rest(0, sell(100, 1));
+    s.order_block(BASE, Seat(1), Vec::from_iter(is_false.then(|| word(QUOTE, Seat(1), u64::MAX))));
+    let (began, cancel) = (s.now, s.cancel(0, offer));
+    s.answer(cancel);
+    s.now - began
+}
+
+#[test]
+fn a_market_that_was_founded_with_a_delay_depends_on_no_word() {
+    assert_eq!(cancel_beside_a_word(50, true), cancel_beside_a_word(50, false));
+    assert_eq!(race(Script::delaying((3, 2), 50), (QUOTE, 0), 300).0, Ok(1));
+}
+
 #[test]
 #[should_panic(expected = "a claim that never came held it")]
-fn known_issue_a_false_word_holds_another_groups_cancels_for_half_a_second() {
-    let wait = |lies: bool| {
-        let mut s = Script::new(2, 1);
-        let offer = s.rest(0, sell(100, 1));
-        s.order_block(BASE, Seat(1), Vec::from_iter(lies.then(|| word(QUOTE, Seat(1), u64::MAX))));
-        let (began, cancel) = (s.now, s.cancel(0, offer));
-        s.answer(cancel);
-        s.now - began
-    };
-    assert!(wait(false) < 100);
-    assert!(wait(true) < 100, "a claim that never came held it");
+fn known_issue_with_no_fence_a_false_word_holds_another_groups_cancels_for_half_a_second() {
+    assert!(cancel_beside_a_word(0, false) < 100);
+    assert!(cancel_beside_a_word(0, true) < 100, "a claim that never came held it");
 }

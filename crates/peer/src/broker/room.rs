@@ -23,6 +23,8 @@ const TICK: Micros = 20_000;
 const MOST_WAITING: (u64, u64) = (1 << 19, 16);
 /// Room that was given counts for between one and two of these.
 const GIVEN_FOR: Micros = 500_000;
+/// A fence is allowed so many ms and round trips. To allow its longest wait would hide an overload.
+const FENCE_TAKES: (u64, u64) = (50, 12);
 
 /// A client's input, on its way in.
 pub struct Arrival {
@@ -78,7 +80,9 @@ impl Room {
     ) {
         let (now, way) = (cx.now.monotonic, self.ways.entry(group).or_default());
         // A cancel's or a replacement's answer may be held back by its market's rule.
-        let held = cx.genesis.longest_cancel_delay(group);
+        let wait = cx.genesis.cancel_wait_in(group);
+        let fence = FENCE_TAKES.0 + FENCE_TAKES.1 * self.distance / 1000;
+        let held = fence.clamp(wait.delay, wait.longest());
         let slack = cx.tuning.limits.overload_after_ms.saturating_add(held).saturating_mul(1000);
         let allowed = Allowance { slack, distance: self.distance };
         way.answered((sent, now), (Lane::of(input), weight(input), answer), allowed);

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use harbourline_trace::Setup;
 use harbourline_types::{
-    Account, Fund, Genesis, GenesisFile, GroupId, Market, OPENING_FILE, Opening, codec, fixture,
+    Account, FENCED, Fund, Genesis, GenesisFile, GroupId, Market, OPENING_FILE, Opening, codec,
+    fixture,
 };
 use rayon::prelude::*;
 
@@ -97,8 +98,9 @@ pub fn found(
     })?;
     let mut file = GenesisFile::clone(&genesis);
     file.assets.iter_mut().for_each(|asset| asset.reserve = reserve);
-    let delays = setup.markets.iter().filter_map(|it| Some((it.name.clone(), it.cancel_delay_ms?)));
-    file.cancel_delays = delays.collect();
+    let delays =
+        setup.markets.iter().map(|it| (it.name.clone(), it.cancel_delay_ms.unwrap_or(FENCED)));
+    file.cancel_delays = delays.filter(|(_, delay)| *delay > 0).collect();
     // Its keys are no secret, and whoever tries handovers should not have to wait.
     file.timings.handover_gap_ms = Some(0);
     let genesis = Genesis::new(file)?;

@@ -2,16 +2,11 @@
 
 use harbourline_client::Trader;
 use harbourline_trace::Setup;
-use harbourline_types::{Millis, fixture, genesis::fitting_cancel_delay};
+use harbourline_types::fixture;
 
-/// Accounts are private, and a market that states no delay for cancels has a new market's.
-pub fn setup(traced: &Setup, round_trip_ms: Millis) -> Setup {
-    let mut setup = traced.clone();
-    setup.name += fixture::AS_FOUNDED;
-    for market in &mut setup.markets {
-        market.cancel_delay_ms.get_or_insert(fitting_cancel_delay(round_trip_ms));
-    }
-    setup
+/// Accounts are private.
+pub fn setup(traced: &Setup) -> Setup {
+    Setup { name: traced.name.clone() + fixture::AS_FOUNDED, ..traced.clone() }
 }
 
 /// Reads the final balances. Every member names it, and no trader has its number.

@@ -105,13 +105,9 @@ pub struct Args {
     /// Have each client follow the books of the first N markets, and report how stale they get.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub follow: u16,
-    /// Run as a real network does: accounts are private, and markets delay cancels as new ones do.
+    /// Run as a real network does: accounts are private.
     #[arg(long)]
     pub as_founded: bool,
-    /// The longest round trip between peers, from which that delay follows. By default it is twice
-    /// --site-delay-ms, or none.
-    #[arg(long, value_name = "MS", requires = "as_founded")]
-    pub round_trip_ms: Option<u16>,
     /// Give each order and transfer a client id, and the time of its first try.
     #[arg(long)]
     pub client_ids: bool,
@@ -138,9 +134,8 @@ impl Args {
 
     /// The network to found for a trace's.
     fn founding(&self, traced: &Setup) -> Setup {
-        let between_sites = 2 * u64::from(self.site_delay_ms.iter().copied().max().unwrap_or(0));
         match self.as_founded {
-            true => as_founded::setup(traced, self.round_trip_ms.map_or(between_sites, u64::from)),
+            true => as_founded::setup(traced),
             false => traced.clone(),
         }
     }

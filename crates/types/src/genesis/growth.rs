@@ -3,10 +3,8 @@
 //! All who share one `Arc<Genesis>` learn together. A ledger must go by its own inputs alone, so it
 //! has a copy of its own.
 
-use super::Genesis;
-use crate::{
-    Charter, GroupId, Listing, MAX_NEWCOMERS, MarketId, MarketState, Millis, Newcomer, limits,
-};
+use super::{CancelWait, Genesis};
+use crate::{Charter, GroupId, Listing, MAX_NEWCOMERS, MarketId, MarketState, Newcomer, limits};
 use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock, RwLock, RwLockReadGuard};
 
@@ -153,12 +151,12 @@ impl Genesis {
         named.max_by_key(|it| (it.state() != MarketState::Delisted, it.since)).map(|it| it.market)
     }
 
-    pub(super) fn longest_listed_delay(&self, group: GroupId) -> Millis {
+    pub(super) fn longest_listed_wait(&self, group: GroupId) -> CancelWait {
         let learnt = self.growth.listings();
         let live = learnt.values().filter(|it| it.state() <= MarketState::Halted);
         let own = live
             .filter_map(|it| it.market.terms())
             .filter(|it| it.pair.partner_of(group).is_some());
-        own.map(|terms| terms.cancel_delay_ms).max().unwrap_or(0)
+        own.map(|terms| CancelWait::stated(terms.cancel_delay_ms)).max().unwrap_or_default()
     }
 }
