@@ -10,6 +10,9 @@
 
 **Cost.** A start takes about 1 s longer while a mate is paused or drops packets, and 2 s where an old address does.
 
-**Still open.** Until the move is approved, nobody can prove the new address, so the old host still starts. It also does while the new peer is down or out of reach, or no mate answers. We had no time to try a fix; the mates would have to tell of a live link with that key.
+**Before the approval** nobody can prove the new address, so the old host still started. Each mate's status now lists the seats that it is connected to, and a start waits while two list its own. One may lie.
+A mate that is asked also sends something on each such connection, so that one to a host which has lost power ends within about 3 s. A peer with `--allow-faults` skips this, since tests run twins on purpose.
 
-**Test.** `cli` `the_host_that_a_member_has_moved_from_does_not_start_beside_it`. Expected to fail: `cli` `known_issue_the_old_host_starts_beside_a_move_that_is_not_yet_approved`.
+**Left.** Nobody can see a twin that is cut off from its mates too.
+
+**Test.** `cli` `the_host_that_a_member_has_moved_from_does_not_start_beside_it` and `the_old_host_waits_beside_a_move_that_is_not_yet_approved`.

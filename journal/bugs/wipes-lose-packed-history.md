@@ -9,8 +9,10 @@
 **Fix.** Fetched files are queued for packing at once. While they wait and the retention is full, the member is not ready, and looks again every 2 s. Packing blocks as they come would hold up the thread that writes new history.
 With that alone, a keeper stayed at 24.7 MB where its mate had 16.6. Packing asked for 4 MiB of unpacked blocks, which a small file from several donors lacks. A quarter of a 4 MiB file is now enough.
 
-**Cost.** Such a member is ready later. A busy one puts packing off, so it waits until it is calm or first prunes.
+**It came back** for a member that pruned before it had packed, since it restarted or stayed busy. Its note of what it had pruned held for good, and a restart forgot what awaited packing.
+An empty `.loose` file now marks each such fetched file. Packing one cancels the note, and the member looks again. So does packing its own files, once that leaves room for over two: a member that pruned while busy had the same fault with no wipe.
+Cancelling the note at every file would have each member ask for pruned history every few seconds.
 
-**Still open.** A member that prunes before it has packed, since it restarts or stays busy for a whole file, never wants what lies below. We had no time to try a fix. The last fetched file also stays unpacked if it is under 4 MiB.
+**Cost.** Such a member is ready later. A busy one puts packing off, so it is not ready until it is calm. It trades meanwhile. Members with one retention may still differ by up to two files.
 
-**Test.** `store` `what_packing_fetched_files_makes_room_for_is_wanted`. `peer` `a_member_is_not_ready_while_packing_may_make_room_and_then_fetches_more`. Expected to fail: `store` `known_issue_a_member_that_prunes_before_it_has_packed_fetches_no_more`.
+**Test.** `store` `what_packing_fetched_files_makes_room_for_is_wanted`, `a_member_that_prunes_before_it_has_packed_still_waits_for_that_and_then_wants_the_rest` and `a_member_that_has_pruned_while_busy_wants_back_what_fits_once_it_has_packed`. `peer` `a_member_is_not_ready_while_packing_may_make_room_and_then_fetches_more`.

@@ -68,7 +68,7 @@ impl Dev {
         config.addresses.insert(first, "127.0.0.1:0".into());
         config.save(&file).unwrap();
         let mut command = harbourline();
-        command.args(["node", "--config"]).arg(file).stderr(Stdio::null());
+        command.args(["node", "--allow-faults", "--config"]).arg(file).stderr(Stdio::null());
         self.processes.push(command.spawn().unwrap());
         let is_heard = async || admin::status(&data).is_ok_and(|status| status.links.len() >= 3);
         eventually("the twin to reach its group", is_heard).await;

@@ -6,6 +6,7 @@ use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
 use crate::load::Load;
 use crate::net::{self, Network};
+use crate::statuses::{Asker, Statuses};
 use crate::syncs::Syncs;
 use crate::{Config, descriptors, disk, process, roster};
 use anyhow::{Context, Result, bail, ensure};
@@ -51,6 +52,7 @@ pub struct Driver {
     jobs: Sender<Job>,
     executor: Sender<Job>,
     syncs: Syncs,
+    statuses: Statuses,
     load: Load,
     stopping: bool,
     /// The group's signed export, once the next program is to take over.
@@ -94,7 +96,8 @@ impl Driver {
         }
         Ok(Driver {
             net: net.with_context(|| format!("listening on {listen}"))?,
-            peer: Peer::open(setup, recovered, clock.now())?,
+            peer: Peer::open(setup, recovered, clock.now())?.holding_statuses(),
+            statuses: Statuses::new(store.inspector(), handle.clone())?,
             alarm: Alarm::new(poll.registry(), ALARM)?,
             jobs: spawn_jobs("jobs", || Background::Soon.enter(), handle.clone())?,
             executor: spawn_jobs("executor", || (), handle.clone())?,
@@ -156,6 +159,9 @@ impl Driver {
         while !self.stopping && self.export.is_none() {
             let started = Instant::now();
             self.take_input(&ready)?;
+            self.statuses.waiting.extend(self.peer.take_status_askers().map(Asker::Session));
+            let impatient = self.statuses.poll(started);
+            self.tell_status(impatient, false);
             self.peer.poll(self.clock.now(), &mut effects);
             effects.drain(..).try_for_each(|effect| self.apply(effect))?;
             while let Some((to, frame)) = self.delayed.release(started) {
@@ -190,7 +196,8 @@ impl Driver {
 
     fn wait(&mut self, ready: &mut Events, may_sleep: bool) -> io::Result<()> {
         let core = self.peer.next_wake().and_then(|reading| self.clock.instant(reading));
-        let wakes = core.into_iter().chain(self.delayed.next_wake());
+        let wakes =
+            core.into_iter().chain(self.delayed.next_wake()).chain(self.statuses.next_wake());
         let deadline = wakes.fold(self.net.next_wake(), Instant::min);
         let sleep =
             may_sleep && !self.stopping && self.export.is_none() && self.alarm.set(deadline)?;
@@ -209,7 +216,11 @@ impl Driver {
             match message {
                 Message::Event(event) => self.tell(event),
                 Message::DiskFailed(error) => return Err(error).context("the disk failed"),
-                Message::Status(answer) => drop(answer.send(self.status())),
+                Message::Status(answer) => self.statuses.waiting.push(Asker::Thread(answer)),
+                Message::Counted(has_files) => {
+                    let askers = self.statuses.counted();
+                    self.tell_status(askers, has_files);
+                }
                 Message::Sightings(answer) => drop(answer.send(self.sightings())),
                 Message::Inject(fault, answer) => drop(answer.send(self.inject(fault))),
                 Message::Stage(time) => self.peer.stage_upgrade(time),
@@ -261,11 +272,20 @@ impl Driver {
         sightings
     }
 
-    fn status(&self) -> Status {
+    fn tell_status(&mut self, askers: Vec<Asker>, has_files: bool) {
+        for asker in askers {
+            match asker {
+                Asker::Thread(answer) => drop(answer.send(self.status(has_files))),
+                Asker::Session(session) => self.peer.tell_status(session, has_files),
+            }
+        }
+    }
+
+    fn status(&self, has_files: bool) -> Status {
         Status {
             network: self.network_id,
             uptime_ms: self.clock.now().monotonic / 1000,
-            peer: self.peer.status(),
+            peer: self.peer.status().given(has_files),
             links: self.net.linked(),
             sessions: self.net.session_count(),
             counters: Counters {

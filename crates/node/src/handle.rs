@@ -16,6 +16,8 @@ pub(crate) enum Message {
     Event(Event),
     DiskFailed(StoreError),
     Status(Sender<Status>),
+    /// Whether all files of history were found.
+    Counted(bool),
     Sightings(Sender<Vec<Sighting>>),
     Inject(Fault, Sender<Result<()>>),
     /// The time that is staged for the next format.

@@ -23,6 +23,7 @@ mod roster;
 mod seats;
 mod settings;
 mod space;
+mod statuses;
 mod syncs;
 mod twin;
 mod upgrade;
@@ -129,7 +130,7 @@ impl Node {
             "--allow-faults works only on a test network, and {:?} is not one",
             genesis.name
         );
-        twin::wait_until_alone(&config, &genesis, id, key)?;
+        twin::wait_until_alone(&config, &genesis, (id, key), args.allow_faults)?;
         let (committees, news) = std::sync::mpsc::channel();
         let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie, committees)?;
         memory::settle();

@@ -12,12 +12,13 @@ use std::time::Duration;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Returns once no such peer answers. It cannot see one that is paused or out of reach.
+/// Returns once no such peer answers, or is connected to two mates. It cannot see one that is out of
+/// everybody's reach. A peer that is to be given faults `may_be_twin` of one that only its mates see.
 pub fn wait_until_alone(
     config: &Config,
     genesis: &Genesis,
-    id: PeerId,
-    key: PublicKey,
+    (id, key): (PeerId, PublicKey),
+    may_be_twin: bool,
 ) -> Result<()> {
     // One that has this very port makes the start fail, and that says more.
     if !config.listen_address(genesis, key).is_ok_and(|it| TcpListener::bind(it).is_ok()) {
@@ -27,45 +28,61 @@ pub fn wait_until_alone(
         let dialled = config.addresses.get(address).unwrap_or(address);
         Session::open(dialled, genesis.id(), ANSWER_WITHIN).is_ok_and(|it| it.key() == Some(key))
     };
-    let [known, told] = addresses(config, genesis, id, key);
-    // If it waited, it would take over whenever that one paused.
-    if let Some(address) = told.difference(&known).find(|it| answers(it)) {
-        bail!("this member has moved to {address}, and runs there; disable its service here");
-    }
-    at_once(known, |address| {
-        if answers(&address) {
+    let mut has_warned = false;
+    loop {
+        let Whereabouts { known, told, links } = ask_mates(config, genesis, id, key);
+        // If it waited, it would take over whenever that one paused.
+        if let Some(address) = told.difference(&known).find(|it| answers(it)) {
+            bail!("this member has moved to {address}, and runs there; disable its service here");
+        }
+        let found = at_once(known, |address| answers(&address).then_some(address));
+        let elsewhere = (links >= 2 && !may_be_twin).then(|| "one that its mates see".to_owned());
+        let Some(address) = found.into_iter().flatten().next().or(elsewhere) else { return Ok(()) };
+        if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(
                 address,
                 "a peer with this key runs there; this one starts once it stops"
             );
-            while answers(&address) {
-                std::thread::sleep(LOOK_EVERY);
-            }
         }
-    });
-    Ok(())
+        std::thread::sleep(LOOK_EVERY);
+    }
 }
 
-/// Where `key` has held the seat, by the roster file and by the mates. A host that it has moved from
-/// hears of that only from them.
-fn addresses(
-    config: &Config,
-    genesis: &Genesis,
-    id: PeerId,
-    key: PublicKey,
-) -> [BTreeSet<String>; 2] {
+struct Whereabouts {
+    /// Where the key has held the seat, by the roster file and by the mates. A host that it has moved from
+    /// hears of that only from them.
+    known: BTreeSet<String>,
+    told: BTreeSet<String>,
+    /// The mates that have a connection to it. One alone may lie.
+    links: usize,
+}
+
+fn ask_mates(config: &Config, genesis: &Genesis, id: PeerId, key: PublicKey) -> Whereabouts {
     let known = crate::roster::load(config, genesis).unwrap_or_default();
     let seats = Seat::ALL.into_iter().map(|seat| PeerId::new(id.group(), seat));
-    let mates = seats.filter(|peer| *peer != id).filter_map(|peer| known.member(genesis, peer));
-    let told = at_once(mates, |mate| {
-        crate::upgrade::roster_by(config, genesis, known.clone(), &mate.address)
+    let mates = seats
+        .filter(|peer| *peer != id)
+        .filter_map(|peer| Some((peer, known.member(genesis, peer)?)));
+    let answers = at_once(mates, |(peer, mate)| {
+        let (roster, answer) =
+            crate::upgrade::roster_by(config, genesis, known.clone(), &mate.address);
+        let holder = |peer| roster.member(genesis, peer).map(|it| it.key);
+        let is_linked = answer.is_some_and(|(by, status)| {
+            let has_link =
+                status["linked"].as_array().is_some_and(|it| it.contains(&id.seat().0.into()));
+            has_link && by == holder(peer) && holder(id) == Some(key)
+        });
+        (roster, is_linked)
     });
-    [vec![known], told].map(|rosters| {
+    let links = answers.iter().filter(|(_, is_linked)| *is_linked).count();
+    let told = answers.into_iter().map(|(roster, _)| roster).collect();
+    let [known, told] = [vec![known], told].map(|rosters| {
         let handovers = rosters.iter().flat_map(|roster| roster.lineage(id.group()));
         let later = handovers.map(|it| &it.replacement).filter(|it| it.seat == id.seat());
         let holders = genesis.member(id).into_iter().chain(later.map(|it| &it.member));
         holders.filter(|it| it.key == key).map(|it| it.address.clone()).collect()
-    })
+    });
+    Whereabouts { known, told, links }
 }
 
 /// Gives each item a thread, since each may take a whole wait.

@@ -163,6 +163,8 @@ pub struct DiskReport {
     pub is_sluggish: bool,
     /// It has no history below this height, and is fetching none.
     pub keeps_from: Height,
+    /// Whether it has fetched history since it started.
+    pub has_fetched: bool,
 }
 
 /// The messages of an untrusted frame.

@@ -38,7 +38,7 @@ mod worker;
 
 pub use directory::format_of;
 pub use error::StoreError;
-pub use history::{Archive, History, HistoryReader, IsGenuine, Lookup};
+pub use history::{Archive, History, HistoryReader, Inspector, IsGenuine, Lookup};
 pub use index::Index;
 pub use memory::MemoryDisk;
 pub use priority::Background;

@@ -4,7 +4,7 @@
 use crate::checkpoint::Checkpoints;
 use crate::directory::Claim;
 use crate::error::Result;
-use crate::history::{Archive, IsGenuine, IsOwn, Lookup, Scrubber, by_first_commit};
+use crate::history::{Archive, Inspector, IsGenuine, IsOwn, Lookup, Scrubber, by_first_commit};
 use crate::log::{self, Log, Reading, SharedLog};
 use crate::priority::Background;
 use crate::upgrade::Upgrade;
@@ -74,6 +74,7 @@ pub struct Store {
     /// `None` only holds a place.
     history: Worker<Option<DiskOp>>,
     busy_switch: Box<dyn Fn(bool) + Send + Sync>,
+    inspector: Inspector,
     directory: PathBuf,
     notify: Notify,
 }
@@ -112,7 +113,9 @@ impl Store {
         })?;
         let busy_switch = Box::new(history.busy_switch());
         busy_switch(options.is_busy);
-        let history = spawn_history(history, options, checkpoints, &notify)?;
+        let chronicle = chronicle::open(data)?;
+        let inspector = Inspector::new([&history, &chronicle]);
+        let history = spawn_history([history, chronicle], options, checkpoints, &notify)?;
         let store = Store {
             held: Vec::new(),
             log,
@@ -120,6 +123,7 @@ impl Store {
             sent: 0,
             history,
             busy_switch,
+            inspector,
             directory: data.clone(),
             notify,
         };
@@ -184,6 +188,10 @@ impl Store {
     /// While the peer `is_busy`, no file of history begins to be packed (K12).
     pub fn set_busy(&self, is_busy: bool) {
         (self.busy_switch)(is_busy);
+    }
+
+    pub fn inspector(&self) -> Inspector {
+        self.inspector.clone()
     }
 
     /// Makes each sync of the log take `extra` longer, as on a sick disk. It is for tests.
@@ -266,7 +274,7 @@ fn run_log(
 
 /// Starts the threads that write, read, index and scrub history. The first ends the others when it ends.
 fn spawn_history(
-    history: History,
+    [history, chronicle]: [History; 2],
     options: &Options,
     checkpoints: Worker<DiskOp>,
     notify: &Notify,
@@ -279,7 +287,6 @@ fn spawn_history(
         Ok(())
     })?;
     let (mut lookup, history) = (history.lookup(), Arc::new(Mutex::new(history)));
-    let chronicle = chronicle::open(&options.directory)?;
     let (mut headers, chronicle) = (chronicle.lookup(), Arc::new(Mutex::new(chronicle)));
     let are_own_headers = chronicle::is_own(options.network, options.peer.group());
     headers.is_own = Some(are_own_headers.clone());

@@ -182,6 +182,8 @@ pub enum DiskReply {
     Chronicle(Box<DiskReply>),
     /// Comes unasked, when some history has been found damaged or gone.
     HistoryLost,
+    /// Packing has made room for history that the retention had deleted.
+    HistoryHasRoom,
     /// Comes unasked. `false` follows the `HistoryLost` of each file that the archive came back without.
     ArchiveAway(bool),
     /// Comes unasked, now and then.
@@ -247,7 +249,7 @@ pub struct Holdings {
     pub unwanted: Vec<Range<Height>>,
     /// The lowest height of the files that it has and cannot read now.
     pub unread_from: Option<Height>,
-    /// Whether its retention is so nearly used that another member with the same may have pruned all below.
+    /// Whether its retention is or was so nearly used that another member with the same may have pruned all below.
     pub is_nearly_full: bool,
     /// Whether it may have room for more, once the files that it has fetched are packed.
     pub is_packing: bool,

@@ -24,7 +24,7 @@ pub enum ClientMessage {
     Unsubscribe(Topic),
     /// Answered at once by [`BrokerMessage::Welcome`].
     Ping,
-    /// Answered at once by [`BrokerMessage::Status`], even while the peer catches up.
+    /// Answered within a second by [`BrokerMessage::Status`], even while the peer catches up.
     Status,
     /// As `Submit`, but if no action of the request can fill because its offers are gone, the
     /// answer may be `Rejected` with `OfferGone`, and the `Gone` records in the same frame (M5).

@@ -401,10 +401,8 @@ fn the_host_that_a_member_has_moved_from_does_not_start_beside_it() {
     assert!(code == Some(1) && log.contains(&format!("has moved to {address}")), "{log}");
 }
 
-/// journal/bugs/old-host-starts-after-a-move.md
 #[test]
-#[should_panic(expected = "both run with one key")]
-fn known_issue_the_old_host_starts_beside_a_move_that_is_not_yet_approved() {
+fn the_old_host_waits_beside_a_move_that_is_not_yet_approved() {
     let mut network = Network::found_without_gap(17873);
     network.start_all();
     network.stop("BTC-0", "TERM");
@@ -413,15 +411,39 @@ fn known_issue_the_old_host_starts_beside_a_move_that_is_not_yet_approved() {
     let config = Config::load(&network.path("BTC-0/node.toml")).unwrap();
     let config = Config { listen, data_dir: network.path("moved/data"), ..config };
     config.save(&network.path("moved/node.toml")).unwrap();
-    let have_started = ["moved", "BTC-0"].map(|name| {
-        network.start(name, "true");
-        eventually("it to start or find the other", || {
-            let log = fs::read_to_string(network.path(name).join("log")).unwrap();
-            let has_started = log.contains("\"started\"");
-            (has_started || log.contains("runs there")).then_some(has_started)
-        })
+    network.start("moved", "true");
+    eventually("it to join its group", || {
+        let status = harbourline_node::admin::status(&network.path("moved/data")).ok()?;
+        (status.peer.linked.len() == 3).then_some(())
     });
-    assert!(have_started != [true; 2], "both run with one key");
+    let log = network.path("BTC-0/log");
+    fs::remove_file(&log).unwrap();
+    network.start("BTC-0", "true");
+    let has_logged = |words| fs::read_to_string(&log).ok()?.contains(words).then_some(());
+    eventually("it to start or find the other", || {
+        has_logged("runs there").or(has_logged("\"started\""))
+    });
+    assert_eq!(has_logged("\"started\""), None, "both run with one key");
+    network.stop("moved", "TERM");
+    eventually("it to start", || has_logged("\"started\""));
+}
+
+#[test]
+fn a_member_is_not_ready_from_the_moment_that_its_history_is_deleted() {
+    let mut network = Network::found_without_gap(17877);
+    network.start_all();
+    network.trade("before");
+    for name in ["BTC-0", "BTC-1", "BTC-2"] {
+        // A stop closes the file.
+        network.stop(name, "TERM");
+        network.start(name, "true");
+        network.await_ready([4, 4]);
+        let data = network.path(name).join("data");
+        fs::rename(data.join("history"), data.join("gone")).unwrap();
+        let status = harbourline_node::admin::status(&data).unwrap().peer;
+        assert!(!status.ready || status.history.damaged_files > 0, "{:?}", status.history);
+        network.await_ready([4, 4]);
+    }
 }
 
 #[test]

@@ -65,11 +65,16 @@ pub fn ask_mates(config: &Config) -> Result<()> {
     Ok(())
 }
 
-/// `roster`, with the handovers that the peer at `address` proves.
-pub fn roster_by(config: &Config, genesis: &Genesis, roster: Roster, address: &str) -> Roster {
+/// `roster`, with the handovers that the peer at `address` proves, and its key and status.
+pub fn roster_by(
+    config: &Config,
+    genesis: &Genesis,
+    roster: Roster,
+    address: &str,
+) -> (Roster, Option<(Option<PublicKey>, Value)>) {
     let mut asker = Asker { config, verifier: Verifier::new(Arc::new(genesis.clone())), roster };
-    _ = asker.ask(address);
-    asker.roster
+    let answer = asker.ask(address).ok();
+    (asker.roster, answer)
 }
 
 impl Asker<'_> {

@@ -157,7 +157,12 @@ fn run_previous(mut args: Args, config: &Config, found: Rules) -> Result<Infalli
     );
     // That program does not look for a twin.
     let setup = crate::seats::setup(config)?;
-    crate::twin::wait_until_alone(config, &setup.genesis, setup.id, setup.key.public())?;
+    crate::twin::wait_until_alone(
+        config,
+        &setup.genesis,
+        (setup.id, setup.key.public()),
+        args.allow_faults,
+    )?;
     args.upgrade_to.push(own);
     run(&previous, &args)
 }

@@ -92,13 +92,14 @@ impl DiskHealth {
     }
 
     /// This member's report, if it is news.
-    pub fn news(&mut self, me: Seat, keeps_from: Height) -> Option<DiskReport> {
+    pub fn news(&mut self, me: Seat, keeps_from: Height, has_fetched: bool) -> Option<DiskReport> {
         let last = &mut self.reports[me.index()];
         let is_sluggish = self.sync_time >= if last.is_sluggish { SLOW / 4 } else { SLOW / 2 };
         let report = DiskReport {
             is_short: self.space.is_some_and(|s| s.is_short),
             is_sluggish,
             keeps_from,
+            has_fetched,
         };
         (std::mem::replace(last, report) != report).then_some(report)
     }
@@ -140,8 +141,8 @@ mod tests {
         let (mut disk, me) = (DiskHealth::default(), Seat(0));
         disk.sync_asked(0);
         disk.synced(200_000);
-        let report = disk.news(me, 0).unwrap();
-        assert!(report.is_sluggish && disk.news(me, 0).is_none());
+        let report = disk.news(me, 0, false).unwrap();
+        assert!(report.is_sluggish && disk.news(me, 0, false).is_none());
         let slow_after = [1, 2].map(|other| {
             disk.reports[other] = report;
             disk.is_slow(me, 200_000)

@@ -34,6 +34,7 @@ const CANCELS_FIRST: u64 = 20;
 const CUT_OFF_AFTER: Micros = 1_000_000;
 /// How long a member may be behind and still pass on its commits.
 const STALL: Micros = 1_000_000;
+const TRY_LINKS_EVERY: Micros = 1_000_000;
 
 pub struct Member {
     pub replica: Replica<Exchange>,
@@ -42,6 +43,9 @@ pub struct Member {
     pub repair: Repair,
     pub disk: DiskHealth,
     pub inquiry: clock::Inquiry,
+    /// The mates that it has a connection to.
+    pub linked: [bool; SEATS],
+    tries_links_at: Micros,
     me: Seat,
     overload: Overload,
     /// When a turn last ended with this member caught up.
@@ -62,6 +66,8 @@ impl Member {
             repair: Repair::new(me),
             disk,
             inquiry: Default::default(),
+            linked: [false; SEATS],
+            tries_links_at: 0,
             me,
             overload,
             caught_up_at: None,
@@ -141,7 +147,8 @@ impl Member {
     /// Each end of a new link to a `mate` takes the other to have a sound disk, until it says otherwise.
     pub fn link_up(&mut self, cx: &mut Context, mate: PeerId) {
         self.replica.handle_link_up(mate.seat(), cx.now);
-        self.repair.ask_again(mate.seat(), cx.now.monotonic);
+        self.repair.ask_again(mate.seat(), false, cx.now.monotonic);
+        self.linked[mate.seat().index()] = true;
         self.disk.reports[mate.seat().index()] = DiskReport::default();
         let report = self.disk.reports[self.me.index()];
         if report != DiskReport::default() {
@@ -149,10 +156,27 @@ impl Member {
         }
     }
 
+    pub fn link_down(&mut self, mate: Seat) {
+        self.linked[mate.index()] = false;
+        self.repair.cannot_ask(mate);
+    }
+
+    /// A peer that starts waits while its seat is linked. Only traffic shows that a link's other end is gone.
+    pub fn try_links(&mut self, cx: &mut Context) {
+        if self.tries_links_at <= cx.now.monotonic {
+            self.tries_links_at = cx.now.monotonic + TRY_LINKS_EVERY;
+            let report = PeerMessage::Disk(self.disk.reports[self.me.index()]);
+            for mate in Seat::ALL.into_iter().filter(|it| self.linked[it.index()]) {
+                cx.send(PeerId::new(cx.group(), mate), Priority::Lazy, &report);
+            }
+        }
+    }
+
     pub fn take_report(&mut self, mate: Seat, report: DiskReport, now: Micros) {
-        let before = std::mem::replace(&mut self.disk.reports[mate.index()], report).keeps_from;
-        if report.keeps_from < before || before == 0 && report.keeps_from > 0 {
-            self.repair.ask_again(mate, now);
+        let before = std::mem::replace(&mut self.disk.reports[mate.index()], report);
+        let (has_begun, before) = (report.has_fetched && !before.has_fetched, before.keeps_from);
+        if has_begun || report.keeps_from < before || before == 0 && report.keeps_from > 0 {
+            self.repair.ask_again(mate, report.has_fetched, now);
         }
     }
 
@@ -329,7 +353,9 @@ impl Member {
     }
 
     pub fn end_turn(&mut self, cx: &mut Context) {
-        if let Some(report) = self.disk.news(self.me, self.repair.pass.keeps_from()) {
+        if let Some(report) =
+            self.disk.news(self.me, self.repair.pass.keeps_from(), self.repair.has_fetched())
+        {
             cx.tell_group(Priority::Lazy, &PeerMessage::Disk(report));
         }
         if self.probe_at(cx.now.monotonic).is_some_and(|at| at <= cx.now.monotonic) {

@@ -375,6 +375,28 @@ fn a_denial_stands_while_its_member_is_down_and_not_once_that_is_back() {
 }
 
 #[test]
+fn a_denial_stands_if_its_member_is_gone_again_before_it_is_asked_unless_it_has_fetched() {
+    for has_fetched in [false, true] {
+        let mut net = with_a_past();
+        net.disks[..4].iter_mut().for_each(|disk| _ = disk.history.remove(&30));
+        lose(&mut net, MEMBER, 30..31);
+        await_ready(&mut net, MEMBER);
+        if has_fetched {
+            lose(&mut net, MEMBERS[3], 35..36);
+            assert!(net.run_until(5_000, |net| status(net, MEMBER).history.awaited == [3]));
+            net.run(200);
+        }
+        net.silent.insert(MEMBERS[3]);
+        net.tell(MEMBER, Event::LinkUp(MEMBERS[3]));
+        net.run(1);
+        assert!(!status(&net, MEMBER).ready);
+        net.tell(MEMBER, Event::LinkDown(MEMBERS[3]));
+        net.run(30_000);
+        assert_eq!(status(&net, MEMBER).ready, !has_fetched);
+    }
+}
+
+#[test]
 fn a_member_is_not_ready_until_its_archive_is_back_and_its_files_are_counted() {
     let mut net = network();
     let seen =

@@ -156,9 +156,18 @@ impl Catalog {
         first(Aim::Thin).or_else(|| first(Aim::Pack).filter(|_| !self.is_peer_busy()))
     }
 
-    /// No file may be being written again.
-    pub fn note_packing_tried(&mut self) {
-        self.fetched_loose.retain(|first| self.to_rewrite.contains(&(Aim::Pack, 0, *first)));
+    pub fn note_fetched_loose(&mut self, first: Height) {
+        self.to_rewrite.insert((Aim::Pack, 0, first));
+        self.fetched_loose.insert(first);
+    }
+
+    /// The fetched files that no longer wait to be packed. No file may be being written again.
+    pub fn no_longer_loose(&self) -> Vec<Height> {
+        let waits = |first: Height| {
+            self.to_rewrite.contains(&(Aim::Pack, 0, first)) && self.closed_at(first).is_some()
+        };
+        let fetched = self.fetched_loose.iter().copied();
+        fetched.filter(|first| !self.stopping && !waits(*first)).collect()
     }
 
     pub fn is_peer_busy(&self) -> bool {

@@ -8,6 +8,7 @@ mod block;
 mod catalog;
 mod foreign;
 mod lookup;
+mod loose;
 mod open_file;
 mod pruned;
 mod reader;
@@ -22,6 +23,7 @@ pub(crate) use foreign::set_foreign_aside;
 pub use lookup::Lookup;
 pub(crate) use lookup::pack_down;
 pub use reader::HistoryReader;
+pub use roll_call::Inspector;
 pub use scrub::{IsGenuine, IsOwn, Scrubber, by_first_commit};
 
 use crate::error::{At, Result};
@@ -59,7 +61,7 @@ pub struct History {
     /// Of the open file.
     surplus: rewriting::Surplus,
     mended: Mended,
-    /// What lies below this height was deleted on purpose.
+    /// What lies below this height was deleted on purpose. It is 1 once that is wanted back.
     trimmed_below: Height,
 }
 
@@ -107,6 +109,7 @@ impl History {
                 None => left_open.push((name.0, path)),
             }
         }
+        loose::list(&directory)?.for_each(|first| catalog.note_fetched_loose(first));
         let (catalog, mended) = (Shared::new(catalog), Mended::default());
         let (open, surplus) = Default::default();
         let trimmed_below = pruned::below(&directory, retention)?;
@@ -228,8 +231,8 @@ impl History {
         // This comes before the sizes, since a file may be packed at any moment.
         let has_loose = !self.catalog.lock().fetched_loose.is_empty();
         let wanted = self.wanted_from()..end;
-        let is_packing = has_loose && self.trimmed_below == 0 && wanted.start > 1;
-        let is_nearly_full = self.room() <= 2 * self.file_limit();
+        let is_packing = has_loose && wanted.start > 1;
+        let is_nearly_full = self.is_nearly_full() || self.trimmed_below == 1;
         let mut catalog = self.catalog.lock();
         let held = catalog.stretches();
         let unread_from = catalog.unreadable.iter().map(|file| file.heights.start).min();
@@ -295,12 +298,15 @@ impl History {
         let Some((top, lowest)) = blocks.first().zip(blocks.last()) else { return Ok(()) };
         let (heights, draft) = (lowest.0.first..top.0.next_height(), self.directory.join("mended"));
         self.restore_directory()?;
-        let is_loose = rewriting::is_loose(&Vec::from_iter(blocks.iter().map(|it| it.0)));
+        let is_loose = self.retention.is_some()
+            && rewriting::is_loose(&Vec::from_iter(blocks.iter().map(|it| it.0)));
+        if is_loose {
+            loose::note(&self.directory, heights.start)?;
+        }
         let file = ClosedFile::write(&draft, heights, blocks.into_iter().rev().map(Ok))?;
         let mut catalog = self.catalog.lock();
-        if is_loose && self.retention.is_some() {
-            catalog.to_rewrite.insert((rewriting::Aim::Pack, 0, file.heights.start));
-            catalog.fetched_loose.insert(file.heights.start);
+        if is_loose {
+            catalog.note_fetched_loose(file.heights.start);
         }
         catalog.insert(file);
         Ok(())
@@ -314,6 +320,21 @@ impl History {
     fn room(&self) -> u64 {
         let used = || self.catalog.lock().parts().iter().map(|(_, bytes)| bytes).sum();
         self.retention.map_or(u64::MAX, |bytes| (bytes - self.file_limit()).saturating_sub(used()))
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        self.room() <= 2 * self.file_limit()
+    }
+
+    /// Wants back what the retention has deleted, since that went by sizes which packing has shrunk.
+    /// Returns whether that is news.
+    fn want_back(&mut self) -> bool {
+        let is_news = self.trimmed_below > 1;
+        if is_news {
+            self.trimmed_below = 1;
+            self.note_trimming();
+        }
+        is_news
     }
 
     /// The lowest height worth fetching: [`Self::trim`] would delete what lies below.
@@ -357,7 +378,13 @@ impl History {
                 tracing::warn!(%error, "could not delete old history");
             }
         }
-        if self.trimmed_below > before
+        if self.trimmed_below > before {
+            self.note_trimming();
+        }
+    }
+
+    fn note_trimming(&self) {
+        if let Some(retention) = self.retention
             && let Err(error) = pruned::note(&self.directory, self.trimmed_below, retention)
         {
             tracing::warn!(%error, "could not note how much history has been deleted");

@@ -3,7 +3,7 @@
 use crate::*;
 use harbourline_store::{Archive, History};
 use harbourline_types::{Action, GroupId, Reason, Record, Request, Signature, SignedRequest};
-use harbourline_types::{codec, fixture, io::Method};
+use harbourline_types::{codec, fixture, io::Holdings, io::Method};
 
 /// Over 4 MiB of ids, each of which follows from a request.
 fn past() -> Vec<Bytes> {
@@ -31,7 +31,7 @@ fn write(data: &Path, commits: &[Bytes]) -> PathBuf {
     files(&data.join("history")).remove(0)
 }
 
-fn await_that(holds: impl Fn() -> bool) {
+fn await_that(mut holds: impl FnMut() -> bool) {
     let deadline = std::time::Instant::now() + Duration::from_secs(300);
     while !holds() {
         assert!(std::time::Instant::now() < deadline);
@@ -144,18 +144,17 @@ fn filled_by_fetching(data: &Path) -> (Disk, Options, u64) {
     (disk, options, first)
 }
 
+fn survey(disk: &mut Disk) -> Holdings {
+    disk.store.submit(DiskOp::FindGaps { end: 1000 });
+    let gaps = |reply| if let Ok(DiskReply::Gaps(found)) = reply { Some(found) } else { None };
+    disk.replies.iter().find_map(gaps).unwrap()
+}
+
 /// Whether it wants all below `first`, once it no longer says that it is packing.
 fn wants_the_rest(disk: &mut Disk, first: u64) -> bool {
-    let disk = std::cell::RefCell::new(disk);
-    let survey = || {
-        let mut disk = disk.borrow_mut();
-        disk.store.submit(DiskOp::FindGaps { end: 1000 });
-        let gaps = |reply| if let Ok(DiskReply::Gaps(found)) = reply { Some(found) } else { None };
-        disk.replies.iter().find_map(gaps).unwrap()
-    };
-    disk.borrow().store.set_busy(false);
-    await_that(|| !survey().is_packing);
-    survey().gaps.iter().eq([&(1..first)])
+    disk.store.set_busy(false);
+    await_that(|| !survey(disk).is_packing);
+    survey(disk).gaps.iter().eq([&(1..first)])
 }
 
 #[test]
@@ -166,13 +165,35 @@ fn what_packing_fetched_files_makes_room_for_is_wanted() {
     disk.store.close();
 }
 
-/// journal/bugs/wipes-lose-packed-history.md
 #[test]
-#[should_panic(expected = "it has pruned by the unpacked size")]
-fn known_issue_a_member_that_prunes_before_it_has_packed_fetches_no_more() {
+fn a_member_that_prunes_before_it_has_packed_still_waits_for_that_and_then_wants_the_rest() {
     let directory = tempdir().unwrap();
     let (disk, options, first) = filled_by_fetching(directory.path());
     disk.store.close();
     let mut disk = open_with(&options).unwrap().0;
-    assert!(wants_the_rest(&mut disk, first), "it has pruned by the unpacked size");
+    let pruned = survey(&mut disk);
+    assert!(pruned.first > Some(first) && pruned.gaps.is_empty() && pruned.is_packing);
+    assert!(wants_the_rest(&mut disk, pruned.first.unwrap()));
+    disk.store.close();
+}
+
+#[test]
+fn a_member_that_has_pruned_while_busy_wants_back_what_fits_once_it_has_packed() {
+    let (directory, past) = (tempdir().unwrap(), past());
+    let mut history = History::open(directory.path(), None).unwrap();
+    for (height, commit) in (1..=3000).zip(past.iter().cycle()) {
+        history.append(height, commit.clone()).unwrap();
+        if height % 300 == 0 {
+            history.close().unwrap();
+        }
+    }
+    let usual = Options::new(directory.path().into(), Digest::ZERO, PeerId(0));
+    let options = Options { is_busy: true, history_retention: Some(24 << 20), ..usual };
+    let mut disk = open_with(&options).unwrap().0;
+    let pruned = survey(&mut disk);
+    assert!(pruned.first > Some(1000) && pruned.gaps.is_empty());
+    disk.store.set_busy(false);
+    await_that(|| disk.replies.try_iter().any(|it| matches!(it, Ok(DiskReply::HistoryHasRoom))));
+    assert!(wants_the_rest(&mut disk, 1000) && survey(&mut disk).is_nearly_full);
+    disk.store.close();
 }

@@ -17,6 +17,10 @@ impl Denials {
         self.0.insert(start, end);
     }
 
+    pub fn join(&mut self, others: Denials) {
+        others.0.into_iter().for_each(|(start, end)| self.add(start..end));
+    }
+
     /// The member has `height` after all.
     pub fn retract(&mut self, height: Height) {
         if let Some(stretch) = self.reaching(height).filter(|it| it.contains(&height)) {

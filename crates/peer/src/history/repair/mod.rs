@@ -142,8 +142,20 @@ impl Repair {
     }
 
     /// The member in `seat` has come back or has fetched history, so it may have what it has denied.
-    pub fn ask_again(&mut self, seat: Seat, now: Micros) {
-        [&mut self.pass, &mut self.headers].into_iter().for_each(|pass| pass.ask_again(seat, now));
+    pub fn ask_again(&mut self, seat: Seat, has_fetched: bool, now: Micros) {
+        for pass in [&mut self.pass, &mut self.headers] {
+            pass.ask_again(seat, has_fetched, now);
+        }
+    }
+
+    /// The member in `seat` is gone. If it has fetched nothing, that is as if it had never come back.
+    pub fn cannot_ask(&mut self, seat: Seat) {
+        [&mut self.pass, &mut self.headers].into_iter().for_each(|pass| pass.cannot_ask(seat));
+    }
+
+    /// Whether it has fetched anything since the peer started.
+    pub fn has_fetched(&self) -> bool {
+        self.pass.has_fetched() || self.headers.has_fetched()
     }
 
     /// Its result comes in [`Self::found`].
@@ -200,6 +212,7 @@ impl Repair {
                 }
             }
             DiskReply::HistoryLost => self.pass_of(shelf).lost(),
+            DiskReply::HistoryHasRoom => self.pass.look_again(),
             DiskReply::HistoryTrimmed { first } => self.pass.trimmed(first),
             DiskReply::ArchiveAway(is_away) => self.archive_is_uncounted = is_away,
             DiskReply::Space(space) => {

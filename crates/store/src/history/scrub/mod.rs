@@ -10,7 +10,7 @@ use super::catalog::{ClosedFile, Shared};
 use super::rewriting::{self, Aim};
 use super::roll_call::{RollCall, is_gone};
 use super::salvage::{self, READ_AHEAD};
-use super::{ARCHIVE, Archive, History, archive, delete};
+use super::{ARCHIVE, Archive, History, archive, delete, loose};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
@@ -175,9 +175,25 @@ impl Scrubber {
         self.do_urgent_chores()?;
         for (aim, file) in std::iter::from_fn(|| self.next_to_rewrite()).take(REWRITES) {
             self.rewrite(aim, &file)?;
+            self.use_room_from(&file);
         }
-        self.catalog.lock().note_packing_tried();
+        let tried = self.catalog.lock().no_longer_loose();
+        for first in tried {
+            self.catalog.lock().fetched_loose.remove(&first);
+            if let Err(error) = loose::forget(&self.directory, first) {
+                tracing::warn!(%error, "could not delete the note that a file is to be packed");
+            }
+        }
         Ok(!self.is_stopping())
+    }
+
+    /// The room that one of the member's own files gives is left for the next.
+    fn use_room_from(&self, rewritten: &ClosedFile) {
+        let was_fetched = self.catalog.lock().fetched_loose.contains(&rewritten.heights.start);
+        let mut history = crate::lock(&self.history);
+        if (was_fetched || !history.is_nearly_full()) && history.want_back() {
+            (self.tell)(DiskReply::HistoryHasRoom);
+        }
     }
 
     fn do_urgent_chores(&self) -> Result<()> {
@@ -219,15 +235,15 @@ impl Scrubber {
         let lacks_link = self.local_bytes.is_some() && self.restore_directory().is_err();
         let is_away = was_away || lacks_link || archive::is_absent(&self.directory);
         missing.retain(|file| !(is_away && file.is_archived()) && is_gone(&file.path));
-        // The retention takes a file out of the catalog before it deletes it.
-        missing.retain(|file| self.catalog.lock().closed_at(file.heights.start) == Some(file));
         if let Some(first) = missing.first() {
             let others = self.other_files(&first.path);
             let mut catalog = self.catalog.lock();
+            // An inspector must not find the catalog whole before the peer has been told.
+            self.report(&first.path, "is missing");
             missing.iter().for_each(|file| catalog.remove(file));
             catalog.insert_readable(others);
             drop(catalog);
-            missing.iter().for_each(|file| self.report(&file.path, "is missing"));
+            missing[1..].iter().for_each(|file| self.report(&file.path, "is missing"));
         }
         let open = self.catalog.lock().open.as_ref().map(|it| (it.path.clone(), it.heights.start));
         if let Some((_, first)) = open.filter(|(path, _)| is_gone(path)) {

@@ -39,7 +39,10 @@ impl Pass {
             RepairMessage::Lacks { next_end, is_unread: false, .. } => {
                 denials.add(next_end.min(end - 1)..end)
             }
-            _ => denials.retract(end - 1),
+            _ => {
+                denials.retract(end - 1);
+                self.unconfirmed[from.index()] = Default::default();
+            }
         }
         let packs = match answer {
             RepairMessage::Commits { packs, .. } => packs,

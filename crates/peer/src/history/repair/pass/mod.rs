@@ -96,6 +96,8 @@ pub struct Pass {
     paces: [Pace; SEATS],
     /// These outlast a pass, so a member that goes down after its denial is not waited for.
     denials: [Denials; SEATS],
+    /// Those that a member gave before it last came back.
+    unconfirmed: [Denials; SEATS],
     token: u64,
     /// When it last looked for something to ask.
     polled_at: Micros,
@@ -134,6 +136,7 @@ impl Pass {
             sources: Default::default(),
             paces: Default::default(),
             denials: Default::default(),
+            unconfirmed: Default::default(),
             token: 0,
             polled_at: 0,
             appended: 0,
@@ -241,6 +244,10 @@ impl Pass {
         self.is_stale |= self.holdings.gaps.len() + self.given_up.len() > 0;
     }
 
+    pub fn look_again(&mut self) {
+        self.is_due = true;
+    }
+
     pub fn trimmed(&mut self, first: Height) {
         self.holdings.first = Some(first);
     }
@@ -256,8 +263,19 @@ impl Pass {
         self.room.is_none_or(|room| self.unsurveyed < room)
     }
 
-    pub fn ask_again(&mut self, seat: Seat, now: Micros) {
-        self.denials[seat.index()] = Denials::default();
+    pub fn has_fetched(&self) -> bool {
+        self.repaired_commits > 0
+    }
+
+    pub fn cannot_ask(&mut self, seat: Seat) {
+        self.denials[seat.index()].join(std::mem::take(&mut self.unconfirmed[seat.index()]));
+    }
+
+    pub fn ask_again(&mut self, seat: Seat, has_fetched: bool, now: Micros) {
+        self.unconfirmed[seat.index()].join(std::mem::take(&mut self.denials[seat.index()]));
+        if has_fetched {
+            self.unconfirmed[seat.index()] = Denials::default();
+        }
         self.retry_at = self.retry_at.map(|at| at.min(now + TIMEOUT));
         let source = &mut self.sources[seat.index()];
         source.free_at = source.free_at.min(now + TIMEOUT);
@@ -306,7 +324,8 @@ impl Pass {
     pub fn surveyed(&mut self, holdings: Holdings, cx: &mut Context) {
         let Step::Surveying { is_last } = self.step else { return };
         (self.holdings, self.given_up) = (holdings, Vec::new());
-        self.denials.iter_mut().for_each(|denials| denials.keep(&self.holdings.gaps));
+        let all = self.denials.iter_mut().chain(&mut self.unconfirmed);
+        all.for_each(|denials| denials.keep(&self.holdings.gaps));
         let written = std::mem::take(&mut self.unsurveyed);
         self.room = self.room.map(|room| room.saturating_sub(written));
         if is_last || self.holdings.gaps.is_empty() {
