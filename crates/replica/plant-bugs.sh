@@ -58,31 +58,6 @@ in_models 'K2: a restart forgets that it may have proposed' replica/src/order/si
 in_models 'K2: a lost proposal puts the disk in doubt' replica/src/order/signing/mod.rs \
     '(id.role() == Role::Proposal).into()' '0'
 
-in_guesses() { plant "$@" r5_ disagreement::; }
-in_guesses "R5: a header does not name its blocks" replica/src/execute/ledger.rs \
-    'Record::Round(blocks)' 'Record::Round(blocks.min(harbourline_types::Digest::ZERO))'
-in_guesses "R5: the name leaves out which blocks are void" replica/src/order/guess.rs \
-    '!it.is_void()' '!it.is_void() || true'
-in_guesses "R5: a third member guesses with no check" replica/src/order/guess.rs \
-    'ordered.iter().for_each(|id| self.check_for_parts' 'ordered.iter().take(0).for_each(|id| self.check_for_parts'
-in_guesses "R5: a vote that lacks a slot guesses" replica/src/order/guess.rs \
-    'foresee(dag, dag.vertex(&vote)?, round, holders)?' \
-    'foresee(dag, dag.vertex(&vote)?, round, holders.iter().filter(|it| dag.vertex(&vote).unwrap().vote(*it).is_some()).collect())?'
-in_guesses "R5: a wrong guess is not taken back" replica/src/execute/undo.rs \
-    'earlier.commits.pop();' ''
-in_guesses "R5: a wrong guess's signature is kept" replica/src/certify/early.rs \
-    '(header == *decided)' '(header.height == decided.height)'
-in_guesses "R5: a wrong guess contradicts" replica/src/certify/early.rs \
-    '(signature, false)' '(signature, true)'
-in_guesses "R5: requests are carried past a checkpoint" replica/src/order/guess.rs \
-    '&& !position.is_checkpoint_due()' '&& position == position'
-in_guesses "R5: an approval is carried" replica/src/carry.rs \
-    '_ => None,' '_ => Some(Part::Requests),'
-in_guesses "R5: carried requests take the next round's time" replica/src/carry.rs \
-    '(time, streams.bytes.max(bytes))' '(time.max(streams.time), bytes)'
-in_guesses "R5: streams take a time of any age" replica/src/carry.rs \
-    'requests.time + LONGEST_CARRY' 'requests.time + 99 * LONGEST_CARRY'
-
 in_words() { plant "$@" order::words; }
 in_words "R7: words outlive a checkpoint" replica/src/order/words.rs \
     'if before_checkpoint {' 'if before_checkpoint && false {'

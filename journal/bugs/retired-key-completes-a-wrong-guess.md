@@ -14,4 +14,6 @@ The group never has two faults at once. The forger cannot choose the records: th
 
 **Test.** `replica` `r1_in_one_room_a_sound_member_signs_only_decided_headers_whatever_twins_a_liar_sends` runs the seeds and the lie that gave the wrong guess. `types` `a_header_loses_its_warrant_once_one_of_its_signers_is_replaced` covers old guesses.
 
-Spread groups have since [guessed again](../350-signing-with-the-vote-again.md), and rest on the second part of that fix.
+**It came back** when spread groups [guessed again](../350-signing-with-the-vote-again.md). The second part of the fix does not protect whoever has yet to hear of the handover, nor the panel, which takes a pledge with one signer replaced.
+Format 6 [has no guesses](../640-no-guesses.md). The tests are `r5_between_sites_a_liar_can_neither_pass_a_seal_nor_have_an_undecided_header_signed` and `r5_between_sites_random_faults_have_no_undecided_header_signed_and_lose_nothing`.
+A signature that format 5 has already given cannot be taken back.

@@ -137,7 +137,6 @@ impl Peer {
     fn export_if_ended(&mut self) {
         let replica = &self.member.replica;
         let is_settled = !replica.is_executing()
-            && !replica.is_guessing()
             && replica.certified_height() == replica.height()
             && !matches!(replica.phase(), Phase::Replaying | Phase::Transferring);
         let ledger = is_settled.then(|| replica.machine());

@@ -51,15 +51,14 @@ impl Halves {
 }
 
 /// From the lowest bit: whether a block's author wants it committed, since it has inputs or a timer
-/// is due; three bits that name the rules, because rounds start again under new ones (V1); whether
-/// the author would have its round split (R5), or the next round only vote; and the block's role.
+/// is due; three bits that name the rules, because rounds start again under new ones (V1); an unused bit;
+/// whether the author would have the next round only vote; and the block's role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work(pub(crate) u8);
 
 impl Work {
     const WANTED: u8 = 1;
     const RULES: u8 = 0b1110;
-    const SPLIT: u8 = 1 << 4;
     const BARE_VOTES: u8 = 1 << 5;
 
     /// For a block that stands and votes.
@@ -69,10 +68,6 @@ impl Work {
 
     pub(crate) fn with(self, role: Role, wants_bare_votes: bool) -> Work {
         Work(role.onto_byte(self.0) | if wants_bare_votes { Work::BARE_VOTES } else { 0 })
-    }
-
-    pub(crate) fn split_if(self, wants_split: bool) -> Work {
-        Work(self.0 | if wants_split { Work::SPLIT } else { 0 })
     }
 
     /// Whether its block was made under this program's rules.
@@ -119,10 +114,6 @@ impl Head {
 
     pub(crate) fn wants_bare_votes(&self) -> bool {
         self.work.0 & Work::BARE_VOTES != 0
-    }
-
-    pub(crate) fn wants_split(&self) -> bool {
-        self.work.0 & Work::SPLIT != 0
     }
 
     /// The last round that its author had on disk when it sent this block (G3).

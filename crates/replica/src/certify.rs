@@ -1,6 +1,5 @@
 //! Gathers signatures on executed commits' headers (R1).
 
-mod early;
 mod history;
 mod words;
 
@@ -62,13 +61,11 @@ pub struct Certifier {
     /// The commits after `certified`.
     open: VecDeque<Open>,
     /// Each member's signatures that are not yet checked, mostly because they came before the commit.
-    /// With each, whether its round was decided when it was made.
-    unchecked: [BTreeMap<Height, (Signature, bool)>; SEATS],
+    unchecked: [BTreeMap<Height, Signature>; SEATS],
     /// The certificates from each member, to be tried once the blocks that came with them are executed.
     offered: [BTreeMap<Height, Signatures>; SEATS],
     /// This member's signatures that have yet to be sent.
     unsent: Vec<Endorsement>,
-    early: Option<early::Early>,
     recent: VecDeque<(Height, Signatures)>,
     /// Their records and inputs, and the bound on those.
     open_items: usize,
@@ -151,14 +148,14 @@ impl Certifier {
         let message = header.message(&cx.network);
         let digest = Digest::of(&message);
         let commit = Executed { header, message, committee, applied, at: cx.now.monotonic };
-        let mut open = Open { commit, signatures: [None; SEATS], dissent: Seats::NONE };
-        open.signatures[cx.me.index()] = self.early.take().and_then(|it| it.sent_for(&header));
+        let open = Open { commit, signatures: [None; SEATS], dissent: Seats::NONE };
         self.open_items += open.items();
         self.open.push_back(open);
         digest
     }
 
-    /// Signs the open headers that need this member's signature.
+    /// Signs the open headers that need this member's signature. It signs no other, since a liar and a key
+    /// that has retired since would make a certificate of it (R5).
     ///
     /// The signatures need no sync of their own: a commit rests on three votes, and each was on its
     /// author's disk, with its ancestors, before anyone counted it (G3).
@@ -177,9 +174,8 @@ impl Certifier {
         }
     }
 
-    /// Those on decided headers, and any other.
-    pub fn take_unsent(&mut self) -> (Vec<Endorsement>, Option<Endorsement>) {
-        (std::mem::take(&mut self.unsent), self.early.as_mut().and_then(early::Early::send))
+    pub fn take_unsent(&mut self) -> Vec<Endorsement> {
+        std::mem::take(&mut self.unsent)
     }
 
     /// Keeps a certificate that `from` has sent. The highest gives way, since it waits for all the others.
@@ -230,8 +226,7 @@ impl Certifier {
 
     pub fn receive(&mut self, from: usize, endorsements: Vec<Endorsement>) {
         let unchecked = &mut self.unchecked[from];
-        unchecked
-            .extend(endorsements.into_iter().take(MAX_ENTRIES).map(|(at, it)| (at, (it, true))));
+        unchecked.extend(endorsements.into_iter().take(MAX_ENTRIES));
         while unchecked.len() > MAX_OPEN {
             unchecked.pop_last();
         }
@@ -286,9 +281,8 @@ impl Certifier {
         let height = open.commit.header.height;
         for (seat, unchecked) in self.unchecked.iter_mut().enumerate() {
             while let Some(first) = unchecked.first_entry().filter(|first| *first.key() <= height) {
-                let (signed, (signature, was_decided)) = first.remove_entry();
-                let before = self.endorsed[seat];
-                self.endorsed[seat] = before.max(signed);
+                let (signed, signature) = first.remove_entry();
+                self.endorsed[seat] = self.endorsed[seat].max(signed);
                 if signed < height || open.signatures[seat].is_some() || open.quorum().is_some() {
                     continue;
                 }
@@ -297,11 +291,9 @@ impl Certifier {
                     .verify(&open.commit.message, &signature)
                 {
                     open.signatures[seat] = Some(signature);
-                } else if was_decided {
+                } else {
                     open.dissent = open.dissent.with(seat);
                     self.endorsed[seat] = 0;
-                } else {
-                    self.endorsed[seat] = before;
                 }
             }
         }

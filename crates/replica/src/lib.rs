@@ -5,12 +5,11 @@
 //! `tick` after each batch and at `next_wake`, and drain `poll_event`. The rules that the code cites
 //! are in `docs/protocol/ordering.md`.
 //!
-//! An input passes `order`, `unseal`, `carry`, `execute` and `certify`, in turn. `fetch` and `checkpoint` bring a
+//! An input passes `order`, `unseal`, `execute` and `certify`, in turn. `fetch` and `checkpoint` bring a
 //! member up to date. Each part owns its state, and `replica` joins them.
 
 mod api;
 mod block;
-mod carry;
 mod certify;
 mod checkpoint;
 mod context;

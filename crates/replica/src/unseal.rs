@@ -135,10 +135,6 @@ impl<M: Machine> Unsealer<M> {
         self.pending.is_some()
     }
 
-    pub fn pending(&self) -> Option<&Commit> {
-        self.pending.as_ref().map(|(commit, _)| commit)
-    }
-
     /// The round of the commit that waits, and when it was decided.
     pub fn waiting(&self) -> Option<(Round, Micros)> {
         self.pending.as_ref().map(|(commit, _)| (commit.round.1, commit.decided_at))

@@ -128,8 +128,8 @@ pub enum Record {
         #[serde(with = "crate::later::trailing")]
         under_way: Vec<FillId>,
     },
-    /// Names the blocks that were ordered. It ends a commit that members may sign with their votes (R5),
-    /// and each commit of formats 2 to 4.
+    /// Names the blocks that were ordered. It ends each commit of formats 2 to 4, and those of format 5
+    /// that members could sign with their votes.
     Round(crate::Digest),
     /// An action has taken lasting room in a group that has no more for free. A [`Record::Released`]
     /// gives the bond back soon after `until` (O13).

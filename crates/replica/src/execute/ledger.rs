@@ -14,7 +14,6 @@ use bytes::Bytes;
 use harbourline_types::merkle::Tree;
 use harbourline_types::{GroupId, Header, Height, Machine, Micros, Millis, Output, Record};
 
-use super::undo::{Earlier, Undo};
 use crate::block::EpochRound;
 use crate::order::{Commit, Order};
 
@@ -30,16 +29,6 @@ pub struct Ledger<M> {
     /// Every turn asks these two, and only a commit changes them.
     next_timer: Option<Millis>,
     awaits_commit: bool,
-    undo: Undo<M>,
-}
-
-/// How a commit stands to the state that it is applied to (R5).
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Step {
-    Decided,
-    Guess,
-    /// It is decided, and takes the place of the last commit, which was a wrong guess.
-    Correction,
 }
 
 impl<M> std::ops::Deref for Ledger<M> {
@@ -56,7 +45,7 @@ pub struct Execution<M> {
     /// Each commit's round, and whether it has inputs.
     under_way: VecDeque<(EpochRound, bool)>,
     /// The last of them, which have no inputs and are in no job.
-    held: VecDeque<(Commit, Step)>,
+    held: VecDeque<Commit>,
     /// Set if what follows the last of them depends on its result.
     must_drain: bool,
     last_ended: Micros,
@@ -68,7 +57,6 @@ pub struct Applied {
     pub records: Vec<Record>,
     pub encoded: Vec<Bytes>,
     pub tree: Tree,
-    pub step: Step,
 }
 
 impl Applied {
@@ -95,10 +83,10 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
     ledger.lock().expect("a panic in the machine stops the peer")
 }
 
-fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, (commit, step): (Commit, Step)) -> Applied {
-    let records = lock(ledger).take(&commit, step);
+fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, commit: Commit) -> Applied {
+    let records = lock(ledger).apply(&commit);
     let (records, encoded, tree) = super::encoding::encode(records);
-    Applied { commit, records, tree, encoded, step }
+    Applied { commit, records, tree, encoded }
 }
 
 impl<M: Machine> Execution<M> {
@@ -129,7 +117,7 @@ impl<M: Machine> Execution<M> {
     }
 
     /// Executes `commit` on this thread, while no other has work.
-    pub fn apply(&self, commit: (Commit, Step)) -> Applied {
+    pub fn apply(&self, commit: Commit) -> Applied {
         apply(&self.ledger, commit)
     }
 
@@ -144,13 +132,13 @@ impl<M: Machine> Execution<M> {
     /// hold, until its result is back.
     pub fn begin(
         &mut self,
-        (commit, step): (Commit, Step),
+        commit: Commit,
         before_checkpoint: bool,
     ) -> Option<impl FnOnce() -> Vec<Applied> + Send + use<M>> {
         self.must_drain = before_checkpoint || commit.may_end_epoch();
-        let has_inputs = has_inputs(&commit) || step == Step::Correction;
+        let has_inputs = has_inputs(&commit);
         self.under_way.push_back((commit.round, has_inputs));
-        self.held.push_back((commit, step));
+        self.held.push_back(commit);
         let (commits, ledger) =
             has_inputs.then(|| (std::mem::take(&mut self.held), self.ledger.clone()))?;
         Some(move || commits.into_iter().map(|commit| apply(&ledger, commit)).collect())
@@ -170,7 +158,7 @@ impl<M: Machine> Ledger<M> {
     /// `machine` is the state at `height`.
     pub fn new(group: GroupId, machine: M, height: Height) -> Self {
         let (next_timer, awaits_commit) = (machine.next_timer(), machine.awaits_commit());
-        Ledger { group, machine, height, next_timer, awaits_commit, undo: Undo::new() }
+        Ledger { group, machine, height, next_timer, awaits_commit }
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
@@ -187,16 +175,6 @@ impl<M: Machine> Ledger<M> {
         has_inputs(commit) || self.next_timer.is_some_and(is_due)
     }
 
-    fn take(&mut self, commit: &Commit, step: Step) -> Vec<Record> {
-        if step == Step::Correction {
-            let Earlier { machine, height, commits } = self.undo.take();
-            *self = Ledger::new(self.group, machine, height);
-            commits.iter().for_each(|commit| drop(self.apply(commit)));
-        }
-        self.undo.note((&self.machine, self.height), commit, step == Step::Guess);
-        self.apply(commit)
-    }
-
     fn apply(&mut self, commit: &Commit) -> Vec<Record> {
         let mut output = Output::new(self.group, self.height + 1, commit.time);
         if self.needs(commit) {
@@ -207,7 +185,6 @@ impl<M: Machine> Ledger<M> {
         }
         if !output.records().is_empty() {
             self.height += 1;
-            commit.split.into_iter().for_each(|blocks| _ = output.push(Record::Round(blocks)));
         }
         output.into_records()
     }

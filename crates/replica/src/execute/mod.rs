@@ -2,13 +2,12 @@
 
 mod encoding;
 mod ledger;
-mod undo;
 
 use std::sync::MutexGuard;
 
 use harbourline_types::{GroupId, Height, Machine, Micros};
 
-use self::ledger::{Execution, Ledger, Step};
+use self::ledger::{Execution, Ledger};
 use crate::context::Context;
 use crate::order::{Commit, Round};
 
@@ -17,16 +16,8 @@ pub use ledger::{Applied, has_inputs};
 pub struct Executor<M: Machine> {
     origin: M::Origin,
     execution: Execution<M>,
-    guess: Option<Guess>,
     /// Whether it takes no commit until those under way are done.
     is_wanted_idle: bool,
-}
-
-/// A commit that the machine has been given, though it is not decided (R5).
-enum Guess {
-    /// Another thread has it, and nothing follows until it is back.
-    Away,
-    Applied(Applied),
 }
 
 /// What became of a commit.
@@ -42,12 +33,12 @@ impl<M: Machine> Executor<M> {
     /// `machine` is the state at `height`.
     pub fn new(origin: M::Origin, group: GroupId, machine: M, height: Height) -> Self {
         let execution = Execution::new(group, machine, height);
-        Executor { origin, execution, guess: None, is_wanted_idle: false }
+        Executor { origin, execution, is_wanted_idle: false }
     }
 
     /// Jumps to the state of a checkpoint.
     pub fn jump(&mut self, group: GroupId, machine: M, height: Height) {
-        (self.execution, self.guess) = (Execution::new(group, machine, height), None);
+        self.execution = Execution::new(group, machine, height);
     }
 
     pub fn origin(&self) -> &M::Origin {
@@ -74,9 +65,7 @@ impl<M: Machine> Executor<M> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.execution.is_full()
-            || matches!(self.guess, Some(Guess::Away))
-            || (self.is_wanted_idle && self.is_busy())
+        self.execution.is_full() || (self.is_wanted_idle && self.is_busy())
     }
 
     /// Whether it is idle. If not, it will be for a moment, once the commits under way are done.
@@ -98,67 +87,17 @@ impl<M: Machine> Executor<M> {
         may_leave: bool,
         before_checkpoint: bool,
     ) -> Outcome {
-        let step = match self.guess.take() {
-            None => Step::Decided,
-            Some(Guess::Applied(applied)) if applied.commit.split == commit.split => {
-                debug_assert!(applied.commit.inputs == commit.inputs);
-                return Outcome::Applied(applied);
-            }
-            Some(Guess::Applied(_)) => Step::Correction,
-            Some(Guess::Away) => unreachable!("the executor is full"),
-        };
-        cx.counters.wrong_guesses += u64::from(step == Step::Correction);
-        self.start(cx, (commit, step), may_leave, before_checkpoint)
-    }
-
-    pub fn is_guessing(&self) -> bool {
-        self.guess.is_some()
-    }
-
-    /// Executes a `commit` that may be the next. The machine must have nothing else to do.
-    pub fn guess(&mut self, cx: &mut Context, commit: Commit) {
-        if self.idle_ledger().is_some_and(|ledger| ledger.may_guess()) {
-            self.guess = match self.start(cx, (commit, Step::Guess), true, false) {
-                Outcome::Applied(applied) => Some(Guess::Applied(applied)),
-                Outcome::Away => Some(Guess::Away),
-                Outcome::Idle => None,
-            };
-            cx.counters.guesses += u64::from(self.is_guessing());
-        }
-    }
-
-    /// What the machine has made of a commit that is not yet decided.
-    pub fn guessed(&self) -> Option<&Applied> {
-        if let Some(Guess::Applied(applied)) = &self.guess { Some(applied) } else { None }
-    }
-
-    /// Keeps a result that has come later if it is a guess's, and gives back any other.
-    pub fn keep_guess(&mut self, applied: Applied) -> Option<Applied> {
-        if applied.step != Step::Guess {
-            return Some(applied);
-        }
-        self.guess = Some(Guess::Applied(applied));
-        None
-    }
-
-    fn start(
-        &mut self,
-        cx: &mut Context,
-        (commit, step): (Commit, Step),
-        may_leave: bool,
-        before_checkpoint: bool,
-    ) -> Outcome {
         self.is_wanted_idle &= self.is_busy();
         let is_needed = self.idle_ledger().is_none_or(|ledger| ledger.needs(&commit));
         let is_large = has_inputs(&commit) && commit.bytes >= cx.settings.large_commit_bytes;
-        if self.is_busy() || (may_leave && is_large) || step == Step::Correction {
+        if self.is_busy() || (may_leave && is_large) {
             self.execution
-                .begin((commit, step), before_checkpoint)
+                .begin(commit, before_checkpoint)
                 .into_iter()
                 .for_each(|job| cx.execute(job));
             Outcome::Away
         } else if is_needed {
-            Outcome::Applied(self.execution.apply((commit, step)))
+            Outcome::Applied(self.execution.apply(commit))
         } else {
             Outcome::Idle
         }
@@ -172,7 +111,6 @@ impl<M: Machine> Executor<M> {
     /// Notes a result that has come later, and gives the time that it took. `None` if a checkpoint
     /// has overtaken it.
     pub fn returned(&mut self, cx: &Context, applied: &Applied) -> Option<Micros> {
-        let is_awaited = (applied.step == Step::Guess) == matches!(self.guess, Some(Guess::Away));
-        is_awaited.then(|| self.execution.end(&applied.commit, cx.now.monotonic))?
+        self.execution.end(&applied.commit, cx.now.monotonic)
     }
 }

@@ -136,10 +136,7 @@ impl Liar {
     /// Bad header signatures, bad chunks, blocks with junk or forged inputs and blocks in others' names.
     fn forge(&self, mut body: Body) -> Body {
         let (entries, endorsements) = match &mut body {
-            Body::Broadcast(broadcast) => {
-                broadcast.early.iter_mut().for_each(|(_, it)| *it = Signature([7; 64]));
-                (&mut broadcast.entries, &mut broadcast.endorsements)
-            }
+            Body::Broadcast(broadcast) => (&mut broadcast.entries, &mut broadcast.endorsements),
             Body::FetchResponse(response) => (&mut response.entries, &mut response.endorsements),
             Body::Chunk { chunk, .. } => {
                 *chunk = Some(Bytes::from_static(b"forged"));

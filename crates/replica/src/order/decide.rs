@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harbourline_types::{Committee, Digest, Handover, Input, Micros, Millis, Seat, Unsealing};
+use harbourline_types::{Committee, Handover, Input, Micros, Millis, Seat, Unsealing};
 
 use super::dag::{Dag, decide_round};
 use super::lookahead::may_end_epoch;
@@ -19,7 +19,6 @@ const KEPT_ROUNDS: Round = 128;
 const KEPT_BLOCKS: usize = 96;
 
 /// One decided round's inputs.
-#[derive(Clone)]
 pub struct Commit {
     pub round: EpochRound,
     pub time: Millis,
@@ -27,8 +26,6 @@ pub struct Commit {
     pub inputs: Vec<(Seat, Input)>,
     /// Their size, encoded.
     pub bytes: usize,
-    /// Names the round's blocks, if its requests are left to the next commit (R5).
-    pub split: Option<Digest>,
 }
 
 impl Commit {
@@ -66,9 +63,9 @@ impl Gathered {
     }
 
     /// The round that `position` has just passed.
-    fn commit(self, position: &Position, decided_at: Micros, split: Option<Digest>) -> Commit {
+    fn commit(self, position: &Position, decided_at: Micros) -> Commit {
         let Gathered { inputs, bytes, .. } = self;
-        Commit { round: position.at(), time: position.time.now(), decided_at, inputs, bytes, split }
+        Commit { round: position.at(), time: position.time.now(), decided_at, inputs, bytes }
     }
 }
 
@@ -97,7 +94,6 @@ impl Order {
         let (holders, slots, ordered) = self.order_next(cx)?;
         ordered.iter().for_each(|id| self.settle_checks(cx, id));
         let sealed = self.sealed(self.position.frontier.decided, (holders, &slots), &ordered);
-        let split = self.split(&self.position, (holders, &slots), &ordered);
         let (mut gathered, mut log_bytes) = (Gathered::default(), 0);
         let (now, distance) = (cx.now.monotonic, self.distance(cx));
         for id in ordered {
@@ -124,7 +120,7 @@ impl Order {
         self.trim_dag(cx);
         let joined = self.epoch.words.join(&mut gathered.inputs, self.position.is_checkpoint_due());
         self.standby.note_joined(joined);
-        Some(Decided { commit: gathered.commit(&self.position, now, split), sealed, log_bytes })
+        Some(Decided { commit: gathered.commit(&self.position, now), sealed, log_bytes })
     }
 
     /// Obsolete blocks stay a while, for members that are a little behind.

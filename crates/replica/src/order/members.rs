@@ -95,14 +95,10 @@ impl Order {
     }
 
     /// Sends each member its blocks, with these signatures on headers.
-    pub fn broadcast(
-        &mut self,
-        cx: &mut Context,
-        (endorsements, early): (Vec<Endorsement>, Option<Endorsement>),
-    ) {
-        let has_signatures = !endorsements.is_empty() || early.is_some();
+    pub fn broadcast(&mut self, cx: &mut Context, endorsements: Vec<Endorsement>) {
+        let has_signatures = !endorsements.is_empty();
         let wake_flag = self.wake_flag(cx);
-        let signatures = Broadcast { endorsements, early, wake_flag, ..Broadcast::default() };
+        let signatures = Broadcast { endorsements, wake_flag, ..Broadcast::default() };
         for seat in self.audience(cx).iter() {
             let member = &mut self.members[seat];
             if std::mem::take(&mut member.must_hear) || !member.outbox.is_empty() || has_signatures

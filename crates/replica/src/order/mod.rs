@@ -8,7 +8,6 @@ mod checking;
 mod clock;
 mod dag;
 mod decide;
-mod guess;
 mod intake;
 mod joining;
 mod lookahead;
@@ -78,8 +77,6 @@ pub struct Downstream {
     pub unopened: Option<(Round, Micros)>,
     /// This member has parts of keys for its next block.
     pub owes_parts: bool,
-    /// Requests wait for the next commit (R5).
-    pub carries: bool,
     /// Since when a commit has lacked its certificate.
     pub uncertified_since: Option<Micros>,
     /// The group time at which the ledger next has something to do, if it has applied every commit.
@@ -147,8 +144,6 @@ struct EpochState {
     /// Members that have answered a fetch with blocks, and so have no safer checkpoint to offer (T7).
     without_checkpoint: Seats,
     words: words::Words,
-    /// This run's last block that has been sent, until its vote has served for a guess (R5).
-    unguessed: Option<BlockRef>,
 }
 
 impl EpochState {

@@ -1,6 +1,6 @@
 //! One model of all that rests on a vote: the commit rule, [`Signing`], masked parts, and
-//! signatures on headers, whether they go to members or to other groups (G2, G3, J3, K2, R5).
-//! A member signs a guess, as it gives parts, for what it foresees with a vote that is on disk.
+//! signatures on headers, whether they go to members or to other groups (G2, G3, J3, K2).
+//! A member gives parts for what it foresees with a vote that is on disk.
 //!
 //! It takes random walks over the real code. Three members take any role that they may, on any
 //! parents, and lose power at any step. The fourth signs anything, and keeps all that was ever sent.
@@ -149,10 +149,7 @@ impl Walk {
         let is_durable = |id| member.log[..member.durable].iter().any(|kept| kept.id == id);
         for (_, slots, _) in &foreseen {
             let mut grounds = slots.iter().copied().chain([block.id]);
-            assert!(
-                grounds.all(is_durable),
-                "a guess rests on a block that its disk does not have"
-            );
+            assert!(grounds.all(is_durable), "a part rests on a block that its disk does not have");
         }
         self.foreseen.extend(foreseen.into_iter().map(|it| (block.id.author, it)));
         member.dag.insert(block.clone());
@@ -256,7 +253,7 @@ fn walk(seed: u64) -> [usize; 2] {
             lifted += 1;
             assert_eq!(
                 walk.decided[round], *slots,
-                "masks are lifted, or a guess is certified, for a commit that is not made"
+                "masks are lifted for a commit that is not made"
             );
             let is_fixed = |(ours, _)| walk.decided.get(&(round - 1)) == Some(ours);
             assert!(

@@ -72,9 +72,8 @@ impl Order {
             needed: self.has_unordered_work()
                 || self.highest_round() >= round
                 || downstream.owes_parts
-                || downstream.carries
                 || self.keeps_rolling(cx),
-            wave_started: self.wants_split(cx)
+            wave_started: self.fills_every_round(cx)
                 || self.blocks_of(round).any(|block| block.head().has_work()),
         })
     }
@@ -257,9 +256,7 @@ impl Order {
             clock: self.clock.read(cx.now, previous, &self.position.time, cx.me.index()),
             complaints: self.complaints(cx),
             wants_checkpoint: if wants_checkpoint { self.position.checkpoint + 1 } else { 0 },
-            work: Work::new(has_work)
-                .with(vertex.id.role(), self.wants_bare_votes(cx))
-                .split_if(self.wants_split(cx)),
+            work: Work::new(has_work).with(vertex.id.role(), self.wants_bare_votes(cx)),
             payload: Digest::of(&payload),
         };
         self.returning &= !has_work;
@@ -299,7 +296,6 @@ impl Order {
         if !block.inputs.is_empty() {
             self.epoch.own_unordered.push_back(block.id());
         }
-        self.epoch.unguessed = Some(block.id());
         self.insert(cx, block);
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
     }

@@ -18,8 +18,8 @@ impl Order {
         are_waves_apart && pacing.wave_rounds == 1 && !self.queue.overflows()
     }
 
-    /// R5: a split saves two of a fill's hops, and needs every round to stand and vote.
-    pub(super) fn wants_split(&self, cx: &Context) -> bool {
+    /// Between sites a round takes longer than the gap between waves, so each may carry inputs.
+    pub(super) fn fills_every_round(&self, cx: &Context) -> bool {
         self.is_spread(cx) && !self.wants_bare_votes(cx) && self.keeps_up(cx)
     }
 

@@ -10,7 +10,7 @@ use harbourline_types::{
 /// Words count together only under one lineage, since that says whose keys have signed.
 type Subject = (Header, Vec<Handover>);
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Heard {
     signatures: [Option<Signature>; SEATS],
     /// Those that wait for the third signature, each with its signer's seat, which is its route.
@@ -26,7 +26,7 @@ impl Heard {
 }
 
 /// The headers whose first words were in the last commit that had any. Every member has the same.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Words(HashMap<Subject, Heard>);
 
 impl Words {

@@ -47,10 +47,8 @@ impl<M: Machine> Replica<M> {
 
     /// Executes the last decided round, unless it still waits for the keys of its seals (J3).
     fn execute(&mut self) -> bool {
-        let Replica { cx, order, executor, unsealer, carried, .. } = self;
-        let alone = unsealer.pending().and_then(|next| carried.leave_before(next));
-        let opened = || Some(carried.pass(unsealer.pop(cx, order, executor)?));
-        let Some(commit) = alone.or_else(opened) else { return false };
+        let Replica { cx, order, executor, unsealer, .. } = self;
+        let Some(commit) = unsealer.pop(cx, order, executor) else { return false };
         match executor.run(cx, commit, self.replay.is_none(), order.position().is_checkpoint_due())
         {
             Outcome::Applied(applied) => self.take_result(applied, None),
@@ -58,18 +56,6 @@ impl<M: Machine> Replica<M> {
             Outcome::Away => {}
         }
         true
-    }
-
-    /// R5: executes the round that this member has voted on, so that its signature goes with its vote.
-    pub(super) fn guess(&mut self) {
-        let is_free = !(self.unsealer.is_waiting() || self.executor.is_busy() || self.must_pause());
-        let Replica { cx, order, executor, carried, .. } = self;
-        if is_free
-            && !executor.is_guessing()
-            && let Some(commit) = order.guess(cx).and_then(|streams| carried.foresee(streams))
-        {
-            executor.guess(cx, commit);
-        }
     }
 
     /// Takes the results of a job from the other thread.
@@ -84,10 +70,7 @@ impl<M: Machine> Replica<M> {
         let Some(took) = self.executor.returned(&self.cx, &applied) else { return };
         let took = Some(took).filter(|_| has_inputs(&applied.commit));
         took.into_iter().for_each(|took| self.cx.stages.execute.record(0, took));
-        match self.executor.keep_guess(applied) {
-            Some(decided) => self.take_result(decided, took),
-            None => self.order.executed(0, took),
-        }
+        self.take_result(applied, took);
     }
 
     fn take_result(&mut self, applied: Applied, took: Option<Micros>) {
@@ -132,13 +115,9 @@ impl<M: Machine> Replica<M> {
         let may_sign = self.order.has_heard_the_group() && self.certifier.history_ahead().is_none();
         if may_sign && !self.order.is_resting(&self.cx) {
             self.certifier.endorse(&mut self.cx);
-            if let Some(guessed) = self.executor.guessed() {
-                self.certifier.endorse_early(&mut self.cx, &self.order, guessed);
-            }
         }
         let was_full = self.certifier.is_full();
-        let may_report = !self.saves_reports_for_guess();
-        while may_report && let Some((certified, executed_at)) = self.certifier.pop() {
+        while let Some((certified, executed_at)) = self.certifier.pop() {
             let signed = &certified.commit.stored.header;
             let height = signed.header.height;
             let entry = Entry::Certificate(height, signed.signatures.into());
@@ -157,16 +136,6 @@ impl<M: Machine> Replica<M> {
                 "this peer's ledger differs from the other three at height {height}"
             ));
         }
-    }
-
-    /// R5: a commit is certified just as the next vote is due. The vote goes first, and the commit's
-    /// answers and certificates then share their frames with the next guess's words.
-    fn saves_reports_for_guess(&mut self) -> bool {
-        let Replica { cx, order, executor, certifier, .. } = self;
-        let is_coming =
-            order.is_about_to_guess(cx) || (executor.is_guessing() && executor.is_busy());
-        let decided_at = certifier.waiting_since().filter(|_| is_coming);
-        decided_at.is_some_and(|at| !cx.is_due(at + order.distance(cx) / 8))
     }
 
     /// A member that sends blocks but no signatures would make the others wake the spare again and
@@ -209,7 +178,6 @@ impl<M: Machine> Replica<M> {
             executing: self.executor.oldest(),
             unopened: self.unsealer.waiting(),
             owes_parts: self.unsealer.owes_parts(),
-            carries: self.carried.is_some(),
             uncertified_since: self.certifier.waiting_since(),
             timer: ledger.and_then(|ledger| ledger.next_timer()),
         }

@@ -9,7 +9,7 @@ use super::Replica;
 use crate::{Backlog, Disagreement, Phase, Stages, Status};
 
 impl<M: Machine> Replica<M> {
-    /// The state after the last executed commit, which may not be certified yet, or [decided](Self::is_guessing). While
+    /// The state after the last executed commit, which may not be certified yet. While
     /// [`Self::is_executing`], this waits for the commit under way.
     pub fn machine(&self) -> impl Deref<Target = impl Deref<Target = M>> {
         self.executor.ledger()
@@ -17,17 +17,6 @@ impl<M: Machine> Replica<M> {
 
     pub fn is_executing(&self) -> bool {
         self.executor.is_busy()
-    }
-
-    /// Whether the machine has been given a commit that may yet be taken back (R5).
-    pub fn is_guessing(&self) -> bool {
-        self.executor.is_guessing()
-    }
-
-    #[cfg(test)]
-    pub(crate) fn guessed_header(&self) -> (crate::block::EpochRound, harbourline_types::Header) {
-        let guessed = self.executor.guessed().expect("it has guessed");
-        (guessed.commit.round, guessed.header(&self.order))
     }
 
     /// Whether [`Self::machine`] would not wait. If it would, there will soon be a time between a

@@ -1,10 +1,8 @@
 //! What must hold of everything that the members say.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use harbourline_types::{
-    Digest, Header, Height, Micros, Millis, NetworkId, Seat, Signature, Verifier,
-};
+use harbourline_types::{Header, Height, Micros, Millis, NetworkId, Seat, Signature, Verifier};
 
 use super::toy;
 use crate::block::EpochRound;
@@ -28,8 +26,6 @@ pub struct Checker {
     pub behind: Vec<(Height, Seat)>,
     /// Every signature on a header that a member has sent.
     pub endorsements: Vec<(Seat, Height, Signature)>,
-    /// The same for those that went with a vote (R5).
-    pub early: BTreeSet<(Height, Digest, Seat)>,
     /// Encoded messages by kind, while `keep_samples` is set.
     pub samples: BTreeMap<u8, Vec<Vec<u8>>>,
     pub keep_samples: bool,
@@ -56,32 +52,6 @@ impl Checker {
                 known.push(id);
             }
         }
-    }
-
-    /// `from` has sent its signature on `header`, which it takes `round` to give. Its vote must have gone too.
-    pub fn guessed(
-        &mut self,
-        network: &NetworkId,
-        from: Seat,
-        (round, header): (EpochRound, Header),
-    ) {
-        let has_voted = self.blocks.contains_key(&((round.0, round.1 + 1), from));
-        assert!(has_voted, "a header is signed before its vote is on disk");
-        self.early.insert((header.height, header.digest(network), from));
-    }
-
-    /// R5: with the `faulty` member's, two signatures make a certificate. Gives the number of wrong guesses.
-    pub fn check_guesses(&self, network: &NetworkId, faulty: usize) -> usize {
-        let is_wrong = |(height, digest, seat): &&(Height, Digest, Seat)| {
-            let decided = self.headers.get(height).map(|header| header.digest(network));
-            seat.index() != faulty && decided != Some(*digest)
-        };
-        let wrong = Vec::from_iter(self.early.iter().filter(is_wrong).map(|(_, digest, _)| digest));
-        assert!(
-            wrong.is_sorted_by(|a, b| a != b),
-            "a header that was not decided can be certified"
-        );
-        wrong.len()
     }
 
     pub fn certified(&mut self, verifier: &mut Verifier, certified: &Certified) {

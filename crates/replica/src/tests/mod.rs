@@ -4,7 +4,6 @@ mod alone;
 mod amnesia;
 mod checker;
 mod disagreement;
-mod guesses;
 mod handovers;
 mod latency;
 mod proposals;
@@ -12,6 +11,7 @@ mod prying;
 mod random;
 mod scenarios;
 mod sealing;
+mod spread;
 mod toy;
 mod world;
 

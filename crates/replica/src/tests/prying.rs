@@ -115,7 +115,7 @@ impl Liar {
     }
 }
 
-/// Gives the number of seals that the liar has read, of those that never ran, and of wrong guesses.
+/// Gives the number of seals that the liar has read, of those that never ran, and of signatures on headers.
 fn run(seed: u64, is_spread: bool) -> [usize; 3] {
     let mut conditions = [Conditions::default(), Conditions::all_working()][seed as usize % 2];
     conditions.settings.pacing.wave_gap = seed % 3 * 5 * MS;
@@ -160,7 +160,7 @@ fn run(seed: u64, is_spread: bool) -> [usize; 3] {
         assert!(is_first, "an input that was made after a seal was read has not run after it");
     }
     let lost = liar.unread.keys().filter(|seal| !ordered.contains_key(seal)).count();
-    [liar.read.len(), lost, world.checker.check_guesses(world.genesis.id(), seat)]
+    [liar.read.len(), lost, world.check_endorsements(seat)]
 }
 
 /// `HARBOURLINE_SEEDS=A..B` runs other seeds.
@@ -171,7 +171,7 @@ fn run_seeds(is_spread: bool) -> [usize; 3] {
         let found = found.unwrap_or_else(|_| panic!("seed {seed}"));
         sums = [0, 1, 2].map(|at| sums[at] + found[at]);
     }
-    println!("seals read, seals that never ran, and wrong guesses: {sums:?}");
+    println!("seals read, seals that never ran, and signatures: {sums:?}");
     sums
 }
 
@@ -182,6 +182,6 @@ fn j3_a_seal_that_a_liar_can_read_runs_ahead_of_all_that_is_made_later() {
 }
 
 #[test]
-fn r5_between_sites_a_liar_can_neither_pass_a_seal_nor_certify_a_wrong_guess() {
+fn r5_between_sites_a_liar_can_neither_pass_a_seal_nor_have_an_undecided_header_signed() {
     assert!(!run_seeds(true).contains(&0));
 }

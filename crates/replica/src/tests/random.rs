@@ -119,7 +119,7 @@ fn run(seed: u64, traffic: Traffic) -> World {
             ((0..world.processes.len()).collect(), world.rng.random_range(1..400 * MS));
         world.load(&everyone, 100, duration);
         if traffic == Traffic::Spread {
-            super::guesses::load(&mut world, &everyone, 2 * duration);
+            super::spread::load(&mut world, &everyone, 2 * duration);
         }
     }
 
@@ -147,7 +147,7 @@ fn run(seed: u64, traffic: Traffic) -> World {
     world.start(next);
     world.settle(&[0, 1, 2, 3], true);
 
-    world.checker.check_guesses(world.genesis.id(), if byzantine { odd } else { SEATS });
+    world.check_endorsements(if byzantine { odd } else { SEATS });
     let blameless = |seat: Seat| !byzantine || seat.index() != odd;
     assert!(
         !world.checker.equivocators.iter().any(|&seat| blameless(seat)),
@@ -189,7 +189,7 @@ fn random_faults_leave_no_seal_unopened() {
 }
 
 #[test]
-fn r5_random_faults_certify_no_wrong_guess_and_lose_nothing_that_is_carried() {
+fn r5_between_sites_random_faults_have_no_undecided_header_signed_and_lose_nothing() {
     run_seeds("0..20", Traffic::Spread);
 }
 

@@ -104,13 +104,7 @@ fn r1_in_one_room_a_sound_member_signs_only_decided_headers_whatever_twins_a_lia
         world.load(&SOUND, 1_000, 300 * MS);
         world.set_lie(2, None);
         world.settle(&ALL, true);
-        let sound = world.checker.endorsements.iter().filter(|(seat, ..)| *seat != Seat(2));
-        assert!(sound.clone().count() > 10);
-        for (seat, height, signature) in sound {
-            let decided = world.checker.headers[height].message(world.genesis.id());
-            let key = world.processes[seat.index()].key.public();
-            assert!(key.verify(&decided, signature), "seed {seed}, height {height}");
-        }
+        assert!(world.check_endorsements(2) > 10);
     }
 }
 

@@ -35,7 +35,7 @@ pub fn input(number: u64) -> Input {
     Input::Read(Read { id: id(number), query: Query::Health })
 }
 
-/// An input that runs in its own round, even if that is split (R5). Nothing answers it.
+/// An input from another group. Nothing answers it.
 pub fn word(network: &NetworkId, number: u64) -> Input {
     let (group, root, previous) = (GroupId(0), Digest::ZERO, Digest::ZERO);
     let header =

@@ -432,6 +432,22 @@ impl World {
         }
     }
 
+    /// R5: with a liar's and a retired key's, one sound member's signature would make a certificate. Gives
+    /// the number of signatures that it has checked.
+    pub fn check_endorsements(&self, faulty: usize) -> usize {
+        let sound = self.checker.endorsements.iter().filter(|(seat, ..)| seat.index() != faulty);
+        let distinct =
+            std::collections::BTreeSet::from_iter(sound.map(|(by, at, it)| (*by, *at, it.0)));
+        for (seat, height, signature) in &distinct {
+            let Some(header) = self.checker.headers.get(height) else { continue };
+            let (decided, signature) =
+                (header.message(self.genesis.id()), harbourline_types::Signature(*signature));
+            let is_decided = self.processes[seat.index()].key.public().verify(&decided, &signature);
+            assert!(is_decided, "{seat} has signed another header than was decided at {height}");
+        }
+        distinct.len()
+    }
+
     fn tick(&mut self, p: usize) {
         let now = self.clock(p);
         let replica = self.processes[p].replica.as_mut().unwrap();
@@ -446,13 +462,6 @@ impl World {
                         _ => {}
                     }
                     self.send(p, to, &message);
-                    if matches!(&message.0, Body::Broadcast(it) if it.early.is_some())
-                        && let Process { seat, lie: None, is_on_a_fork: false, .. } =
-                            self.processes[p]
-                    {
-                        let guess = self.replica(p).guessed_header();
-                        self.checker.guessed(self.genesis.id(), seat, guess);
-                    }
                 }
                 Event::Disk(
                     op @ (DiskOp::StageChunk { .. }

@@ -27,7 +27,7 @@ pub enum Warrant {
     /// All of its signers still hold their seats.
     Present,
     /// One has been replaced. It is true unless that key and a liar have led a member astray that had
-    /// not heard of the handover, or have completed a wrong guess of formats 2 to 4.
+    /// not heard of the handover, or have completed a wrong guess of formats 2 to 5.
     Outgoing,
     /// Two or three have been replaced. It may be true history, or made up since.
     Retired,

@@ -1,4 +1,4 @@
-//! R5: between sites a header's signatures go with the votes, and requests are carried.
+//! A group whose members are at different sites.
 
 use harbourline_types::{Micros, Millis};
 use rand::prelude::*;
@@ -32,25 +32,24 @@ fn busy(seed: u64) -> World {
 }
 
 #[test]
-fn r5_a_stream_takes_two_hops_and_a_seal_three_with_one_message_for_each_block() {
+fn r1_a_stream_and_a_seal_each_take_three_hops() {
     let mut world = busy(1);
     let (first, messages, began) = (world.submitted.len(), world.messages, world.now);
     load(&mut world, &SOUND, 5 * SECOND);
-    assert!(world.messages - messages < 7 * 5 * SECOND / HOP, "{}", world.messages - messages);
+    assert!(world.messages - messages < 13 * 5 * SECOND / HOP, "{}", world.messages - messages);
     world.settle(&ALL, false);
     // Each also waits for up to a round to begin.
     let words = world.checker.words.range(began..).map(|(given, certified)| certified - given);
-    assert!(words.max().unwrap() < 3 * HOP + 10 * MS);
+    assert!(words.max().unwrap() < 4 * HOP + 10 * MS);
     assert!(*world.waits(first).last().unwrap() < 4 * HOP + 10 * MS);
     for (number, (_, time)) in world.checker.ordered.range(first as u64..) {
         assert!(*time <= wall(world.submitted[*number as usize].0 + HOP + 10 * MS));
     }
-    assert!(SOUND.iter().all(|p| world.replica(*p).status().counters.wrong_guesses == 0));
 }
 
 /// A seal that has been read must not lapse, and a stream must not get an old time (G5).
 #[test]
-fn r5_a_stall_gives_neither_a_carried_request_a_new_time_nor_a_stream_an_old_one() {
+fn g5_a_stall_gives_neither_a_request_a_new_time_nor_a_stream_an_old_one() {
     let mut world = busy(2);
     let round = world.replica(0).status().round;
     while SOUND.iter().any(|p| world.replica(*p).status().round == round) {
@@ -70,7 +69,7 @@ fn r5_a_stall_gives_neither_a_carried_request_a_new_time_nor_a_stream_an_old_one
 }
 
 #[test]
-fn r5_a_handover_loses_no_carried_request() {
+fn a_handover_between_sites_loses_no_request() {
     for seed in 0..8 {
         let mut world = World::running(seed, Conditions { delay: HOP, ..Conditions::default() });
         load(&mut world, &[0, 1], SECOND);
