@@ -181,14 +181,16 @@ fn a_member_that_prunes_before_it_has_packed_still_waits_for_that_and_then_wants
 fn a_member_that_has_pruned_while_busy_wants_back_what_fits_once_it_has_packed() {
     let (directory, past) = (tempdir().unwrap(), past());
     let mut history = History::open(directory.path(), None).unwrap();
-    for (height, commit) in (1..=3000).zip(past.iter().cycle()) {
+    for (height, commit) in (1..=1500).zip(past.iter().cycle()) {
         history.append(height, commit.clone()).unwrap();
         if height % 300 == 0 {
             history.close().unwrap();
         }
     }
     let usual = Options::new(directory.path().into(), Digest::ZERO, PeerId(0));
-    let options = Options { is_busy: true, history_retention: Some(24 << 20), ..usual };
+    // It has room for one of the five files.
+    let history_retention = Some(size(&directory.path().join("history")) / 4);
+    let options = Options { is_busy: true, history_retention, ..usual };
     let mut disk = open_with(&options).unwrap().0;
     let pruned = survey(&mut disk);
     assert!(pruned.first > Some(1000) && pruned.gaps.is_empty());
