@@ -20,7 +20,7 @@ Only the last was built.
 ## What it costs
 
 A hop in each commit that has only streams, so two for a fill, and up to twice the frames within a spread group. Entry 350 measured a taker's median at 442 to 456 ms without guesses and 342 to 351 with them, between sites 80 ms apart.
-In one room nothing changes.
+A simulated fill between such sites now takes 378 ms, where the test allowed 330. In one room nothing changes.
 
 ## What is left
 

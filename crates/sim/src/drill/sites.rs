@@ -74,10 +74,10 @@ fn known_issue_between_sites_a_member_that_begins_to_hide_its_blocks_doubles_the
 }
 
 #[test]
-fn a_fill_takes_eight_hops_however_seats_are_dealt_to_three_sites() {
+fn a_fill_takes_ten_hops_however_seats_are_dealt_to_three_sites() {
     for layout in [even, staggered::<3>] {
         let [median, ..] = waits_in(layout, &[], 2);
-        assert!(median * MILLISECOND < 8 * HOP + HOP / 4, "{median} ms");
+        assert!(median * MILLISECOND < 10 * HOP, "{median} ms");
     }
 }
 
