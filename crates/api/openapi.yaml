@@ -953,7 +953,7 @@ components:
         id: {type: string}
         name: {type: string}
         test_network: {type: boolean}
-        broker: {type: integer, description: "This peer: 4 x its group + its seat."}
+        broker: {type: integer, description: "This peer: 4 x its group + its seat. A broker with no seat is 65535."}
         time: {type: integer, description: The broker's clock.}
         assets:
           type: array
@@ -1005,8 +1005,8 @@ components:
       type: object
       required: [type]
       properties:
-        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order (a minute, if it gives `first_tried` in a crowded group), for good after a transfer, and otherwise for a minute. A transfer's name is the owner's, whichever key signs."}
-        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond. A network that was upgraded from format 2 refuses a named transfer with none."}
+        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order, for good after a transfer, and otherwise for a minute. In a crowded group, an order's repeat may get `retry_too_old` from a minute after its end. A transfer's name is the owner's, whichever key signs."}
+        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. With it, an order's id needs no bond, and a try that is too late to be recognised gets `retry_too_old`. That is no refusal: an earlier try may have run. On a network that was upgraded from format 2, a named transfer with none gets the same."}
       oneOf:
         - title: place
           allOf: [$ref: "#/components/schemas/Limit"]
