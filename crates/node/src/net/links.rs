@@ -16,8 +16,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 /// TCP doubles its wait at each try, so after a long cut it would stay silent long after healing.
-/// We give up early instead, and dial again.
-const CONNECT_TIME: Duration = Duration::from_secs(1);
+/// We give up early instead, and dial again. No link's round trip may be longer than this.
 const UNACKNOWLEDGED_TIME: Duration = Duration::from_secs(2);
 /// The time from one dial to the next doubles between these.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -225,7 +224,7 @@ impl Network {
         stream.give_up_after(UNACKNOWLEDGED_TIME)?;
         stream.blocked = true;
         let role = Role::Dialled(peer, Stage::Connecting);
-        let id = self.add(stream, role, address.ip(), CONNECT_TIME)?;
+        let id = self.add(stream, role, address.ip(), UNACKNOWLEDGED_TIME)?;
         self.links[peer.index()].dial = Some(Dial::Connection(id));
         Ok(())
     }
