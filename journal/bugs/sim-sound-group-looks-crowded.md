@@ -1,6 +1,4 @@
-# A client gives up on a sound group when some brokers cannot reach it
-
-**Open.** The answer is true, since the order was never signed, and nothing is lost.
+# A client gave up on a sound group when some brokers could not reach it
 
 **Found by** the simulator, at seeds 7100710 and 7115533, in [20,000 fresh ones](../463-the-last-seeds.md).
 
@@ -9,8 +7,12 @@
 **Cause.** A broker that cannot reach a group says that it is crowded, just as it would of an overload. Once enough brokers say so, the client is sure of it (`is_surely_crowded`), and no longer turns first to those that do not (`next_to_ask`).
 
 - In 7100710 brokers 10 and 11 were behind slow links, and broker 7 was cut off from its own group. That is two mates and an outsider, which is enough. The client asked 10 and 7, though it held 1, 2 and 3 to be sound. It gave the reason as `overloaded`.
-- In 7115533 nothing that group 0 sent reached group 1, so all four of its brokers said so. An outsider must agree only if the client has a sound one, and it held none of group 1's to be sound. Why it did not was not traced.
+- In 7115533 nothing that group 0 sent reached group 1, so all four of its brokers said so. An outsider must agree only if the client has a sound one, and it held none of group 1's to be sound. Why it did not was not traced, since the fix does not depend on it.
 
-**Why it is not fixed.** The cause was found as the release closed. [A trial](../trials/ask-an-uncrowded-broker.patch) of two lines asks an uncrowded broker second, and passes both seeds. The same choice of broker sheds load in a real surge, so a change needs the surge tests and a new run of seeds.
+**Fix.** In a real overload a crowded broker still brings answers. The client now keeps to its broker only if that has brought one within 1.9 s, while crowded. Otherwise it first asks any broker that is not crowded, even one on trial. Its second question goes to such a broker in any case.
 
-**Test.** `sim` `a_group_takes_orders_while_it_cannot_hear_its_partner` is expected to fail. Seed 7100710 no longer shows it, since format 6's other changes moved its timing. It stays as a plain test.
+**Tried, and left.** Changing only the second question passed both seeds. But the first broker holds a wish for 1.8 s, which leaves the second 100 ms.
+
+**Cost.** As a surge begins, orders go to other brokers until the first has brought an answer. The simulated surges [did no worse](../680-what-is-left-of-an-overload.md).
+
+**Test.** `client` `nor_can_any_number_that_give_no_room_while_another_has_some`, and the two seeds. Two more fresh seeds, 68004762 and 68000827 (with copies), failed so before the fix and pass with it.

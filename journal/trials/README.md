@@ -182,5 +182,3 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `first-seconds-of-a-lie.patch` applies to `c30873e5`. Its test `tmp_lies` gives the tables in [422](../422-the-first-seconds-of-a-lie.md), with a variant's letters in `X`.
 
 `scheduling/` changes how peers are scheduled every 3 s of one replay, and compares the arms ([427](../427-what-a-hubs-host-waits-for.md)).
-
-`ask-an-uncrowded-broker.patch` applies to `fdc124ca`. It passes two seeds of [an open bug](../bugs/sim-sound-group-looks-crowded.md), and nothing else was run.

@@ -153,9 +153,10 @@ fn one_that_ran_all_the_same_has_its_fill_long_before_its_admit_by_time() {
 
 #[test]
 fn an_order_that_can_rest_is_as_soon_certain_never_to_run() {
-    for tif in [Gtc, PostOnly] {
+    for (tif, client_id) in [(Gtc, None), (PostOnly, None), (Gtc, Some(7.into()))] {
         let mut world = shedding();
-        let id = world.place(tif);
+        let options = Options { client_id, ..Options::default() };
+        let id = world.send(&world.trader.clone(), order(tif), options);
         world.run(200);
         assert!(matches!(world.outcomes.get(&id), Some(Outcome::NeverRan { .. })));
     }
@@ -218,6 +219,17 @@ fn two_brokers_that_are_cut_off_together_cannot_have_an_order_refused() {
     let id = world.place(Ioc);
     world.run(200);
     assert!(has_run(&world, id), "{:?}", world.outcomes.get(&id));
+}
+
+#[test]
+fn nor_can_any_number_that_give_no_room_while_another_has_some() {
+    for reason in [Reason::GroupUnreachable, Reason::Overloaded] {
+        let cut_off = Manner::Crowded(Some(reason));
+        let mut world = world(&[0, 1, 4, 8], |it| (0..8).for_each(|peer| it.set(peer, cut_off)));
+        let id = world.place(Ioc);
+        world.run(200);
+        assert!(has_run(&world, id), "{:?}", world.outcomes.get(&id));
+    }
 }
 
 #[tokio::test]

@@ -112,10 +112,11 @@ fn two_brokers_of_different_groups_that_call_all_orders_overloaded_are_left() {
         world.run(100);
         [0, 4].into_iter().for_each(|liar| world.set(liar, Manner::Reject(Reason::Overloaded)));
         for round in 0..4 {
-            let orders = Vec::from_iter((0..at_once).map(|_| world.place(Gtc)));
+            let orders = Vec::from_iter((0..at_once).map(|_| (world.place(Gtc), world.run(1)).0));
             world.run(1100);
-            let ran = orders.iter().filter(|order| world.outcomes.contains_key(order)).count();
-            assert!(ran >= if round == 0 { 1 } else { at_once }, "{ran} in round {round}");
+            let has_run = |it| matches!(world.outcomes.get(it), Some(Outcome::Answered(_)));
+            let ran = orders.iter().filter(|order| has_run(*order)).count();
+            assert_eq!((ran, world.others.len()), (at_once, 0), "in round {round}");
         }
     }
 }

@@ -194,10 +194,17 @@ fn at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal(
     assert!(over.undone_after == 0 && over.longest_after_ms < 500);
 }
 
-/// It fills 69% (journal 532).
 #[test]
-#[should_panic(expected = "too few takers fill in the surge")]
-fn known_issue_at_three_times_its_best_a_network_fills_too_few_takers() {
+fn at_three_times_its_best_a_network_still_fills_seven_takers_for_every_ten() {
     let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run(rate, 2 * SECOND));
     assert!(100 * over.filled >= 70 * best.filled, "too few takers fill in the surge");
+}
+
+#[test]
+#[ignore = "prints the tables in the journal"]
+fn figures_by_rate() {
+    for middle in [BEST_RATE, 3 * BEST_RATE] {
+        let rates = (0..5).into_par_iter().map(|step| middle - 40 + 20 * step);
+        rates.for_each(|rate| println!("{rate}: {:?}", run(rate, 2 * SECOND)));
+    }
 }

@@ -130,9 +130,7 @@ fn a_group_takes_orders_while_its_partner_is_down() {
     simulate(7_100_710, &[], false).unwrap();
 }
 
-/// A known issue: journal/bugs/sim-sound-group-looks-crowded.md.
 #[test]
-#[should_panic(expected = "met overload")]
 fn a_group_takes_orders_while_it_cannot_hear_its_partner() {
     simulate(7_115_533, &[], false).unwrap();
 }

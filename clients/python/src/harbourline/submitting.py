@@ -45,7 +45,7 @@ from .reading import Read
 from .sealing import Sealers
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
-from .wire import ClientId, Id, Place, Ref, Request, SignedRequest, TimeInForce
+from .wire import Id, Place, Ref, SignedRequest
 
 _FETCHES_AT_ONCE = 4
 # From a retry to its first answer, to the last record that that lists, and to the others.
@@ -122,8 +122,7 @@ class Submission:
 
     async def _bar(self, cancel: Cancel) -> bool:
         """Returns whether that has left no order open."""
-        spared = _named_offers(self._signed.request)
-        orders = [id for id in self._open() if id not in spared]
+        orders = list(self._open())
         unknown = None
         for id, said in zip(orders, await cancel(orders), strict=True):
             match said:
@@ -328,10 +327,3 @@ class Submission:
                 raise BrokerError("it proved no outcome")
 
         await self._brokers.race(attempt)
-
-
-def _named_offers(request: Request) -> set[Id]:
-    """A repeat of one of these gets its first answer, which would not show a cancel (O9)."""
-    ids, rest = action_ids(request), (TimeInForce.GTC, TimeInForce.POST_ONLY)
-    named = {at: request.actions[at][1] for at, it in request.extras if isinstance(it, ClientId)}
-    return {ids[at] for at, it in named.items() if isinstance(it, Place) and it.tif in rest}

@@ -15,6 +15,7 @@ impl Core {
     pub(super) fn answered(&mut self, number: u64, by: PeerId, subject: Subject) -> Option<Job> {
         let now = self.now.monotonic;
         let job = self.jobs.remove(number)?;
+        self.note_reach(by, job.group);
         let patience = self.jobs.patience.of(job.work.effort());
         let budget = self.jobs.budgets.entry(job.group).or_default();
         let Some(winner) = job.attempts.iter().position(|a| a.peer == by) else { return Some(job) };

@@ -205,6 +205,11 @@ impl Core {
         }
     }
 
+    fn resend_to(&mut self, number: u64, peer: PeerId) {
+        self.jobs.table.entry(number).and_modify(|job| job.insists_on = Some(peer));
+        self.resend(number);
+    }
+
     /// Whether the job's last copy is lost, or sits with a failed broker while a sound one has yet
     /// to be tried.
     fn is_stranded(&self, job: &Job) -> bool {
@@ -427,11 +432,19 @@ impl Core {
                 if is_under_way || !(is_agreed || is_known) {
                     return false;
                 }
-                let reason = excuses().rfind(|it| it.is_overload()).and_then(Excuse::reason);
-                let Some(reason) = reason else { return false };
+                let Some(excuse @ Excuse::Rejected(reason)) =
+                    excuses().rfind(|it| it.is_overload())
+                else {
+                    return false;
+                };
+                let witness = is_agreed.then(|| self.further_witness(job, excuse)).flatten();
+                if let Some(peer) = witness.filter(|_| !is_known) {
+                    self.resend_to(number, peer);
+                    return true;
+                }
                 let (group, open, is_seal) =
                     (job.group, open.clone(), job.work.relayed().is_some());
-                if is_agreed {
+                if is_agreed && witness.is_none() {
                     self.jobs.overloaded_at = Some(now);
                     self.jobs.budgets.entry(group).or_default().overloaded_at = Some(now);
                 }
@@ -458,8 +471,7 @@ impl Core {
                 }
                 let ends_it = matches!(purpose, Purpose::Caller(_));
                 if let Some(peer) = self.further_witness(job, last).filter(|_| ends_it) {
-                    self.jobs.table.entry(number).and_modify(|job| job.insists_on = Some(peer));
-                    self.resend(number);
+                    self.resend_to(number, peer);
                     return true;
                 }
                 match *purpose {

@@ -59,6 +59,8 @@ pub struct Wishes {
     timers: BTreeSet<(Micros, u64)>,
     /// When each broker last gave room for each group.
     given_at: BTreeMap<(PeerId, GroupId), Micros>,
+    /// When each last brought an answer from a group that it called crowded.
+    reached_at: BTreeMap<(PeerId, GroupId), Micros>,
 }
 
 impl Wishes {
@@ -173,14 +175,23 @@ impl Core {
         })
     }
 
+    /// Notes that `peer` has brought an answer from `group`.
+    pub(super) fn note_reach(&mut self, peer: PeerId, group: GroupId) {
+        if self.pool.get(peer).is_some_and(|broker| broker.is_crowded(group)) {
+            self.wishes.reached_at.insert((peer, group), self.now.monotonic);
+        }
+    }
+
     /// A broker gains nothing by only saying that it is crowded, since one that is not is then asked
-    /// first. In a real crowd its refusal is enough, for as long as it gives some room too.
+    /// first. So it is if the line only stands because the broker cannot reach the group. In a real crowd
+    /// its refusal is enough, for as long as it gives some room too.
     fn next_to_ask(&self, wish: &Wish) -> Option<PeerId> {
-        let is_sure = self.is_surely_crowded(wish.group);
-        let gives = |peer| {
-            let given_at = self.wishes.given_at.get(&(peer, wish.group));
-            given_at.is_some_and(|at| self.now.monotonic < at + ROOM_WITHIN)
+        let lately = |times: &BTreeMap<_, Micros>, peer| {
+            times.get(&(peer, wish.group)).is_some_and(|at| self.now.monotonic < at + ROOM_WITHIN)
         };
+        let gives = |peer| lately(&self.wishes.given_at, peer);
+        let moves = lately(&self.wishes.reached_at, wish.first);
+        let is_sure = moves && self.is_surely_crowded(wish.group);
         let is_final = |peer| wish.would_confirm(peer) || is_sure && gives(peer);
         if wish.asked.len() == MOST_ASKED || wish.refusers().any(is_final) {
             return None;
@@ -188,10 +199,12 @@ impl Core {
         let is_agreed = wish.refusers().count() >= AGREE;
         let rank = |(peer, broker): (PeerId, &Broker)| {
             let is_new = wish.asked.iter().all(|(other, _)| *other != peer);
-            let has_room = !is_sure && broker.is_sound() && !broker.is_crowded(wish.group);
+            let is_worth_a_try = !is_sure && broker.is_sound() || !moves || !wish.asked.is_empty();
+            let has_room = is_worth_a_try && !broker.is_crowded(wish.group);
             let confirms = wish.would_confirm(peer);
             let is_of_use = broker.is_ready() && !broker.is_mute() && (confirms || !is_agreed);
-            (is_new && is_of_use).then_some(((!has_room, peer != wish.first, !confirms), peer))
+            let rank = (!has_room, has_room && !broker.is_sound(), peer != wish.first, !confirms);
+            (is_new && is_of_use).then_some((rank, peer))
         };
         self.pool.iter().filter_map(rank).min_by_key(|(rank, _)| *rank).map(|(_, peer)| peer)
     }
