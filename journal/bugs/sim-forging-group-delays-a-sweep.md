@@ -1,6 +1,6 @@
 # A sweep's last attempt leaves no time for an appeal
 
-**Open.** The trader's answer and escrow waited 11.7 s, against a limit of 10. No one attempt took over 3.2 s at its home.
+**Fixed on quick links, and open on slow ones.** The trader's answer and escrow waited 11.7 s, against a limit of 10. No one attempt took over 3.2 s at its home.
 
 **Found by** the simulator, at seed 7111086, in [20,000 fresh ones](../463-the-last-seeds.md). One of the sweep's four groups forges with all its keys.
 
@@ -16,6 +16,12 @@
 
 Group 2 aborted its pair with the forger in that fill, as the [limits](../../docs/protocol/fills.md#limits) allow of an over-faulted participant.
 
-**Why it is not fixed.** The ledger decides when to try again, and its rules were frozen. An earlier last attempt would have to be weighed against rival sweeps on slow links, which it is there to save.
+**Fix.** Late attempts are there for slow links, but a sweep got them whenever one attempt had been slow, for whatever cause. Each stream now keeps its quickest acknowledgement of the last 10 s. If that is under 400 ms for all of a sweep's groups, its last attempt starts by 3.6 s, and it never cedes.
 
-**Test.** `market` `contests::known_issue_a_sweeps_last_attempt_leaves_no_time_for_an_appeal` is expected to fail, and needs no forger. The seed no longer shows it, since format 6's other changes moved its timing. It stays as a plain test.
+**Tried, and left.** An estimate that rose by an eighth with each slow answer. Four hitches in a row took it past 400 ms, in 1 of 188 runs.
+
+**Cost.** On quick links, a sweep that faults have held up for 3.6 s is refused, where it might have filled later.
+
+**What is open.** On slow links two promises meet. With hops of 550 ms, an attempt that goes to the panel takes 3 s and three round trips, or 6.3 s. So it must start by 3.7 s. But rivals there [need attempts up to 8.5 s](../406-the-oldest-rival-gets-an-attempt-to-itself.md) for one to win, and nobody knows beforehand whether a group will fail. Each single attempt still ends within 10 s, and a cancel ends the wait between two.
+
+**Test.** In `market`'s `contests`, `on_quick_links_a_sweeps_last_attempt_leaves_time_for_an_appeal`. `known_issue_a_sweeps_last_attempt_leaves_no_time_for_an_appeal` has slow links, and is expected to fail.

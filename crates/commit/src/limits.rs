@@ -8,6 +8,8 @@ pub const ACK_DELAY_MS: Millis = 150;
 pub const RESEND_MS: Millis = 500;
 /// The age of an unacknowledged message at which its destination counts as out of reach (F6).
 pub const UNREACHABLE_MS: Millis = 2_000;
+/// For this long the quickest acknowledgement stands for a link's round trip, so a hitch does not count.
+pub const TIMED_FOR_MS: Millis = 10_000;
 /// Messages said again while the destination is silent. Each answer allows eight times as many,
 /// or the most if the stream is out of reach.
 pub const PROBE_MESSAGES: usize = 8;

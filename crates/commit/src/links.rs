@@ -95,6 +95,10 @@ impl Links {
         self.each.get(&to).map_or(0, |link| link.outbox.acked())
     }
 
+    pub fn round_trip(&self, to: GroupId) -> Option<Millis> {
+        self.each.get(&to)?.outbox.round_trip()
+    }
+
     pub fn applied(&self, from: GroupId) -> u64 {
         self.each.get(&from).map_or(0, |link| link.inbox.reached().1)
     }

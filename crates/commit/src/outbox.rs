@@ -2,7 +2,7 @@
 
 use crate::limits::{
     BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES, RESEND_MS,
-    UNREACHABLE_MS, weight,
+    TIMED_FOR_MS, UNREACHABLE_MS, weight,
 };
 use harbourline_types::{Message, Millis, PanelStep, Step};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,10 @@ pub(crate) struct Outbox {
     bytes: usize,
     resend_at: Option<Millis>,
     repair: Option<Repair>,
+    /// When the destination last said anything.
+    heard_at: Millis,
+    /// What the quickest of recent acknowledgements took, and when it came.
+    quickest: Option<(Millis, Millis)>,
     /// The part of `bytes` that is short answers, once that has been needed.
     #[serde(skip)]
     answers: Option<usize>,
@@ -81,8 +85,16 @@ impl Outbox {
     /// Drops the messages up to `ack`, and shows each to `delivered`.
     pub fn acknowledge(&mut self, ack: u64, now: Millis, mut delivered: impl FnMut(Message)) {
         let count = ack.saturating_sub(self.acked).min(self.unacked.len() as u64);
+        let silence = now.saturating_sub(std::mem::replace(&mut self.heard_at, now));
+        if silence >= UNREACHABLE_MS && !self.flows(now) {
+            self.resend_at = Some(now);
+        }
         if count == 0 {
             return;
+        }
+        let took = now.saturating_sub(self.unacked[count as usize - 1].sent_at);
+        if self.quickest.is_none_or(|(least, at)| took <= least || now >= at + TIMED_FOR_MS) {
+            self.quickest = Some((took, now));
         }
         for unacked in self.unacked.drain(..count as usize) {
             self.bytes -= unacked.weight;
@@ -112,6 +124,10 @@ impl Outbox {
             }
         }
         self.resend_at = Some(if is_needed { now } else { now + RESEND_MS });
+    }
+
+    pub fn round_trip(&self) -> Option<Millis> {
+        self.quickest.map(|(took, _)| took)
     }
 
     fn repaired(&self) -> Option<Repair> {

@@ -1,5 +1,6 @@
 //! Steady trade through a fault, for the exact waits that failing over costs.
 
+mod healing;
 mod sites;
 
 use crate::{
@@ -47,9 +48,13 @@ fn trade(
     after: Micros,
     gap: Micros,
 ) -> Vec<Taker> {
+    trade_by(idle(hop), faults, (lasting, after, gap))
+}
+
+fn idle(hop: Micros) -> Plan {
     let conditions =
         Conditions { latency: hop, jitter: 2_000, sync_time: 1_000, checkpoint_bytes: 16 << 20 };
-    trade_by(Plan::idle(0, GROUPS, conditions), faults, (lasting, after, gap))
+    Plan::idle(0, GROUPS, conditions)
 }
 
 fn trade_by(
@@ -57,11 +62,18 @@ fn trade_by(
     faults: Vec<Fault>,
     (lasting, after, gap): (Micros, Micros, Micros),
 ) -> Vec<Taker> {
-    let mut rng = Rng::seed_from_u64(plan.seed);
     plan.healed_at = BEGINS + lasting;
     plan.faults = faults.into_iter().map(|fault| (BEGINS, plan.healed_at, fault)).collect();
+    add_trade(&mut plan, SECOND..BEGINS + lasting + after, gap);
+    let mut world = World::new(&plan, false).unwrap();
+    remembering_signatures(|| world.run_until(plan.healed_at + after + 13 * SECOND)).unwrap();
+    takers_of(&world)
+}
+
+fn add_trade(plan: &mut Plan, span: Range<Micros>, gap: Micros) {
+    let mut rng = Rng::seed_from_u64(plan.seed);
     let offers = (0..MARKETS).map(|market| (SECOND / 4, market, true));
-    let times = (SECOND..plan.healed_at + after).step_by(gap as usize);
+    let times = span.step_by(gap as usize);
     let mut market = || rng.random_range(0..HOT_MARKETS + 1);
     let takers = times.map(|at| match market() {
         HOT_MARKETS => (at, HOT_MARKETS + (at / gap) as u16 % (MARKETS - HOT_MARKETS), false),
@@ -71,13 +83,14 @@ fn trade_by(
         let side = if (market % 2 == 0) == rests { Side::Sell } else { Side::Buy };
         let (lots, tif) = if rests { (2_000, TimeInForce::Gtc) } else { (1, TimeInForce::Ioc) };
         let action = order(Limit { market: MarketId(market.into()), side, price: 1, lots }, tif);
-        let mut act = Act::new(&plan, at, (u64::from(rests), None), action, GroupId(0));
+        let mut act = Act::new(plan, at, (u64::from(rests), None), action, GroupId(0));
         act.broker = PeerId(rng.random_range(0..4 * GROUPS));
         act.client = act.broker.index() % CLIENTS;
         plan.calls.push((at, Call::Act(act)));
     }
-    let mut world = World::new(&plan, false).unwrap();
-    remembering_signatures(|| world.run_until(plan.healed_at + after + 13 * SECOND)).unwrap();
+}
+
+fn takers_of(world: &World) -> Vec<Taker> {
     let takers = world.sent.iter().filter(|sent| sent.at >= 2 * SECOND).map(|sent| {
         let (ended, outcome) = sent.ended.as_ref().expect("every order is answered");
         let hot =

@@ -3,6 +3,7 @@
 use crate::hostile::highest_mark;
 use crate::network::{Network, TICK};
 use harbourline_types::{Envelope, Reason};
+use rand::Rng;
 
 const SWEEP: [(u16, u16); 4] = [(0, 1), (0, 2), (2, 3), (1, 0)];
 
@@ -83,6 +84,24 @@ fn two_groups_that_lose_only_each_other_agree_through_the_panel() {
     network.run(10_000);
     assert!(others_are_done(&network, &[]));
     network.heal_and_check();
+}
+
+/// Each message takes anything up to `longest`, so either may gain a trip on the other, again and again.
+#[test]
+fn two_that_overtake_each_other_on_uneven_links_end_within_ten_seconds() {
+    for (longest, seed) in
+        [100, 300, 600].into_iter().flat_map(|it| (0..100).map(move |seed| (it, seed)))
+    {
+        let mut network = Network::new(4 + seed as u16 % 2, seed);
+        network.ledgers[seed as usize / 2 % 2].skew = network.random.random_range(0..500);
+        network.cuts.insert((1, 0));
+        network.order(0, 1);
+        network.tick();
+        network.cuts.insert((0, 1));
+        network.jitter = longest;
+        run_until_done(&mut network, &[], 10_000);
+        network.heal_and_check();
+    }
 }
 
 /// Each keeps the same pace, so neither could ever gain a whole trip on the other.

@@ -7,8 +7,9 @@ use harbourline_commit::{
     samples,
 };
 use harbourline_types::{
-    Decision, Digest, Envelope, Extract, Gathered, GroupId, MarketId, Message, PanelStep, Record,
-    RecordRef, Relayed, Step, Taken, Terms, TopMark, Trade, fixture, limits::MAX_EPOCHS,
+    Appeal, Case, Decision, Digest, Envelope, Extract, Gathered, GroupId, MarketId, Message,
+    PanelStep, Record, RecordRef, Relayed, Step, Taken, Terms, TopMark, Trade, fixture,
+    limits::MAX_EPOCHS,
 };
 use std::sync::Arc;
 
@@ -311,4 +312,22 @@ fn retired_keys_cannot_propose_for_their_group() {
         }
     }
     assert_eq!(network.tally(0), (1, 0));
+}
+
+/// See journal/bugs/kb5-retired-keys-forge-an-appeal.md. The leg between groups 0 and 2 waits too.
+#[test]
+#[should_panic(expected = "the sweep stays in doubt")]
+fn known_issue_an_over_faulted_group_that_retires_its_signers_keeps_a_sweep_in_doubt() {
+    let mut network = Network::new(4, 0);
+    network.sweep(&[(0, 1), (0, 2)]);
+    network.run(2 * TICK);
+    network.cut_off(1);
+    let case = Case { fill: fill(0, 1), parties: [0, 1, 2].map(GroupId).into() };
+    let message = Message::Panel(Appeal { case, step: PanelStep::Mark(abort(6)) }.into());
+    network.inject(GroupId(1), Envelope { to: GroupId(3), sequence: 1, ack: 0, message });
+    network.tick();
+    network.hand_over(1, 2);
+    network.pin_all();
+    network.run(60_000);
+    assert_eq!(network.ledgers[2].engine.open_fills(), 0, "the sweep stays in doubt");
 }

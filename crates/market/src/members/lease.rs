@@ -5,8 +5,8 @@
 
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Digest, Envelope, Extract, Genesis, GroupId, Message, Millis, Output, Pins, Record, Roster,
-    codec, group_of, lineage_digest,
+    Digest, Envelope, Extract, Genesis, GroupId, Height, Message, Millis, Output, Pins, Record,
+    Roster, codec, group_of, lineage_digest,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -38,6 +38,8 @@ pub struct Lease {
     answers: BTreeMap<GroupId, Vec<GroupId>>,
     /// Each group whose own lease on this one is ending, and until when its warning counts.
     warned: BTreeMap<GroupId, Millis>,
+    /// The height of each group's latest warning, and whether it has taken that back.
+    last_warnings: BTreeMap<GroupId, (Height, bool)>,
 }
 
 /// The answers of founding groups that confirm the pins of `group`. Among up to three founders, no
@@ -122,7 +124,10 @@ impl Lease {
             self.said_at = now;
             let silent = others.filter(|it| self.answers.get(it).is_none_or(|odd| !odd.is_empty()));
             silent.for_each(|to| engine.send_pins(to, self.question(true), out));
-            self.warn(&ending, engine, out);
+            let warning = Pins { is_warning: true, ..self.question(true) };
+            for to in self.to_warn(&ending, now) {
+                engine.send_pins(to, warning.clone(), out);
+            }
         }
         let renewal = self.asked.saturating_add(genesis.roster_renewal());
         let repeat = self.said_at.saturating_add(rest);
@@ -139,11 +144,24 @@ impl Lease {
     }
 
     /// A group in reach may have a later lease, and would open fills that this one could not hear of.
-    fn warn(&self, ending: &[GroupId], engine: &mut Engine, out: &mut Output) {
-        let is_late = out.time() >= self.asked.saturating_add(ANSWERS_WITHIN);
-        let is_overdue = |group| is_late || self.confirmed.get(group) < Some(&self.asked_before);
-        for to in ending.iter().filter(|it| self.answers.contains_key(it) && is_overdue(it)) {
-            engine.send_pins(*to, Pins { is_warning: true, ..self.question(true) }, out);
+    fn to_warn(&self, ending: &[GroupId], now: Millis) -> Vec<GroupId> {
+        let is_late = now >= self.asked.saturating_add(ANSWERS_WITHIN);
+        let is_overdue = |group| is_late || self.confirmed.get(&group) < Some(&self.asked_before);
+        ending
+            .iter()
+            .copied()
+            .filter(|it| self.answers.contains_key(it) && is_overdue(*it))
+            .collect()
+    }
+
+    /// Takes a warning, or the end of one. These have no numbers, so an old one may come again.
+    fn heed_warning(&mut self, from: GroupId, said @ (_, is_over): (Height, bool), now: Millis) {
+        if self.last_warnings.get(&from) < Some(&said) {
+            self.last_warnings.insert(from, said);
+            match is_over {
+                true => self.warned.remove(&from),
+                false => self.warned.insert(from, now.saturating_add(WARNED_FOR)),
+            };
         }
     }
 
@@ -160,11 +178,16 @@ impl Lease {
         out: &mut Output,
     ) {
         let from = extract.header.header.group;
-        let (mut question, mut answer) = (None, None);
+        let (mut question, mut answer, now) = (None, None, out.time());
         for pins in pins_in(extract, me).filter(|_| from != me) {
             match pins.lineages {
-                None if pins.is_warning => {
-                    self.warned.insert(from, out.time().saturating_add(WARNED_FOR));
+                lineages if pins.is_warning => {
+                    self.heed_warning(
+                        from,
+                        (extract.header.header.height, lineages.is_some()),
+                        now,
+                    );
+                    self.doubt(self.ending((genesis, me), now), engine);
                 }
                 None => question = Some(pins),
                 Some(lineages) if pins.asked == self.asked && self.asked > 0 => {
@@ -173,15 +196,31 @@ impl Lease {
                 Some(_) => {}
             }
         }
+        let is_asking = question.is_some();
         if let Some(question) = question {
             let name = |it: &[_]| Some((group_of(it)?, it.len() as u32, lineage_digest(it)));
             let lineages = Some(pinned.lineages().filter_map(name).collect());
             engine.send_pins(from, Pins { lineages, ..question }, out);
         }
         if let Some(lineages) = answer.filter(|_| genesis.is_founder(from)) {
+            let warned = self.to_warn(&self.ending((genesis, me), now), now);
             self.answers.insert(from, unknown((genesis, me, pinned), &lineages));
             self.count((genesis, me));
-            self.doubt(self.ending((genesis, me), out.time()), engine);
+            let ending = self.ending((genesis, me), now);
+            // Format 5 takes this for an answer to no question.
+            let lineages = Some(Vec::new());
+            let all_clear = Pins { asked: 0, is_repeat: true, is_warning: true, lineages };
+            for to in warned.into_iter().filter(|it| !ending.contains(it)) {
+                engine.send_pins(to, all_clear.clone(), out);
+            }
+            self.doubt(ending, engine);
+        } else if is_asking
+            && genesis.is_founder(from)
+            && !self.answers.contains_key(&from)
+            && !self.ending((genesis, me), now).is_empty()
+        {
+            // It is back, and takers need not wait for the next copy.
+            engine.send_pins(from, self.question(false), out);
         }
     }
 

@@ -22,12 +22,17 @@ pub fn retry_at(
     let Timings { retry_for_ms, fill_deadline_ms, claim_wait_ms, .. } = cx.genesis.timings;
     let (leg, now) = (&taker.open.legs[0], cx.now);
     let until = leg.escrowed_at.saturating_add(retry_for_ms);
+    let ceding = ceding_ages(&cx.genesis.timings);
+    // On quick links a contest fits one attempt. So none need cede, and the last has time for an appeal.
+    let quick = fill_deadline_ms / 5;
+    let is_near = cx.engine.round_trip(&taker.open) < quick;
+    let latest = if is_near { ceding.start - quick } else { ceding.end };
     // Its other payers fund none long after its admit-by time.
-    let after = |ms| leg.escrowed_at.saturating_add(ms).min(leg.claimant.order.admit_by).max(until);
+    let admit_by = leg.claimant.order.admit_by;
+    let after = |ms| leg.escrowed_at.saturating_add(latest.min(ms)).min(admit_by).max(until);
     let soonest = now + STEP_MS * taker.attempts;
     let is_sweep = taker.open.kind.sweep().is_some();
     let is_slow = held_ms >= fill_deadline_ms * 2 / 5;
-    let ceding = ceding_ages(&cx.genesis.timings);
     let (again, until) = if is_sweep && has_outranked {
         // Its other payers need over a hop to let the last attempt go. Besides its wait, that took
         // two hops or more, or all of a deadline that has room for three.

@@ -64,6 +64,18 @@ fn a_post_only_order_that_meets_an_unheard_offer_never_rests() {
     }
 }
 
+/// See journal/bugs/record-kb16-cut-off-keeps-locks.md.
+#[test]
+#[should_panic(expected = "it is frozen")]
+fn known_issue_a_gtc_that_crosses_nothing_is_in_doubt_while_its_group_is_cut_off() {
+    let mut s = busy(BOTH_WAYS[0]);
+    let order = s.place(2, BOTH_WAYS[0].offer(3, 1), Gtc);
+    s.cut = [s.payer(&BOTH_WAYS[0].bid(0, 1))].into();
+    s.cancel(2, order);
+    s.run_for(10_000);
+    assert_eq!(s.holds(2, order.group).1, 0, "it is frozen");
+}
+
 #[test]
 fn a_post_only_order_that_asks_is_never_in_doubt() {
     for it in BOTH_WAYS {

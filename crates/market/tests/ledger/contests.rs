@@ -159,6 +159,35 @@ fn an_ioc_that_is_cancelled_in_line_takes_on_no_further_fill() {
     s.finish();
 }
 
+#[test]
+fn on_quick_links_a_sweeps_last_attempt_leaves_time_for_an_appeal() {
+    for_each_seed("0..40", |seed| {
+        let mut s = network(seed, 3, 61..=100);
+        let rest = |market| (on(market, buy(200, 1)), [s.rest(0, on(market, sell(200, 1)))]);
+        let wanted = [0, 5, 3].map(rest);
+        let legs = Vec::from_iter(wanted.iter().map(|(limit, offer)| (*limit, &offer[..])));
+        s.run_for(2_000);
+        let began = s.now;
+        let sweeps = [s.sweep(1, &legs), s.sweep(2, &[legs[1], legs[0]])];
+        // Hitches make their attempts as long as on slow links.
+        for _ in 0..4 {
+            let [calm, hitch, group] = [0..300, 500..1_500, 0..4].map(|it| s.rng.random_range(it));
+            s.run_for(calm);
+            s.cut.insert(GroupId(group as u16));
+            s.run_for(hitch);
+            s.cut.clear();
+        }
+        let left = began + 8_500 - s.now;
+        s.run_for(left);
+        s.cut.insert(GroupId(2));
+        s.run_for(1_500);
+        assert!(
+            sweeps.iter().all(|it| s.answers.contains_key(it)),
+            "a sweep waits for over ten seconds"
+        );
+    });
+}
+
 /// journal/bugs/sim-forging-group-delays-a-sweep.md
 #[test]
 #[should_panic(expected = "a sweep waits for over ten seconds")]

@@ -218,7 +218,7 @@ impl<T> Way<T> {
         (if is_unwarned { UNWARNED_WAIT } else { unsigned.max(SIGNED_WAIT) }, unsigned)
     }
 
-    /// Takes out those that have waited too long.
+    /// Takes out those that have waited too long, and gives those that are to be refused.
     pub fn expire(&mut self, now: Micros) -> Vec<(SessionId, T)> {
         self.refusing = self.refusing.filter(|(_, last)| now < last + OVERLOAD_LASTS);
         let since = self.refusing.map_or(now, |(first, _)| first);
@@ -230,8 +230,12 @@ impl<T> Way<T> {
             self.refusing = Some((since, now)).filter(|_| self.cause(now) == Reason::Overloaded);
         }
         self.lanes[Lane::Orders as usize].0.is_refusing = self.is_refusing();
-        for (_, line) in &mut self.lanes[..Lane::Orders as usize] {
-            expired.extend(line.expire(now.saturating_sub(LONGEST_WAIT), 0));
+        for lane in [Lane::Cancels, Lane::SealedCancels, Lane::Questions] {
+            let old = self.line(lane).expire(now.saturating_sub(LONGEST_WAIT), 0);
+            // A refusal ends a read. How long a silence to bear is for its caller to say, who asks again.
+            if lane != Lane::Questions || self.cause(now) == Reason::Overloaded {
+                expired.extend(old);
+            }
         }
         expired
     }

@@ -15,7 +15,7 @@ fn by_seat(peer: PeerId) -> usize {
     (if peer.seat() == Seat(3) { peer.group().index() } else { peer.seat().index() }) % 3
 }
 
-fn even(a: PeerId, b: PeerId) -> Micros {
+pub fn even(a: PeerId, b: PeerId) -> Micros {
     if by_seat(a) == by_seat(b) { 0 } else { HOP }
 }
 
