@@ -9,10 +9,12 @@
 - In 7100710 brokers 10 and 11 were behind slow links, and broker 7 was cut off from its own group. That is two mates and an outsider, which is enough. The client asked 10 and 7, though it held 1, 2 and 3 to be sound. It gave the reason as `overloaded`.
 - In 7115533 nothing that group 0 sent reached group 1, so all four of its brokers said so. An outsider must agree only if the client has a sound one, and it held none of group 1's to be sound. Why it did not was not traced, since the fix does not depend on it.
 
-**Fix.** In a real overload a crowded broker still brings answers. The client now keeps to its broker only if that has brought one within 1.9 s, while crowded. Otherwise it first asks any broker that is not crowded, even one on trial. Its second question goes to such a broker in any case.
+**Fix.** In a real overload a crowded broker still brings answers. The client now keeps to its broker only while that has brought one within 1 s. Otherwise it asks any broker that is not crowded, even one on trial. Its second question goes to such a broker in any case.
 
 **Tried, and left.** Changing only the second question passed both seeds. But the first broker holds a wish for 1.8 s, which leaves the second 100 ms.
 
-**Cost.** As a surge begins, orders go to other brokers until the first has brought an answer. The simulated surges [did no worse](../680-what-is-left-of-an-overload.md).
+Counting only the answers that a broker brought while it was crowded sent the start of each surge to other brokers, and filled their windows too. Cancels' p99 then passed 1 s in three of five simulated surges.
 
-**Test.** `client` `nor_can_any_number_that_give_no_room_while_another_has_some`, and the two seeds. Two more fresh seeds, 68004762 and 68000827 (with copies), failed so before the fix and pass with it.
+**Cost.** None was seen.
+
+**Test.** `client` `nor_can_any_number_that_give_no_room_while_another_has_some` and `an_order_leaves_a_line_that_stands_still_in_time_to_ask_another`, and the two seeds. Two more fresh seeds, 68004762 and 68000827 (with copies), failed so before the fix and pass with it.

@@ -232,6 +232,15 @@ fn nor_can_any_number_that_give_no_room_while_another_has_some() {
     }
 }
 
+#[test]
+fn an_order_leaves_a_line_that_stands_still_in_time_to_ask_another() {
+    let mut world = world(&[0, 1, 4, 8], |it| (0..8).for_each(|peer| it.set(peer, FULL)));
+    (0..8).for_each(|peer| world.set(peer, Manner::Censor));
+    let id = world.place(Ioc);
+    world.run(1_500);
+    assert!(has_run(&world, id), "{:?}", world.outcomes.get(&id));
+}
+
 #[tokio::test]
 async fn a_client_whose_turns_are_long_reads_in_each_all_that_has_come() {
     // It answers each read with a frame of its own.

@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const ROOM_WITHIN: Micros = 1_900 * MS;
 /// A broker that is not crowded has room at once, so it gets no longer than this to say so.
 const LONGEST_PATIENCE: Micros = 500 * MS;
+/// A crowded broker that has brought no answer for this long may only be cut off.
+const STANDSTILL: Micros = 1_000 * MS;
 /// How often a wish looks whether the broker that it waits for has connected.
 const DIAL_CHECK: Micros = 10 * MS;
 /// The brokers on whose word an order is refused, and the most that are asked.
@@ -59,7 +61,7 @@ pub struct Wishes {
     timers: BTreeSet<(Micros, u64)>,
     /// When each broker last gave room for each group.
     given_at: BTreeMap<(PeerId, GroupId), Micros>,
-    /// When each last brought an answer from a group that it called crowded.
+    /// When each last brought an answer from each.
     reached_at: BTreeMap<(PeerId, GroupId), Micros>,
 }
 
@@ -113,7 +115,7 @@ impl Core {
     /// The broker that an order would go to, if that says that `group` is crowded.
     fn crowded_broker(&mut self, group: GroupId, preferred: Option<PeerId>) -> Option<PeerId> {
         let peer = self.is_crowded(group).then(|| self.pool.next_choice(preferred, &[]))??;
-        self.pool.get(peer)?.is_crowded(group).then_some(peer)
+        self.has_line(peer, group).then_some(peer)
     }
 
     /// Signs `batch`, unless it must wait for room. A cancel never does.
@@ -157,10 +159,16 @@ impl Core {
         };
         self.pool.send(peer, ClientMessage::WantRoom { token, group, actions });
         let patience = self.jobs.patience.of(Effort::Plain).min(LONGEST_PATIENCE);
-        let has_line = self.pool.get(peer).is_some_and(|broker| broker.is_crowded(group));
-        wish.due = if has_line { wish.ends } else { wish.ends.min(now + patience) };
+        wish.due = wish.ends.min(match self.has_line(peer, group) {
+            true => self.moves_until(peer, group).unwrap_or(wish.ends),
+            false => now + patience,
+        });
         wish.asked.push((peer, None));
         self.wishes.put(token, wish);
+    }
+
+    fn has_line(&self, peer: PeerId, group: GroupId) -> bool {
+        self.pool.get(peer).is_some_and(|broker| broker.is_crowded(group))
     }
 
     /// Whether two brokers of one group, and so an honest one, say that `group` is crowded. Those two
@@ -177,20 +185,24 @@ impl Core {
 
     /// Notes that `peer` has brought an answer from `group`.
     pub(super) fn note_reach(&mut self, peer: PeerId, group: GroupId) {
-        if self.pool.get(peer).is_some_and(|broker| broker.is_crowded(group)) {
-            self.wishes.reached_at.insert((peer, group), self.now.monotonic);
-        }
+        self.wishes.reached_at.insert((peer, group), self.now.monotonic);
+    }
+
+    /// When the line of `peer` will count as standing still, unless it does already.
+    fn moves_until(&self, peer: PeerId, group: GroupId) -> Option<Micros> {
+        let reached_at = self.wishes.reached_at.get(&(peer, group))?;
+        Some(reached_at + STANDSTILL).filter(|until| self.now.monotonic < *until)
     }
 
     /// A broker gains nothing by only saying that it is crowded, since one that is not is then asked
     /// first. So it is if the line only stands because the broker cannot reach the group. In a real crowd
     /// its refusal is enough, for as long as it gives some room too.
     fn next_to_ask(&self, wish: &Wish) -> Option<PeerId> {
-        let lately = |times: &BTreeMap<_, Micros>, peer| {
-            times.get(&(peer, wish.group)).is_some_and(|at| self.now.monotonic < at + ROOM_WITHIN)
+        let gives = |peer| {
+            let given_at = self.wishes.given_at.get(&(peer, wish.group));
+            given_at.is_some_and(|at| self.now.monotonic < at + ROOM_WITHIN)
         };
-        let gives = |peer| lately(&self.wishes.given_at, peer);
-        let moves = lately(&self.wishes.reached_at, wish.first);
+        let moves = self.moves_until(wish.first, wish.group).is_some();
         let is_sure = moves && self.is_surely_crowded(wish.group);
         let is_final = |peer| wish.would_confirm(peer) || is_sure && gives(peer);
         if wish.asked.len() == MOST_ASKED || wish.refusers().any(is_final) {
@@ -284,8 +296,17 @@ impl Core {
                 self.give_up_wish(token, wish);
             } else if !wish.awaits(last) {
                 self.ask_for_room(token, wish);
-            } else if self.pool.get(last).is_some_and(|broker| broker.is_crowded(wish.group)) {
-                self.wishes.put(token, Wish { due: wish.ends, ..wish });
+            } else if self.has_line(last, wish.group) {
+                let has_room = |next| !self.has_line(next, wish.group);
+                match self.moves_until(last, wish.group) {
+                    None if self.next_to_ask(&wish).is_some_and(has_room) => {
+                        self.ask_for_room(token, wish);
+                    }
+                    until => {
+                        let due = until.unwrap_or(wish.ends).min(wish.ends);
+                        self.wishes.put(token, Wish { due, ..wish });
+                    }
+                }
             } else {
                 self.pool.blame(last, now.saturating_sub(LONGEST_PATIENCE), now);
                 self.ask_for_room(token, wish);
