@@ -43,8 +43,11 @@ impl Exchange {
     }
 
     fn cancel_now(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
-        self.cancel_waiting(Party { order: *order, ..party }, out);
         let slot = self.offers.slot_of(order);
+        // An order that has waited is still in that list while it is being placed.
+        if slot.is_none() {
+            self.cancel_waiting(Party { order: *order, ..party }, out);
+        }
         let owner = match slot {
             Some(slot) => Some(self.offers[slot].owner),
             None => self.takers.get(order).filter(|t| !t.answered).map(|taker| taker.owner),

@@ -289,6 +289,19 @@ fn an_order_takes_no_more_than_a_reduction_that_came_before_it_was_placed() {
 }
 
 #[test]
+fn an_early_reduction_closes_an_order_that_then_has_to_wait_for_its_funds() {
+    let mut s = Script::delaying((2, 2), 200);
+    let ending = s.rest(0, sell(100, FUNDS / 10));
+    let request = s.request(0, BASE, vec![Action::Place(Order::new(sell(100, 10), Gtc))]);
+    let id = reduce(&mut s, request.id_at(0), 0);
+    s.cancel(0, ending);
+    s.run_for(20);
+    let order = s.submit(0, &request);
+    s.finish();
+    assert_eq!(s.closed(order), Some((CloseCause::Cancel(id), 0, 10)));
+}
+
+#[test]
 fn an_early_reduction_ends_when_its_order_cannot_come_and_touches_nobody_elses() {
     let mut s = Script::new(3, 2);
     let [lost, barred, late] =
