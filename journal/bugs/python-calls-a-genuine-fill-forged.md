@@ -1,11 +1,13 @@
-# Python calls a genuine fill in an added asset forged
+# Python called a genuine fill in an added asset forged
+
+**Fixed.**
 
 **Found by** an independent test of listing.
 
-**How it showed.** A reader with only the genesis file got `Forged`, unless it had called `load_markets`.
+**How it showed.** A reader with only the genesis file got `Forged` from `confirm_certificate`, unless it had called `load_markets`.
 
-**Cause,** from reading the code. `confirm_certificate` checks before it learns the assets.
+**Cause.** A signature of an unknown group counted as a bad one. `verify_certificate` and the command line did the same, for every kind of file.
 
-**Open.** No fix has been tried.
+**Fix.** `unknown_group` in `verify` runs first, for all clients. Offline they then say "cannot tell", and which asset they lack. Online they ask the founders, and say "never joined" only on their word. Python has `CannotTell` for it, and `RetiredSigners` is now a kind of that, no longer of `Forged`.
 
-**Test.** `test_known_issue_a_genuine_fill_in_an_added_asset_is_called_forged` is expected to fail.
+**Test.** `test_a_genuine_fill_in_an_added_asset_is_never_called_forged` in Python's test_files.py.

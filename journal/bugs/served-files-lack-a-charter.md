@@ -1,11 +1,15 @@
-# Files from HTTP and Python lack an added asset's charter
+# Files from HTTP and Python lacked an added asset's charter
+
+**Fixed.**
 
 **Found by** an independent test of listing.
 
 **How it showed.** A stranger's `verify --offline` called genuine certificates and proofs bad.
 
-**Cause,** from reading the code. Only `CheckedFile::write` encloses charters.
+**Cause.** Each client wrote its own JSON, and only the command line's had charters and vouchers.
 
-**Open.** No fix has been tried.
+**Fix.** All three write through `CheckedFile::write` ([journal 660](../660-files-that-stand-alone.md)).
 
-**Test.** `test_known_issue_a_certificate_file_lacks_an_added_assets_charter` is expected to fail.
+**Cost.** The broker checks each file's signatures once more. After a handover a file takes one more read, for which HTTP waits at most 2 s.
+
+**Test.** `test_every_clients_files_verify_offline_with_an_added_asset_and_after_handovers` in Python's test_files.py.

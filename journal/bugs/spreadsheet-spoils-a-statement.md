@@ -1,11 +1,13 @@
-# A statement that a spreadsheet has saved fails to verify
+# A statement that a spreadsheet had saved failed to verify
+
+**Fixed.**
 
 **Found by** an independent test of statements.
 
 **How it showed.** LibreOffice took the id `jan-9` for a date, and Gnumeric wrote times with slashes.
 
-**Cause,** from reading the code. `text` in statement/cells.rs marks no text that starts with a letter, and no such time is parsed. The test shows only the latter.
+**Cause.** Only text that starts with no letter was marked as text, and only RFC 3339 times were read.
 
-**Open.** No fix has been tried.
+**Fix.** Text whose first word can be a month, a weekday or a truth value is marked too, in seven languages. A time may have slashes, and is in UTC if it names no offset. Marking every cell would need no list, but would break each program that reads the `asset` or `client_id` column.
 
-**Test.** `test_known_issue_a_spreadsheet_spoils_a_statement` is expected to fail.
+**Test.** `a_name_that_reads_as_a_date_or_a_truth_is_marked_as_text` and `numbers_and_times_compare_by_value` in cells.rs, and `test_a_statement_may_have_its_times_as_gnumeric_writes_them`. Both spreadsheets were tried on a real statement, in English only.

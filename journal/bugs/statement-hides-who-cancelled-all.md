@@ -1,11 +1,15 @@
-# A statement names no signer for a cancel-all
+# A statement named no signer for a cancel-all
+
+**Fixed.**
 
 **Found by** an independent test of statements.
 
-**How it showed.** No row named the granted key that had cancelled all. The first row under `--since` often lacks its signer too.
+**How it showed.** No row named the granted key that had cancelled all. The first row under `--since` often lacked its signer too.
 
-**Cause,** from reading the code. It lies in `Sheet::entries`.
+**Cause.** A row got its signer from the action that its record names. The close that a cancel-all causes names none. Nor does that of a replacement which is then refused, or of an order that is cancelled while it claims. And an action that waits has its request in an earlier commit, which `--since` cut off.
 
-**Open.** No fix has been tried.
+**Fix.** Each action that ends orders, and has no other row, gets a `request` row. Under `--since` the statement starts with the certificates of the earlier requests behind its rows, but with no earlier amounts, which a back office would count twice. [Journal 660](../660-files-that-stand-alone.md) says how the new rows are kept from being deleted.
 
-**Test.** `test_known_issue_a_statement_hides_who_cancelled_all` is expected to fail.
+**What history lacks.** A refusal is in no account's history, so a `request` row does not say that it ran. A setting of a dead man's switch is not there either, since makers renew it every few seconds. It has a row only if the switch fires in the same commit.
+
+**Test.** `test_a_statement_shows_who_cancelled_all_wherever_it_starts` in Python's test_files.py.

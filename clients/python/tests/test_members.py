@@ -33,24 +33,32 @@ def run(*arguments: object) -> str:
     ).stdout
 
 
-def replace_member(dev: Dev, seat: int, peers: ExitStack) -> None:
-    folder = dev.folder / f"new-{seat}"
+def replace_member(dev: Dev, seat: int, peers: ExitStack, group: int = 0) -> None:
+    folder, asset = dev.folder / f"new-{4 * group + seat}", dev.network.assets[group].symbol
     with socket.create_server(("127.0.0.1", 0)) as spare:
         address = f"127.0.0.1:{spare.getsockname()[1]}"
-    run("member", "new", folder, "--firm", folder.name, "--asset", "BTC", "--address", address)
-    run("member", "config", folder, "--genesis", dev.genesis, "--seat", f"BTC/{seat}")
+    run("member", "new", folder, "--firm", folder.name, "--asset", asset, "--address", address)
+    run("member", "config", folder, "--genesis", dev.genesis, "--seat", f"{asset}/{seat}")
     command = [BINARY, "node", "--config", folder / "node.toml"]
     peers.callback(
         peers.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).terminate
     )
     for approver in {0, 1, 2, 3} - {seat}:
-        new, old = dev.folder / f"new-{approver}/node.toml", dev.folder / f"setup/{approver}.toml"
-        approve = ("member", "approve", folder / "member.json", "--seat", f"BTC/{seat}", "--config")
+        peer = 4 * group + approver
+        new, old = dev.folder / f"new-{peer}/node.toml", dev.folder / f"setup/{peer}.toml"
+        approve = (
+            "member",
+            "approve",
+            folder / "member.json",
+            "--seat",
+            f"{asset}/{seat}",
+            "--config",
+        )
         run(*approve, new if approver < seat else old)
     for _ in range(600):
         with suppress(subprocess.CalledProcessError):
-            group = json.loads(run("status", "--json", "--genesis", dev.genesis))[0]
-            if (group["epoch"], group["ready"]) == (seat + 1, 4):
+            state = json.loads(run("status", "--json", "--genesis", dev.genesis))[group]
+            if (state["epoch"], state["ready"]) == (seat + 1, 4):
                 return
     pytest.fail("the newcomer did not take its seat")
 

@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Query as QueryString, RawPathParams};
 use axum::http::{header, request::Parts};
 use axum::response::{IntoResponse, Response};
+use harbourline_client::{CheckedFile, SavedError};
 use harbourline_types::{GroupId, MarketId, Pair, Pass, Query, Tag, limits::MAX_PAGE};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::DeserializeOwned;
@@ -180,7 +181,23 @@ impl Call {
     }
 
     pub fn plain(&self, answer: Value) -> Result<Response> {
-        let mut response = json_response(self.app.text(&answer)?);
+        self.respond(self.app.text(&answer)?)
+    }
+
+    /// A file as the command line saves it. It goes without the word of a group that is out of reach.
+    pub async fn file(
+        &self,
+        file: std::result::Result<CheckedFile, SavedError>,
+    ) -> Result<Response> {
+        let (mut file, mut text) = (file.map_err(|_| Error::senseless())?, Vec::new());
+        let client = self.app.gateway.client().await?;
+        _ = tokio::time::timeout(limits::PAGE_TIME, client.vouch_for(&mut file)).await;
+        file.write(client.genesis(), &mut text).map_err(|_| Error::senseless())?;
+        self.respond(self.app.count(text)?)
+    }
+
+    fn respond(&self, text: impl Into<Body>) -> Result<Response> {
+        let mut response = json_response(text);
         let crowded =
             self.app.gateway.crowded().into_iter().filter_map(|it| self.app.genesis.asset(it));
         let symbols = Vec::from_iter(crowded.map(|asset| asset.symbol.as_str())).join(",");

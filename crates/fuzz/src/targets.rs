@@ -232,6 +232,7 @@ impl Rig {
         commits.reverse();
         let closing = Certified { value: found[0], proof };
         let assets = vec![AssetStatement {
+            earlier: Vec::new(),
             asset: GROUP,
             commits,
             closing,

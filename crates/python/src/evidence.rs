@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pyo3::import_exception!(harbourline.errors, UnknownGroup);
+pyo3::import_exception!(harbourline.errors, CannotTell);
 
 /// No Python code runs under a lock here, so no thread can wait for one that waits for the GIL.
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -67,7 +68,13 @@ impl Verifier {
     }
 
     fn check_certificate(&self, certificate: Mirrored<FillCertificate>) -> PyResult<()> {
-        certificate.0.verify(&mut lock(&self.0)).map_err(forged)
+        let mut verifier = lock(&self.0);
+        match verify::unknown_group(verifier.genesis(), &certificate.0.evidence) {
+            Some(group) => {
+                Err(CannotTell::new_err(verify::SavedError::NoCharter(group).to_string()))
+            }
+            None => certificate.0.verify(&mut verifier).map_err(forged),
+        }
     }
 }
 

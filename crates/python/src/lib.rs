@@ -4,6 +4,7 @@
 mod codec;
 mod deferred;
 mod evidence;
+mod files;
 mod genesis;
 mod keys;
 mod mirror;
@@ -28,6 +29,7 @@ mod _native {
         codec::{decode, digest, encode, lineage_digest, merkle_root},
         deferred::Deferred,
         evidence::{Evidence, Verifier},
+        files::File,
         genesis::Genesis,
         keys::{Sealer, SecretKey, checksummed, is_signed, is_usable, pass_lock},
         requests::{action_ids, old_transfer_tag, subject},

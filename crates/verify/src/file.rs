@@ -1,10 +1,10 @@
 //! Any file that a trader keeps: which kind it is, what it proves, and what that rests on.
 
 use crate::proof::{Finding, SavedProof};
-use crate::saved::{evidence, to_text};
+use crate::saved::{evidence, know_groups, to_text};
 use crate::statement::{self, Statement, export};
-use crate::{Export, Grounds, Proved, SavedCertificate, SavedError, ServedFill, charters};
-use harbourline_types::{Charter, Genesis, GroupId, Newcomer, Verifier};
+use crate::{Export, Grounds, Proved, Proven, SavedCertificate, SavedError, ServedFill, charters};
+use harbourline_types::{Charter, Extract, Genesis, GroupId, Newcomer, Verifier};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -110,14 +110,22 @@ impl CheckedFile {
             }
             Form::Export => {
                 let charters = charters::learn(genesis, &export::voucher_texts(text.as_bytes()));
-                let (export, vouchers) = export::verify(genesis, text.as_bytes())?;
+                let (export, vouchers) =
+                    export::verify(genesis, text.as_bytes()).or_else(|error| {
+                        know_groups(genesis, &export::extracts(text.as_bytes()))
+                            .and(Err(error.into()))
+                    })?;
                 let mut file = CheckedFile::export(export);
                 file.grounds.vouchers = vouchers;
                 Ok(file.with_charters(charters))
             }
             Form::Statement => {
                 let charters = charters::learn(genesis, &statement::voucher_texts(text.as_bytes()));
-                let (statement, vouchers) = statement::verify_vouched(genesis, text.as_bytes())?;
+                let (statement, vouchers) = statement::verify_vouched(genesis, text.as_bytes())
+                    .or_else(|error| {
+                        know_groups(genesis, &statement::extracts(text.as_bytes()))
+                            .and(Err(error.into()))
+                    })?;
                 let mut file = CheckedFile::statement(statement);
                 file.grounds.vouchers = vouchers;
                 Ok(file.with_charters(charters))
@@ -171,25 +179,49 @@ impl CheckedFile {
         self
     }
 
-    /// The groups that a reader must know. If in doubt, all.
-    fn groups(&self, genesis: &Genesis) -> BTreeSet<GroupId> {
-        let Contents::Certificate(_, proved) = &self.contents else {
-            return genesis.groups().collect();
+    fn extracts(&self) -> Vec<Extract> {
+        let proven: Vec<_> = match &self.contents {
+            Contents::Certificate(saved, _) => return saved.extracts(),
+            Contents::Proof(saved, _) => return saved.extracts(),
+            Contents::Statement(statement) => statement.proofs().collect(),
+            Contents::Export(export) => export.evidence.iter().collect(),
         };
-        let signers = self.grounds.headers.iter().map(|it| it.header.group);
-        let signed =
-            proved.facts.iter().flat_map(|it| &it.signed).flat_map(|it| it.action.limits());
-        let traded = proved.fills.iter().flat_map(|it| &it.trades).map(|it| it.market);
-        let pairs = signed.map(|it| it.market).chain(traded).filter_map(|it| genesis.market(it));
-        let is_unsigned = proved.facts.as_ref().is_some_and(|it| it.signed.is_none());
-        let named = signers.chain(pairs.flat_map(|it| [it.base, it.quote]));
-        if is_unsigned { genesis.groups().collect() } else { named.collect() }
+        proven.into_iter().map(|it| it.extract().clone()).collect()
     }
 
-    /// Writes it with the vouchers that it now has.
+    /// The groups that it names, and that have joined since the founding.
+    pub fn added_groups(&self, genesis: &Genesis) -> BTreeSet<GroupId> {
+        if genesis.newcomers().next().is_none() {
+            return BTreeSet::new();
+        }
+        let mut groups = charters::named(genesis, &self.extracts());
+        groups.retain(|it| genesis.newcomer(*it).is_some());
+        groups
+    }
+
+    /// All that it rests on for a reader who has only the genesis file. That includes the charters
+    /// of its added groups, whose signers may need vouchers like any others.
+    pub fn grounds_for_strangers(&self, genesis: &Genesis) -> Grounds {
+        let (mut grounds, groups) = (self.grounds.clone(), self.added_groups(genesis));
+        if groups.is_empty() && grounds.vouchers.is_empty() {
+            return grounds;
+        }
+        let mut verifier = Verifier::new(genesis.as_founded().into());
+        let vouchers = Vec::from_iter(grounds.vouchers.iter().map(|it| it.extract().clone()));
+        let carried = Charter::among(&mut verifier, &vouchers);
+        let lacks = |group: &GroupId| carried.iter().all(|it| it.newcomer.group != *group);
+        let lacking = groups.into_iter().filter(lacks).filter_map(|it| genesis.charter(it));
+        let added = Vec::from_iter(lacking.flat_map(|it| it.readings.clone()));
+        let readings = carried.iter().flat_map(|it| &it.readings).chain(&added);
+        grounds.headers.extend(readings.map(|it| it.header.clone()));
+        let added = verifier.verify_each(added).into_iter().flatten();
+        grounds.vouchers.extend(added.map(|it| Proven::new(it, genesis.id())));
+        grounds
+    }
+
+    /// Writes it with the vouchers that it now has, and the charters that it needs.
     pub fn write(&self, genesis: &Genesis, mut out: impl Write) -> std::io::Result<()> {
-        let mut proven = self.grounds.vouchers.clone();
-        charters::enclose(genesis, self.groups(genesis), &mut proven);
+        let proven = self.grounds_for_strangers(genesis).vouchers;
         let extracts = proven.iter().map(|voucher| voucher.extract());
         let vouchers = extracts.map(to_text).collect();
         let json = match &self.contents {

@@ -68,6 +68,10 @@ impl AccountCommit {
     /// How many of the account's own actions here are without their signed requests, and not among
     /// `named`. Each was admitted before the commits at hand, or before format 5.
     pub fn unsigned(&self, named: &HashSet<ActionId>) -> usize {
+        self.unsigned_actions(named).len()
+    }
+
+    pub(crate) fn unsigned_actions(&self, named: &HashSet<ActionId>) -> Vec<ActionId> {
         let (account, records) = (self.change.account, self.proven.records().iter());
         let signed = records.flat_map(|(_, record)| Signed::all_in(record));
         let signed: HashSet<_> = signed.map(|signed| signed.id).collect();
@@ -84,7 +88,7 @@ impl AccountCommit {
         self.records()
             .filter_map(own_action)
             .filter(|id| !signed.contains(id) && !named.contains(id))
-            .count()
+            .collect()
     }
 
     /// The account's records other than its change, in order.

@@ -20,6 +20,7 @@ mod trade;
 
 pub use answer::*;
 pub use bookmark::*;
+pub use charters::unknown_group;
 pub use evidence::*;
 pub use export::*;
 pub use facts::*;

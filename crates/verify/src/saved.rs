@@ -29,6 +29,10 @@ pub enum SavedError {
     Statement(#[from] crate::statement::StatementError),
     #[error("it belongs to the network {0}, not to this genesis file's")]
     OtherNetwork(NetworkId),
+    #[error(
+        "cannot tell: it rests on the asset number {0}, which is not in the genesis file, and it carries no charter of that; the running network can tell"
+    )]
+    NoCharter(harbourline_types::GroupId),
     #[error(transparent)]
     Invalid(#[from] CertificateError),
     #[error("its records are genuine, but do not belong together")]
@@ -88,16 +92,25 @@ pub(crate) fn evidence(verifier: &mut Verifier, texts: &[String]) -> Result<Evid
     Ok(evidence)
 }
 
-pub(crate) fn headers(texts: &[String]) -> impl Iterator<Item = Arc<SignedHeader>> {
-    texts.iter().filter_map(|text| from_text::<Extract>(text).ok()).map(|extract| extract.header)
+/// Without this check, what an unknown group has signed would seem forged.
+pub(crate) fn know_groups(genesis: &Genesis, extracts: &[Extract]) -> Result<(), SavedError> {
+    crate::unknown_group(genesis, extracts).map_or(Ok(()), |it| Err(SavedError::NoCharter(it)))
+}
+
+/// Those that decode, whoever signed them.
+pub(crate) fn extracts(texts: &[String]) -> impl Iterator<Item = Extract> {
+    texts.iter().filter_map(|text| from_text(text).ok())
 }
 
 impl SavedCertificate {
     /// Every header that a file which verifies rests on. Their signers may since have been replaced.
     pub fn headers(&self) -> Vec<Arc<SignedHeader>> {
+        self.extracts().into_iter().map(|extract| extract.header).collect()
+    }
+
+    pub(crate) fn extracts(&self) -> Vec<Extract> {
         let fills = self.fills.iter().filter_map(|text| from_text::<FillCertificate>(text).ok());
-        let of_fills = fills.flat_map(|fill| fill.evidence).map(|extract| extract.header);
-        headers(&self.records).chain(of_fills).collect()
+        extracts(&self.records).chain(fills.flat_map(|fill| fill.evidence)).collect()
     }
 
     /// It holds the signed request if the answer has [`Answer::admitted`].
@@ -108,7 +121,12 @@ impl SavedCertificate {
 
     /// A file that proves these fills, and nothing about any order as a whole.
     pub fn of_fills(genesis: &Genesis, fills: &[Fill]) -> SavedCertificate {
-        let fills = fills.iter().map(|fill| to_text(&fill.certificate())).collect();
+        Self::of_certificates(genesis, &Vec::from_iter(fills.iter().map(Fill::certificate)))
+    }
+
+    /// As [`SavedCertificate::of_fills`].
+    pub fn of_certificates(genesis: &Genesis, fills: &[FillCertificate]) -> SavedCertificate {
+        let fills = fills.iter().map(to_text).collect();
         SavedCertificate {
             network: *genesis.id(),
             records: Vec::new(),
@@ -137,6 +155,7 @@ impl SavedCertificate {
         if self.records.is_empty() && self.fills.is_empty() {
             return Err(SavedError::Malformed("it is empty".to_owned()));
         }
+        know_groups(genesis, &self.extracts())?;
         let mut verifier = Verifier::new(genesis.clone());
         let records = evidence(&mut verifier, &self.records)?;
         let mut certificates = Vec::<FillCertificate>::new();
@@ -202,6 +221,7 @@ impl ServedFill {
     /// The certificate in its evidence, whatever the other fields say.
     pub fn certificate(&self, genesis: &Arc<Genesis>) -> Result<SavedCertificate, SavedError> {
         let at = self.at.parse().map_err(SavedError::Malformed)?;
+        know_groups(genesis, &Vec::from_iter(extracts(&self.evidence)))?;
         let mut verifier = Verifier::new(genesis.clone());
         let mut evidence = evidence(&mut verifier, &self.evidence)?;
         evidence.gather(at, &mut verifier, |_| None);

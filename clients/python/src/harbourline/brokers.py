@@ -13,6 +13,7 @@ from collections.abc import (
     Callable,
     Collection,
     Hashable,
+    Iterable,
     Mapping,
     Sequence,
 )
@@ -37,6 +38,7 @@ from .reading import Read
 from .roster import Roster
 from .survey import Survey
 from .transport import BROKER_FAULTS, BrokerError, Query, Transport
+from .vouchers import Vouchers
 from .vouching import Vouching
 from .wire import Extract, Header
 
@@ -79,6 +81,7 @@ class Brokers:
         self._roster = Roster(self.verifier)
         self._survey = Survey(network, self._roster, self.urls, self.ask_unjudged)
         self._vouching = Vouching(network, self._roster, self._true_digest)
+        self._vouchers = Vouchers(network, self._roster, self._voucher)
 
     def read_as(self, key: Key, account: bytes | None) -> None:
         """Has `key` sign a pass for each call about an account. Most test networks need none."""
@@ -143,6 +146,7 @@ class Brokers:
     async def close(self) -> None:
         self.transport.shut()
         self._decoding.close()
+        await self._vouchers.close()
         await self._vouching.close()
         await self._survey.close()
         await self.transport.close()
@@ -174,7 +178,15 @@ class Brokers:
         if evidence.proofs.names_unknown_market():
             with suppress(Unavailable):
                 await self.apart(self.patience).learn_assets()
+        if any(it.header.group in self.network.charters for it in extracts) and any(
+            isinstance(it, r.Filled) for it in evidence.records.values()
+        ):
+            await self._vouchers.renew_charters(self.patience)
         return evidence
+
+    async def gather_vouchers(self, extracts: Iterable[Extract]) -> None:
+        """Gets what a file of these needs, for a stranger to check it offline."""
+        await self._vouchers.gather(extracts, self._last_word_within)
 
     async def learn_assets(self) -> None:
         """Learns each newcomer that over half of the founding groups certify now (L7)."""
@@ -240,18 +252,21 @@ class Brokers:
         return Read(evidence, nonce, Instant.now(), self._passes.clocks if self._passes else None)
 
     async def _true_digest(self, header: Header) -> bytes | None:
+        return None if header.is_countersigned else (await self._voucher(header))[0]
+
+    async def _voucher(self, header: Header) -> tuple[bytes | None, Extract]:
         group, height = header.group, header.height
         query: Query = {"asset": self.network.assets[group].symbol, "height": height}
 
-        async def attempt(url: str) -> bytes | None:
+        async def attempt(url: str) -> tuple[bytes | None, Extract]:
             read = await self.ask_unjudged(url + "/v1/header", query)
             digest = read.reading(group, r.HeaderQuery(height), r.HeaderReading).digest
             await self._survey.catch_up([read.extracts[group]])
             if self._roster.retired([read.extracts[group]]):
                 raise Forged("it is signed by keys that have been retired")
-            return digest
+            return digest, read.extracts[group]
 
-        return None if header.is_countersigned else await self.race(attempt)
+        return await self.race(attempt)
 
     async def race(
         self,

@@ -1,12 +1,13 @@
 """Fetches the certificates of fills that have settled."""
 
 from collections.abc import AsyncGenerator
+from contextlib import suppress
 from functools import partial
 
 from . import records as r
 from .brokers import Brokers
 from .chains import AccountChain
-from .errors import BadRequest, Forged, Unavailable
+from .errors import BadRequest, CannotTell, Forged, Unavailable
 from .fills import lacks_proof
 from .proofs import fetch_fills
 from .reading import Read
@@ -21,6 +22,12 @@ _LONGEST_GAP_MS = 600_000
 
 
 async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) -> FillCertificate:
+    certificate = await _fetch(brokers, at, account)
+    await brokers.gather_vouchers(certificate.evidence)
+    return certificate
+
+
+async def _fetch(brokers: Brokers, at: Ref, account: bytes | None) -> FillCertificate:
     if at.height >= COUNTERSIGNED:
         raise BadRequest("that place is in no history; the order's own answer has the certificate")
     found = await brokers.race(partial(_record_or_share, brokers, at, account))
@@ -39,7 +46,7 @@ async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) ->
 
 async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) -> None:
     """Raises unless the present members stand behind it (T4)."""
-    brokers.verifier.signatures.check_certificate(certificate)
+    await _check_signatures(brokers, certificate)
     terms, evidence = certificate.terms, certificate.evidence
     committed = [extract for extract in evidence if not extract.header.is_countersigned]
     await brokers.race(lambda _: brokers.confirm(committed))
@@ -47,6 +54,17 @@ async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) ->
     order = terms.trades[0].claimant.order
     if len(committed) < len(evidence) and terms not in await fetch_fills(brokers, order):
         raise Forged("the countersigned fill is not in the group's history")
+    await brokers.gather_vouchers(committed)
+
+
+async def _check_signatures(brokers: Brokers, certificate: FillCertificate) -> None:
+    with suppress(CannotTell):
+        return brokers.verifier.signatures.check_certificate(certificate)
+    await brokers.learn_assets()
+    try:
+        return brokers.verifier.signatures.check_certificate(certificate)
+    except CannotTell:
+        raise Forged("it rests on an asset that has never joined") from None
 
 
 async def _record_or_share(

@@ -29,7 +29,11 @@ class Forged(HarbourlineError):
     """Some bytes do not prove what they claim to."""
 
 
-class RetiredSigners(Forged):
+class CannotTell(HarbourlineError):
+    """A certificate may well be genuine, but it takes `confirm_certificate` to tell."""
+
+
+class RetiredSigners(CannotTell):
     """The signatures are valid, but their keys have been retired and could have signed since."""
 
 

@@ -1,19 +1,17 @@
 """Fill certificates (F5, P3)."""
 
-import base64
-import json
 from collections.abc import Iterable
 
+from ._native import File
 from .errors import RetiredSigners
 from .evidence import Evidence, Verifier
 from .network import Network
-from .postcard import encode
 from .records import Filled
 from .roster import Roster
 from .steps import (
     FillCertificate,
 )
-from .wire import Ref
+from .wire import Extract, Ref
 
 
 def lacks_proof(evidence: Evidence, at: Ref) -> bool:
@@ -34,6 +32,17 @@ def verify_certificate(network: Network, certificate: FillCertificate) -> None:
 
 
 def certificate_file(network: Network, certificates: Iterable[FillCertificate]) -> str:
-    """The text of a file that `harbourline verify` checks."""
-    fills = [base64.b64encode(encode(certificate)).decode() for certificate in certificates]
-    return json.dumps({"network": network.id, "records": [], "fills": fills})
+    """The text of a file that `harbourline verify` checks.
+
+    If signers have been replaced, it has what `fetch_fill` or `confirm_certificate` got for them.
+    """
+    fills = [*certificates]
+    if any(it.header.group not in network.assets for fill in fills for it in fill.evidence):
+        Roster(Verifier(network))
+    file = File.of_fills(network.genesis, fills, network.charter_readings())
+    return with_vouchers(network, file, [it for fill in fills for it in fill.evidence])
+
+
+def with_vouchers(network: Network, file: File, extracts: Iterable[Extract]) -> str:
+    headers = dict.fromkeys(it.header for it in (*extracts, *file.charters()))
+    return file.finish([network.vouchers[it] for it in headers if it in network.vouchers])

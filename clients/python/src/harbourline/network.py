@@ -175,6 +175,8 @@ class Network:
         # For each newcomer, the readings that prove it, and its handovers as of then (L7).
         self.charters: dict[int, list[wire.Extract]] = {}
         self.first_lineages: dict[int, tuple[wire.Handover, ...]] = {}
+        # Later members' word for headers that replaced ones have signed, for files to carry (T4).
+        self.vouchers: dict[wire.Header, wire.Extract] = {}
         for numbered in enumerate(genesis.assets):
             self.learn_asset(*numbered)
         for number, founded in enumerate(genesis.markets):
@@ -201,6 +203,9 @@ class Network:
     def _stated_market(self, number: int) -> Market | None:
         terms = self.genesis.market(number)
         return Market(number, terms, self.assets) if terms else None
+
+    def charter_readings(self) -> list[wire.Extract]:
+        return [reading for charter in self.charters.values() for reading in charter]
 
     def learn_asset(self, group: int, founded: wire.Asset) -> bool:
         """Returns false if it clashes with one that is known."""

@@ -4,19 +4,21 @@ import asyncio
 import json
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import field
+from dataclasses import field, replace
 from typing import Any, Literal
 
 from . import records as r
+from ._native import File
 from .brokers import Brokers
 from .errors import Forged
 from .evidence import Evidence, Finding
+from .fills import with_vouchers
 from .reading import Read
 from .results import Trade
 from .steps import FillId, Stage, Terms
 from .trades import own_trades
 from .transport import BROKER_FAULTS, Query
-from .wire import Id, Place, Sweep, Take, struct
+from .wire import Extract, Id, Place, Sweep, Take, struct
 
 ProofKind = Literal["limit", "claims", "cancel"]
 
@@ -48,7 +50,8 @@ class Proof:
 
 async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id | None) -> Proof:
     query: Query = {"claimant": str(claimant)} if claimant else {}
-    asked_at = await _height_now(brokers, order)
+    asked_at, network = await _height_now(brokers, order), brokers.network
+    extracts: dict[str, list[Extract]] = {}
 
     async def attempt(url: str) -> Proof:
         answer, evidence = await _records(brokers, f"{url}/v1/proofs/{kind}/{order}", query)
@@ -57,10 +60,14 @@ async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id
         question = {"network": brokers.network.id, "proof": kind, "order": str(order), **query}
         public = {"public": True} if answer.get("public") else {}
         file = json.dumps({**question, **public, "records": answer["records"]})
+        extracts[file] = [*evidence.extracts.values()]
         return _proof(evidence, found, kind, order, file)
 
     proof = await brokers.race(attempt)
-    return (await _whole_proof(brokers, attempt) if proof.is_public else None) or proof
+    proof = (await _whole_proof(brokers, attempt) if proof.is_public else None) or proof
+    await brokers.gather_vouchers(extracts[proof.file])
+    file = File.of_proof(network.genesis, proof.file, network.charter_readings())
+    return replace(proof, file=with_vouchers(network, file, extracts[proof.file]))
 
 
 async def _whole_proof(

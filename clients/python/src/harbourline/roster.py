@@ -168,7 +168,7 @@ def _to_json(network: Network, lineages: dict[int, Lineage], confirmed_at: int |
         "lineages": rows,
         "confirmed_at": confirmed_at,
     }
-    if readings := [each for charter in network.charters.values() for each in charter]:
+    if readings := network.charter_readings():
         contents["charters"] = [base64.b64encode(encode(each)).decode() for each in readings]
     return json.dumps(contents, indent=2, default=bytes.hex)
 

@@ -71,6 +71,6 @@ pub async fn proof(call: Call) -> Result<Response> {
     let _turn = call.app.history_turn(Some(question.order.group)).await?;
     match call.app.gateway.prove(question).await? {
         Err(Failure::Unproven(why)) => Err(Code::NotFound.because(why)),
-        proof => call.plain(json!(proof?)),
+        proof => call.file(harbourline_client::CheckedFile::proof(&call.app.genesis, proof?)).await,
     }
 }

@@ -4,7 +4,7 @@ use crate::error::{Code, Error, Result};
 use crate::render::{self, merge, text};
 use crate::{app::App, bundle::Bundle, call::Call, limits};
 use axum::response::Response;
-use harbourline_client::{Proven, SavedCertificate};
+use harbourline_client::{CheckedFile, Proven, SavedCertificate};
 use harbourline_types::{FillId, FillStage, GroupId, Height, Record, RecordRef, Trade};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -76,7 +76,8 @@ pub async fn file(call: Call) -> Result<Response> {
     let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
     let _turn = app.history_turn(Some(at.group)).await?;
     let fill = app.gateway.fill(at).await?.ok_or_else(|| no_fill(at))?;
-    call.plain(json!(SavedCertificate::of_fills(&app.genesis, &[fill])))
+    let saved = SavedCertificate::of_fills(&app.genesis, &[fill]);
+    call.file(CheckedFile::certificate(&app.genesis, saved)).await
 }
 
 /// The record at `at` with its certificate. For one pair's settlement of a wider fill it is the record

@@ -4,9 +4,11 @@ use super::options::{Assets, Online, time};
 use super::report::Report;
 use super::show;
 use super::signers::{self, REACH_WITHIN, Vouch};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use harbourline_client::{Answer, CheckedFile, Client, Contents, Form, SavedCertificate};
+use harbourline_client::{
+    Answer, CheckedFile, Client, Contents, Form, SavedCertificate, SavedError,
+};
 use harbourline_replica::{Accusation, Evidence};
 use harbourline_types::{Genesis, Millis, RecordRef};
 use std::path::{Path, PathBuf};
@@ -35,19 +37,25 @@ impl NewFile {
         file: &mut CheckedFile,
         (online, client): (&Online, &Client),
     ) -> Result<()> {
-        if let Err(error) = signers::check(
-            (client.genesis(), file),
-            (&online.offline, Some(client)),
-            Vouch::Retired,
-        )
-        .await
-        {
-            harbourline_console::eprintln!(
-                "warning: {} may not verify offline: {error:#}",
-                self.path.display()
-            );
+        let local = (&online.offline, Some(client));
+        match signers::check((client.genesis(), file), local, Vouch::Retired).await {
+            Ok(_) => self.complete(file, client).await,
+            Err(error) => self.warn(format_args!("{error:#}")),
         }
         self.write(client.genesis(), file)
+    }
+
+    async fn complete(&self, file: &mut CheckedFile, client: &Client) {
+        match client.with_timeout(REACH_WITHIN).vouch_for(file).await {
+            Ok(true) => {}
+            Ok(false) => self.warn("no member that answers can vouch for some of its signers"),
+            Err(error) => self.warn(error),
+        }
+    }
+
+    fn warn(&self, why: impl std::fmt::Display) {
+        let name = self.path.display();
+        harbourline_console::eprintln!("warning: {name} may not verify offline: {why}");
     }
 
     fn write(mut self, genesis: &Genesis, file: &CheckedFile) -> Result<()> {
@@ -211,14 +219,25 @@ impl Verify {
             }
         };
         // What only the file says of newcomers must not reach the client, or its roster file.
-        let genesis = Arc::new(Genesis::clone(&genesis));
-        let checked = self.check((&genesis, client), &bytes).await;
-        let (report, file) = checked.with_context(|| format!("{name} does not verify"))?;
-        if let Some(copy) = copy {
-            copy.write(
-                &genesis,
-                file.as_ref().context("evidence against a member needs no renewal")?,
-            )?;
+        let (known, mut genesis) = (&genesis, Arc::new(Genesis::clone(&genesis)));
+        let mut checked = self.check((&genesis, client.clone()), &bytes).await;
+        if let (Err(error), Some(client)) = (&checked, &client)
+            && let Some(&SavedError::NoCharter(group)) = error.downcast_ref()
+            && client.learn_assets().await.is_ok()
+        {
+            genesis = Arc::new(Genesis::clone(known));
+            checked = match genesis.asset(group) {
+                Some(_) => self.check((&genesis, Some(client.clone())), &bytes).await,
+                None => {
+                    Err(anyhow!("it rests on the asset number {group}, which has never joined"))
+                }
+            };
+        }
+        let (report, mut file) = checked.with_context(|| format!("{name} does not verify"))?;
+        if let Some((copy, client)) = copy.zip(client) {
+            let file = file.as_mut().context("evidence against a member needs no renewal")?;
+            copy.complete(file, &client).await;
+            copy.write(&genesis, file)?;
         }
         self.online.print(report)?;
         file.as_ref().map_or(Ok(()), verdict)
@@ -250,8 +269,9 @@ impl Verify {
 }
 
 fn check_accusation(genesis: &Arc<Genesis>, accusation: &Accusation) -> Result<Report> {
-    let member = accusation.culprit(&mut harbourline_types::Verifier::new(genesis.clone()))?;
     let head = &accusation.evidence.block().head;
+    genesis.asset(head.group).ok_or(SavedError::NoCharter(head.group))?;
+    let member = accusation.culprit(&mut harbourline_types::Verifier::new(genesis.clone()))?;
     let seat = format!("{}/{}", genesis[head.group].symbol, head.author);
     let (firm, key, epoch, round) = (member.firm, member.key, head.epoch, head.round);
     let offence = match accusation.evidence {

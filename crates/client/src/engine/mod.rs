@@ -182,7 +182,7 @@ impl Core {
     }
 
     fn question_id(&mut self, group: GroupId, nonce: Option<Tag>) -> ActionId {
-        let tag = nonce.unwrap_or_else(|| Tag(self.random.bytes()));
+        let tag = nonce.unwrap_or_else(|| self.random_tag());
         let mut id = ActionId { admit_by: self.admit_by(group), group, tag };
         while self.jobs.questions.contains_key(&id) {
             id.admit_by = id.admit_by.wrapping_add(1);

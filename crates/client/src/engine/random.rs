@@ -26,3 +26,9 @@ impl Random {
         u128::from_le_bytes(self.bytes()) as u64
     }
 }
+
+impl super::Core {
+    pub(crate) fn random_tag(&mut self) -> harbourline_types::Tag {
+        harbourline_types::Tag(self.random.bytes())
+    }
+}

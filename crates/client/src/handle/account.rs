@@ -5,10 +5,16 @@ use super::reads::distinct;
 use super::repair::Schedule;
 use super::{Client, Error};
 use crate::descent::Descent;
-use crate::statement::{AssetStatement, Statement};
-use crate::{ACCOUNT_PAGE, AccountCommit, Bookmark, Core, Options, Reply, SettledTrade, Unserved};
-use harbourline_types::{Account, Fetch, FillId, GroupId, Height, Millis, Seat, Select};
+use crate::statement::{AssetStatement, EarlierRequests, Statement, closing_tag};
+use crate::{
+    ACCOUNT_PAGE, AccountCommit, Bookmark, Certified, Core, Options, Proven, Reply, SettledTrade,
+    Unserved,
+};
+use harbourline_types::{
+    Account, Balance, Fetch, FillId, GroupId, Height, Millis, Query, Reading, Seat, Select,
+};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use tokio::time::timeout;
 
 /// The height at which a walk was cut short, and why that commit is not served.
@@ -158,6 +164,32 @@ impl Client {
         Ok(())
     }
 
+    async fn closing(&self, asset: GroupId, account: Account) -> Result<Certified<Balance>, Error> {
+        let read = self.request(move |core, now| {
+            let options =
+                Options { nonce: Some(closing_tag(core.random_tag())), ..Options::default() };
+            core.read(now, asset, Query::Balances(vec![account]), options)
+        });
+        let Reply::Reading(Reading::Balances(balances), proof) = read.await? else {
+            return Err(Error::Nonsense);
+        };
+        Ok(Certified { value: *balances.first().ok_or(Error::Nonsense)?, proof })
+    }
+
+    /// The requests from before `since` that took effect in `commits`, which are oldest first.
+    async fn earlier_requests(
+        &self,
+        of: (GroupId, Account),
+        commits: &[AccountCommit],
+        since: Millis,
+    ) -> Result<Vec<Arc<Proven>>, Error> {
+        let mut earlier = EarlierRequests::behind(&self.genesis, commits);
+        if let Some(first) = commits.first().filter(|_| earlier.may_be_at(since)) {
+            self.walk_back(of, first.change.previous, |commit| earlier.take(&commit)).await?;
+        }
+        Ok(earlier.oldest_first())
+    }
+
     /// An account's history in `assets`, from the group time `since` up to the present, or from
     /// where the custodians' history starts if that is later.
     pub async fn statement(
@@ -167,7 +199,7 @@ impl Client {
         since: Millis,
     ) -> Result<Statement, Error> {
         let part = |client: Client, asset| async move {
-            let (closing, mut commits) = (client.balance(asset, account).await?, Vec::new());
+            let (closing, mut commits) = (client.closing(asset, account).await?, Vec::new());
             let keep = |commit: AccountCommit| {
                 let is_wanted = commit.proven.header().time >= since;
                 commits.extend(is_wanted.then_some(commit));
@@ -178,7 +210,11 @@ impl Client {
             let (is_pruned, is_away) = (cut.is_some(), cut == Some(Unserved::Away));
             client.restore_requests((asset, account), &mut commits).await?;
             commits.reverse();
-            Ok(AssetStatement { asset, commits, closing, is_pruned, is_away })
+            let earlier = match is_pruned {
+                true => Vec::new(),
+                false => client.earlier_requests((asset, account), &commits, since).await?,
+            };
+            Ok(AssetStatement { asset, earlier, commits, closing, is_pruned, is_away })
         };
         let parts = self.in_each(assets, part).await.into_iter().map(|(_, part)| part);
         Ok(Statement { account, assets: parts.collect::<Result<_, Error>>()? })

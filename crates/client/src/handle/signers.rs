@@ -1,7 +1,7 @@
 //! Whether a saved certificate's signers spoke for their group (T4).
 
 use super::{Client, Error};
-use crate::{Evidence, Options, Proven, Reply};
+use crate::{CheckedFile, Evidence, Options, Proven, Reply};
 use harbourline_types::{GroupId, Header, Query, Reading, Record, Roster, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +33,20 @@ impl Client {
     /// Whether answers wait because some groups answer, but too few to confirm the members (T3).
     pub async fn is_unconfirmed(&self) -> bool {
         self.call(|hub| hub.driver.core().lacks_witnesses()).await.unwrap_or_default()
+    }
+
+    /// Adds to `file` what a stranger needs to check it offline: the charters of its added assets, and
+    /// the present members' word for whatever replaced ones have signed. Says whether it now has all.
+    pub async fn vouch_for(&self, file: &mut CheckedFile) -> Result<bool, Error> {
+        let (genesis, added) = (&self.genesis, file.added_groups(&self.genesis));
+        if added.iter().any(|group| genesis.charter(*group).is_none()) {
+            self.learn_assets().await?;
+        }
+        file.grounds = file.grounds_for_strangers(genesis);
+        let roster = self.call(|hub| hub.driver.core().roster().clone()).await?;
+        let retired = file.grounds.unsupported(genesis, roster).map_err(|_| Error::Nonsense)?;
+        let verdicts = self.in_history(&retired, &mut file.grounds.vouchers).await?;
+        Ok(verdicts.iter().all(|it| *it == Some(true)))
     }
 
     /// Whether each header is the one that its group's present members have at its height. `None`

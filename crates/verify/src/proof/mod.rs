@@ -316,7 +316,11 @@ impl SavedProof {
 
     /// As [`crate::SavedCertificate::headers`].
     pub fn headers(&self) -> Vec<Arc<harbourline_types::SignedHeader>> {
-        crate::saved::headers(&self.records).collect()
+        self.extracts().into_iter().map(|extract| extract.header).collect()
+    }
+
+    pub(crate) fn extracts(&self) -> Vec<harbourline_types::Extract> {
+        crate::saved::extracts(&self.records).collect()
     }
 
     /// Checks the file against `genesis` alone.
@@ -326,6 +330,7 @@ impl SavedProof {
         }
         let id = |text: &String| text.parse().map_err(SavedError::Malformed);
         let (order, claimant) = (id(&self.order)?, self.claimant.as_ref().map(id).transpose()?);
+        crate::saved::know_groups(genesis, &self.extracts())?;
         let mut verifier = Verifier::new(genesis.clone());
         let evidence = evidence(&mut verifier, &self.records)?;
         let records = evidence.extracts().iter().flat_map(|proven| proven.records());

@@ -3,10 +3,23 @@
 /// Spreadsheets keep this many significant digits of a number.
 const KEPT_DIGITS: usize = 15;
 
+/// What spreadsheets read as a month, a day or a truth value, in English, German, French, Spanish,
+/// Italian, Portuguese and Dutch. They take a word's beginning too.
+const VALUE_WORDS: &str = "january february march april may june july august september october \
+    november december monday tuesday wednesday thursday friday saturday sunday true false \
+    jänner märz mrz mai juni juli oktober dezember wahr falsch \
+    janvier février mars avril juin juillet août septembre octobre novembre décembre vrai faux \
+    enero febrero marzo abril mayo junio julio agosto septiembre octubre noviembre diciembre \
+    verdadero falso gennaio febbraio aprile maggio giugno luglio settembre ottobre dicembre vero \
+    janeiro fevereiro março maio junho julho setembro outubro novembro dezembro verdadeiro \
+    januari februari maart mrt mei augustus waar onwaar";
+
 /// A name that came from outside. One that could be read as a formula, a number or a date gets an
 /// apostrophe before it.
 pub fn text(name: &str) -> String {
-    if name.starts_with(char::is_alphabetic) { name.to_owned() } else { format!("'{name}") }
+    let word = name.split(|it: char| !it.is_alphabetic()).next().unwrap_or("").to_lowercase();
+    let is_value = word.len() >= 3 && VALUE_WORDS.split(' ').any(|it| it.starts_with(&word));
+    if word.is_empty() || is_value { format!("'{name}") } else { name.to_owned() }
 }
 
 /// A cell with its control characters escaped, which a spreadsheet may drop and a terminal obey.
@@ -47,14 +60,30 @@ fn value(cell: &str) -> Option<(bool, String, i64)> {
     })
 }
 
-/// Whether `found` says what `written` said. A spreadsheet may drop the apostrophe, or write
-/// `240.00` as `240` and `0.00000001` as `1E-08`.
-pub fn same(written: &str, found: &str) -> bool {
-    let [written, found] = [written, found].map(|cell| cell.trim().trim_start_matches('\''));
-    let time = |cell: &str| cell.parse::<jiff::Timestamp>().ok();
-    written.eq_ignore_ascii_case(found)
-        || value(written).is_some_and(|written| value(found) == Some(written))
-        || time(written).is_some_and(|written| time(found) == Some(written))
+/// A time, also as Gnumeric writes it: with slashes, and in UTC without saying so.
+pub fn time(cell: &str) -> Option<jiff::Timestamp> {
+    let cell = cell.replace('/', "-");
+    let in_utc = || jiff::tz::Offset::UTC.to_timestamp(cell.parse().ok()?).ok();
+    // A civil time's parser would skip the name of a zone.
+    cell.parse().ok().or_else(|| in_utc().filter(|_| !cell.contains('[')))
+}
+
+/// Whether `found` says in `column` what `written` said. A spreadsheet may drop the apostrophe, or
+/// write the amount `240.00` as `240` and `0.00000001` as `1E-08`. Text counts letter for letter.
+pub fn same(column: &str, written: &str, found: &str) -> bool {
+    let unmarked = |cell| str::strip_prefix(cell, '\'').unwrap_or(cell);
+    let (written, bare) = (unmarked(written), unmarked(found));
+    // Cells are read without the spaces around them.
+    let is_as_written = written.trim_end() == bare || written.trim() == found;
+    is_as_written
+        || match column {
+            "time" | "as_of" => time(written).is_some_and(|it| time(bare) == Some(it)),
+            "sequence" | "amount" | "free" | "escrowed" | "size" | "price" | "balance" => {
+                value(written).is_some_and(|it| value(bare) == Some(it))
+            }
+            "account" | "signed_by" => written.eq_ignore_ascii_case(bare),
+            _ => false,
+        }
 }
 
 #[cfg(test)]
@@ -72,17 +101,49 @@ mod tests {
     }
 
     #[test]
-    fn numbers_and_times_compare_by_value() {
-        for (written, found) in [
-            ("240.00", "240"),
-            ("0.00000001", "1E-08"),
-            ("-0.00", "0"),
-            ("2027-01-05T00:59:59.170Z", "2027-01-05 01:59:59.17+01:00"),
-        ] {
-            assert!(same(written, found), "{written} {found}");
+    fn a_name_that_reads_as_a_date_or_a_truth_is_marked_as_text() {
+        for name in ["jan-9", "DEC27", "Sept 3", "okt.9", "true", "Mon Jan 4"] {
+            assert_eq!(text(name), format!("'{name}"));
         }
-        for (written, found) in [("240.00", "24"), ("1", "-1"), ("0", ""), ("123456", "1.2E+05")] {
-            assert!(!same(written, found), "{written} {found}");
+        for name in ["web-9", "market-1", "a1"] {
+            assert_eq!(text(name), name);
+        }
+    }
+
+    #[test]
+    fn numbers_and_times_compare_by_value() {
+        let time = "2027-01-05T00:59:59.170Z";
+        for (column, written, found, is_same) in [
+            ("amount", "240.00", "240", true),
+            ("size", "0.00000001", "1E-08", true),
+            ("amount", "-0.00", "0", true),
+            ("time", time, "2027-01-05 01:59:59.17+01:00", true),
+            ("as_of", time, "2027/01/05 00:59:59.17", true),
+            ("time", time, "2027/01/05 00:59:59", false),
+            ("time", time, "2027/01/05 00:59:59.17-01:00", false),
+            ("time", time, "2027-01-05 00:59:59.17[Japan]", false),
+            ("amount", "240.00", "24", false),
+            ("amount", "1", "-1", false),
+            ("free", "0", "", false),
+            ("price", "123456", "1.2E+05", false),
+        ] {
+            assert_eq!(same(column, written, found), is_same, "{written} {found}");
+        }
+    }
+
+    #[test]
+    fn text_compares_letter_for_letter() {
+        for (column, written, found, is_same) in [
+            ("client_id", "'0004711", "0004711", true),
+            ("client_id", "''a", "'a", true),
+            ("client_id", "''a", "a", false),
+            ("client_id", "a", "''a", false),
+            ("client_id", "'0004711", "'4.711e3", false),
+            ("client_id", "'0004711", "4711", false),
+            ("client_id", "'2027-01-05T01:00Z", "'2027-01-05T02:00+01", false),
+            ("note", "memo: to 1QxYzWk", "memo: to 1qXyZwK", false),
+        ] {
+            assert_eq!(same(column, written, found), is_same, "{written} {found}");
         }
     }
 }

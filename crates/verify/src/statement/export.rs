@@ -56,12 +56,16 @@ pub fn write(
     writer.flush()
 }
 
+pub fn extracts(csv: &[u8]) -> Vec<harbourline_types::Extract> {
+    crate::saved::extracts(&verify::encoded(&read(csv).unwrap_or_default()).1).collect()
+}
+
 pub fn voucher_texts(csv: &[u8]) -> Vec<String> {
     verify::encoded(split_at_vouchers(&read(csv).unwrap_or_default()).1).1
 }
 
 fn time_in(line: &Line) -> Option<Millis> {
-    line.cells[0].parse::<jiff::Timestamp>().ok()?.as_millisecond().try_into().ok()
+    cells::time(&line.cells[0])?.as_millisecond().try_into().ok()
 }
 
 /// What the file proves, with the vouchers that it carries.

@@ -6,11 +6,13 @@
 
 mod cells;
 pub(crate) mod export;
+mod requests;
 mod rows;
 mod verify;
 
+pub use requests::{EarlierRequests, closing_tag};
 pub use verify::{StatementError, verify};
-pub(crate) use verify::{has_header, verify_vouched, voucher_texts};
+pub(crate) use verify::{extracts, has_header, verify_vouched, voucher_texts};
 
 use crate::{AccountCommit, Certified, Proven};
 use harbourline_types::{
@@ -24,6 +26,8 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct AssetStatement {
     pub asset: GroupId,
+    /// The requests from before the first commit that took effect only later, oldest first.
+    pub earlier: Vec<Arc<Proven>>,
     /// Oldest first and with no gap, up to the closing balance.
     pub commits: Vec<AccountCommit>,
     pub closing: Certified<Balance>,
@@ -35,9 +39,10 @@ pub struct AssetStatement {
 
 impl AssetStatement {
     /// How many of the account's actions here are without their signed requests. Each was admitted
-    /// before its first commit, or before format 5, when nothing named an account's requests.
+    /// in history that is not served, or before format 5, when nothing named an account's requests.
     pub fn unsigned(&self) -> usize {
-        let named = crate::named_in(&self.commits);
+        let mut named = crate::named_in(&self.commits);
+        named.extend(self.earlier.iter().flat_map(|it| requests::actions_in(it)).map(|it| it.id));
         self.commits.iter().map(|commit| commit.unsigned(&named)).sum()
     }
 
@@ -58,7 +63,10 @@ impl Statement {
     /// The record of the read that closes `part`.
     fn closing_read<'a>(&self, part: &'a AssetStatement) -> Option<&'a (RecordRef, Record)> {
         let closing = Some((self.account, part.closing.value));
-        part.closing.proof.records().iter().find(|(_, it)| verify::balance_in(it) == closing)
+        let reads = part.closing.proof.records().iter();
+        // Another caller may have read the same balance in that commit.
+        let reads = reads.filter(|(_, it)| verify::balance_in(it) == closing);
+        reads.min_by_key(|(_, it)| !it.subject().is_some_and(requests::are_listed))
     }
 
     /// The undecided fills that `part` may leave out, though its closing read has waited for them (S2).
@@ -69,10 +77,14 @@ impl Statement {
 
     /// Every header that it rests on. Their signers may since have been replaced.
     pub fn headers(&self) -> Vec<Arc<SignedHeader>> {
-        let proofs = self.assets.iter().flat_map(|asset| {
-            asset.commits.iter().map(|commit| &commit.proven).chain([&asset.closing.proof])
-        });
-        proofs.map(|proven| proven.extract().header.clone()).collect()
+        self.proofs().map(|proven| proven.extract().header.clone()).collect()
+    }
+
+    pub(crate) fn proofs(&self) -> impl Iterator<Item = &Arc<Proven>> {
+        self.assets.iter().flat_map(|asset| {
+            let commits = asset.commits.iter().map(|commit| &commit.proven);
+            asset.earlier.iter().chain(commits).chain([&asset.closing.proof])
+        })
     }
 
     pub fn write_csv(&self, genesis: &Genesis, out: impl Write) -> std::io::Result<()> {

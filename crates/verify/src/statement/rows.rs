@@ -1,13 +1,14 @@
 //! The rows that a statement's certificates stand for.
 
 use super::cells::{number, text};
+use super::requests::{self, action_of, actions_in, ends_orders};
 use super::{AssetStatement, Statement};
 use crate::{AccountCommit, OwnTrade, Proven, Signed, request_in, saved::to_text};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Completed, Escrowed, FillId, FillStage, Filled, Genesis,
-    GroupId, Limit, Record, RecordRef, Scale,
+    Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, FillId, FillStage,
+    Filled, Genesis, GroupId, Limit, Record, RecordRef, Scale,
 };
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
 pub const COLUMNS: [&str; 18] = [
     "time",
@@ -111,10 +112,16 @@ pub fn of<'a>(
     statement.assets.iter().flat_map(move |part| {
         let scale = genesis[part.asset].scale();
         let (group, account, claiming) = (part.asset, statement.account, HashMap::new());
-        let mut sheet =
-            Sheet { genesis, group, account, scale, layout, claiming, named: HashMap::new() };
+        let closing_id = statement.closing_read(part).and_then(|(_, read)| read.subject());
+        let records = part.commits.iter().flat_map(AccountCommit::records);
+        let shown = (closing_id.is_some_and(requests::are_listed))
+            .then(|| records.filter_map(|(_, record)| action_of(record)).collect());
+        let named = HashMap::new();
+        let mut sheet = Sheet { genesis, group, account, scale, layout, claiming, named, shown };
         let closing = sheet.closing(statement, part);
-        part.commits.iter().flat_map(move |commit| sheet.commit(commit)).chain(closing)
+        let earlier = Vec::from_iter(part.earlier.iter().flat_map(|it| sheet.earlier(it)));
+        let commits = part.commits.iter().flat_map(move |commit| sheet.commit(commit));
+        earlier.into_iter().chain(commits).chain(closing)
     })
 }
 
@@ -158,6 +165,19 @@ struct Sheet<'a> {
     claiming: HashMap<ActionId, Limit>,
     /// The actions of the requests that changes have named so far.
     named: HashMap<ActionId, Signed>,
+    /// The actions that have rows of their own. `None` for a statement with no `request` rows.
+    shown: Option<HashSet<ActionId>>,
+}
+
+fn signed_row(signed: Option<&Signed>, blank: &Row) -> Row {
+    Row {
+        signed_by: signed.map(|signed| signed.key.to_string()).unwrap_or_default(),
+        client_id: signed
+            .and_then(|it| it.client_id)
+            .map(|id| text(id.as_str()))
+            .unwrap_or_default(),
+        ..blank.clone()
+    }
 }
 
 impl Sheet<'_> {
@@ -170,6 +190,34 @@ impl Sheet<'_> {
         }
     }
 
+    /// The rows of requests from before the first commit, and then their certificate.
+    fn earlier(&mut self, proven: &Proven) -> Vec<Row> {
+        let blank = Row { sequence: String::new(), ..self.blank(proven, 0) };
+        let ends = actions_in(proven).filter(|it| ends_orders(&it.action));
+        let mut rows = Vec::from_iter(ends.filter_map(|it| self.request(&it, &blank)));
+        self.named.extend(actions_in(proven).map(|it| (it.id, it)));
+        let row = Row { entry: "earlier requests".into(), ..blank };
+        rows.extend(carrying(row, CERTIFICATE, &to_text(proven.extract())));
+        rows
+    }
+
+    /// The row of an action that ends orders, unless another row names its signer.
+    fn request(&mut self, signed: &Signed, blank: &Row) -> Option<Row> {
+        let (order, note) = match &signed.action {
+            Action::CancelAll { .. } => (signed.id, "cancel-all".into()),
+            Action::Cancel { order } => (*order, "cancel".into()),
+            Action::Reduce { order, .. } => (*order, "reduce".into()),
+            Action::Place(order) => (order.replaces?, "replace".into()),
+            Action::CancelAllAfter { after_ms: Some(_) } | Action::CancelSessionAt { .. } => {
+                (signed.id, "dead man's switch".into())
+            }
+            _ => return None,
+        };
+        let (entry, order) = ("request".into(), order.to_string());
+        let is_new = self.shown.as_mut()?.insert(signed.id);
+        is_new.then(|| Row { entry, order, note, ..signed_row(Some(signed), blank) })
+    }
+
     fn commit(&mut self, commit: &AccountCommit) -> Vec<Row> {
         let AccountCommit { change, proven } = commit;
         let (blank, account) = (self.blank(proven, change.sequence), self.account);
@@ -180,17 +228,19 @@ impl Sheet<'_> {
         let (mut rows, mut signed) = (Vec::new(), HashMap::new());
         let mut named = std::mem::take(&mut self.named);
         named.extend(commit.named_actions().filter(|_| has_requests).map(|it| (it.id, it)));
+        let has_fired = commit.records().any(|(_, record)| {
+            matches!(record, Record::Closed(Closed { cause: CloseCause::DeadMansSwitch, .. }))
+        });
         for (at, record) in proven.records() {
             if is_request(record) {
                 for action in Signed::all_in(record) {
+                    if ends_orders(&action.action) || has_fired && !action.action.is_bar() {
+                        rows.extend(self.request(&action, &blank));
+                    }
                     signed.entry(action.id).or_insert(action);
                 }
             } else if proven.concerns(*at, record, &account) {
-                let id = if let Record::Noted { id, .. } = record {
-                    Some(*id)
-                } else {
-                    record.subject()
-                };
+                let id = action_of(record);
                 let action = id.and_then(|id| signed.get(&id).or(named.get(&id)));
                 rows.extend(self.entries(record, action, &blank));
             }
@@ -291,12 +341,7 @@ impl Sheet<'_> {
             entry: entry.into(),
             order: order.to_string(),
             note,
-            signed_by: signed.map(|signed| signed.key.to_string()).unwrap_or_default(),
-            client_id: signed
-                .and_then(|s| s.client_id)
-                .map(|id| text(id.as_str()))
-                .unwrap_or_default(),
-            ..blank.clone()
+            ..signed_row(signed, blank)
         };
         let payment = |row: Row, from: &Account, to: &Account, atoms: Atoms| {
             let sides = [(from, to, false), (to, from, true)].into_iter();

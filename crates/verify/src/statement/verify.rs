@@ -57,7 +57,8 @@ impl Line {
     ) -> Result<(), StatementError> {
         for ((column, certified), found) in columns.iter().zip(certified).zip(&self.cells) {
             // Formats 2 and 3 wrote control characters as they are.
-            if !cells::same(certified, found) && !cells::same(&cells::printable(certified), found) {
+            let says = |written: &str| cells::same(column, written, found);
+            if !says(certified) && !says(&cells::printable(certified)) {
                 let [certified, found] =
                     [*certified, found].map(|cell| cell.chars().take(80).collect());
                 return Err(StatementError::Altered { row: self.number, column, certified, found });
@@ -188,8 +189,14 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
     let (account, _) =
         certificates.last().and_then(|last| closing(&last.1)).ok_or(StatementError::Unfinished)?;
     let (mut assets, mut commits) = (Vec::<AssetStatement>::new(), Vec::<AccountCommit>::new());
+    let mut earlier = Vec::<Arc<Proven>>::new();
     for (row, proven) in certificates {
-        let asset = proven.header().group;
+        let (asset, height) = (proven.header().group, proven.header().height);
+        let last_earlier = earlier.last().map(|it| it.header());
+        if last_earlier.is_some_and(|it| it.group != asset || it.height >= height) {
+            return Err(StatementError::Gap(row));
+        }
+        let is_request = |it: &Record| request_in(it).is_some_and(|it| it.request.owner == account);
         let follows = |sequence: u64| {
             commits.last().is_none_or(|last| {
                 (last.proven.header().group, last.change.sequence) == (asset, sequence)
@@ -204,11 +211,14 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
             let commits = std::mem::take(&mut commits);
             assets.push(AssetStatement {
                 asset,
+                earlier: std::mem::take(&mut earlier),
                 commits,
                 closing,
                 is_pruned: false,
                 is_away: false,
             });
+        } else if commits.is_empty() && proven.records().iter().all(|it| is_request(&it.1)) {
+            earlier.push(proven);
         } else {
             let is_next =
                 |commit: &AccountCommit| commit.change.sequence.checked_sub(1).is_some_and(follows);
@@ -224,6 +234,11 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
 /// Verifies a statement's file, and returns what it proves.
 pub fn verify(genesis: &Arc<Genesis>, csv: &[u8]) -> Result<Statement, StatementError> {
     Ok(verify_vouched(genesis, csv)?.0)
+}
+
+pub(crate) fn extracts(csv: &[u8]) -> Vec<Extract> {
+    let lines = read(csv).map(|(lines, _)| lines).unwrap_or_default();
+    crate::saved::extracts(&encoded(&lines).1).collect()
 }
 
 pub(crate) fn voucher_texts(csv: &[u8]) -> Vec<String> {

@@ -96,7 +96,14 @@ fn statement_of(
     let proof =
         CORPUS.proven(&CORPUS.said(RecordRef { group: asset, height: height + 1, index: 0 }, read));
     let closing = Certified { value, proof };
-    let assets = vec![AssetStatement { asset, commits, closing, is_pruned: false, is_away: false }];
+    let assets = vec![AssetStatement {
+        earlier: Vec::new(),
+        asset,
+        commits,
+        closing,
+        is_pruned: false,
+        is_away: false,
+    }];
     let mut csv = Vec::new();
     Statement { account, assets }.write_csv(&CORPUS.genesis, &mut csv).unwrap();
     csv

@@ -1,0 +1,110 @@
+//! The signed requests that a statement needs, to show which key did each thing.
+
+use crate::{AccountCommit, Proven, Signed};
+use harbourline_types::{
+    Action, ActionId, CloseCause, Closed, Completed, Genesis, Millis, Reason, Record, Tag, Verifier,
+};
+use std::collections::HashSet;
+use std::sync::Arc;
+
+/// Starts the tag of the read that closes a statement with `request` rows. The group certifies it, so
+/// nobody can delete those rows and pass the file off as one of an earlier release.
+const LISTS_REQUESTS: &[u8] = b"rows-4";
+
+/// The tag for a statement's closing read.
+pub fn closing_tag(mut random: Tag) -> Tag {
+    random.0[..LISTS_REQUESTS.len()].copy_from_slice(LISTS_REQUESTS);
+    random
+}
+
+pub(super) fn are_listed(closing: ActionId) -> bool {
+    closing.tag.0.starts_with(LISTS_REQUESTS)
+}
+
+pub(super) fn actions_in(proven: &Proven) -> impl Iterator<Item = Signed> {
+    proven.records().iter().flat_map(|(_, record)| Signed::all_in(record))
+}
+
+/// The action whose signer the row of `record` names.
+pub(super) fn action_of(record: &Record) -> Option<ActionId> {
+    if let Record::Noted { id, .. } = record { Some(*id) } else { record.subject() }
+}
+
+/// Whether `action` can end an order, and leave no record in the account's history that names it.
+pub(super) fn ends_orders(action: &Action) -> bool {
+    match action {
+        Action::Place(order) => order.replaces.is_some(),
+        Action::CancelAll { .. } | Action::Cancel { .. } => true,
+        _ => action.taken_back().is_some() && !action.is_bar(),
+    }
+}
+
+/// Whether `record` ends an order on a request that it does not name.
+fn is_unnamed_end(record: &Record) -> bool {
+    matches!(
+        record,
+        Record::Closed(Closed { cause: CloseCause::CancelAll | CloseCause::Replaced, .. })
+            | Record::Completed(Completed {
+                reason: Some(Reason::Stopped | Reason::CancelledFirst),
+                ..
+            })
+    )
+}
+
+/// Picks the requests behind a statement's first rows, out of the commits before its start.
+pub struct EarlierRequests {
+    verifier: Verifier,
+    wanted: HashSet<ActionId>,
+    /// From this time on, any request that ends orders may be behind a row.
+    ends_since: Millis,
+    /// Newest first.
+    found: Vec<Arc<Proven>>,
+}
+
+impl EarlierRequests {
+    /// An end waits for its turn, and then for the fills under way.
+    const END_TAKES: Millis = 15_000;
+
+    pub fn behind(genesis: &Arc<Genesis>, commits: &[AccountCommit]) -> EarlierRequests {
+        let named = crate::named_in(commits);
+        let has_end = |it: &&AccountCommit| it.records().any(|it| is_unnamed_end(&it.1));
+        let first_end = commits.iter().filter(has_end).map(|it| it.proven.header().time).min();
+        let completed = commits.iter().flat_map(|it| it.records()).filter_map(|it| match &it.1 {
+            Record::Completed(done) => Some(done.id).filter(|id| !named.contains(id)),
+            _ => None,
+        });
+        let unsigned = commits.iter().flat_map(|it| it.unsigned_actions(&named));
+        EarlierRequests {
+            verifier: Verifier::new(genesis.clone()),
+            wanted: unsigned.chain(completed).collect(),
+            ends_since: first_end.map_or(Millis::MAX, |it| it.saturating_sub(Self::END_TAKES)),
+            found: Vec::new(),
+        }
+    }
+
+    /// Whether a commit of this time or an earlier one may have any.
+    pub fn may_be_at(&self, time: Millis) -> bool {
+        let window = self.verifier.genesis().timings.admit_window_ms;
+        time >= self.ends_since
+            || self.wanted.iter().any(|id| time >= id.admit_by.saturating_sub(window))
+    }
+
+    /// Takes the next older commit, and says whether to go on.
+    pub fn take(&mut self, commit: &AccountCommit) -> bool {
+        let time = commit.proven.header().time;
+        let extract = commit.proven.cut(|at, record| {
+            let is_behind = |it: &Signed| {
+                self.wanted.remove(&it.id) || time >= self.ends_since && ends_orders(&it.action)
+            };
+            commit.change.requests.contains(&at.index)
+                && Signed::all_in(record).filter(is_behind).count() > 0
+        });
+        let verified = extract.and_then(|it| self.verifier.verify(it).ok());
+        self.found.extend(verified.map(|it| Proven::new(it, self.verifier.genesis().id())));
+        self.may_be_at(time)
+    }
+
+    pub fn oldest_first(self) -> Vec<Arc<Proven>> {
+        self.found.into_iter().rev().collect()
+    }
+}
