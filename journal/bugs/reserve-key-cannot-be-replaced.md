@@ -1,23 +1,23 @@
-# A leaked reserve key cannot be replaced
+# Withdrawals went on to a leaked reserve key
 
-**Open.** An account is its key, and an asset's reserve is fixed when the asset is founded. So the key cannot be revoked, and `withdraw` goes on paying that account.
+**Fixed.**
 
-**What is lost.** The issuer bears it. No other account can be spent, and every answer is true.
+**Found by** using the exchange as a brokerage would.
 
-- The thief can spend the unissued supply, unless the issuer moves it first. Nothing tells those units from others.
-- It can spend each later withdrawal, and read who made it. The customer's certificate still proves the withdrawal.
+**How it showed.** An issuer emptied its reserve and revoked its key. A customer's next `withdraw` still paid that account, and the thief spent it.
 
-**The way out.** Steps 2 and 4 were run on real peers.
+**Cause.** An account is its key, and an asset's reserve is fixed when the asset is founded. The issuer had no way to tell the ledger.
 
-1. Stop paying withdrawals, and have the asset's markets halted. A halt does not stop transfers.
-2. `transfer` the reserve's balance to a new account.
-3. Have customers grant anew, without `--may-withdraw`, each key that had that right.
-4. Use `transfer` from and to the new account, in place of `deposit` and `withdraw`. Always give a memo, so that a tiny payment is refused and not pooled (O15).
+**Fix.** `key close-reserve` has every later transfer to the reserve refused, so customers keep their money. Nothing reopens it, since the thief can sign whatever the issuer can. It needs no funds, and the audit checks it.
 
-The moved supply counts as issued, so bonds and the bound on dust rise with it (O13). If the thief was first, export the balances as of the leak, add a new asset, and pay them out in that.
-A reserve's key need never be on a server: a granted key with a daily limit does its work, and can be revoked.
+| Option | Verdict |
+|---|---|
+| The members name a new reserve | Three custodians could then redirect every withdrawal, and each client would need a certified read of the present reserve. |
+| Revoking its own key closes it | This was the first plan. But that is also how an owner withdraws its passes, so a routine step would have ended withdrawals for good. |
+| A new action | Clients of format 5 could no longer read the reserve's history. |
+| **A grant of no rights to its own key** | Built. It was refused as malformed before, and every released decoder reads it. |
 
-**Why members cannot name a new reserve.** The motion would be a few lines (L3). But the command line, the API, Python and the auditor take the reserve from the genesis file or a newcomer's charter.
-They would need a certified read and a record, and the ledger a row and a refusal of the old account. Three custodians could then also redirect every withdrawal, which no motion can do now.
+**What no rule can prevent.** The thief can spend the unissued supply, or close the reserve, unless the issuer is first. The ledger cannot tell the two apart. So the key need never be on a server: a granted key with a daily limit does its work.
+Supply that is moved to a new account counts as issued, so bonds rise with it (O13).
 
-**Tests.** In `market` `rights`: `a_key_that_is_granted_anew_no_longer_withdraws_to_a_leaked_reserve`. Expected to fail: `known_issue_a_leaked_reserve_key_can_spend_later_withdrawals`.
+**Test.** In `market` `rights`: `a_leaked_reserve_key_gets_no_withdrawal_once_the_issuer_has_closed_the_reserve` and `no_key_that_a_reserve_has_granted_can_close_it`. `test_a_closed_reserve_takes_no_withdrawal` in Python runs the command.

@@ -127,6 +127,20 @@ async def test_a_genuine_fill_in_an_added_asset_is_never_called_forged(
         await stranger.confirm_certificate(fill)
 
 
+def test_a_closed_reserve_takes_no_withdrawal(dev: Dev, tmp_path: Path) -> None:
+    def do(name: str, *words: object, check: bool = True) -> str:
+        return run(*words, "--genesis", dev.genesis, "--key", dev.key(name), check=check)
+
+    do("carol", "deposit", "TIN", 3, hl.Key.load(dev.key("bob")).public)
+    do("bob", "withdraw", "TIN", 1)
+    do("carol", "key", "close-reserve", "TIN")
+    assert "unusable_account" in do("bob", "withdraw", "TIN", 1, "--json", check=False)
+    do("carol", "statement", file := tmp_path / "reserve.csv", "--asset", "TIN")
+    assert "reserve closed" in file.read_text()
+    assert not objection(dev, file.name, file.read_text())
+    assert "audit ok" in run("audit", "--from", dev.urls[9], "--genesis", dev.genesis)
+
+
 async def files(dev: Dev, buyer: hl.Client, trade: hl.Trade) -> list[list[str]]:
     """Its certificate and its order's proof, each from Python, HTTP and the command line."""
 

@@ -84,7 +84,9 @@ pub enum Reason {
     Stopped,
     #[error("the order to replace has already filled the whole of the new size")]
     AlreadyFilled,
-    #[error("nobody can sign for the account to be paid")]
+    #[error(
+        "nobody can sign for the account to be paid, or it is a reserve that its issuer has closed"
+    )]
     UnusableAccount,
     /// Only peers say this. It is in no record.
     #[error("the group is short of disk space, and takes no new orders or transfers")]

@@ -38,6 +38,11 @@ impl Default for Rights {
 }
 
 impl Rights {
+    /// A reserve that gives these to its own key is closed for good (O7).
+    pub fn none() -> Rights {
+        Rights { trade: false, ..Rights::default() }
+    }
+
     pub fn have_expired(&self, now: Millis) -> bool {
         self.expires_at.is_some_and(|end| end <= now)
     }

@@ -45,6 +45,11 @@ impl Keys {
 }
 
 impl Replay {
+    /// Only a reserve can grant its own key, and only so.
+    pub(super) fn is_closed(&self, account: Account) -> bool {
+        self.actions.keys.rights(account, account) == Some(Rights::none())
+    }
+
     /// Checks an order or a transfer as it runs.
     pub(super) fn check_rights(&mut self, id: ActionId, owner: Account, signed: &Signed) -> Check {
         let Some(key) = signed.delegate.filter(|_| self.rules >= SINCE) else { return Ok(()) };

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use harbourline_client::{Client, Everywhere, Trader};
 use harbourline_link::keyfile;
-use harbourline_types::{Action, PublicKey};
+use harbourline_types::{Action, Asset, PublicKey, Rights};
 use serde_json::json;
 
 const OWN_KEY: &str = "an account's own key always signs for it";
@@ -37,6 +37,30 @@ pub enum Key {
     Revoke(TradingKey),
     /// List an account's keys, with their rights
     List(super::look::Holdings),
+    /// If a reserve's key has leaked, have all later withdrawals refused. Nothing can undo it
+    CloseReserve(CloseReserve),
+}
+
+#[derive(Args)]
+pub struct CloseReserve {
+    /// The asset whose reserve this key owns
+    asset: String,
+    #[command(flatten)]
+    online: Online,
+}
+
+impl CloseReserve {
+    async fn run(self) -> Result<()> {
+        let ((client, genesis), trader) =
+            (self.online.connect().await?, self.online.signer.trader()?);
+        let (group, reserve) = (client.find_asset(&self.asset).await?, trader.account());
+        let Asset { symbol, reserve: named, .. } = &genesis[group];
+        ensure!(*named == Some(reserve), "this is not the key of {symbol}'s reserve account");
+        let each = client.grant_rights(&trader, &[group], reserve, |_| Rights::none()).await;
+        self.online.print_each(&genesis, Everywhere { each, whole: Ok(()) }, |answers| {
+            show::done_in(&genesis, "closed", answers)
+        })
+    }
 }
 
 #[derive(Args)]
@@ -65,6 +89,7 @@ impl Key {
         let (key, json) = match self {
             Key::New(file) => (keyfile::create(&file.key)?, file.json),
             Key::Show(file) => (keyfile::load(&file.key)?, file.json),
+            Key::CloseReserve(args) => return args.run().await,
             Key::List(args) => return args.keys().await,
             Key::Grant { key, view_only: false, rights } => {
                 return key.run(Change::Trade(rights)).await;

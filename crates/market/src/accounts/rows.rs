@@ -70,6 +70,9 @@ impl Accounts {
                 let switch = SessionSwitch { through: through.into(), due, held: None };
                 self.set_session_switch(AccountNo(owner), switch);
             }
+            Row::ClosedReserve(owner) if owner < self.len() => {
+                self.settings_mut(AccountNo(owner)).is_closed = true;
+            }
             Row::Bond { action, owner, amount, until } if owner < self.len() => {
                 let bond = Bond { key: (&action).into(), owner: AccountNo(owner), amount };
                 self.bonds.put(until, bond);
@@ -108,6 +111,7 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         session_switches,
         grants_owed_until,
         passes_withdrawn,
+        is_closed,
         revoked,
         spending,
         ..
@@ -136,6 +140,7 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         .into_iter()
         .chain(rights)
         .chain(withdrawal)
+        .chain(is_closed.then_some(Row::ClosedReserve(owner)))
         .chain(revocations)
         .chain(session_switches)
         .chain(spending.into_sums().map(|(key, hour, amount)| Row::Spent {

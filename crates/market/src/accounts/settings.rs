@@ -31,6 +31,8 @@ pub struct Settings {
     pub grants_owed_until: Millis,
     /// The owner's last withdrawal of the passes that its own key has signed (A2).
     pub passes_withdrawn: Option<harbourline_types::Withdrawal>,
+    /// Whether it is a reserve that takes no more transfers (O7).
+    pub is_closed: bool,
     pub revoked: Revoked,
     pub spending: Spending,
 }
@@ -75,6 +77,18 @@ const MAX_REMEMBERED_UNBACKED: usize = 2;
 /// one back in this time. A revocation needs a grant before it, and is never refused.
 const FREE_GRANTS: u64 = 64;
 const FREE_GRANT_MS: Millis = 6 * 3_600_000;
+
+impl super::Accounts {
+    /// Says whether it was open.
+    pub fn close(&mut self, reserve: &PublicKey) -> bool {
+        let account = self.enter(reserve);
+        !std::mem::replace(&mut self.settings_mut(account).is_closed, true)
+    }
+
+    pub fn is_closed(&self, reserve: &PublicKey) -> bool {
+        self.settings_of(reserve).is_some_and(|it| it.is_closed)
+    }
+}
 
 impl Settings {
     pub fn has_free_grant(&self, now: Millis) -> bool {

@@ -33,6 +33,11 @@ impl Exchange {
         signed: Signing,
         out: &mut Output,
     ) -> Verdict {
+        let is_reserve = *key == party.owner && self.cx.reserve() == Some(*key);
+        if is_reserve && rights == Some(Rights::none()) {
+            self.close_reserve(party, out);
+            return Ok(());
+        }
         self.accounts.check_trading_key(party, key)?;
         self.accounts.check_usable(Some(key))?;
         rights.iter().try_for_each(|rights| self.check_rights(rights))?;
@@ -44,6 +49,13 @@ impl Exchange {
         self.acknowledge(party, 0, out);
         self.accounts.note(party, action, is_new, out);
         Ok(())
+    }
+
+    /// Nothing undoes it, since a thief has the same key. It takes no bond, which the thief may have left no funds for.
+    fn close_reserve(&mut self, party: Party, out: &mut Output) {
+        let is_new = self.accounts.close(&party.owner);
+        self.acknowledge(party, 0, out);
+        self.accounts.note(party, Action::grant(party.owner, Rights::none()), is_new, out);
     }
 
     fn check_rights(&mut self, rights: &Rights) -> Verdict {
@@ -137,6 +149,8 @@ impl Exchange {
             return Err(Reason::ZeroAmount);
         } else if !memo.is_none_or(Memo::is_plain) {
             return Err(Reason::HiddenCharacter);
+        } else if self.cx.reserve() == Some(*to) && self.accounts.is_closed(to) {
+            return Err(Reason::UnusableAccount);
         }
         self.accounts.check_usable(Some(to))?;
         let payer = self.funded(&party.owner, amount)?;

@@ -177,6 +177,7 @@ pub enum Row {
         id: ActionId,
         first: ActionId,
     },
+    ClosedReserve(Holder),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

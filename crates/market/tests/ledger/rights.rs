@@ -426,36 +426,39 @@ fn a_failing_sweep_does_not_hide_the_book_from_a_keys_order() {
     }
 }
 
-/// The issuer does all that it can about a leaked key: it empties the reserve, and revokes the key.
-fn after_a_leak_of_the_reserve() -> Script {
+fn close(s: &mut Script, owner: u64, rights: Rights) -> Result<Lots, Reason> {
+    let id = s.act(owner, QUOTE, Action::grant(account(owner), rights));
+    s.outcome(id)
+}
+
+#[test]
+fn a_leaked_reserve_key_gets_no_withdrawal_once_the_issuer_has_closed_the_reserve() {
     let mut s = with_issuer(2);
     assert_eq!(grant(&mut s, QUOTE, Rights { withdraw: true, ..Rights::default() }), Ok(0));
-    for action in [pay(MAKER, FUNDS), Action::RevokeKey { key: account(ISSUER) }] {
+    let as_issuer = |s: &mut Script, action| {
         let id = s.act(ISSUER, QUOTE, action);
-        assert_eq!(s.outcome(id), Ok(0));
-    }
-    s
-}
-
-fn steal_from_the_reserve(s: &mut Script) -> Result<Lots, Reason> {
-    let theft = s.act(ISSUER, QUOTE, pay(KEY, 500));
-    s.outcome(theft)
-}
-
-#[test]
-#[should_panic(expected = "the leaked key spent a withdrawal")]
-fn known_issue_a_leaked_reserve_key_can_spend_later_withdrawals() {
-    let mut s = after_a_leak_of_the_reserve();
-    assert!(steal_from_the_reserve(&mut s).is_err());
-    _ = by_key(&mut s, pay(ISSUER, 500));
-    assert!(steal_from_the_reserve(&mut s).is_err(), "the leaked key spent a withdrawal");
-}
-
-#[test]
-fn a_key_that_is_granted_anew_no_longer_withdraws_to_a_leaked_reserve() {
-    let mut s = after_a_leak_of_the_reserve();
-    assert_eq!(grant(&mut s, QUOTE, Rights::default()), Ok(0));
-    assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Err(Reason::NotAuthorised));
-    assert_eq!(steal_from_the_reserve(&mut s), Err(Reason::InsufficientFunds));
+        s.outcome(id)
+    };
+    assert_eq!(as_issuer(&mut s, Action::RevokeKey { key: account(ISSUER) }), Ok(0));
+    assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Ok(0));
+    assert_eq!(as_issuer(&mut s, pay(MAKER, FUNDS + 500)), Ok(0));
+    assert_eq!(close(&mut s, OWNER, Rights::none()), Err(Reason::Malformed));
+    assert_eq!(close(&mut s, ISSUER, Rights::none()), Ok(0));
+    assert_eq!(close(&mut s, ISSUER, Rights::default()), Err(Reason::Malformed));
+    assert_eq!(as_issuer(&mut s, Action::RevokeKey { key: account(ISSUER) }), Ok(0));
+    assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Err(Reason::UnusableAccount));
+    upgrade(&mut s);
+    assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Err(Reason::UnusableAccount));
+    assert_eq!(as_issuer(&mut s, pay(KEY, 500)), Err(Reason::InsufficientFunds));
     s.finish();
+}
+
+#[test]
+fn no_key_that_a_reserve_has_granted_can_close_it() {
+    let mut s = with_issuer(2);
+    let id = s.act(ISSUER, QUOTE, Action::GrantKey { key: account(KEY) });
+    assert_eq!(s.outcome(id), Ok(0));
+    let request = s.request(ISSUER, QUOTE, vec![Action::grant(account(ISSUER), Rights::none())]);
+    let id = s.submit(KEY, &Request { signer: Some(account(KEY)), ..request });
+    assert_eq!(s.outcome(id), Err(Reason::NotAuthorised));
 }

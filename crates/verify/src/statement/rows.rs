@@ -368,6 +368,9 @@ impl Sheet<'_> {
                 };
                 match &**action {
                     Action::GrantKey { key } => vec![of_key("key granted", key)],
+                    Action::GrantRights { key, .. } if key == owner && self.shown.is_some() => {
+                        vec![of_key("reserve closed", key)]
+                    }
                     Action::GrantRights { key, rights } => {
                         let until = rights
                             .expires_at
