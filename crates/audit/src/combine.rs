@@ -37,18 +37,31 @@ pub fn combine(
     let (groups, mut violations) = select(genesis, summaries, scope);
     let sound = groups.iter().filter(|(_, s)| s.gap.is_none() && s.violation.is_none());
     let sound: Vec<_> = sound.map(|(id, summary)| (*id, Group::new(summary))).collect();
-    let whole = Whole { genesis, groups: sound.into_iter().collect(), live: scope.live };
+    let mut whole = Whole { genesis, groups: sound.into_iter().collect(), live: scope.live };
     if genesis.groups().all(|group| scope.covers(group)) {
         violations.extend(groups.values().filter_map(|group| group.evidence.irregular.clone()));
     }
     violations.extend(groups.values().filter_map(|group| group.evidence.outdated.clone()));
-    violations.extend(crate::admissions::check(genesis, &groups, scope.live));
-    violations.extend(whole.check(witnesses));
+    let mut between_groups = |live| {
+        whole.live = live;
+        [crate::admissions::check(genesis, &groups, live), whole.check(witnesses)].concat()
+    };
+    let found = between_groups(scope.live);
+    let may_be_unfinished =
+        violations.is_empty() && !found.is_empty() && between_groups(true).is_empty();
+    violations.extend(found);
     drop(whole);
     let groups: Vec<_> = groups.into_values().map(|summary| summary.report).collect();
     let open: BTreeSet<_> = groups.iter().flat_map(|group| &group.open_fills).collect();
     let fills = groups.iter().map(|group| group.fills).sum();
-    Report { violations, fills, open_fills: open.len() as u64, damaged: Vec::new(), groups }
+    Report {
+        violations,
+        may_be_unfinished,
+        fills,
+        open_fills: open.len() as u64,
+        damaged: Vec::new(),
+        groups,
+    }
 }
 
 /// Picks each group's summary, and lists what is wrong with the groups one by one.

@@ -115,6 +115,10 @@ fn print_totals(genesis: &Genesis, group: &GroupReport) {
     );
 }
 
+const UNFINISHED: &str = "cannot tell: all is sound as far as it goes, but one group's history ends \
+    before what another's refers to. A peer that was killed, or still runs, has yet to write its last \
+    commits. Start the peers and stop them cleanly, or audit with --from. If this then stays, it is a fault";
+
 /// Prints the findings, and fails if a promise is broken.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (network, report) = match &args.from {
@@ -143,7 +147,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if !report.violations.is_empty() {
         let lines: Vec<_> = report.violations.iter().map(ToString::to_string).collect();
-        anyhow::bail!("the audit failed:\n{}", lines.join("\n"));
+        let verdict = if report.may_be_unfinished { UNFINISHED } else { "the audit failed" };
+        anyhow::bail!("{verdict}:\n{}", lines.join("\n"));
     }
     println!("audit ok");
     Ok(())

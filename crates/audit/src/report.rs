@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub violations: Vec<Violation>,
+    /// Whether all of those would be explained by histories that end at different moments.
+    pub may_be_unfinished: bool,
     /// Trades settled: one for each taker and resting offer.
     pub fills: u64,
     /// Fills for which some group still holds a lock.

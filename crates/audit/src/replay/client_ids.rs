@@ -7,7 +7,7 @@ use crate::{
     violation::{Check, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Extras, Genesis, Height, Millis, Rules, fixture,
+    Account, Action, ActionId, ClientId, Extras, Genesis, Height, Millis, Passing, Rules, fixture,
 };
 
 const MINUTE_MS: Millis = 60_000;
@@ -78,6 +78,12 @@ impl ClientIds {
         Ok(())
     }
 
+    /// Each record of a request that history may drop can stand for one id that this audit never sees (K9).
+    pub fn pass(&mut self, passing: &Passing) {
+        let records = passing.requests.0.iter().map(|(_, length)| u64::from(*length));
+        self.room = self.room.saturating_sub(records.sum());
+    }
+
     pub fn opened(&mut self, id: &ActionId) {
         self.held.get_mut(id).into_iter().for_each(|(.., ended)| *ended = None);
     }
@@ -135,5 +141,23 @@ mod tests {
             })
         };
         assert_eq!([None, Some(0), Some(2 * MINUTE_MS)].map(is_allowed), [false, false, true]);
+    }
+
+    #[test]
+    fn requests_that_history_has_dropped_may_have_crowded_a_group() {
+        let (owner, stop) = (fixture::trader_key(0).public(), Action::CancelAll { market: None });
+        let is_allowed = |dropped| {
+            let (mut ids, mut passing) =
+                (ClientIds { room: KEPT_WHOLE, ..ClientIds::default() }, Passing::default());
+            passing.requests.add(0, dropped);
+            ids.pass(&passing);
+            let order = Action::Sweep { legs: Vec::new(), fee: None };
+            [(0, order), (2 * MINUTE_MS, stop.clone())].into_iter().all(|(now, action)| {
+                let request = Request::new(owner, GroupId(0), now, vec![(1, action.clone())]);
+                let terms = terms(Rules::NEWEST, &action, request.extras_of(0), now);
+                ids.take((owner, 7.into()), request.id_at(0), (now, terms)).is_ok()
+            })
+        };
+        assert_eq!([1_000, KEPT_WHOLE as u32].map(is_allowed), [false, true]);
     }
 }

@@ -169,6 +169,7 @@ impl Replay {
             }
             Record::Transferred { id, from, to, amount, memo } => {
                 self.transferred(id, from, to, amount, memo)?;
+                require!(!self.is_closed(to), TrueRecords, "{id} pays a reserve that is closed");
                 self.accounts.pay(&from, &to, amount)
             }
             Record::Trickled { id, from, to, amount } => {
@@ -210,7 +211,8 @@ impl Replay {
             | Record::Round(_)
             | Record::SharedStep(_)
             | Record::Salt { .. } => Ok(()),
-            Record::Passing(_) => {
+            Record::Passing(passing) => {
+                self.actions.client_ids.pass(&passing);
                 self.switches.firings += 1;
                 Ok(())
             }

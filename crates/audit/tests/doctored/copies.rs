@@ -111,7 +111,11 @@ fn a_ragged_cut_passes_only_on_a_live_network() {
     history.0[0][0].truncate(1);
     let live = Scope { live: true, ..Scope::default() };
     assert_eq!(audit(&story.network, &history, &[], &live).verdict(), "ok");
-    assert_eq!(story.audit(&history).violations[0].promise, Promise::AllOrNone);
+    let report = story.audit(&history);
+    assert_eq!(
+        (report.violations[0].promise, report.may_be_unfinished),
+        (Promise::AllOrNone, true)
+    );
 }
 
 #[test]
@@ -164,5 +168,6 @@ fn a_leg_that_one_group_paid_and_the_other_aborted_fails_on_a_live_network_too()
         let live = Scope { live: true, ..Scope::default() };
         let report = audit(&story.network, &story.sign(), &[], &live);
         assert!(report.verdict().contains("aborted it"), "{}", report.verdict());
+        assert!(!story.audit(&story.sign()).may_be_unfinished);
     }
 }
