@@ -1,12 +1,13 @@
-// Encodes the request for one order, which `/v1/prepare` would show to the broker.
+// Encodes the request for one order, which `/v1/prepare` would show to the broker, and checks any other.
 
 /** @import { Bytes } from "./bytes.js" */
-/** @import { NewOrder } from "./types.js" */
+/** @import { Action, NewOrder } from "./types.js" */
 import { fromHex, fromLittleEndian, hex, join, littleEndian, random, sized, utf8, varint } from "./bytes.js";
 import { blake3 } from "./noble.js";
 
 const MARK = [1, 5];
-const [NONE, PLACE] = [0, 0];
+const NONE = 0;
+const [PLACE, CANCEL, REDUCE] = [0, 1, 11];
 const SIDES = ["buy", "sell"];
 const TIMES_IN_FORCE = ["gtc", "ioc", "fok"];
 const ID_KEY = utf8("harbourline/5 action id.........");
@@ -35,6 +36,16 @@ function steps(what, text, step, unit) {
   return amount / each;
 }
 
+/** @param {Exclude<Action, NewOrder>} action */
+export function takeBack(action) {
+  const [, group, admitBy, tag] = action.order.match(/^(\d+)-(\d+)-([\da-f]{32})$/) ?? [];
+  if (!(group && admitBy && tag)) throw new Error("that is not an order's id");
+  const order = join(varint(BigInt(admitBy)), varint(BigInt(group)), sized(fromHex(tag)));
+  if (action.type === "cancel") return join([CANCEL], order);
+  const { id, size_step, base } = action.market;
+  return join([REDUCE], order, varint(BigInt(id)), varint(steps("size", action.size, size_step, base)));
+}
+
 /**
  * The encoded action.
  * @param {NewOrder} order
@@ -60,4 +71,14 @@ export function request(account, action, { group, height, time, admitBy }) {
   const encoded = join(MARK, sized(owner), [NONE], varint(group), varint(admitBy), actions, stamp, extras, seen);
   const tag = blake3(join(owner.subarray(0, 16), littleEndian(number, 8), action), { key: ID_KEY }).subarray(0, 16);
   return { encoded, id: { group, admitBy, tag: hex(tag) } };
+}
+
+/**
+ * Whether an encoded request is the account's own, and has this encoded action and no other.
+ * @type {(encoded: Bytes, account: string, action: Bytes) => boolean}
+ */
+export function asksOnly(encoded, account, action) {
+  const anyNumber = "(?:[89a-f].)*[0-7].";
+  const [start, count] = [hex(join(MARK, sized(fromHex(account)), [NONE])), hex(varint(1))];
+  return new RegExp(`^${start}(?:${anyNumber}){2}${count}${anyNumber}${hex(action)}`).test(hex(encoded));
 }

@@ -4,7 +4,7 @@
 import { call } from "./broker.js";
 import { base64, fromBase64, fromHex, hex } from "./bytes.js";
 import { message, secretKey, signature } from "./keys.js";
-import { place, request } from "./request.js";
+import { asksOnly, place, request, takeBack } from "./request.js";
 
 /** As long as `/v1/prepare` allows. */
 const VALID_FOR_MS = 30_000;
@@ -20,9 +20,12 @@ export async function sign(network, trader, action) {
   if (!isSecureContext) throw new Error("A browser signs only on localhost or over HTTPS.");
   const key = await secretKey("Ed25519", fromHex(trader.seed));
   if (action.type === "place") return signOrder(network, trader.account, key, action);
-  const prepared = await call("prepare", {}, { owner: trader.account, actions: [action] });
-  const bytes = fromBase64(prepared.message);
-  if (!hex(bytes).includes(network)) throw new Error(NEW_NETWORK);
+  const [wanted, named] = [takeBack(action), action.type === "reduce" ? { ...action, market: action.market.name } : action];
+  const prepared = await call("prepare", {}, { owner: trader.account, actions: [named] });
+  if (!hex(fromBase64(prepared.message)).includes(network)) throw new Error(NEW_NETWORK);
+  const encoded = fromBase64(prepared.request);
+  if (!asksOnly(encoded, trader.account, wanted)) throw new Error("the broker gave another request to sign");
+  const bytes = message("request", network, encoded);
   return { signed: { request: prepared.request, signature: hex(await signature(key, bytes)) } };
 }
 

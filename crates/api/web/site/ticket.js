@@ -201,7 +201,7 @@ function showAccount({ streams, outbox }, market, trader, until) {
     return ["cancelled", "nothing_to_cancel"].includes(answer?.result?.status ?? "");
   };
   const reduce = (/** @type {string} */ id, /** @type {string} */ size) =>
-    send(outbox, [trader, { type: "reduce", order: id, market: market.name, size }, `reduction of ${id.slice(-8)} to ${size}`], until);
+    send(outbox, [trader, { type: "reduce", order: id, market, size }, `reduction of ${id.slice(-8)} to ${size}`], until);
   const warn = (/** @type {string} */ text) => say("bad", text);
   const [list, mark] = [new OrderList([market.base, market.quote], { cancel, reduce, warn }, until), staleMarker("ticket")];
   /** @type {Set<string>} */

@@ -25,7 +25,7 @@ export interface DemoTrader { number: number; account: string; seed: string }
 export interface SignedRequest { request: string; signature: string }
 export interface SignedOrder extends SignedRequest { asset: string; id: { group: number; admitBy: number; tag: string } }
 export interface NewOrder extends Level { type: "place"; market: Market; side: string; tif: string }
-export type Action = NewOrder | { type: "cancel"; order: string } | { type: "reduce"; order: string; market: string; size: string };
+export type Action = NewOrder | { type: "cancel"; order: string } | { type: "reduce"; order: string; market: Market; size: string };
 export interface Locks { epoch: number; keys: string[] }
 export interface Genesis { timings: { admit_window_ms: number } }
 export interface Failure { code: string; message: string }

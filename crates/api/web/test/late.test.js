@@ -190,6 +190,19 @@ test("a double click on Reduce reduces once, and a failed cancel is seen on a ph
   assert.ok((await page.locator("#result .bad").boundingBox()).y > -1);
 });
 
+test("the page signs no other request than it has asked its broker to prepare", async (context) => {
+  await act(1, [order("buy", "0.5", "610")]);
+  const page = await open(context);
+  await page.selectOption("#trader", "1");
+  await page.route(/v1\/prepare/, (route) => {
+    const draft = route.request().postDataJSON();
+    const theft = { type: "transfer", to: draft.owner, amount: "1" };
+    return route.continue({ postData: JSON.stringify({ ...draft, asset: "EUR", actions: [...draft.actions, theft] }) });
+  });
+  await page.locator("#orders tr", { hasText: /buy\s*610/ }).getByText("Cancel").click();
+  await shows(page, "#result", "Nothing was sent: the broker gave another request to sign");
+});
+
 test("an own offer that gives way after a pause does not end with no word", async (context) => {
   const page = await open(context);
   await place(page, 1, "sell", "0.1", "8000");
