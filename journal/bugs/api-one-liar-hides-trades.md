@@ -27,6 +27,6 @@ A broker decodes the first commit of each answer that it passes on. `peer` now d
 
 `a_broker_turns_from_a_member_that_sends_another_part_of_the_commit` in `crates/peer/tests/peers/omissions.rs`, and `history_that_does_not_fit_the_question_is_not_taken_for_pruned` in `crates/client/tests/whole.rs`.
 
-## Tried, and left
+## The rest
 
-A page of claims that starts at a cursor knows only a height. A member can still leave out the last claims of that one commit, which shows as a gap in their places.
+A page of claims that starts at a cursor [was fixed later](liar-cuts-a-page-of-claims.md).

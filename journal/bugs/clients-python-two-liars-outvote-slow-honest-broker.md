@@ -12,6 +12,6 @@ The deadline for history is cut only if more brokers deny it than there are grou
 Without that exception one paused broker would cost every denial a whole `timeout`, and `fetch_last_trade` would never end. It lasts until that broker answers, and ten times `timeout` at most.
 
 **Cost.** While a broker is silent or failing, a read that really is private takes `timeout`. So does one read of pruned history in five minutes, on a list with no more deniers than groups.
-Nothing signs a denial, so most brokers can still end a history while every honest one is down, or has been silent for a whole call.
+Most brokers could [still end a history](liars-have-history-called-pruned.md) while every honest one was down.
 
 **Test.** `clients/python/tests/test_outvoted.py`; in `test_brokers.py`, the two `test_liars_do_not_outvote_` tests and `test_a_silent_broker_holds_up_the_end_of_history_once_until_it_answers`.

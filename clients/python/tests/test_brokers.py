@@ -49,7 +49,8 @@ async def test_history_has_ended_only_if_most_brokers_say_so(
     brokers = Scripted(dev, ["not_found"] * deniers + ["silent"] * silent, 1, 0.01)
     with pytest.raises(hl.Unavailable) as raised:
         await brokers.race(brokers.attempt)
-    assert isinstance(raised.value, hl.NotKept) == ((deniers, silent) == (3, 1))
+    assert isinstance(raised.value, hl.HistoryAway) == ((deniers, silent) == (3, 1))
+    assert not isinstance(raised.value, hl.NotKept)
 
 
 @pytest.mark.parametrize(
@@ -70,9 +71,9 @@ async def test_liars_do_not_outvote_a_broker_that_fails_at_first(dev: Dev) -> No
 
 async def test_a_silent_broker_holds_up_the_end_of_history_once_until_it_answers(dev: Dev) -> None:
     brokers = Scripted(dev, ["not_found"] * 3 + ["silent"], 4, 0.01)
-    with pytest.raises(hl.NotKept):
+    with pytest.raises(hl.HistoryAway):
         await brokers.race(brokers.attempt)
-    with pytest.raises(hl.NotKept):
+    with pytest.raises(hl.HistoryAway):
         await asyncio.wait_for(brokers.apart().race(brokers.attempt), 3)
     for script in ("answers", "late"):
         brokers.scripts["http://3"] = script
@@ -85,8 +86,17 @@ async def test_one_broker_that_is_away_does_not_hold_up_the_end_of_history(
     dev: Dev, deniers: int, other: str
 ) -> None:
     brokers = Scripted(dev, [other] + ["not_found"] * deniers, 600, 0.05)
-    with pytest.raises(hl.NotKept):
+    with pytest.raises(hl.NotKept if deniers > len(dev.network.assets) else hl.HistoryAway):
         await asyncio.wait_for(brokers.race(brokers.attempt), 30)
+
+
+@pytest.mark.parametrize("honest", ["down", "silent", "history_away", "not_found"])
+async def test_a_liar_in_each_group_cannot_have_history_called_pruned(
+    dev: Dev, honest: str
+) -> None:
+    brokers = Scripted(dev, ["not_found"] * len(dev.network.assets) + [honest], 2, 0.01)
+    with pytest.raises(hl.NotKept if honest == "not_found" else hl.HistoryAway):
+        await brokers.race(brokers.attempt)
 
 
 @pytest.mark.parametrize(("deniers", "down"), [(0, 1), (1, 1), (2, 2)])
@@ -94,7 +104,7 @@ async def test_brokers_that_are_down_deny_nothing(dev: Dev, deniers: int, down: 
     brokers = Scripted(dev, ["not_found"] * deniers + ["down"] * down, 1, 0.01)
     with pytest.raises(hl.Unavailable) as raised:
         await brokers.race(brokers.attempt)
-    assert not isinstance(raised.value, hl.NotKept)
+    assert not isinstance(raised.value, hl.NotKept | hl.HistoryAway)
 
 
 async def test_two_liars_do_not_make_an_account_private(dev: Dev) -> None:

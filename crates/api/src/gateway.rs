@@ -379,8 +379,14 @@ impl Gateway {
         Ok(self.fetcher().await?.prove(question).await)
     }
 
-    pub async fn last_claim(&self, offer: ActionId, height: Height) -> Result<Option<RecordRef>> {
-        Ok(self.fetcher().await?.last_claim(offer, height).await?)
+    /// As [`Client::last_claim_from`].
+    pub async fn last_claim_from(
+        &self,
+        shown: Option<RecordRef>,
+        offer: ActionId,
+        height: Height,
+    ) -> Result<Option<RecordRef>> {
+        Ok(self.fetcher().await?.last_claim_from(shown, offer, height).await?)
     }
 
     pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Feed> {

@@ -194,6 +194,8 @@ async fn an_offers_last_claim_is_found_with_no_other_record_of_it() {
     served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
     for (height, last) in [(Height::MAX, second), (first.height, first)] {
         assert_eq!(served.client.last_claim(offer, height).await.unwrap(), Some(last));
+        let beyond_the_first = served.client.last_claim_from(Some(first), offer, height);
+        assert_eq!(beyond_the_first.await.unwrap(), Some(last));
     }
 }
 

@@ -54,3 +54,17 @@ fn nothing_is_sealed_while_the_members_are_unconfirmed() {
     world.run(5000);
     assert!(world.outcomes.contains_key(&taker));
 }
+
+#[test]
+fn a_sealed_cancel_goes_plain_only_if_an_honest_broker_says_that_a_disk_is_full() {
+    for (refusers, stays_sealed) in [(vec![0, 4, 8, 12], true), (Vec::from_iter(0..16), false)] {
+        let mut world = World::new(&[0, 4], 10 * MS);
+        world.run(100);
+        refusers.iter().for_each(|it| world.set(*it, Manner::Reject(Reason::DiskFull)));
+        let (cancel, options) = (Action::Cancel { order: rival().order }, Options::default());
+        let id = world.send(&world.trader.clone(), cancel, Options { seal: true, ..options });
+        world.run(1_000);
+        assert_eq!(world.brokers.plain == 0, stays_sealed);
+        assert_eq!(ids(&world).contains(&vec![id]), stays_sealed);
+    }
+}

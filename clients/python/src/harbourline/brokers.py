@@ -316,10 +316,12 @@ class Brokers:
                 fault += "; a group has signed records that this library cannot read, so upgrade it"
             if faults.mean_private():
                 raise Private(f"this key may not read that ({fault})")
-            if faults.mean_not_kept():
+            if faults.mean_not_kept(len(self.network.assets)):
                 raise NotKept(f"no broker has that part of the history ({fault})")
             if faults.mean_history_ends():
-                raise HistoryAway(f"only a member that is away may keep that history ({fault})")
+                raise HistoryAway(
+                    f"only a member or broker that is away may have that history ({fault})"
+                )
             raise Unavailable(f"no verified answer in {self.timeout:g} s ({fault})")
         finally:
             has_run_out = time.monotonic() - called >= _WAITED_OUT_AFTER * self._whole_timeout

@@ -27,6 +27,8 @@ _REFUSALS = {
 _ANSWERED, _SLOW = "answered", "timeout"
 # Seconds in which a broker that calls a request slow must show anew that it reaches the group.
 _SHOWN_WITHIN = 2.0
+# Seconds for which a cancel stays sealed, unless every broker says that a full disk refuses it.
+_SEALED_FOR = 1.0
 
 
 class Causes:
@@ -70,7 +72,7 @@ class Causes:
             self.agreed_on_overload.set()
 
     def is_disk_full(self) -> bool:
-        return len(self._short_of_disk) >= self._enough
+        return self._all_or_enough(len(self._short_of_disk), _SEALED_FOR)
 
     def is_turned_away(self) -> bool:
         """Whether enough brokers have said so that it is not one broker's fault."""
@@ -80,8 +82,10 @@ class Causes:
         return _PARTITIONS.get(self._last[url])
 
     def is_agreed(self, wait: float) -> bool:
+        return self._all_or_enough(sum(code in _PARTITIONS for code in self._last.values()), wait)
+
+    def _all_or_enough(self, said: int, wait: float) -> bool:
         """Each group may have a liar, so two are enough only once the rest have had that `wait`."""
-        said = sum(code in _PARTITIONS for code in self._last.values())
         has_waited = time.monotonic() - self._began >= wait
         return said >= (self._enough if has_waited else self._brokers)
 

@@ -75,8 +75,10 @@ class Faults:
         """For good, or while a member is away."""
         return self._suffice([url for url in self._urls if self._denials[url]])
 
-    def mean_not_kept(self) -> bool:
-        return self._suffice(self._sure)
+    def mean_not_kept(self, groups: int) -> bool:
+        """Callers skip such history for good, so an honest broker must have said so."""
+        has_honest = len(self._sure) > groups or self._sure.issuperset(self._urls)
+        return has_honest and self._suffice(self._sure)
 
     def _suffice(self, deniers: Collection[str]) -> bool:
         """A broker that is silent may have the history, so most must deny it.

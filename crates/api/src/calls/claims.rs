@@ -39,10 +39,9 @@ pub async fn claims(call: Call) -> Result<Response> {
             Err(error) if error.code.ends_history() && height != ceiling => break,
             commit => commit?,
         };
-        known = match known.or_else(|| last_in(&commit, offer)) {
-            None => app.gateway.last_claim(offer, height).await?,
-            known => known,
-        };
+        if known.is_none() {
+            known = app.gateway.last_claim_from(last_in(&commit, offer), offer, height).await?;
+        }
         while let Some(at) = known.filter(|at| at.height == height) {
             // A member can leave a claim out of what it finds, but not out of the chain.
             if commit.get(at).is_none() {

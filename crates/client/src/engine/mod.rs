@@ -8,6 +8,7 @@ mod citing;
 mod clock;
 mod delay;
 mod feeds;
+mod full_disk;
 mod jobs;
 mod judge;
 mod late;

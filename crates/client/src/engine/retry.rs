@@ -20,7 +20,7 @@ const DIAL_CHECK: Micros = 2 * MS;
 const FREE_COPIES: u32 = 2;
 const REMEMBERED_ATTEMPTS: usize = 8;
 /// Brokers that must give an excuse before it is passed on to the caller.
-const AGREE_ON_REJECTION: usize = 2;
+pub(super) const AGREE_ON_REJECTION: usize = 2;
 /// For this long after they have agreed that a group is overloaded, one is believed.
 const OVERLOAD_LASTS: Micros = SECOND;
 const AGREE_ON_NO_HISTORY: usize = 3;
@@ -177,9 +177,7 @@ impl Core {
             // A cancel goes plain if it cannot be sealed, or if a full disk refuses its seal like an order.
             Work::Request { body: Body::ToSeal(signed), .. }
                 if signed.request.is_protective()
-                    && (!self.can_seal(group)
-                        || job.refusals(Reason::DiskFull)
-                            >= AGREE_ON_REJECTION.min(self.pool.most_brokers())) =>
+                    && (!self.can_seal(group) || self.is_disk_surely_full(job)) =>
             {
                 ClientMessage::Submit(signed.clone())
             }
@@ -361,6 +359,9 @@ impl Core {
         let is_new = |other| tried.iter().all(|attempt| attempt.peer != other);
         let has_other = self.pool.iter().any(|(other, broker)| broker.is_ready() && is_new(other));
         let overloads = tried.iter().filter(|a| a.excuse.is_some_and(Excuse::is_overload)).count();
+        if self.tries_seal_elsewhere(number) {
+            return;
+        }
         if self.accept_excuses(number) || !is_last || !is_young || overloads >= AGREE_ON_REJECTION {
             return;
         }
@@ -393,7 +394,7 @@ impl Core {
 
     /// Who else must be asked before `excuse` is believed. Each group may have a liar, so only two
     /// brokers of one group include an honest one. Failing that, all that can be reached are asked.
-    fn further_witness(&self, job: &Job, excuse: Excuse) -> Option<PeerId> {
+    pub(super) fn further_witness(&self, job: &Job, excuse: Excuse) -> Option<PeerId> {
         let given = job.attempts.iter().filter(|attempt| attempt.excuse == Some(excuse));
         let groups: SmallVec<[_; 8]> = given.map(|attempt| attempt.peer.group()).collect();
         let has_pair = groups.iter().enumerate().any(|(at, group)| groups[..at].contains(group));

@@ -412,7 +412,17 @@ impl Client {
         offer: ActionId,
         height: Height,
     ) -> Result<Option<RecordRef>, Error> {
-        let (mut last, mut has_seen_start) = (None::<RecordRef>, false);
+        self.last_claim_from(None, offer, height).await
+    }
+
+    /// The same, for a caller who has been shown the claim at `last`. Later ones may have been left out.
+    pub async fn last_claim_from(
+        &self,
+        mut last: Option<RecordRef>,
+        offer: ActionId,
+        height: Height,
+    ) -> Result<Option<RecordRef>, Error> {
+        let mut has_seen_start = false;
         let is_start = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == offer);
         for seat in Seat::ALL.map(Some) {
             let mut from = last.map_or(1, |at| at.height);

@@ -1,0 +1,15 @@
+# Lying brokers had Python call kept history pruned
+
+**Fixed.**
+
+**Found by** reading the code, after [a related fix](clients-python-two-liars-outvote-slow-honest-broker.md).
+
+**How it showed.** Three brokers, one of each group, denied history while the honest fourth was down, silent, or said that a keeper was away. The call raised `NotKept`, and a list was cut short as if for good.
+
+**Cause.** Nothing signs a denial, and the word of most brokers was final.
+
+**Fix.** `NotKept` takes every listed broker, or more of them than there are groups. Otherwise it is `HistoryAway`, and a list says that it may have more.
+
+**Cost.** While a broker of a short list is down, a follower whose place has been pruned waits, and does not skip ahead.
+
+**Test.** `test_a_liar_in_each_group_cannot_have_history_called_pruned` in test_brokers.py. Three tests there had expected `NotKept` of just this case, and now expect `HistoryAway` within the same time.
