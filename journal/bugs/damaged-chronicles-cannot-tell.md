@@ -8,8 +8,8 @@
 The test had passed before, when a look-up was served from the block that an earlier one had left in memory. Since [fetching by stripes](../382-fetching-by-stripes.md) it reads the disk first.
 With no earlier look-up, the programs from before and after that change both failed 3 times of 3. With the fix, none of 3 failed.
 
-**Fix.** A member whose chronicle is damaged or being repaired says nothing after a first look that finds nothing. It looks again after 1 s, as it already did for a word that was lost.
+**Fix.** A member whose chronicle is damaged or being repaired denies no header, and looks again each second. At first it held back only once, so a repair of over a second still gave that answer.
 
-**Cost.** During a repair, a true "cannot tell" takes 1 s longer. A repair that takes longer than that second still gives that answer.
+**Cost.** While two members are repairing, a true "cannot tell" waits for them, or the read times out.
 
-**Test.** `peer` `members_that_are_mending_their_chronicles_vouch_at_the_first_asking`.
+**Test.** In `peer`, `members_that_are_mending_their_chronicles_vouch_at_the_first_asking` and `members_vouch_however_long_their_chronicles_take_to_mend`.

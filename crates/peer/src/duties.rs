@@ -22,13 +22,8 @@ pub struct Duties {
     looked_at: Micros,
     again_at: Option<Micros>,
     pub awaits_ledger: bool,
-    searched: BTreeMap<Height, Search>,
-}
-
-/// The last look-up of a height that the ledger asks about.
-struct Search {
-    at: Micros,
-    is_first: bool,
+    /// When it last looked up each height that the ledger asks about.
+    searched: BTreeMap<Height, Micros>,
 }
 
 impl Duties {
@@ -138,23 +133,22 @@ impl Peer {
             self.member.replica.machine().members().to_vouch(self.cx.id.seat()).collect();
         self.duties.searched.retain(|height, _| heights.contains(height));
         for &height in &heights {
-            let last = self.duties.searched.get(&height).map(|it| it.at);
+            let last = self.duties.searched.get(&height).copied();
             if !(1..=self.member.replica.certified_height()).contains(&height) {
                 self.order_own(Input::Membership(Membership::Vouch { height, header: None }));
             } else if last.is_none_or(|at| at + AGAIN <= now) {
-                self.duties.searched.insert(height, Search { at: now, is_first: last.is_none() });
+                self.duties.searched.insert(height, now);
                 self.member.repair.look_up(height, &mut self.cx);
             }
         }
         !heights.is_empty()
     }
 
-    /// Vouches for what its chronicle has. One that is mending gets a second look, since the group's
-    /// answer would otherwise be that it cannot tell.
+    /// Vouches for what its chronicle has. While that is being mended it denies nothing, since the
+    /// group's answer would then be that it cannot tell.
     pub(crate) fn vouch_for_headers(&mut self) {
         for Found { height, header, is_mending } in std::mem::take(&mut self.member.repair.found) {
-            let is_first = self.duties.searched.get(&height).is_some_and(|it| it.is_first);
-            if header.is_some() || !(is_mending && is_first) {
+            if header.is_some() || !is_mending {
                 self.order_own(Input::Membership(Membership::Vouch { height, header }));
             }
         }

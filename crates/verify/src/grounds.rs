@@ -144,6 +144,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a genuine file needs a voucher")]
+    fn known_issue_one_replaced_signer_stops_a_strangers_offline_check() {
+        let (story, mut roster) = (Story::new(), Roster::default());
+        let grounds = Grounds { headers: vec![story.header(1)], vouchers: Vec::new() };
+        let mut group = story.eras[0].clone();
+        group.replace(grounds.headers[0].signatures[0].0, 1);
+        roster.set(group.lineage());
+        let doubts = grounds.unsupported(&story.genesis, roster).unwrap();
+        assert!(doubts.is_empty(), "a genuine file needs a voucher");
+    }
+
+    #[test]
     fn no_voucher_helps_a_header_that_retired_keys_made_up() {
         let story = Story::new();
         let (genuine, forged) = (story.header(1), story.header(2));

@@ -18,6 +18,7 @@ mod shares;
 mod stale;
 mod stalls;
 mod strangers;
+mod vouching;
 
 use harbourline_client::{Answer, Options, Outcome, Reply};
 use harbourline_fuzz::{Net, limit, order};
