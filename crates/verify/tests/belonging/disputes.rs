@@ -341,6 +341,65 @@ fn random_lies_in_a_proof_never_pass_for_a_kept_promise() {
 }
 
 #[test]
+fn random_lies_on_a_tape_never_pass_for_a_kept_limit() {
+    let (mut mutator, mut random, mut broken) = (Mutator::default(), seeded(), 0);
+    let questions = CORPUS.cases.iter().map(|case| question(Kind::Limit, case.name));
+    let public = evidence(public_records());
+    let findings = questions.filter_map(|it| Finding::public(it, &public).ok());
+    let entries = |it: &Finding| Vec::from_iter(it.tape.iter().map(|entry| entry.value));
+    let tapes = Vec::from_iter(findings.map(|(it, _)| (it.question, it.start.at, entries(&it))));
+    tapes.iter().for_each(|it| mutator.learn(&it.2));
+    for _ in 0..300 {
+        let (question, at, mut tape) = tapes.choose(&mut random).unwrap().clone();
+        for _ in 0..10 {
+            let Some(lie) = mutator.mutate(&tape, &mut random) else { continue };
+            let signed = CORPUS.proven(&CORPUS.said(at, Record::Tape(lie.clone())));
+            let Ok(finding) = publicly(question, &[signed]) else { continue };
+            let mut lots = 0;
+            let is_kept = entries(&finding).iter().all(|TapeEntry { limit, trade, .. }| {
+                let trade = trade.unwrap();
+                lots += trade.lots;
+                limit.side.accepts(limit.price, trade.price) && lots <= limit.lots
+            });
+            assert_eq!(finding.holds, is_kept, "{finding:#?}");
+            broken += u32::from(!is_kept);
+            tape = if is_kept { lie } else { tape };
+        }
+    }
+    assert!(broken > 50, "{broken}");
+}
+
+/// The offer is still open and has not traded, so nothing but their order can be wrong.
+#[test]
+fn random_results_of_claims_hold_only_if_they_are_in_turn() {
+    let (mut random, mut verdicts) = (seeded(), [0; 2]);
+    let (question, case) = (question(Kind::Claims, "offer"), CORPUS.case("offer"));
+    let (id, limit) = (question.order, *case.signed().limits().next().unwrap());
+    let at = |height| RecordRef { group: id.group, height, index: 0 };
+    let results =
+        [ClaimResult::Queued, ClaimResult::Reserved(1), ClaimResult::Refused(Reason::Contended)];
+    for _ in 0..500 {
+        let (mut records, mut last_claim) = (Vec::new(), None);
+        for count in 1..=random.random_range(1..5) {
+            let (place, result) =
+                (random.random_range(1..=count), *results.choose(&mut random).unwrap());
+            let fill = FillId { home: GroupId(1), sequence: place.into() };
+            let previous = last_claim.replace(at(count.into()));
+            records.push(Record::Claimed(Claimed { offer: id, place, previous, fill, result }));
+        }
+        let (filled, reserved, expires_at) = Default::default();
+        let open = Some(OpenOrder { id, limit, filled, reserved, expires_at, last_claim }.into());
+        let reading = Reading::Fate(Fate::Answered { answer: case.answer.at, filled, open });
+        records.push(Record::Reading { id, query: Query::Fate(id).into(), reading });
+        let sign = |(height, record)| CORPUS.proven(&CORPUS.said(at(height), record));
+        let finding = publicly(question, &Vec::from_iter((1..).zip(records).map(sign))).unwrap();
+        assert_eq!(finding.holds, looks_kept(&finding), "{finding:#?}");
+        verdicts[usize::from(finding.holds)] += 1;
+    }
+    assert!(verdicts.iter().all(|count| *count > 100), "{verdicts:?}");
+}
+
+#[test]
 fn a_request_shows_the_limit_of_no_other_owners_order() {
     let question = question(Kind::Limit, "refused");
     let restate = |proven: &Arc<Proven>| {
