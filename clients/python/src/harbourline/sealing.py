@@ -53,7 +53,8 @@ class Sealers:
 
     async def of(self, group: int) -> Sealer:
         async with self._reading[group]:
-            if group not in self._sealers:
+            # A late refusal of an earlier copy can make it forget the new locks too.
+            while group not in self._sealers:
                 await self._read_locks(group)
             return self._sealers[group]
 
