@@ -200,6 +200,9 @@ impl Line {
                 continue;
             } else if let Action::Cancel { .. } = action {
                 return (id, 0);
+            } else if let Action::CancelAll { market: Some(_) } = action {
+                // It may have been refused for a successor's sake.
+                self.learn_successors(id.group).await;
             }
             match self.balance(id.group).await {
                 Ok(Balance::Known { after, .. }) => return (id, after),

@@ -83,6 +83,7 @@ impl Desk {
                 self.notice_disconnect();
                 self.trading.tick(&mut self.session.wire);
                 self.trading.follow_assets(&self.session.wire.state)?;
+                self.trading.seek_markets(&self.session.wire.state)?;
                 if self.connection.is_some() {
                     self.trading.renew_switch(&self.session.wire.state)?;
                 }

@@ -68,7 +68,7 @@ impl Trading {
         let terms = terms.map_err(|refusal| self.unless_unconfirmed(refusal))?;
         let (by, order) = (deadline(&wire.state, request)?, Order::new(wire.state.serial, terms));
         if terms::has_symbol_of(&self.genesis, request, order.terms.limit.market) {
-            self.by_symbol.insert(order.number);
+            wire.change(Change::BySymbol(order.number, None));
         }
         self.begin(wire, name, Task::Place { order: order.number, replaces: false, by }, order);
         Ok(())
@@ -136,7 +136,7 @@ impl Trading {
             order.cancel = Some(Cancel { name: Some(name.into()), is_announced: false });
             Task::Cancel { order: order.number }
         } else {
-            let market = Some(order.terms.limit.market);
+            let market = self.successor_for(&wire.state, &order).or(Some(order.terms.limit.market));
             let terms = Terms::read(&self.genesis, wire.state.account, request, market)?;
             if terms.tif == TimeInForce::Fok {
                 return Err(Cause::Unsupported.at(TIME_IN_FORCE, "a FOK cannot replace an order"));

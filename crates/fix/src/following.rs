@@ -8,7 +8,7 @@ use crate::trading::News;
 use anyhow::anyhow;
 use harbourline_client::{ACCOUNT_PAGE, AccountCommit, Error, Unserved};
 use harbourline_console::remark;
-use harbourline_types::{GroupId, Height, Millis};
+use harbourline_types::{GroupId, Height, Millis, Record, Trade};
 use tokio::time::sleep;
 
 /// That many tries in a row that end at history which cannot be had mean that it is pruned.
@@ -28,7 +28,7 @@ impl Line {
                 loop {
                     let commit = watch.next().await?;
                     behind.after = commit.change.sequence;
-                    self.tell(News::Commit(asset, commit)).await;
+                    self.pass_on(asset, commit).await;
                 }
             };
             let Err::<std::convert::Infallible, Error>(error) = watching.await;
@@ -48,6 +48,17 @@ impl Line {
         _ = self.events.send(Event::Failed(error)).await;
     }
 
+    /// A trade for an asset that is not yet known could not be reported.
+    async fn pass_on(&self, asset: GroupId, commit: AccountCommit) {
+        let is_strange = |it: &Trade| self.client.genesis().market(it.market).is_none();
+        let names_news = |(_, record): &(_, Record)| matches!(record, Record::Filled(it) if it.terms.trades.iter().any(is_strange));
+        while commit.records().any(names_news) {
+            _ = self.client.learn_assets().await;
+            sleep(RETRY_GAP).await;
+        }
+        self.tell(News::Commit(asset, commit)).await;
+    }
+
     /// Passes on all changes up to the present. After an error it goes on from where it was.
     async fn catch_up(
         &self,
@@ -58,7 +69,7 @@ impl Line {
         behind.aim_at((head.height, head.sequence));
         while let Some((height, most)) = behind.wanted() {
             for commit in behind.take(self.page(asset, height, most).await?) {
-                self.tell(News::Commit(asset, commit)).await;
+                self.pass_on(asset, commit).await;
             }
         }
         Ok(())

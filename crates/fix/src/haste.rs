@@ -7,12 +7,13 @@
 use crate::message::wall_clock;
 use crate::orders::End;
 use crate::state::{Change, Named, Step, Task};
+use crate::tags::SYMBOL;
 use crate::terms::Cause;
 use crate::trading::{PENDING_AFTER_MS, Trading, add_step};
 use crate::turns::terms_of;
 use crate::wire::Wire;
 use harbourline_types::{GroupId, Millis};
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -58,8 +59,11 @@ impl Trading {
         {
             match task {
                 Task::Cancel { order } => _ = orders.insert(*order, *group),
-                Task::CancelAll { name, market } => {
-                    halves.insert((*group, *market), (number, name.clone()));
+                Task::CancelAll { name, .. } => {
+                    if let Some(Named::MassCancel(all)) = wire.state.use_of(name) {
+                        let stops: &mut BTreeMap<_, _> = halves.entry(*group).or_default();
+                        stops.insert(all.echo.get(SYMBOL), (number, name, all));
+                    }
                 }
                 Task::Place { .. } | Task::CancelReplaced { .. } | Task::CancelUnreduced { .. } => {
                 }
@@ -71,10 +75,11 @@ impl Trading {
         let cancelled =
             wire.state.steps.range(..due.end).filter(is_waiting).filter_map(|(&number, step)| {
                 let Task::Place { order, replaces, .. } = step.task else { return None };
-                let markets = [None, Some(terms_of(&wire.state, step)?.limit.market)];
-                let mut stops =
-                    markets.iter().filter_map(|market| halves.get(&(step.group, *market)));
-                let stop = stops.find(|stop| number < stop.0).map(|stop| stop.1.clone());
+                let market = terms_of(&wire.state, step)?.limit.market;
+                let mut stops = halves.get(&step.group).into_iter().flat_map(BTreeMap::values);
+                let stop =
+                    stops.find(|(at, _, all)| number < *at && all.covers(&self.genesis, market));
+                let stop = stop.map(|stop| stop.1.clone());
                 (stop.is_some() || orders.contains_key(&order))
                     .then_some((number, order, replaces, stop))
             });
@@ -128,8 +133,8 @@ impl Trading {
         }
     }
 
-    /// Ends an order or a replacement that was never signed, perhaps for the mass cancel named `stop`.
-    fn withdraw(
+    /// Ends an order or a replacement that no ledger has taken, perhaps for the mass cancel named `stop`.
+    pub fn withdraw(
         &self,
         wire: &mut Wire,
         order: u64,
@@ -145,6 +150,7 @@ impl Trading {
         self.end(wire, order, (End::Canceled, why), now);
         if let Some(name) = stop
             && let Some(Named::MassCancel(mut all)) = wire.state.use_of(&name).cloned()
+            && all.groups_left > 0
         {
             all.closed += 1;
             wire.change(Change::Name(name, Named::MassCancel(all), now));

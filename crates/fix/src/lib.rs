@@ -16,6 +16,7 @@ mod framing;
 mod haste;
 mod journal;
 mod leftovers;
+mod levels;
 mod lobby;
 mod market_data;
 mod mass_cancel;

@@ -10,7 +10,9 @@ use crate::tags::*;
 use crate::terms::{self, Cause, Refusal};
 use crate::trading::{Trading, add_step};
 use crate::wire::Wire;
-use harbourline_types::{Action, ActionId, GroupId, MarketId, Millis, Reason, RecordRef, Request};
+use harbourline_types::{
+    Action, ActionId, Genesis, GroupId, MarketId, Millis, Reason, RecordRef, Request,
+};
 use serde::{Deserialize, Serialize};
 
 /// How far a stamp, or a cancel that has waited its delay, may be from the group's time.
@@ -24,6 +26,7 @@ const NO_GRANT: &str = "the session's key has no grant there";
 pub struct MassCancel {
     /// The fields of the request that its report repeats.
     pub echo: Message,
+    /// What its symbol was taken for when it came.
     pub market: Option<MarketId>,
     /// Orders with a lower number came before it.
     pub number: u64,
@@ -107,7 +110,6 @@ impl Trading {
         let echo = echo.fold(Message::new(""), |echo, tag| echo.with_any(tag, request.get(tag)));
         match self.scope(&wire.state, name, request).map_err(|it| self.unless_unconfirmed(it)) {
             Ok((market, groups)) => {
-                self.stop_moving(wire, market);
                 let (number, groups_left) =
                     (wire.state.serial, groups.len() + usize::from(market.is_none()));
                 if market.is_none() {
@@ -148,7 +150,7 @@ impl Trading {
             }
             Some("1") => {
                 terms::allow_only(request, &[&own, &[SYMBOL, SIDE]])?;
-                let id = terms::market(&self.genesis, request)?;
+                let id = self.market_to_stop(state, request)?;
                 let market = self.genesis.pair(id);
                 let groups = match request.get(SIDE) {
                     Some(_) => vec![market.paying_group(terms::side(request)?)],
@@ -158,6 +160,18 @@ impl Trading {
             }
             _ => Err(Cause::Unsupported.at(MASS_CANCEL_REQUEST_TYPE, "it must be 1 or 7")),
         }
+    }
+
+    /// If the symbol cannot be looked up, it goes by an unconfirmed word or by the session's own orders.
+    fn market_to_stop(&self, state: &State, request: &Message) -> Result<MarketId, Refusal> {
+        let has_symbol =
+            |it: &&Order| terms::has_symbol_of(&self.genesis, request, it.terms.limit.market);
+        let own = || {
+            let open = state.orders.values().filter(|it| it.end.is_none());
+            open.filter(has_symbol).max_by_key(|it| it.number).map(|it| it.terms.limit.market)
+        };
+        terms::market(&self.genesis, request)
+            .or_else(|refusal| self.rumoured.or_else(own).ok_or(refusal))
     }
 
     /// A cancel-all has closed `order`, or has begun to, in the record `at`. That does not say which, so
@@ -215,9 +229,8 @@ impl Trading {
     ) -> impl Iterator<Item = &'a Order> {
         state.orders.values().filter(move |order| {
             let limit = &order.terms.limit;
-            let is_covered = all.market.is_none_or(|market| market == limit.market);
             let is_earlier = order.end.is_none() && order.number < all.number;
-            is_earlier && is_covered && self.payer(limit) == group
+            is_earlier && self.payer(limit) == group && all.covers(&self.genesis, limit.market)
         })
     }
 
@@ -265,6 +278,12 @@ fn end_part(wire: &mut Wire, name: String, mut all: Box<MassCancel>) {
 }
 
 impl MassCancel {
+    /// A symbol stands for each market that has had it.
+    pub fn covers(&self, genesis: &Genesis, market: MarketId) -> bool {
+        self.market
+            .is_none_or(|it| it == market || terms::has_symbol_of(genesis, &self.echo, market))
+    }
+
     /// It is Rejected only if it changed nothing.
     fn report(&self, name: &str) -> Message {
         let has_failed = self.closed == 0 && self.failures.iter().any(|it| !it.ends_with(NO_GRANT));

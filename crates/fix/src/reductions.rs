@@ -7,7 +7,7 @@ use crate::tags::*;
 use crate::terms::Cause;
 use crate::trading::{Trading, add_step};
 use crate::wire::Wire;
-use harbourline_types::{Action, ActionId, Limit, Millis, Reason, Reduced};
+use harbourline_types::{Action, ActionId, Limit, Millis, Reason, RecordRef, Reduced};
 
 impl Order {
     /// The action for its replacement, if that is a reduction. So is one whose size fills have used up,
@@ -47,7 +47,12 @@ impl Trading {
     }
 
     /// Reports the session's own as its replacement, and another program's as a restatement.
-    pub fn take_reduction(&self, wire: &mut Wire, reduced: &Reduced, time: Millis) {
+    pub fn take_reduction(
+        &self,
+        wire: &mut Wire,
+        reduced: &Reduced,
+        (at, time): (RecordRef, Millis),
+    ) {
         let Some(mut order) = wire.state.holding(reduced.order) else { return };
         self.report_new(wire, reduced.order, time);
         self.note_run(wire, reduced.id);
@@ -60,7 +65,10 @@ impl Trading {
         order.terms.limit.lots = lots;
         let report = |kind| order.report(&self.genesis, kind, &format!("N-{}", reduced.id), time);
         match old {
-            Some(old) => wire.report(report('5').with(ORIG_CL_ORD_ID, old)),
+            Some(old) => {
+                wire.report(report('5').with(ORIG_CL_ORD_ID, &old));
+                wire.change(Change::NamedUntil(reduced.order, old, at));
+            }
             None if reduced.released == 0 => return,
             None => wire.report(
                 report('D').with(EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE).with(TEXT, "reduced"),

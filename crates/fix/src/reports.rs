@@ -43,7 +43,7 @@ impl Trading {
     ) {
         let (unfilled, reason) = match record {
             Record::Escrowed(receipt) => return self.take_receipt(wire, receipt, time),
-            Record::Reduced(reduced) => return self.take_reduction(wire, reduced, time),
+            Record::Reduced(reduced) => return self.take_reduction(wire, reduced, (at, time)),
             Record::Closed(closed) => {
                 if closed.cause == CloseCause::CancelAll {
                     self.note_swept(wire, (closed.order, true), (at, time));

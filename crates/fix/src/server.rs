@@ -2,6 +2,7 @@
 
 use crate::config::{Config, SessionConfig};
 use crate::desk::{Desk, Event};
+use crate::drop_copy::Names;
 use crate::framing::{Frame, Unreadable, take_frame};
 use crate::journal::Journal;
 use crate::leftovers;
@@ -76,7 +77,7 @@ impl Gateway {
             load(&config, &genesis, name, settings).with_context(|| format!("the session {name}"))
         };
         let loaded = config.sessions.iter().map(load).collect::<Result<Vec<_>>>()?;
-        let labels: Vec<_> = loaded.iter().map(|(_, state, _)| state.labels.clone()).collect();
+        let names: Vec<_> = loaded.iter().map(|(_, state, _)| Names::of(state)).collect();
         let roster_path = roster_file::beside(&config.genesis);
         if let (_, Some(error)) = roster_file::load_or_set_aside(&roster_path, &genesis)? {
             remark!("{error}; it is set aside, and will be learnt again");
@@ -85,7 +86,7 @@ impl Gateway {
         for ((name, settings), (key, state, journal)) in config.sessions.iter().zip(loaded) {
             let (sender, events) = mpsc::channel(UNREAD_EVENTS);
             let role =
-                if settings.key.is_some() { Role::Trader } else { Role::DropCopy(labels.clone()) };
+                if settings.key.is_some() { Role::Trader } else { Role::DropCopy(names.clone()) };
             let network = (genesis.clone(), config.client());
             let mut trading = Trading::new(network, (role, state.account, key), sender.clone());
             trading.switch = settings.cancel_on_disconnect.then(Switch::default);

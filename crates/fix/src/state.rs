@@ -1,6 +1,6 @@
 //! All that a session must not forget. It changes only by [`Change`]s, which the journal replays.
 
-use crate::drop_copy::Labels;
+use crate::drop_copy::{FormerNames, Labels};
 use crate::mass_cancel::MassCancel;
 use crate::message::Message;
 use crate::orders::Order;
@@ -19,7 +19,7 @@ pub const MOST_KEPT: usize = 200_000;
 /// Stands for the step of a setting of the switch, whose outcome shows in its orders'.
 pub const NO_STEP: u64 = u64::MAX;
 /// ClOrdIDs of what is over that still cannot be used again. An ended order goes with its last.
-const MOST_RETIRED: usize = if cfg!(test) { 50 } else { 300_000 };
+pub const MOST_RETIRED: usize = if cfg!(test) { 50 } else { 300_000 };
 
 #[derive(Serialize, Deserialize)]
 pub struct State {
@@ -60,6 +60,12 @@ pub struct State {
     pub read_below: u64,
     /// The orders that claim before they rest, and have yet to be reported as new.
     pub arriving: BTreeSet<u64>,
+    /// The new orders that may yet follow their symbols to successors, each with the ClOrdID of any mass
+    /// cancel that has overtaken it.
+    pub by_symbol: HashMap<u64, Option<String>>,
+    pub former_names: FormerNames,
+    /// For a drop copy, by order: the reductions that it has read before the sessions that sent them.
+    pub reductions: HashMap<ActionId, ActionId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -153,6 +159,10 @@ pub enum Change {
     UnreadHeld,
     Arriving(u64),
     Arrived(u64),
+    BySymbol(u64, Option<String>),
+    /// The ledger's order had this ClOrdID up to this record.
+    NamedUntil(ActionId, String, RecordRef),
+    ReducedBy(ActionId, Option<ActionId>),
 }
 
 impl Call {
@@ -190,6 +200,9 @@ impl State {
             streaks: BTreeMap::new(),
             read_below: 1,
             arriving: BTreeSet::new(),
+            by_symbol: HashMap::new(),
+            former_names: FormerNames::default(),
+            reductions: HashMap::new(),
         }
     }
 
@@ -279,6 +292,10 @@ impl State {
             }
             Change::Arriving(order) => _ = self.arriving.insert(order),
             Change::Arrived(order) => _ = self.arriving.remove(&order),
+            Change::BySymbol(order, stop) => _ = self.by_symbol.insert(order, stop),
+            Change::NamedUntil(order, name, at) => self.former_names.add(order, name, at),
+            Change::ReducedBy(order, Some(id)) => _ = self.reductions.insert(order, id),
+            Change::ReducedBy(order, None) => _ = self.reductions.remove(&order),
             Change::Held(report) => self.held.push_back(report),
             Change::Released => self.held.clear(),
             Change::Cursor(asset, sequence) => _ = self.cursors.insert(asset, sequence),
@@ -339,6 +356,7 @@ impl State {
             // A reduction's name goes to the ledger's order, which stays the same.
             if let Some(harbourline_types::Action::Reduce { order: part, .. }) = old.reduction()
                 && old.terms.name != order.terms.name
+                && order.parts.last().is_some_and(|it| it.0 == part)
             {
                 self.labels.add(part, order.id.unwrap_or(part), &order.terms.name);
                 self.names.entry(old.terms.name.clone()).and_modify(|it| it.placed = None);
@@ -364,6 +382,9 @@ impl State {
         }
         if order.end.is_some() {
             self.arriving.remove(&order.number);
+        }
+        if order.end.is_some() || order.is_escrowed {
+            self.by_symbol.remove(&order.number);
         }
         self.orders.insert(order.number, order);
         over.into_iter().for_each(|name| self.retire(name));

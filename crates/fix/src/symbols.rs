@@ -20,6 +20,11 @@ pub struct Symbols {
     span: Option<(Instant, Duration)>,
 }
 
+/// Holds up the session until `future` is done.
+pub fn wait_for<T>(future: impl Future<Output = T>) -> T {
+    block_in_place(|| Handle::current().block_on(future))
+}
+
 fn is_live(genesis: &Genesis, symbol: &str) -> bool {
     genesis.find_market(symbol).is_ok_and(|it| genesis.market_state(it.0) <= MarketState::Halted)
 }
@@ -40,8 +45,7 @@ impl Symbols {
         let (is_live, mut is_answered) = (is_live(&genesis, symbol), false);
         if (must_wait || !is_live) && *waited < WAIT {
             let look = tokio::time::timeout(WAIT - *waited, tokio::spawn(look));
-            let answer = block_in_place(|| Handle::current().block_on(look));
-            is_answered = matches!(answer, Ok(Ok(Err(Error::Unknown(_)))));
+            is_answered = matches!(wait_for(look), Ok(Ok(Err(Error::Unknown(_)))));
             *waited += began.elapsed();
         } else if is_live {
             tokio::spawn(look);

@@ -11,10 +11,11 @@
 //! Cancels have requests of their own, which members serve when they refuse orders. They pass every
 //! order but those that they cancel, and wait for those only until they are in haste.
 
+use crate::levels::{self, Book, Level, Reach};
 use crate::state::{Call, State, Step, Task};
 use crate::terms::Terms;
 use harbourline_types::{
-    ActionId, Atoms, Genesis, GroupId, Limit, MarketId, Millis, Reason, Side, Ticks, TimeInForce,
+    ActionId, Atoms, Genesis, GroupId, Limit, MarketState, Millis, Reason, Side, TimeInForce,
     limits,
 };
 use std::cell::OnceCell;
@@ -34,10 +35,6 @@ pub struct Funds {
     pub lacking: HashSet<GroupId>,
 }
 
-/// The most aggressive price in each half of a book, among some orders.
-#[derive(Default)]
-struct Reach(HashMap<(MarketId, bool), Ticks>);
-
 /// What the steps before this one may still do.
 #[derive(Default)]
 struct Earlier {
@@ -46,13 +43,13 @@ struct Earlier {
     /// The old prices of replacements, which fail if their offers are cancelled as self-trades.
     replaced: Reach,
     /// Their new prices. A replacement gets its place there only when its old offer has closed (O3).
-    moved_to: HashSet<(MarketId, bool, Ticks)>,
+    moved_to: HashSet<Level>,
     /// The orders that can take, and those of them that never rest.
     taking: Reach,
     immediate: Reach,
     /// All the session's signed orders. It is worked out only if it is needed, since they may be many.
     open: OnceCell<Reach>,
-    mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
+    mass_cancels: HashSet<(GroupId, Option<Book>)>,
     /// The assets that they may bring in, or give back from escrow.
     proceeds: HashSet<GroupId>,
     /// The groups in which one has yet to run, and seems to lack the funds or is not known to have them.
@@ -61,26 +58,7 @@ struct Earlier {
     unrun: HashSet<GroupId>,
     /// The orders that their groups are not known to have, and the halves of books that those are for.
     unadmitted: HashSet<u64>,
-    unadmitted_in: HashSet<(GroupId, Option<MarketId>)>,
-}
-
-impl Reach {
-    fn add(&mut self, limit: &Limit) {
-        let best = self.0.entry((limit.market, limit.side == Side::Buy)).or_insert(limit.price);
-        if limit.side.accepts(limit.price, *best) {
-            *best = limit.price;
-        }
-    }
-
-    /// The best price on the side of `limit`.
-    fn beside(&self, limit: &Limit) -> Option<Ticks> {
-        self.0.get(&(limit.market, limit.side == Side::Buy)).copied()
-    }
-
-    fn crosses(&self, limit: &Limit) -> bool {
-        let opposite = self.0.get(&(limit.market, limit.side != Side::Buy));
-        opposite.is_some_and(|price| limit.side.accepts(limit.price, *price))
-    }
+    unadmitted_in: HashSet<(GroupId, Option<Book>)>,
 }
 
 impl Funds {
@@ -112,10 +90,6 @@ pub fn cost(genesis: &Genesis, state: &State, step: &Step) -> Atoms {
     terms_of(state, step).map_or(0, escrow).saturating_sub(old)
 }
 
-fn level(limit: &Limit) -> (MarketId, bool, Ticks) {
-    (limit.market, limit.side == Side::Buy, limit.price)
-}
-
 /// The group of the asset that an order receives, which holds the offers that it could take.
 fn other_group(genesis: &Genesis, limit: &Limit) -> GroupId {
     genesis.pair(limit.market).paying_group(limit.side.opposite())
@@ -141,24 +115,39 @@ pub fn is_admitted(state: &State, step: &Step) -> bool {
     step.sent.and_then(|(key, _)| state.calls.get(&key)).is_some_and(|call| call.is_admitted)
 }
 
+/// Whether a step may be signed again for a successor, though its request is admitted.
+fn may_move(genesis: &Genesis, state: &State, step: &Step) -> bool {
+    let market = match step.task {
+        Task::CancelAll { market, .. } => market,
+        Task::Place { order, .. } if state.by_symbol.contains_key(&order) => {
+            terms_of(state, step).map(|terms| terms.limit.market)
+        }
+        _ => None,
+    };
+    market.is_some_and(|market| genesis.market_state(market) == MarketState::Delisted)
+}
+
 impl Earlier {
     fn add(&mut self, genesis: &Genesis, state: &State, step: &Step, is_funded: bool) {
-        let (group, is_admitted) = (step.group, is_admitted(state, step));
-        let price_of = |order| state.open_order(order).map(|it| &it.terms.limit);
+        let group = step.group;
+        let is_admitted = is_admitted(state, step) && !may_move(genesis, state, step);
+        let price_of =
+            |order| state.open_order(order).map(|it| Level::of(genesis, &it.terms.limit));
         match step.task {
             Task::Place { order, replaces, .. } => {
                 let Some(terms @ Terms { limit, tif, .. }) = terms_of(state, step) else { return };
                 self.unrun.extend(awaits_receipt(state, step).then_some(group));
-                self.placed.add(limit);
-                self.moved_to.extend((replaces && step.sent.is_none()).then(|| level(limit)));
+                let level = Level::of(genesis, limit);
+                self.placed.add(level);
+                self.moved_to.extend((replaces && step.sent.is_none()).then_some(level));
                 price_of(order)
                     .filter(|_| replaces)
                     .into_iter()
                     .for_each(|it| self.replaced.add(it));
                 if *tif != TimeInForce::PostOnly {
-                    self.taking.add(limit);
+                    self.taking.add(level);
                     if terms.is_immediate() {
-                        self.immediate.add(limit);
+                        self.immediate.add(level);
                     }
                     self.proceeds.insert(other_group(genesis, limit));
                     // What does not fill comes back, and so does what a better price saves a buyer.
@@ -167,7 +156,7 @@ impl Earlier {
                 }
                 if !is_admitted {
                     self.unadmitted.insert(order);
-                    self.unadmitted_in.extend([(group, None), (group, Some(limit.market))]);
+                    self.unadmitted_in.extend([(group, None), (group, Some(level.book))]);
                 }
                 return;
             }
@@ -178,7 +167,7 @@ impl Earlier {
             }
             // It frees funds for as long as it closes orders, which may take many commits.
             Task::CancelAll { market, .. } => {
-                self.mass_cancels.insert((group, market));
+                self.mass_cancels.insert((group, market.map(|it| levels::book(genesis, it))));
                 self.proceeds.insert(group);
             }
         }
@@ -189,15 +178,17 @@ impl Earlier {
     fn meet(&self, genesis: &Genesis, state: &State, Terms { limit, tif, .. }: &Terms) -> bool {
         let is_cleared =
             |market| self.mass_cancels.contains(&(other_group(genesis, limit), market));
+        let level = Level::of(genesis, limit);
         let clears_the_way =
-            || self.withdrawn.crosses(limit) || is_cleared(None) || is_cleared(Some(limit.market));
-        self.placed.crosses(limit)
-            || self.replaced.crosses(limit)
-            || (*tif == TimeInForce::PostOnly && (clears_the_way() || self.may_clear(state, limit)))
+            || self.withdrawn.crosses(level) || is_cleared(None) || is_cleared(Some(level.book));
+        self.placed.crosses(level)
+            || self.replaced.crosses(level)
+            || (*tif == TimeInForce::PostOnly
+                && (clears_the_way() || self.may_clear(genesis, state, level)))
     }
 
-    fn would_be_passed_by(&self, terms: &Terms) -> bool {
-        !terms.is_immediate() && self.moved_to.contains(&level(&terms.limit))
+    fn would_be_passed_by(&self, genesis: &Genesis, terms: &Terms) -> bool {
+        !terms.is_immediate() && self.moved_to.contains(&Level::of(genesis, &terms.limit))
     }
 
     /// Whether an order could change what they do: by funding one, or by moving an offer out of its way.
@@ -213,26 +204,30 @@ impl Earlier {
             _ => None,
         };
         let may_take = terms.tif != TimeInForce::PostOnly;
-        old.is_some_and(|old| self.placed.crosses(&old.terms.limit))
+        old.is_some_and(|old| self.placed.crosses(Level::of(genesis, &old.terms.limit)))
             || may_take && self.short.contains(&other_group(genesis, &terms.limit))
     }
 
     /// Whether a taker may cancel an offer of one's own that `limit` crosses (O6).
     /// Another program's are not known here, so it also waits for an ioc that it goes as far as.
-    fn may_clear(&self, state: &State, limit: &Limit) -> bool {
+    fn may_clear(&self, genesis: &Genesis, state: &State, level: Level) -> bool {
         let open = || {
             let mut open = Reach::default();
-            state.signed_orders().for_each(|order| open.add(&order.terms.limit));
+            state
+                .signed_orders()
+                .for_each(|order| open.add(Level::of(genesis, &order.terms.limit)));
             open
         };
-        self.immediate.beside(limit).is_some_and(|price| limit.side.accepts(limit.price, price))
-            || self.taking.beside(limit).is_some() && self.open.get_or_init(open).crosses(limit)
+        self.immediate.is_matched_by(level)
+            || self.taking.has_any_beside(level) && self.open.get_or_init(open).crosses(level)
     }
 
     /// Whether a cancel would overtake something that it cancels.
-    fn precede(&self, state: &State, step: &Step) -> bool {
+    fn precede(&self, genesis: &Genesis, state: &State, step: &Step) -> bool {
         match step.task {
-            Task::CancelAll { market, .. } => self.unadmitted_in.contains(&(step.group, market)),
+            Task::CancelAll { market, .. } => self
+                .unadmitted_in
+                .contains(&(step.group, market.map(|it| levels::book(genesis, it)))),
             // Which order to cancel depends on whether its replacement is refused.
             Task::Cancel { order } => {
                 let replacement = state.open_order(order).and_then(|it| it.replacement.as_ref());
@@ -278,7 +273,7 @@ struct Aside {
     stalled: HashSet<GroupId>,
     /// The paying groups of those orders, and their markets.
     groups: HashSet<GroupId>,
-    markets: HashSet<(GroupId, MarketId)>,
+    markets: HashSet<(GroupId, Book)>,
 }
 
 impl Aside {
@@ -290,14 +285,15 @@ impl Aside {
         is_held: bool,
         is_funded: bool,
     ) -> Option<Turn> {
-        if !is_held && !self.markets.contains(&(group, limit.market)) {
+        let half = (group, levels::book(genesis, limit.market));
+        if !is_held && !self.markets.contains(&half) {
             return (!is_funded && self.groups.contains(&group)).then_some(Turn::Later);
         }
         if !is_funded || !self.stalled.contains(&other_group(genesis, limit)) {
             return Some(Turn::Later);
         }
         self.groups.insert(group);
-        self.markets.insert((group, limit.market));
+        self.markets.insert(half);
         Some(Turn::IsPassed)
     }
 }
@@ -398,7 +394,7 @@ pub fn ready(
                         return Turn::Later;
                     }
                     let is_held = earlier.meet(genesis, state, terms)
-                        || !replaces && earlier.would_be_passed_by(terms)
+                        || !replaces && earlier.would_be_passed_by(genesis, terms)
                         || earlier.could_be_changed_by(genesis, state, step, terms);
                     let is_funded = after.flatten().is_some();
                     (aside.turn(genesis, (group, &terms.limit), is_held, is_funded))
@@ -416,7 +412,7 @@ pub fn ready(
                 }
             }
             _ if cancels.closed.contains(&group) => {}
-            _ if number >= hasty && earlier.precede(state, step) => {}
+            _ if number >= hasty && earlier.precede(genesis, state, step) => {}
             _ => cancels.add(number, step),
         }
         earlier.add(genesis, state, step, !is_short);

@@ -150,10 +150,15 @@ impl Client {
         Ok(stop(self.market_to_stop(name).await?).await)
     }
 
-    /// With no lease, it goes by what cannot be believed. An id states its assets, so the stop can
-    /// reach no market of another name.
     async fn market_to_stop(&self, name: &str) -> Result<MarketId, Error> {
-        let (found, mut told) = (self.find_market(name).await, Vec::new());
+        let found = self.find_market(name).await;
+        self.rumoured_market(name).await.map_or(found, Ok)
+    }
+
+    /// The market that has this name by what look-ups were told with no lease. That cannot be believed,
+    /// so it is only for aiming a stop. An id states its assets, so that reaches no market of another name.
+    pub async fn rumoured_market(&self, name: &str) -> Option<MarketId> {
+        let mut told = Vec::new();
         for group in self.genesis.groups() {
             if let Some(Reading::Listings(all)) = self.rumour(group, Query::Listings).await {
                 told.extend(all);
@@ -165,7 +170,8 @@ impl Client {
                 .is_some_and(|it| it.eq_ignore_ascii_case(name.trim()))
         };
         told.retain(|it| it.state() <= MarketState::Halted && has_name(it));
-        told.iter().max_by_key(|it| it.since).map_or(found, |it| Ok(it.market))
+        told.retain(|it| self.genesis.market_state(it.market) != MarketState::Delisted);
+        told.iter().max_by_key(|it| it.since).map(|it| it.market)
     }
 
     async fn look_up_market(&self, name: &str, sides: &[Side]) -> Result<MarketId, Error> {

@@ -1,7 +1,7 @@
 //! Reads the journals of dd38be1. A power cut could leave their mark one batch behind, so what is past
 //! it must look torn to be dropped.
 
-use super::{DAMAGED, END, HEADER, read_marked};
+use super::{DAMAGED, END, HEADER, Since4, read_marked};
 use crate::state::State;
 use anyhow::{Result, ensure};
 use harbourline_types::{Millis, codec};
@@ -14,8 +14,10 @@ const SECTOR: usize = 512;
 pub fn read(bytes: &[u8]) -> Result<State> {
     // Its state ended before `copies_since`, `swept`, `streaks`, `read_below` and `arriving`.
     let empty = BTreeMap::<u64, u32>::new();
-    let (state, whole) =
-        read_marked(bytes, &codec::encode(&(None::<Millis>, &empty, &empty, 0u64, &empty)))?;
+    let (state, whole) = read_marked(
+        bytes,
+        &codec::encode(&(None::<Millis>, &empty, &empty, 0u64, Since4::default())),
+    )?;
     ensure!(is_torn(&bytes[whole..], whole), DAMAGED);
     Ok(state)
 }

@@ -7,12 +7,13 @@
 mod format1;
 mod format2;
 
+use crate::drop_copy::FormerNames;
 use crate::state::{Change, State, Task};
 use crate::tags::{CL_ORD_ID, EXEC_TYPE};
 use anyhow::{Context, Result, bail, ensure};
-use harbourline_types::codec;
+use harbourline_types::{ActionId, codec};
 use serde::de::DeserializeOwned;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -33,6 +34,10 @@ const SLACK_BYTES: usize = 16 << 20;
 const DAMAGED: &str = "it is damaged, so orders would be forgotten and fills reported twice. \
     Cancel the account's orders, reconcile from a statement, and delete the file";
 
+/// The fields of the state from `arriving` on.
+type Since4 =
+    (BTreeSet<u64>, HashMap<u64, Option<String>>, FormerNames, HashMap<ActionId, ActionId>);
+
 pub struct Journal {
     path: PathBuf,
     file: File,
@@ -47,12 +52,13 @@ impl Journal {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => bytes?,
         };
-        let arriving = BTreeSet::<u64>::new();
         let mut state = match bytes.split_at_checked(MAGIC.len()) {
             Some((MAGIC, _)) => return Ok(Some(read_marked(&bytes, &[])?.0)),
-            Some((MAGIC_4, _)) => read_marked(&bytes, &codec::encode(&arriving))?.0,
+            Some((MAGIC_4, _)) => read_marked(&bytes, &codec::encode(&Since4::default()))?.0,
             // These gateways never asked what the client had read, so no report counts as read.
-            Some((MAGIC_3, _)) => read_marked(&bytes, &codec::encode(&(0u64, arriving)))?.0,
+            Some((MAGIC_3, _)) => {
+                read_marked(&bytes, &codec::encode(&(0u64, Since4::default())))?.0
+            }
             Some((format2::MAGIC, _)) => format2::read(&bytes)?,
             Some((format1::MAGIC, frames)) => format1::read(frames)?,
             _ => bail!("it is no journal of this version"),

@@ -3,9 +3,15 @@
 use super::{Role, Trading};
 use crate::message::Message;
 use crate::state::State;
-use crate::tags::{MARKET_DATA_REQUEST, NEW_ORDER_SINGLE, ORDER_MASS_CANCEL_REQUEST, SYMBOL};
+use crate::symbols::wait_for;
+use crate::tags::{
+    MARKET_DATA_REQUEST, NEW_ORDER_SINGLE, ORDER_CANCEL_REPLACE_REQUEST, ORDER_MASS_CANCEL_REQUEST,
+    SYMBOL,
+};
 use crate::terms::{Cause, Refusal, Terms};
 use anyhow::Result;
+use harbourline_types::MarketId;
+use std::collections::BTreeSet;
 
 impl Trading {
     pub fn look_up_symbols(&mut self, request: &Message) {
@@ -13,7 +19,9 @@ impl Trading {
         let must_wait = match &*request.kind {
             MARKET_DATA_REQUEST => true,
             // Its size and price may be in the steps of a successor.
-            NEW_ORDER_SINGLE => Terms::read(&self.genesis, self.account, request, None).is_err(),
+            NEW_ORDER_SINGLE | ORDER_CANCEL_REPLACE_REQUEST => {
+                Terms::read(&self.genesis, self.account, request, None).is_err()
+            }
             ORDER_MASS_CANCEL_REQUEST => false,
             _ => return,
         };
@@ -21,7 +29,11 @@ impl Trading {
             if self.symbols.is_due(symbol, must_wait)
                 && let Ok(line) = self.line()
             {
-                self.is_symbol_unconfirmed |= !self.symbols.look_up(line.client, symbol, must_wait);
+                self.is_symbol_unconfirmed |=
+                    !self.symbols.look_up(line.client.clone(), symbol, must_wait);
+                if self.is_symbol_unconfirmed && request.kind == ORDER_MASS_CANCEL_REQUEST {
+                    self.rumoured = wait_for(line.client.rumoured_market(symbol));
+                }
             }
         }
     }
@@ -39,12 +51,18 @@ impl Trading {
     /// The journal may name assets that joined after the founding.
     pub(super) fn learn_assets(&mut self, state: &State) -> Result<()> {
         let genesis = self.genesis.clone();
-        let named = || state.cursors.keys().chain(state.steps.values().map(|step| &step.group));
-        let lacking = || named().find(|group| genesis.asset(**group).is_none());
+        let stopped = state.mass_cancels().filter_map(|(_, all)| all.market);
+        let markets = state.orders.values().map(|it| it.terms.limit.market).chain(stopped);
+        let mut named = BTreeSet::from_iter(state.cursors.keys().copied());
+        named.extend(state.steps.values().map(|step| step.group));
+        named.extend(
+            markets.filter_map(MarketId::terms).flat_map(|it| [it.pair.base, it.pair.quote]),
+        );
+        let lacking = || named.iter().find(|group| genesis.asset(**group).is_none());
         if lacking().is_some() {
-            let (client, runtime) = (self.line()?.client, tokio::runtime::Handle::current());
+            let client = self.line()?.client;
             if lacking().is_some() {
-                _ = tokio::task::block_in_place(|| runtime.block_on(client.learn_assets()));
+                _ = wait_for(client.learn_assets());
             }
         }
         lacking().map_or(Ok(()), |group| anyhow::bail!("the journal names group {group}, which neither the roster file nor the network confirms"))

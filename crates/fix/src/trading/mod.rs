@@ -2,7 +2,7 @@
 
 use crate::calls::{Balance, Failure, FailureKind, Line, Outcome, Prepared};
 use crate::desk::Event;
-use crate::drop_copy::{self, Labels};
+use crate::drop_copy::{self, Names};
 use crate::haste::Haste;
 use crate::message::wall_clock;
 use crate::orders::Order;
@@ -15,7 +15,7 @@ use crate::turns::{self, Funds};
 use crate::wire::Wire;
 use anyhow::Result;
 use harbourline_client::{AccountCommit, Client, Config, Effect, Trader};
-use harbourline_types::{Account, ActionId, Genesis, GroupId, Millis, Reason, SecretKey};
+use harbourline_types::{Account, ActionId, Genesis, GroupId, MarketId, Millis, Reason, SecretKey};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
@@ -33,8 +33,8 @@ const MOVING_WITHIN_MS: Millis = 2_000;
 
 pub enum Role {
     Trader,
-    /// With the labels of the gateway's other sessions.
-    DropCopy(Vec<Labels>),
+    /// With the names of the gateway's other sessions.
+    DropCopy(Vec<Names>),
 }
 
 pub enum News {
@@ -52,6 +52,8 @@ pub enum News {
     Head(GroupId, Head),
     /// Every asset that had joined before this mass cancel is now known.
     Assets(String),
+    /// The market that has this symbol, by a word that is not confirmed.
+    Rumoured(String, Option<MarketId>),
 }
 
 pub struct Trading {
@@ -60,8 +62,6 @@ pub struct Trading {
     pub funds: Funds,
     /// Set if the session's orders must not outlast its client.
     pub switch: Option<Switch>,
-    /// The new orders that may yet follow their symbols to successors.
-    pub by_symbol: HashSet<u64>,
     /// ClOrdIDs, each with the time at which it is reported as pending if it still is.
     pub to_announce: VecDeque<(Millis, String)>,
     account: Account,
@@ -91,6 +91,10 @@ pub struct Trading {
     symbols: crate::symbols::Symbols,
     /// Of the request at hand.
     is_symbol_unconfirmed: bool,
+    /// And the market that is then said to have its symbol, if it is a mass cancel.
+    pub rumoured: Option<MarketId>,
+    /// The symbols for which such a word is being sought.
+    sought: HashSet<String>,
     pub widenings: Vec<crate::mass_cancel::Widening>,
     /// The assets that were known when it last looked.
     assets: HashSet<GroupId>,
@@ -109,7 +113,6 @@ impl Trading {
             role,
             funds: Default::default(),
             switch: None,
-            by_symbol: HashSet::new(),
             to_announce: Default::default(),
             account,
             key,
@@ -128,6 +131,8 @@ impl Trading {
             withheld_below: 0,
             symbols: Default::default(),
             is_symbol_unconfirmed: false,
+            rumoured: None,
+            sought: HashSet::new(),
             widenings: Vec::new(),
             assets: HashSet::new(),
             questions: Questions::default(),
@@ -206,7 +211,9 @@ impl Trading {
         self.skip_cancelled(wire, now);
         self.ask_again(wire, now);
         self.answer_questions(wire, now);
-        self.by_symbol.retain(|it| wire.state.open_order(*it).is_some_and(|it| !it.is_escrowed));
+        if let Role::DropCopy(names) = &self.role {
+            drop_copy::forget_reductions(wire, names, now);
+        }
         while let Some((_, name)) = self.to_announce.pop_front_if(|(due, _)| *due <= now) {
             self.announce(wire, &name);
         }
@@ -272,6 +279,7 @@ impl Trading {
             }
             News::Balance(asset, balance) => self.take_balance(wire, asset, balance)?,
             News::Assets(name) => self.end_widening(wire, name),
+            News::Rumoured(symbol, market) => self.take_rumour(wire, &symbol, market),
             News::Admitted(id) => note_admitted(wire, id),
             News::Outcome(step, id, outcome) => self.take_outcome(wire, (step, id), outcome),
             News::Forgotten(step, id, last_change) => {
@@ -292,9 +300,7 @@ impl Trading {
                 }
                 match &self.role {
                     Role::Trader => self.take_commit(wire, &commit),
-                    Role::DropCopy(labels) => {
-                        drop_copy::report(wire, &self.genesis, labels, &commit)
-                    }
+                    Role::DropCopy(names) => drop_copy::report(wire, &self.genesis, names, &commit),
                 }
                 wire.change(Change::Cursor(asset, commit.change.sequence));
                 self.settle_forgotten(wire);
@@ -421,10 +427,10 @@ impl Trading {
             // A cancel is as good late, so it is signed again, and keeps its turn.
             return wire.change(Change::Step(number, Some(Step { sent: None, ..step })));
         }
-        if refused == Some(Reason::MarketDelisted)
-            && let Some(again) = self.retry_in_successor(wire, &step)
+        if (refused == Some(Reason::MarketDelisted) || is_lost)
+            && self.retry_in_successor(wire, number)
         {
-            return wire.change(Change::Step(number, Some(again)));
+            return;
         }
         wire.change(Change::Step(number, None));
         let result = match outcome {

@@ -34,6 +34,7 @@ impl Trading {
         let most = limits::MAX_ACTIONS - usize::from(self.switch.is_some());
         for step in ready.into_iter().flatten().take(most) {
             self.move_to_successor(wire, step);
+            self.overtake_orders(wire, step);
             let number = rand::random();
             let cost = turns::cost(&self.genesis, &wire.state, &wire.state.steps[&step]);
             let identify = |action: &Action| request.id_for(number, action, []);

@@ -11,7 +11,9 @@ use harbourline_types::{
 };
 use std::future::ready;
 
+mod copies;
 mod status;
+mod successors;
 mod taking_back;
 
 /// Sells in A0/A1 pay this group, and buys the next.
