@@ -71,8 +71,7 @@ impl Peer {
             return;
         }
         self.learn_newcomers();
-        self.shared.gate.disclosure =
-            self.member.replica.machine().members().disclosures().agreed();
+        self.learn_disclosure();
         let pinned = self.member.replica.machine().members().pinned().clone();
         for lineage in pinned.lineages() {
             if self.roster.kinship(lineage) != Kinship::Known {

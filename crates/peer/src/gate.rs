@@ -6,6 +6,7 @@
 
 mod freshness;
 
+use crate::feeds::REVOKED_FOR;
 use crate::history::search::{Attempt, Foreign};
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
@@ -15,8 +16,8 @@ use crate::wire::{Expiry, PeerMessage, PrivateRead};
 use freshness::Freshness;
 use harbourline_market::Exchange;
 use harbourline_types::{
-    Account, Asked, Committee, Credentials, Disclosure, Extract, Fetch, Input, Leave, Mention,
-    Micros, Millis, Pass, PeerId, Query, Reason, Record, Seat, Select, Sight,
+    Account, Asked, Committee, Credentials, Disclosure, Extract, Fetch, Height, Input, Leave,
+    Membership, Mention, Micros, Millis, Pass, PeerId, Query, Reason, Record, Seat, Select, Sight,
 };
 
 /// Questions that may wait for the ledger. More are turned away as an overload.
@@ -121,12 +122,24 @@ pub struct Gate {
     freshness: Freshness<Waiting>,
     /// Whether some have been released since the gate was last tended.
     has_news: bool,
+    /// The last commit whose records it has seen.
+    seen: Option<Height>,
+    /// Until then, a read under way may rest on a right that has ended with no record in sight.
+    doubts_until: Micros,
 }
 
 impl Gate {
     pub fn new(secret: harbourline_types::Digest) -> Gate {
-        let (disclosure, waiting, waiting_since, has_news) = Default::default();
-        Gate { disclosure, waiting, waiting_since, freshness: Freshness::new(secret), has_news }
+        let (disclosure, waiting, waiting_since, has_news, seen, doubts_until) = Default::default();
+        Gate {
+            disclosure,
+            waiting,
+            waiting_since,
+            freshness: Freshness::new(secret),
+            has_news,
+            seen,
+            doubts_until,
+        }
     }
 
     pub fn next_wake(&self, now: Micros) -> Option<Micros> {
@@ -150,6 +163,32 @@ impl Gate {
 }
 
 impl Peer {
+    /// Comes before a commit's answers are sent. A jump to a checkpoint may have passed revocations.
+    pub(crate) fn note_lost_rights(&mut self, height: Height, inputs: &[(Seat, Input)]) {
+        let (gate, now) = (&mut self.shared.gate, self.cx.now.monotonic);
+        let before_jump = gate.seen.replace(height).filter(|last| height > last + 1);
+        if let Some(last) = before_jump {
+            gate.doubts_until = now + 2 * REVOKED_FOR;
+            self.shared.feeds.viewers.end_all(self.cx.group(), last);
+        }
+        let discloses = |it: &Input| matches!(it, Input::Membership(Membership::Disclosure(_)));
+        if before_jump.is_some() || inputs.iter().any(|it| discloses(&it.1)) {
+            self.learn_disclosure();
+        }
+    }
+
+    pub(crate) fn learn_disclosure(&mut self) {
+        let new = self.member.replica.machine().members().disclosures().agreed();
+        let gate = &mut self.shared.gate;
+        let (old, new) = (std::mem::replace(&mut gate.disclosure, new), &gate.disclosure);
+        if old.is_public && !new.is_public
+            || old.auditors.iter().any(|it| !new.auditors.contains(it))
+        {
+            gate.doubts_until = self.cx.now.monotonic + 2 * REVOKED_FOR;
+            self.shared.feeds.viewers.end_all(self.cx.group(), gate.seen.unwrap_or(0));
+        }
+    }
+
     /// Whether the holder of `pass`, or anyone, may see all that this group has.
     fn sees_all(&self, pass: Option<&Pass>) -> bool {
         let (disclosure, committee) =
@@ -429,15 +468,16 @@ impl Peer {
     }
 
     /// Whether `record`, of a commit at `time`, answers a read whose key has expired or been revoked
-    /// since it was let in. Only after a revocation is the ledger asked again, and waited for.
+    /// since it was let in. Only if a right may have ended is the ledger asked again, and waited for.
     pub(crate) fn is_withheld(&self, time: Millis, record: &Record) -> bool {
         let Some(answer) = record.reading() else { return false };
         let (viewers, ours) = (&self.shared.feeds.viewers, self.cx.group());
+        let is_in_doubt = self.cx.now.monotonic < self.shared.gate.doubts_until;
         answer.query.accounts().iter().any(|account| {
             if viewers.expiries.of(answer.id, *account).is_some_and(|it| it.ends <= time) {
                 return true;
             }
-            viewers.revoked_at(&(ours, *account)).is_some() && {
+            (is_in_doubt || viewers.revoked_at(&(ours, *account)).is_some()) && {
                 let pass = self.shared.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
                 let now = self.member.replica.wall_time(self.cx.now.monotonic);
                 let may_read = |Pass { leave, .. }: &Pass| {

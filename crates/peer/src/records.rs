@@ -34,6 +34,7 @@ impl Peer {
         let bytes = commit.stored.records.iter().map(|record| record.len()).sum();
         self.cx.effects.push(Effect::Disk(DiskOp::IndexHistory { height, fingerprints, bytes }));
         if self.cx.genesis.guards_accounts() {
+            self.note_lost_rights(height, &inputs);
             records.iter().for_each(|it| self.shared.feeds.viewers.note(now, &header.header, it));
             self.shared.gate.certified(now, &records);
         }

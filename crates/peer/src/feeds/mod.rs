@@ -7,6 +7,8 @@ pub mod tombstones;
 mod topics;
 mod viewers;
 
+pub use viewers::REVOKED_FOR;
+
 use following::Interests;
 use harbourline_types::{GroupId, Micros, PeerId, Seat};
 use std::collections::BTreeMap;

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 /// How long one read keeps a stream open: over twice the WebSocket's gap between heartbeats.
 const OPEN_FOR: Micros = 12_000_000;
 /// A revocation is remembered for between one and two of these, which outlasts any read under way.
-const REVOKED_FOR: Micros = 60_000_000;
+pub const REVOKED_FOR: Micros = 60_000_000;
 
 struct View {
     asker: Asker,
@@ -67,6 +67,12 @@ impl Viewers {
                 view.through = view.through.min(height);
             }
         }
+    }
+
+    /// Each follower of an account in `group` must read again to see a commit after `last`.
+    pub fn end_all(&mut self, group: GroupId, last: Height) {
+        let views = self.views.iter_mut().filter(|(of, _)| of.0 == group).flat_map(|it| it.1);
+        views.for_each(|view| view.through = view.through.min(last));
     }
 
     /// Those who follow the account by `key`, each with the time at which that ends.

@@ -832,6 +832,79 @@ fn an_auditors_read_is_not_let_in_by_a_ledger_that_may_be_outdated() {
     }
 }
 
+fn restart(net: &mut Net, setup: harbourline_peer::Setup) {
+    let id = setup.id;
+    let disk = net.disks[id.index()].recover();
+    net.peers[id.index()] = harbourline_peer::Peer::open(setup, disk, net.now()).unwrap();
+    for other in net.genesis.clone().peers().filter(|other| *other != id) {
+        net.tell(id, harbourline_types::io::Event::LinkUp(other));
+        net.tell(other, harbourline_types::io::Event::LinkUp(id));
+    }
+    assert!(net.run_until(30_000, |net| net.peers[id.index()].status().working));
+}
+
+/// Whether a read that reaches the member just before its cut heals is answered.
+fn is_answered_on_return(net: &mut Net, pass: Option<Pass>) -> bool {
+    let id = ActionId { admit_by: 0, group: BASE, tag: Tag([7; 16]) };
+    let read = Read { id, query: Query::Balances(vec![account(0)]) };
+    let asked = PeerMessage::ReadAs(PrivateRead { read, pass, follows: false }.into());
+    net.inject(Wire::Peers { from: RIVAL, to: MEMBER }, codec::encode(&asked).into());
+    net.run(100);
+    let frames = overhear(net, RIVAL);
+    net.run(5_000);
+    frames.take().iter().any(|it| names_a_trader(it))
+}
+
+#[test]
+fn a_member_that_returns_by_a_checkpoint_answers_no_key_that_was_revoked_meanwhile() {
+    for is_revoked in [false, true] {
+        let (mut net, mut tuning) = (guarded(), Tuning::default());
+        (tuning.ordering.checkpoint_bytes, tuning.ordering.checkpoint_ratio) = (8_000, 1);
+        for member in (0..4).map(PeerId) {
+            let setup = net.setup(member, &tuning);
+            restart(&mut net, setup);
+        }
+        act(&mut net, 0, Action::GrantViewingKey { key: account(3) });
+        net.run(1_000);
+        cut_off(&mut net, MEMBER);
+        act(&mut net, 0, Action::RevokeKey { key: account(if is_revoked { 3 } else { 2 }) });
+        (0..150).for_each(|_| _ = rest(&mut net, 1, Side::Sell, 10, 1));
+        let pass = Some(pass(&net, 3, RIVAL));
+        assert_eq!(is_answered_on_return(&mut net, pass), !is_revoked);
+    }
+}
+
+#[test]
+fn a_member_that_returns_answers_no_stranger_once_accounts_have_become_private() {
+    for is_public in [true, false] {
+        let word = |is_public| Disclosure { is_public, auditors: Vec::new() };
+        let mut net =
+            Net::guarded(3, &[BROKER], (0..4).map(|it| (PeerId(it), word(true))).collect());
+        trade(&mut net);
+        cut_off(&mut net, MEMBER);
+        for member in (0..4).map(PeerId).filter(|it| *it != MEMBER) {
+            let mut setup = net.setup(member, &Tuning::default());
+            setup.disclosure = word(is_public);
+            restart(&mut net, setup);
+        }
+        net.run(2_000);
+        assert_eq!(is_answered_on_return(&mut net, None), is_public);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it cannot know")]
+fn known_issue_a_member_that_is_cut_off_serves_history_that_was_public() {
+    let word = Disclosure { is_public: true, auditors: Vec::new() };
+    let mut net = Net::guarded(3, &[BROKER], (0..4).map(|it| (PeerId(it), word.clone())).collect());
+    trade(&mut net);
+    let whole = Fetch { group: BASE, height: 1, select: Select::Commits(1) };
+    assert!(serves_on(&mut net, MEMBER, Credentials::default(), whole.clone()));
+    cut_off(&mut net, MEMBER);
+    let is_served = serves_on(&mut net, MEMBER, Credentials::default(), whole);
+    assert!(!is_served, "it cannot know that the accounts are still public");
+}
+
 #[test]
 fn a_pass_that_cannot_be_judged_opens_nothing_and_takes_nothing_from_a_signed_request() {
     let mut net = guarded();
