@@ -18,7 +18,7 @@ from aiohttp.test_utils import TestServer as Server
 from liar import Liar
 
 import harbourline.ccxt.pro
-from harbourline import Client, Key, Network, wire
+from harbourline import Client, Key, Network, Refused, wire
 from harbourline._native import merkle_root
 from harbourline.network import Domain
 from harbourline.postcard import encode
@@ -120,6 +120,17 @@ async def until(watch: Callable[[], Any], is_enough: Callable[[list[Any]], Any])
         while not is_enough(rows):
             rows += await watch()
     return rows
+
+
+async def until_bids_would_take(probe: Client, price: int) -> None:
+    """The bids' group judges a post-only order by the asks that it has heard of."""
+    async with asyncio.timeout(60):
+        with pytest.raises(Refused, match="would_take"):  # noqa: PT012
+            while True:
+                await probe.create_order(
+                    "BTC/EUR", "limit", "buy", "0.001", price, time_in_force="PO"
+                )
+                await probe.cancel_all_orders()
 
 
 def secret(client: Client) -> str:

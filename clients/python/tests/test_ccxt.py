@@ -16,7 +16,7 @@ import pytest
 from aiohttp import web
 from ccxt.base import types
 from ccxt.test.exchange import base as checks
-from conftest import Dev, NewTrader, ccxt_config, secret
+from conftest import Dev, NewTrader, ccxt_config, secret, until_bids_would_take
 from liar import Liar
 
 import harbourline as hl
@@ -100,6 +100,7 @@ async def test_errors_are_those_of_ccxt(
 ) -> None:
     venue, other = await exchange(), await exchange()
     ask = await other.create_order(MARKET, "limit", "sell", 0.1, 1000)
+    await until_bids_would_take(await trader(), 1000)
     failures = {
         ccxt.InsufficientFunds: venue.create_order(MARKET, "limit", "sell", 9, 2000),
         ccxt.OrderImmediatelyFillable: venue.create_post_only_order(

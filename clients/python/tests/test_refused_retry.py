@@ -8,7 +8,7 @@ from typing import Any
 import ccxt
 import pytest
 from aiohttp import web
-from conftest import Dev, NewTrader, ccxt_config
+from conftest import Dev, NewTrader, ccxt_config, until_bids_would_take
 from liar import Json, Liar
 
 import harbourline as hl
@@ -59,6 +59,7 @@ async def test_a_ccxt_order_whose_retry_was_refused_never_trades(
 ) -> None:
     seller, params = await trader(), {"postOnly": True, "clientOrderId": "bid"}
     await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    await until_bids_would_take(await trader(), 1000)
     settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 4000}
     async with harbourline.ccxt.pro.harbourline(settings) as bot:
         place = partial(bot.create_order, MARKET, "limit", "buy", 1, 1000, params)
@@ -79,6 +80,7 @@ async def test_an_order_whose_retry_was_refused_never_trades(
 ) -> None:
     seller, buyer = await trader(), await trader([liar.url])
     await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    await until_bids_would_take(await trader(), 1000)
     await give_up(bid(buyer), held := hold_requests(liar))
     liar.instead.clear()
     async with hl.Client(dev.network, dev.urls, buyer._sender._key) as restarted:
@@ -107,6 +109,7 @@ async def retry_from_a_slow_clock(
 
     seller, buyer = await trader(), await trader([liar.url], patience=30)
     await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    await until_bids_would_take(await trader(), 1000)
     await give_up(bid(buyer), hold_requests(liar))
     group_time = buyer._sender.group_time
     monkeypatch.setattr(buyer._sender, "group_time", lagging_time)
@@ -145,6 +148,7 @@ async def test_a_refused_retry_is_unknown_for_as_long_as_its_first_try_is(
 
     seller, buyer = await trader(), await trader([liar.url], patience=30)
     await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    await until_bids_would_take(await trader(), 1000)
     await give_up(bid(buyer), hold_requests(liar))
     after_the_next_request(liar, hold_again)
     with pytest.raises(hl.OutcomeUnknown) as unknown:
@@ -272,6 +276,7 @@ async def test_ccxt_finds_an_order_that_has_ended_by_its_client_id(
     dev: Dev, trader: NewTrader, symbol: str | None
 ) -> None:
     await (await trader()).create_order(MARKET, "limit", "sell", 1, 1000)
+    await until_bids_would_take(await trader(), 1000)
     async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, await trader())) as bot:
         find = partial(bot.fetch_order, "", symbol, {"clientOrderId": "buy"})
         with pytest.raises(ccxt.OrderNotFound):

@@ -46,7 +46,8 @@ async def test_an_order_with_no_room_is_never_sent_and_a_cancel_needs_none(
 async def test_one_brokers_refusal_only_moves_the_client_to_another(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
-    client, posted = await trader([liar.url, dev.urls[0]]), crowd(liar)
+    # With less patience, a slow order would be copied to the first broker too.
+    client, posted = await trader([liar.url, dev.urls[0]], patience=60), crowd(liar)
     for _ in range(3):
         assert (await client.create_order(MARKET, "limit", "buy", "0.001", 10)).status == "open"
     assert len(posted) == 1

@@ -5,11 +5,12 @@ import dataclasses
 import subprocess
 import sys
 from contextlib import aclosing, nullcontext
+from dataclasses import replace
 from decimal import Decimal as D
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Dev, NewTrader
+from conftest import BINARY, Dev, NewTrader, until_bids_would_take
 
 import harbourline as hl
 from harbourline import records, wire
@@ -216,7 +217,11 @@ async def test_a_stale_take_is_refused_early_but_never_one_that_filled(trader: N
                 await taker.take(offer.id, MARKET, "buy", "0.1", 70_000)
             if await taker.fetch_fate(refused.value.id) == records.NotYet():
                 break
-    assert await taker.submit(winner) == [won]
+    # A later answer may prove the same fill by other records.
+    (again,) = await taker.submit(winner)
+    assert isinstance(again, Answer)
+    fills = {at: replace(it, evidence=won.fills[at].evidence) for at, it in again.fills.items()}
+    assert replace(again, fills=fills) == won
 
 
 async def test_the_claims_on_an_offer_span_pages_and_a_match_is_answered(trader: NewTrader) -> None:
@@ -332,6 +337,7 @@ async def test_the_example_bot(dev: Dev, trader: NewTrader) -> None:
 async def test_an_edit_keeps_what_it_does_not_name(trader: NewTrader) -> None:
     client, other, fee = await trader(), await trader(), hl.BrokerFee(hl.Key.generate().public, 9)
     await other.create_order(MARKET, "limit", "sell", 1, 200)
+    await until_bids_would_take(await trader(), 200)
     expiry = (await client.fetch_balance())["EUR"].timestamp + 600_000
     old = await client.create_order(
         MARKET, "limit", "buy", 1, 100, time_in_force="PO", expires_at=expiry, fee=fee

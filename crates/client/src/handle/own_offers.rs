@@ -5,6 +5,7 @@ use super::Client;
 use super::trade::POLL_GAP;
 use crate::{Answer, Error};
 use harbourline_types::{ActionId, Fate, Lots, Record, RecordRef};
+use std::sync::OnceLock;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -51,35 +52,33 @@ impl Client {
                 Fate::Answered { open: None, filled: 0, .. } => return Ok(Some(End::Closed)),
                 Fate::Answered { open: None, filled, answer } => {
                     return match self.size_of_offer(answer).await? {
-                        Some(size) if filled < size => self.end_of_part(offer, filled).await,
+                        Some(size) if filled < size => self.find_end(offer, Some(filled)).await,
                         size => Ok(size.map(|_| End::Filled)),
                     };
                 }
                 Fate::Answered { .. } | Fate::Pending { .. } => sleep(POLL_GAP).await,
                 Fate::Forgotten | Fate::NotYet | Fate::Never => {
-                    return self.find_close(offer).await;
+                    return self.find_end(offer, None).await;
                 }
             }
         }
     }
 
-    /// An offer that traded less than its first size was closed, or reduced to just that much (O17).
-    async fn end_of_part(&self, offer: ActionId, filled: Lots) -> Result<Option<End>, Error> {
-        if let closed @ Some(_) = self.find_close(offer).await? {
-            return Ok(closed);
-        }
-        let leaves_that = |record: &Record| match record {
-            Record::Reduced(it) => {
-                it.order == offer && it.size.checked_sub(it.counted) == Some(filled)
+    /// An offer that traded less than its first size was closed, or reduced to just what it `filled`
+    /// (O17). One search looks for both, since one that finds nothing must ask every member.
+    async fn find_end(&self, offer: ActionId, filled: Option<Lots>) -> Result<Option<End>, Error> {
+        let end = OnceLock::new();
+        let shows_end = |record: &Record| match record {
+            Record::Closed(it) if it.order == offer => {
+                end.set(if it.released > 0 { End::Closed } else { End::Filled }).is_ok()
+            }
+            Record::Reduced(it) if it.order == offer => {
+                filled == Some(it.size.saturating_sub(it.counted)) && end.set(End::Filled).is_ok()
             }
             _ => false,
         };
-        Ok(self.find_mention(offer, leaves_that).await?.map(|_| End::Filled))
-    }
-
-    async fn find_close(&self, offer: ActionId) -> Result<Option<End>, Error> {
-        let closes = |it: &Record| matches!(it, Record::Closed(it) if it.order == offer);
-        Ok(self.find_mention(offer, closes).await?.map(|_| End::Closed))
+        self.find_mention(offer, shows_end).await?;
+        Ok(end.into_inner())
     }
 
     async fn size_of_offer(&self, answer: RecordRef) -> Result<Option<Lots>, Error> {
