@@ -282,6 +282,8 @@ impl OwnPeer {
         let status = Network::status_of(member, self.network.ask(&member.address, PROBE_TIMEOUT)?)?;
         let named = seat_name(&self.network.genesis, PeerId(status.peer));
         ensure!(status.peer == seat.0, "it is set up for {named}");
+        let [its, ours] = [&status, &self.status].map(|it| it.versions.rules);
+        ensure!(its == ours, "it runs format {its}, and the group format {ours}");
         ensure!(
             !status.has_lost_data,
             "its data directory is a copy or is damaged, so it would sign nothing while any member \

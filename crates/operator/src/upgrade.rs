@@ -1,13 +1,15 @@
 //! `harbourline member upgrade`: stages the next program, and the time to switch to it (V1).
 
+use crate::approve::{GAP, TIMEOUT};
 use anyhow::{Context, Result, ensure};
 use harbourline_node::{Config, admin};
 use harbourline_store::{Upgrade, format_of};
-use harbourline_types::{AT_ONCE, Millis, Rules};
+use harbourline_types::{AT_ONCE, Millis, Rules, SEATS};
 use jiff::Timestamp;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Instant;
 
 /// Of this format, only `harbourline-format-4` reads what is staged.
 const FIRST_TO_STAGE: Rules = Rules(4);
@@ -51,8 +53,15 @@ pub fn run(args: Args) -> Result<String> {
     );
     let (Some(program), Some(at)) = (args.program, args.at) else {
         upgrade.withdraw()?;
-        return Ok("Nothing is staged. That counts only if the group has yet to begin.".into());
+        return await_withdrawal(&data, &upgrade).map(|()| "Nothing is staged.".into());
     };
+    let size = program.metadata().with_context(|| program.display().to_string())?.len();
+    let disk = rustix::fs::statvfs(&data)?;
+    ensure!(
+        disk.f_bavail.saturating_mul(disk.f_frsize) / 2 >= size,
+        "the copy would take over half of the space that is left in {}; free some first",
+        data.display()
+    );
     let time = Millis::try_from(at.as_millisecond()).ok().filter(|time| *time != AT_ONCE);
     let time = time.context("the time must be after 1970")?;
     upgrade.stage((&program, time), |copy| {
@@ -70,6 +79,26 @@ pub fn run(args: Args) -> Result<String> {
         "Staged format {next} for {at}{when}.\nThe group switches once three members have staged \
          that time. `{asker} status` shows who has."
     ))
+}
+
+/// The group goes by the last word that it has ordered, whatever the member's disk says.
+fn await_withdrawal(data: &Path, upgrade: &Upgrade) -> Result<()> {
+    let is_heard = || {
+        let peer = admin::status_as_json(data).ok()?["peer"].take();
+        let seat = peer["peer"].as_u64()? as usize % SEATS;
+        Some(peer["working"] == true && peer["upgrade"]["staged"][seat].is_null())
+    };
+    let deadline = Instant::now() + TIMEOUT;
+    while upgrade.program().exists() && is_heard() != Some(true) {
+        ensure!(
+            Instant::now() < deadline,
+            "the withdrawal is saved, but your staging counts until the group has heard of it. \
+             Have this peer and its group running before the staged time, and run this again"
+        );
+        std::thread::sleep(GAP);
+    }
+    ensure!(!upgrade.is_signed(), "too late: the group has upgraded");
+    Ok(())
 }
 
 /// Runs it, which also shows that this machine can.

@@ -68,10 +68,17 @@ impl Upgrade {
     ) -> std::result::Result<(), E> {
         files::make_directory(&self.directory)?;
         let copy = self.directory.join("unchecked");
-        fs::copy(program, &copy).at(program)?;
-        fs::set_permissions(&copy, Permissions::from_mode(0o700)).at(&copy)?;
-        File::open(&copy).and_then(|file| file.sync_all()).at(&copy)?;
-        check(&copy).inspect_err(|_| drop(fs::remove_file(&copy)))?;
+        let copy_and_check = || {
+            let mut source = File::open(program).at(program)?;
+            let write = |mut file: File| {
+                std::io::copy(&mut source, &mut file)?;
+                file.set_permissions(Permissions::from_mode(0o700))?;
+                file.sync_all()
+            };
+            File::create(&copy).and_then(write).at(&copy)?;
+            check(&copy)
+        };
+        copy_and_check().inspect_err(|_| drop(fs::remove_file(&copy)))?;
         files::rename(&copy, &self.program())?;
         Ok(files::replace(&self.directory.join(TIME), [Ok(format!("{time}\n"))])?)
     }

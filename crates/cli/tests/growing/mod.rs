@@ -214,6 +214,27 @@ fn status_finds_an_added_group_whose_first_members_have_all_gone() {
 }
 
 #[test]
+fn a_new_group_starts_only_from_the_file_that_the_founders_approved() {
+    let mut network = Network::found(17927);
+    network.start_all();
+    network.propose("TIN", 10, "").unwrap();
+    let right = fs::read_to_string(network.path("TIN.json")).unwrap();
+    let right = right.replace("\"decimals\": 3", "\"decimals\": 6");
+    fs::write(network.path("right.json"), &right).unwrap();
+    network.start_group("TIN", "");
+    network.decide("asset approve right.json", &["BTC", "EUR"]);
+    let members = [0, 1, 2, 3].map(|firm| format!("TIN-{firm}"));
+    for name in &members {
+        let (code, log) = network.await_end(name);
+        assert!(code == Some(1) && log.contains("use the file that they approved"), "{log}");
+    }
+    fs::write(network.path("TIN.json"), right).unwrap();
+    members.iter().for_each(|name| network.start(name, "true"));
+    network.await_groups(3);
+    assert!(network.ok("balances --asset TIN --key seller").contains("1.000000"));
+}
+
+#[test]
 fn two_assets_that_joined_at_different_times_trade_with_each_other() {
     let mut network = Network::found(17573);
     network.start_all();

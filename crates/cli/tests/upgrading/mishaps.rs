@@ -31,6 +31,54 @@ fn status_names_the_program_that_can_ask_a_group_of_format_4() {
 }
 
 #[test]
+fn a_withdrawal_fails_until_the_group_has_heard_it() {
+    let (mut rig, one) =
+        (Rig::start(Programs::from_the_last_format(), 17929), ["BTC-0".to_owned()]);
+    let withdraw = "member upgrade --withdraw --config BTC-0/node.toml";
+    let is_staged = |rig: &Rig| {
+        Some(rig.status("BTC-1")?["upgrade"]["staged"] != json!([null, null, null, null]))
+    };
+    rig.stage(&one, 86_400);
+    eventually("the staging to count", || is_staged(&rig).filter(|it| *it));
+    rig.kill(&one);
+    rig.network.fails(withdraw, "your staging counts until");
+    rig.start_old("BTC-0");
+    rig.await_ready(&rig.programs.old, [4; 4]);
+    rig.network.ok(withdraw);
+    eventually("the withdrawal to count", || is_staged(&rig).filter(|it| !it));
+}
+
+#[test]
+fn a_wiped_member_takes_the_format_of_its_group() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17931);
+    let installed = install(&rig);
+    rig.old("buy BTC/EUR 0.01 60000 --key maker");
+    rig.kill(&["BTC-0".to_owned()]);
+    fs::remove_dir_all(rig.data("BTC-0")).unwrap();
+    rig.start_with(&installed, "BTC-0");
+    rig.await_ready(&rig.programs.old, [4; 4]);
+}
+
+#[test]
+fn beside_a_member_that_is_down_no_seat_goes_to_a_peer_of_another_format() {
+    let mut network = Network::found_with(17933, "test_network = true");
+    network.start_all();
+    let seats = network.json("status --json")[0]["peers"].take();
+    let seat = seats.as_array().unwrap().iter().position(|it| it["firm"] == "firm-1").unwrap();
+    network.stop("BTC-3", "KILL");
+    network.new_member("BTC-4", 14);
+    network.ok(&format!("member config BTC-4 --genesis genesis.json --seat BTC/{seat}"));
+    let mut rig = Rig { network, programs: Programs::from_the_last_format() };
+    rig.start_old("BTC-4");
+    eventually("it to start", || rig.status("BTC-4"));
+    let approval = |by| {
+        format!("member approve BTC-4/member.json --seat BTC/{seat} --config BTC-{by}/node.toml")
+    };
+    (0..2).for_each(|by| drop(rig.network.ok(&approval(by))));
+    rig.network.fails(&approval(2), "it runs format 5, and the group format 6");
+}
+
+#[test]
 fn a_withdrawal_holds_though_the_service_already_starts_the_new_program() {
     for programs in each_upgrade() {
         let (mut rig, btc) = (Rig::start(programs, 17610), members("BTC"));

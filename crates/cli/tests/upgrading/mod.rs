@@ -175,12 +175,14 @@ fn only_a_program_of_the_next_format_can_be_staged() {
     assert!(stage(&network, BINARY, time).contains("no peer has run on"));
     network.start("BTC-0", "true");
     eventually("the peer to start", || network.run("status --local --config BTC-0/node.toml").ok());
+    File::create(network.path("huge")).unwrap().set_len(15 << 40).unwrap();
     for (program, time, words) in [
         (BINARY, time, "is of format 6, and this peer's format 6 can upgrade only to 7"),
         ("/bin/true", time, "not a Harbourline program"),
         ("genesis.json", time, "genesis.json"),
         ("absent", time, "No such file"),
         (BINARY, "2030-01-31T02:00:00", "offset"),
+        ("huge", time, "over half of the space that is left"),
     ] {
         let error = stage(&network, program, time);
         assert!(error.contains(words), "{error}");

@@ -4,8 +4,8 @@ use crate::Config;
 use anyhow::{Result, ensure};
 use harbourline_link::{blocking::Session, keyfile};
 use harbourline_types::{
-    BrokerMessage, ClientMessage, Genesis, Kinship, PeerId, PublicKey, Roster, Rules, Seat,
-    SignedExport, Verifier, codec, kinship,
+    BrokerMessage, ClientMessage, Genesis, GroupId, Kinship, PeerId, PublicKey, Roster, Rules,
+    Seat, SignedExport, Verifier, codec, kinship,
 };
 use rand::seq::IteratorRandom;
 use serde_json::Value;
@@ -26,6 +26,27 @@ struct Asker<'a> {
 /// Succeeds if the group has upgraded, and prints its signed export if a mate still has that.
 /// One mate can prove it by the export. Otherwise it takes two, of whom one is honest.
 pub fn ask_mates(config: &Config) -> Result<()> {
+    let (mut asker, me, answers) = survey_mates(config)?;
+    // A mate may run any format from this one on, so only these fields of its status are read.
+    let statuses = || answers.iter();
+    let export = |it: &Value| serde_json::from_value(it["upgrade"]["began_with"].clone()).ok();
+    if let Some(export) = statuses().filter_map(export).find(|it: &Vec<u8>| asker.proves(me, it)) {
+        return Ok(std::io::stdout().write_all(&export)?);
+    }
+    let has_upgraded = |it: &&Value| {
+        it["versions"]["rules"].as_u64() >= Some(Rules::NEWEST.0.into())
+            && it["height"].as_u64() > Some(0)
+    };
+    ensure!(statuses().filter(has_upgraded).count() >= 2, "the group has not upgraded");
+    Ok(())
+}
+
+/// The statuses of the present mates that answer.
+pub fn statuses_of_mates(config: &Config) -> Result<Vec<Value>> {
+    survey_mates(config).map(|(.., statuses)| statuses)
+}
+
+fn survey_mates(config: &Config) -> Result<(Asker<'_>, PeerId, Vec<Value>)> {
     let genesis = Arc::new(config.network()?);
     let key = keyfile::load(&config.key)?.public();
     let me = config.find_seat(&genesis, key)?;
@@ -51,18 +72,26 @@ pub fn ask_mates(config: &Config) -> Result<()> {
         let answer = asker.ask(&next.address).ok().filter(|(key, _)| *key == Some(next.key));
         answers.push((next, answer.map(|(_, status)| status)));
     }
-    // A mate may run any format from this one on, so only these fields of its status are read.
-    let statuses = || answers.iter().filter_map(|(_, status)| status.as_ref());
-    let export = |it: &Value| serde_json::from_value(it["upgrade"]["began_with"].clone()).ok();
-    if let Some(export) = statuses().filter_map(export).find(|it: &Vec<u8>| asker.proves(me, it)) {
-        return Ok(std::io::stdout().write_all(&export)?);
-    }
-    let has_upgraded = |it: &&Value| {
-        it["versions"]["rules"].as_u64() >= Some(Rules::NEWEST.0.into())
-            && it["height"].as_u64() > Some(0)
+    Ok((asker, me, answers.into_iter().filter_map(|(_, status)| status).collect()))
+}
+
+/// The statuses of those members of `group` that answer. `roster` gains the handovers that they prove.
+pub fn statuses_of(
+    config: &Config,
+    genesis: &Arc<Genesis>,
+    roster: &mut Roster,
+    group: GroupId,
+) -> Vec<Value> {
+    let mut asker =
+        Asker { config, verifier: Verifier::new(genesis.clone()), roster: roster.clone() };
+    let ask = |seat| {
+        let member = asker.roster.member(genesis, PeerId::new(group, seat))?.clone();
+        let (key, status) = asker.ask(&member.address).ok()?;
+        (key == Some(member.key)).then_some(status)
     };
-    ensure!(statuses().filter(has_upgraded).count() >= 2, "the group has not upgraded");
-    Ok(())
+    let statuses = Seat::ALL.into_iter().filter_map(ask).collect();
+    *roster = asker.roster;
+    statuses
 }
 
 /// `roster`, with the handovers that the peer at `address` proves, and its key and status.

@@ -3,6 +3,7 @@
 //! A program hands over by `exec`, so a service manager sees one process throughout.
 
 mod ask;
+mod first_start;
 
 pub use ask::{ask_mates, roster_by};
 
@@ -53,6 +54,7 @@ impl Onward {
             onward.go()?;
         }
         let is_ours = Upgrade::to_this(&config.data_dir).is_signed();
+        let found = if found.is_some() { found } else { first_start::await_group(config)? };
         if let Some(found) = found.filter(|found| *found < Rules::NEWEST && !is_ours) {
             run_previous(onward.all_args(), config, found)?;
         }
@@ -149,7 +151,7 @@ fn run_previous(mut args: Args, config: &Config, found: Rules) -> Result<Infalli
     let previous = own.with_file_name(format!("harbourline-format-{}", Rules::PREVIOUS));
     ensure!(
         previous.is_file(),
-        "the data directory {} is of format {found}, and upgrading it takes the program {}. \
+        "the data directory {}, or its group, is of format {found}, and upgrading it takes the program {}. \
          Copy that from the release archive, or build it in a clone of the source with \
          `scripts/build-previous`, and start this again. Nothing has been changed",
         config.data_dir.display(),

@@ -42,6 +42,14 @@ impl Row {
     }
 }
 
+/// The newest rules that two of `members` have in force, so that one does not decide.
+pub fn rules(members: &[Row]) -> u64 {
+    let reports = members.iter().filter_map(|row| row.status.as_ref());
+    let mut all = Vec::from_iter(reports.map(|status| u64::from(status.versions.rules_in_force)));
+    all.sort_unstable_by(|a, b| b.cmp(a));
+    all.get(1).or(all.first()).copied().unwrap_or(0)
+}
+
 /// The quickest answer that one of `members` got from `group`.
 pub fn quickest(members: &[Row], group: GroupId) -> Option<Duration> {
     members.iter().filter_map(|row| row.answers.get(&group)?.clone().ok()).min()
@@ -85,6 +93,12 @@ pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i6
         if let Some(why) = failure(members, other) {
             found.push(format!(
                 "it cannot reach {symbol} ({why}), so their fills fail; check the network between them"
+            ));
+        } else if let theirs = rules(all[super::position(genesis, other)])
+            && theirs != rules(members)
+        {
+            found.push(format!(
+                "it does not trade with {symbol} until both have upgraded; that has rules {theirs}"
             ));
         } else if enough(&|_, status| status.out_of_reach.contains(&other.0)).is_some() {
             found.push(format!(

@@ -269,7 +269,7 @@ impl Group {
             working: reports().filter(|status| status.working).count(),
             answers_in_ms: findings::quickest(&peers, group).map(|it| it.as_millis() as u64),
             troubles,
-            rules: most(|status| status.versions.rules_in_force.into()),
+            rules: findings::rules(&peers),
             missing_commits: most(|status| status.history.missing_commits),
             disk_free_bytes: reports().filter_map(|status| Some(status.disk?.free_bytes)).min(),
             disk_seconds_left: reports().filter_map(|status| status.disk?.seconds_left).min(),
