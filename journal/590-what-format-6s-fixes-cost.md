@@ -28,6 +28,15 @@ Of 16,717 takers, 5 to 40 found too little on offer, and none was refused for an
 
 In each run 4 to 34 takers found too little on offer, and none was refused for another reason.
 
+## After signing only decided headers, and fencing by default
+
+| | Format 5 | `ff371173` |
+|---|---|---|
+| One room | 29 / 57, 27 / 55, 28 / 53 | 29 / 57, 28 / 56, 29 / 58 |
+| Three sites | 331 / 456, 330 / 454, 329 / 455 | 434 / 564, 432 / 564, 430 / 562 |
+
+The slowest taker between sites waited 859 to 1,542 ms, against 568 to 723. The runs took 7% more CPU. In each, 4 to 42 takers found too little on offer, and none was refused for another reason.
+
 ## Reads by granted keys and auditors
 
 An independent test timed [the gate](580-a-current-ledger-for-the-gate.md), once each on shared cores, with 25 ms between members.
