@@ -264,6 +264,7 @@ impl Machine for Exchange {
         self.advance_upgrade(out);
         self.serve_waiters(out);
         self.run_ends(out);
+        self.split_late_settings(out);
         self.resume_actions(out);
         self.leave_places(out);
         self.tend_lines(out);

@@ -79,6 +79,11 @@ impl Purge {
         }
     }
 
+    /// One that ends what a session had signed up to `serial` (O18).
+    pub fn of_session(serial: Serial, out: &Output) -> Purge {
+        Purge { signed: Signing { serial, seen: 0 }, ..Purge::of_switch(out) }
+    }
+
     /// Whether it ends this order of its owner's, which is in the markets that `is_in` picks.
     pub fn covers(&self, order: Placed, is_in: impl Fn(MarketId) -> bool) -> bool {
         step();

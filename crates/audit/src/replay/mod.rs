@@ -151,7 +151,7 @@ impl Replay {
             Record::Effects(effects) => self.effects(&effects),
             Record::Stopped { owner, market, by, under_way } => {
                 self.stopped(owner, market, by)?;
-                self.note_under_way(owner, by, under_way);
+                self.note_under_way((owner, market), by, under_way);
                 Ok(())
             }
             Record::SwitchDone { owner, stopped, .. } => self.switch_done(owner, stopped),

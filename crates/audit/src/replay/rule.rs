@@ -39,6 +39,8 @@ pub(super) enum Rule {
     LastingRevocations,
     /// An order can be taken back just before a claim of its own (O3, O17).
     ReducedClaims,
+    /// A switch that one market holds up past its time stops the others (O8).
+    LapsesByMarket,
 }
 
 pub(super) trait Has {
@@ -53,7 +55,7 @@ impl Has for Rules {
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
             AbridgedIds | PayersIds => 5,
-            LastingRevocations | ReducedClaims => 6,
+            LastingRevocations | ReducedClaims | LapsesByMarket => 6,
         };
         self >= Rules(since)
     }

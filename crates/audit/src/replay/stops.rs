@@ -138,7 +138,12 @@ impl Replay {
         market: Option<MarketId>,
         by: Option<ActionId>,
     ) -> Check {
-        let has_fired = by.is_none() && market.is_none() && self.switch_fired(&owner);
+        let has_fired = by.is_none()
+            && if market.is_none() {
+                self.switch_fired(&owner)
+            } else {
+                self.switch_is_late(&owner)
+            };
         let signed = by.and_then(|id| self.actions.pending(&id, &owner));
         let asked = has_fired || signed.is_some_and(|it| it.action == Action::CancelAll { market });
         require!(asked, StaysFillable, "{owner}'s orders are stopped without cause");
@@ -149,7 +154,9 @@ impl Replay {
         let seen = seen.filter(|_| self.rules.has(Rule::CitedHeights));
         let earlier = signed.map(|it| it.earlier.clone()).unwrap_or_default();
         let stops = self.stops.0.entry(owner).or_default();
-        stops.retain(|stop| by.is_some() || stop.awaited.is_some() || stop.acknowledged);
+        let says_as_much =
+            |stop: &Stop| by.is_none() && (market.is_none() || market == stop.market);
+        stops.retain(|stop| !says_as_much(stop) || stop.awaited.is_some() || stop.acknowledged);
         let session = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.session);
         for stop in stops.iter_mut().filter(|stop| stop.market == market) {
             stop.successors += usize::from(session(stop.stamp) != session(stamp));

@@ -88,6 +88,13 @@ impl Replay {
         Ok(())
     }
 
+    /// Whether the switch is due and has yet to fire, so that it may stop a market by itself.
+    pub(super) fn switch_is_late(&self, owner: &Account) -> bool {
+        self.rules.has(Rule::LapsesByMarket)
+            && (self.switch_is_unknown(owner)
+                || self.switch_is_due(owner) && self.switches.all[owner].is_armed)
+    }
+
     /// Notes that the switch has fired, and says whether it could.
     pub(super) fn switch_fired(&mut self, owner: &Account) -> bool {
         self.switches.firings += 1;

@@ -3,7 +3,9 @@
 use super::Replay;
 use crate::Map;
 use crate::violation::{Check, fault, require};
-use harbourline_types::{Account, ActionId, FillId, RecordRef, Rules, limits::MAX_FINISHED};
+use harbourline_types::{
+    Account, ActionId, FillId, MarketId, RecordRef, Rules, limits::MAX_FINISHED,
+};
 
 /// The first rules under which a stop lists its fills.
 const SINCE: Rules = Rules(5);
@@ -14,6 +16,7 @@ pub(super) struct UnderWay(Map<RecordRef, Firing>);
 
 struct Firing {
     owner: Account,
+    market: Option<MarketId>,
     fills: Vec<FillId>,
     /// The number of the last order that was escrowed before it.
     through: u64,
@@ -23,7 +26,7 @@ impl Replay {
     /// Follows [`Replay::stopped`].
     pub(super) fn note_under_way(
         &mut self,
-        owner: Account,
+        (owner, market): (Account, Option<MarketId>),
         by: Option<ActionId>,
         fills: Vec<FillId>,
     ) {
@@ -33,13 +36,13 @@ impl Replay {
         if by.is_none() && !fills.is_empty() {
             self.under_way
                 .0
-                .insert(self.at, Firing { owner, fills, through: self.orders.arrivals });
+                .insert(self.at, Firing { owner, market, fills, through: self.orders.arrivals });
         }
     }
 
     pub(super) fn switch_done(&mut self, owner: Account, stopped: RecordRef) -> Check {
         let firing = self.under_way.0.remove(&stopped).filter(|it| it.owner == owner);
-        let Firing { fills, through, .. } = firing
+        let Firing { market, fills, through, .. } = firing
             .ok_or_else(|| fault!(TrueRecords, "no switch of {owner}'s waits at {stopped}"))?;
         for id in fills {
             let Some(fill) = self.fills.get(id) else { continue };
@@ -47,6 +50,9 @@ impl Replay {
             // A sweep has traded once it is certified.
             let goes_on = held.any(|it| {
                 it.owner == owner
+                    && market.is_none_or(|market| {
+                        it.parts.iter().any(|part| part.limit.market == market)
+                    })
                     && it.number <= through
                     && !(it.is_sweep && fill.certified.is_some())
             });

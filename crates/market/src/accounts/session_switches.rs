@@ -40,10 +40,15 @@ impl Accounts {
         })
     }
 
+    /// The one whose last setting is `number`, while that awaits its turn.
+    pub fn held_session_switch(&self, account: AccountNo, number: u64) -> Option<SessionSwitch> {
+        let mut all = self.session_switches(self.key(account)).iter().copied();
+        all.find(|it| it.held.is_some_and(|(last, _)| last == number))
+    }
+
     /// Gives a switch its own time, unless it has fired or been set again since the setting `number`.
     pub fn release_session_switch(&mut self, account: AccountNo, number: u64) {
-        let mut all = self.session_switches(self.key(account)).iter().copied();
-        if let Some(switch) = all.find(|it| it.held.is_some_and(|(last, _)| last == number)) {
+        if let Some(switch) = self.held_session_switch(account, number) {
             self.set_session_switch(account, SessionSwitch { held: None, ..switch });
         }
     }

@@ -9,6 +9,7 @@ mod announced;
 mod clock;
 mod early;
 mod guard;
+mod lapses;
 mod shares;
 mod successors;
 mod takers;
@@ -23,6 +24,7 @@ use announced::Announced;
 use clock::{Clock, Fence};
 use early::Early;
 use harbourline_types::{FENCED, Height, Input, MarketId, Millis, Output, Seat};
+use lapses::ShortSetting;
 use serde::{Deserialize, Serialize};
 use shares::Shares;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
@@ -53,6 +55,8 @@ pub enum End {
     },
     /// As `Setting`, of a session's switch (O18).
     SessionSetting(u64),
+    /// One market's part of either, once that is late.
+    Lapse(u64, MarketId),
 }
 
 impl End {
@@ -61,7 +65,7 @@ impl End {
         match self {
             End::Cancel { id, .. } | End::Reduction { id, .. } | End::Replacement(id) => Some(*id),
             End::CancelAll(purge) => purge.id.as_ref().map(Key::from),
-            End::SelfTrade(_) | End::Setting(_) | End::SessionSetting(_) => None,
+            End::SelfTrade(_) | End::Setting(_) | End::SessionSetting(_) | End::Lapse(..) => None,
         }
     }
 }
@@ -110,6 +114,8 @@ pub struct Endings {
     /// The number of each owner's last setting, and when that is to fire, while it is an [`End`].
     settings: BTreeMap<AccountNo, (u64, Millis)>,
     settings_made: u64,
+    /// By when they are due, and their numbers.
+    short: BTreeMap<(Millis, u64), ShortSetting>,
 }
 
 /// Changes a sum in a table that keeps no zero.
@@ -158,8 +164,12 @@ impl Endings {
         let (delay, began) = (guard.delay, (out.height(), out.time()));
         let ending =
             Ending { owner, end, height, guard, began, fence: self.clock.fence(out.time(), delay) };
+        self.enter(ending);
+    }
+
+    fn enter(&mut self, ending: Ending) {
         self.count(&ending, (0, 1));
-        self.fenced.entry(delay).or_default().push_back(ending);
+        self.fenced.entry(ending.guard.delay).or_default().push_back(ending);
     }
 
     fn count(&mut self, ending: &Ending, change: (u64, u64)) {
@@ -200,6 +210,7 @@ impl Endings {
                 }
             }
         }
+        self.fenced.retain(|_, line| !line.is_empty());
     }
 
     fn next_fence(&self, now: Millis) -> Option<Millis> {
@@ -241,19 +252,40 @@ impl Endings {
 
     /// Notes that the owner's switch has been set anew. If it is `due` soon, that is an end.
     pub fn note_setting(&mut self, owner: AccountNo, due: Option<(Millis, Guard)>, out: &Output) {
-        self.settings.remove(&owner);
+        if let Some((number, due)) = self.settings.remove(&owner) {
+            self.forget_setting(number, due);
+        }
         if let Some((due, guard)) = due {
-            self.settings_made += 1;
-            self.settings.insert(owner, (self.settings_made, due));
-            self.begin(owner, End::Setting(self.settings_made), guard, out);
+            let number = self.begin_setting((owner, End::Setting), (due, guard), out);
+            self.settings.insert(owner, (number, due));
         }
     }
 
-    /// Notes that a session's switch has been set to fire soon, and gives that setting's number.
-    pub fn note_session_setting(&mut self, owner: AccountNo, guard: Guard, out: &Output) -> u64 {
+    /// Notes that a switch of either `kind` has been set to fire soon, and gives that setting's number.
+    pub fn begin_setting(
+        &mut self,
+        (owner, kind): (AccountNo, fn(u64) -> End),
+        (due, guard): (Millis, Guard),
+        out: &Output,
+    ) -> u64 {
         self.settings_made += 1;
-        self.begin(owner, End::SessionSetting(self.settings_made), guard, out);
+        let (began, delayed_until) = ((out.height(), out.time()), out.time() + guard.delay);
+        self.short.insert((due, self.settings_made), ShortSetting { owner, began, delayed_until });
+        self.begin(owner, kind(self.settings_made), guard, out);
         self.settings_made
+    }
+
+    pub fn forget_setting(&mut self, number: u64, due: Millis) {
+        self.short.remove(&(due, number));
+    }
+
+    /// Whether the owner's switch is due, and its offers' turn has yet to come.
+    pub fn is_late(&self, owner: AccountNo, now: Millis) -> bool {
+        self.settings.get(&owner).is_some_and(|(_, due)| *due <= now)
+    }
+
+    pub fn has_settings(&self) -> bool {
+        !self.settings.is_empty()
     }
 
     fn is_last_setting(&self, owner: AccountNo, number: u64) -> bool {

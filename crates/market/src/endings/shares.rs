@@ -33,9 +33,11 @@ impl Shares {
                 self.stops = moved(self.stops);
                 [Some(Alike::Stops(*owner)), it.id.map(|_| Alike::CancelAlls(*owner, it.market))]
             }
-            End::Replacement(_) | End::SelfTrade(_) | End::Setting(_) | End::SessionSetting(_) => {
-                [None; 2]
-            }
+            End::Replacement(_)
+            | End::SelfTrade(_)
+            | End::Setting(_)
+            | End::SessionSetting(_)
+            | End::Lapse(..) => [None; 2],
         };
         self.all = moved(self.all);
         for kind in kinds.into_iter().flatten().chain([Alike::Of(*owner)]) {

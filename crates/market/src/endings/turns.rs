@@ -110,7 +110,7 @@ impl Exchange {
     fn lacks_room(&self, ending: &Ending) -> bool {
         let is_stop = match ending.end {
             End::Setting(number) => self.endings.is_last_setting(ending.owner, number),
-            ref end => matches!(end, End::CancelAll(_) | End::SessionSetting(_)),
+            ref end => matches!(end, End::CancelAll(_) | End::SessionSetting(_) | End::Lapse(..)),
         };
         is_stop && !self.purges.beginning.has_room(ending.owner, 0)
     }
@@ -122,7 +122,7 @@ impl Exchange {
             End::Cancel { order, .. } | End::Reduction { order, .. } | End::SelfTrade(order) => {
                 Some(*order)
             }
-            End::CancelAll(_) | End::Setting(_) | End::SessionSetting(_) => None,
+            End::CancelAll(_) | End::Setting(_) | End::SessionSetting(_) | End::Lapse(..) => None,
         }
     }
 
@@ -138,7 +138,12 @@ impl Exchange {
         let (endings, hold) = (&self.endings, self.cx.genesis.timings.longest_hold_ms());
         let held = endings.due.iter().map(|it| it.fence.time + hold).filter(|at| *at > self.cx.now);
         let behind = endings.is_behind.then_some(self.cx.now);
-        let timers = [behind, endings.next_fence(self.cx.now), endings.early.next_lapse()];
+        let timers = [
+            behind,
+            endings.next_fence(self.cx.now),
+            endings.early.next_lapse(),
+            endings.short.keys().next().map(|it| it.0),
+        ];
         held.take(1).chain(timers.into_iter().flatten()).min()
     }
 
@@ -170,6 +175,7 @@ impl Exchange {
                     self.close(slot, CloseCause::SelfTrade, out);
                 }
             }
+            End::Lapse(number, market) => self.finish_lapse(owner, (number, market), out),
             End::SessionSetting(number) => self.finish_session_setting(owner, number, out),
             End::Setting(number) => {
                 if let Some(due) = self.endings.take_setting(owner, number) {
@@ -196,6 +202,7 @@ impl Exchange {
         let first_claim = match (self.order_of(ending), &ending.end) {
             (Some(order), _) => self.first_claim_on(&order, ending, ahead),
             (None, End::CancelAll(purge)) => self.first_claim_of(ending, purge.market, ahead),
+            (None, End::Lapse(_, market)) => self.first_claim_of(ending, Some(*market), ahead),
             (None, _) => self.first_claim_of(ending, None, ahead),
         };
         // An order that goes on in fill after fill must not keep offers from their owners for good.

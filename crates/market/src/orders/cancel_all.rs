@@ -68,7 +68,7 @@ impl Exchange {
         }
     }
 
-    pub(super) fn start_purge(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
+    pub(crate) fn start_purge(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
         self.stop_successors(owner, &purge);
         self.purges.count_takers(owner, &mut purge, &self.takers);
         let at = self.purges.start(owner, purge);

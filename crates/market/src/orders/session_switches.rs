@@ -5,9 +5,10 @@
 
 use crate::accounts::AccountNo;
 use crate::accounts::session_switches::SessionSwitch;
-use crate::accounts::stops::{Serial, Signing};
+use crate::accounts::stops::Serial;
 use crate::actions::Verdict;
 use crate::bounds::MAX_SESSION_SWITCHES;
+use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use harbourline_types::{Account, Action, Atoms, Millis, Output, Party, Reason, Request};
@@ -31,8 +32,16 @@ impl Exchange {
         let (through, due) =
             old.map_or((through, due), |it| (through.or_later(it.0), due.max(it.1)));
         if old != Some((through, due)) {
+            if let Some(&SessionSwitch { due, held: Some((number, _)), .. }) =
+                self.accounts.session_switch(&party.owner, through)
+            {
+                self.endings.forget_setting(number, due);
+            }
             let held = self.hold_on_switch(account, due).map(|(guard, latest)| {
-                (self.endings.note_session_setting(account, guard, out), latest)
+                (
+                    self.endings.begin_setting((account, End::SessionSetting), (due, guard), out),
+                    latest,
+                )
             });
             self.accounts.set_session_switch(account, SessionSwitch { through, due, held });
         }
@@ -73,8 +82,7 @@ impl Exchange {
         let Some(switch) = self.accounts.pop_session_switch(owner, self.cx.now) else {
             return false;
         };
-        let signed = Signing { serial: switch.through, seen: 0 };
-        self.start_purge(owner, Purge { signed, ..Purge::of_switch(out) }, out);
+        self.start_purge(owner, Purge::of_session(switch.through, out), out);
         true
     }
 

@@ -40,6 +40,10 @@ impl Exchange {
         signed: Signing,
     ) -> Verdict {
         self.accounts.check_stops(&self.cx, owner, order, signed)?;
+        let held = self.endings.has_settings().then(|| self.accounts.find(owner)).flatten();
+        if held.is_some_and(|it| self.endings.is_late(it, self.cx.now)) {
+            return Err(Reason::Stopped);
+        }
         self.accounts.find_overdue(&self.cx, owner).map_or(Ok(()), |_| Err(Reason::Stopped))
     }
 

@@ -94,3 +94,26 @@ fn a_maker_moves_both_its_quotes_past_each_other() {
     assert!(s.now - began < 200);
     s.finish();
 }
+
+#[test]
+fn a_group_that_does_not_answer_holds_up_a_switch_in_no_other_market() {
+    for is_of_session in [false, true] {
+        let (mut s, held_up) = fenced(5);
+        let sound = s.rest(0, on(1, sell(100, 1)));
+        let late = s.request(0, BASE, vec![Action::Place(Order::new(on(1, sell(101, 1)), Gtc))]);
+        s.cut.insert(QUOTE);
+        let setting = match is_of_session {
+            true => Action::CancelSessionAt { at: s.now + 200 },
+            false => Action::CancelAllAfter { after_ms: Some(200) },
+        };
+        s.act(0, BASE, setting);
+        assert!((200..220).contains(&time_to_close(&mut s, sound)));
+        if !is_of_session {
+            let late = s.submit(0, &late);
+            assert_eq!(s.outcome(late), Err(Reason::Stopped));
+        }
+        assert_eq!(s.closed(held_up), None, "an earlier order may be on its way");
+        assert!(time_to_close(&mut s, held_up) < FENCED);
+        s.finish();
+    }
+}
