@@ -62,6 +62,13 @@ pub fn simulate_private(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Resu
     play(plan, only, verbose)
 }
 
+/// As [`simulate`], but clients also set their sessions' switches.
+pub fn simulate_sessions(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
+    let mut plan = plan::Plan::draw(seed, only, false, true);
+    plan::sessions::draw(&mut plan);
+    play(plan, only, verbose)
+}
+
 fn play(plan: plan::Plan, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
     harbourline_types::seed_tables(plan.seed);
     if verbose {

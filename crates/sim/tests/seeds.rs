@@ -1,7 +1,8 @@
 //! A quick range of seeds.
 
 use harbourline_sim::{
-    Fairness, Kind, Seeds, simulate, simulate_plain, simulate_private, simulate_unlisted,
+    Fairness, Kind, Seeds, simulate, simulate_plain, simulate_private, simulate_sessions,
+    simulate_unlisted,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -46,6 +47,13 @@ fn members_that_lie_break_no_promise_where_accounts_are_private() {
     for path in ["fault Lie", "share of a fill"] {
         assert!(seen.contains(path), "no seed reached: {path}");
     }
+}
+
+#[test]
+fn a_sessions_switch_ends_its_own_orders_under_faults() {
+    let runs = each(200..240, |seed| simulate_sessions(seed, &[], false));
+    let fired = runs.iter().filter(|run| run.counts.contains_key("close DeadMansSwitch"));
+    assert!(fired.count() >= 20, "too few seeds fired a switch");
 }
 
 #[test]

@@ -32,11 +32,20 @@ fn cancel_waits(view: &View, group: u16) -> (u64, u64) {
     stated.map(|delay| (delay % FENCED, FENCED)).max().unwrap_or((0, 0))
 }
 
+/// For how long earlier claims can hold up an end (J7).
+fn longest_hold(view: &View) -> u64 {
+    view.genesis.timings.fill_deadline_ms + view.genesis.timings.claim_wait_ms / 2 * 3
+}
+
+/// The longest from an end's beginning in `group` to its turn.
+pub fn longest_wait(view: &View, group: u16) -> u64 {
+    longest_delay(view, group) + longest_hold(view)
+}
+
 /// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after that time.
 /// In a troubled time, claims that came before a short setting may have held it up (J7).
 pub fn switch_fires(view: &View, tally: &mut Tally) {
-    let (troubles, timings) = (Troubles::of(view), &view.genesis.timings);
-    let longest_hold = timings.fill_deadline_ms + timings.claim_wait_ms / 2 * 3;
+    let (troubles, longest_hold) = (Troubles::of(view), longest_hold(view));
     // For each account and group, where its switch was armed and when it was then due.
     let mut switches = HashMap::<_, Vec<_>>::new();
     for (id, act) in &view.acts {

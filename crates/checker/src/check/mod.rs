@@ -19,6 +19,7 @@ mod reads;
 mod refusals;
 mod restarts;
 mod retries;
+mod sessions;
 mod shelter;
 mod stops;
 mod succession;
@@ -70,7 +71,7 @@ enum Arises {
 }
 
 /// Each check of a promise in docs/promises.md, under the name that a report gives it.
-const CHECKS: [(&str, Check, Arises); 48] = [
+const CHECKS: [(&str, Check, Arises); 49] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -96,6 +97,7 @@ const CHECKS: [(&str, Check, Arises); 48] = [
     ("offers expire", timers::offers_expire, Sometimes),
     ("revoked means revoked", guards::revoked_for_good, Always),
     ("the switch fires", guards::switch_fires, Always),
+    ("a session's switch fires", sessions::switch_fires, Always),
     ("claims in order", claims::in_order, Always),
     ("queues end", timers::queues_end, Sometimes),
     ("best offer first", priority::best_first, Alone),

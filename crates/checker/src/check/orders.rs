@@ -1,8 +1,9 @@
 //! An offer lasts until it is filled, cancelled or expired, and no longer.
 
+use super::sessions::{Session, session_of};
 use super::view::{Act, View};
 use super::{Tally, require};
-use crate::wire::{Action, Cause, Id, Key, Order, Reason, Record, Tif};
+use crate::wire::{Action, Cause, Fate, Id, Key, Order, Reason, Record, Tif};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// Each receipt, transfer and close that a client got is in the final history, and every lot of an offer is accounted for.
@@ -70,19 +71,27 @@ fn reductions_were_asked(view: &View, offer: &Act) -> bool {
     })
 }
 
+/// It only keeps an order from arriving (O17).
+fn is_bar(action: &Action) -> bool {
+    matches!(action, Action::Reduce { market: u64::MAX, lots: u64::MAX, .. })
+}
+
 /// The actions that may end offers.
 struct Enders<'a> {
     by_name: HashMap<Id, Vec<(Id, &'a Act<'a>)>>,
     all: HashMap<(Key, u16), u64>,
     armed: HashSet<(Key, u16)>,
+    sessions: HashSet<Session>,
 }
 
 impl<'a> Enders<'a> {
     fn new(view: &'a View) -> Self {
         let (mut by_name, mut all) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
-        let mut armed = HashSet::new();
+        let (mut armed, mut sessions) = (HashSet::new(), HashSet::new());
         for (id, act) in &view.acts {
             match act.action {
+                action if is_bar(action) => {}
+                Action::CancelSessionAt { .. } => _ = sessions.insert(session_of(*id, act)),
                 Action::Cancel { order }
                 | Action::Reduce { order, .. }
                 | Action::Place(Order { replaces: Some(order), .. }) => {
@@ -95,7 +104,7 @@ impl<'a> Enders<'a> {
                 _ => {}
             }
         }
-        Self { by_name, all, armed }
+        Self { by_name, all, armed, sessions }
     }
 
     fn naming(&self, order: Id) -> impl Iterator<Item = &(Id, &'a Act<'a>)> {
@@ -116,7 +125,10 @@ impl<'a> Enders<'a> {
             Cause::Expired => order.expires_at.is_some_and(|expiry| expiry <= time),
             Cause::WouldTake => order.tif == Tif::PostOnly,
             Cause::SelfTrade | Cause::Delisted => true,
-            Cause::DeadMansSwitch => self.armed.contains(&(act.request.owner, id.group)),
+            Cause::DeadMansSwitch => {
+                self.armed.contains(&(act.request.owner, id.group))
+                    || self.sessions.contains(&session_of(id, act))
+            }
         }
     }
 }
@@ -159,6 +171,11 @@ pub fn nothing_after_cancel(view: &View, tally: &mut Tally) {
     for (at, end) in ends {
         let (order, said) = match end.record {
             Record::Closed { order, filled, .. } => (order, Some(filled)),
+            Record::NothingToCancel {
+                id,
+                fate: Fate::Pending { .. } | Fate::Answered { open: Some(_), .. },
+                ..
+            } if view.acts.get(&id).is_some_and(|it| is_bar(it.action)) => continue,
             Record::NothingToCancel { order, .. } => (order, None),
             _ => continue,
         };

@@ -68,6 +68,11 @@ impl<'a> Brokers<'a> {
         })
     }
 
+    /// A group's time, as its headers have shown it.
+    pub fn time_of(&self, group: u16) -> u64 {
+        self.pen.stamp(group, 0).time
+    }
+
     pub fn genesis(&self) -> &Genesis {
         &self.verifier.genesis
     }

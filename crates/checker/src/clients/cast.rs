@@ -24,6 +24,8 @@ pub struct Cast {
     pub bots: Vec<Signer>,
     /// The account that arms a dead man's switch.
     pub sentry: Signer,
+    /// Its sessions have switches of their own.
+    pub desk: Signer,
     /// The market that is kept for sieges. A replay's network has none.
     pub quiet: Option<u64>,
     /// The same for ladders.
@@ -64,6 +66,7 @@ impl Cast {
             flippers,
             bots,
             sentry,
+            desk: Signer::named(&format!("{run} desk")),
             quiet,
             ladder,
             groups,
@@ -85,7 +88,7 @@ impl Cast {
     }
 
     fn funded(&self) -> impl Iterator<Item = &Signer> {
-        self.traders.iter().chain(&self.raiders).chain(&self.bots).chain([&self.sentry])
+        self.traders.iter().chain(&self.raiders).chain(&self.bots).chain([&self.sentry, &self.desk])
     }
 }
 

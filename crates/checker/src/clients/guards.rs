@@ -20,6 +20,33 @@ impl Scene<'_> {
         }
     }
 
+    /// One session after another sets its switch between two offers, beside another session's. Only the first should end,
+    /// and a bar should leave the other session's as it is.
+    pub fn lose_sessions(mut self, until_ms: u64) {
+        while now_ms() < until_ms {
+            let (limit, session) = (self.limit(OUT_OF_REACH), Form::of(rand::random()));
+            let (owner, group) = (&self.cast.desk, self.payer(limit));
+            let sign =
+                |action| self.brokers.sign_as(owner.key, owner, group, action, session.clone());
+            let quote = order(limit, Tif::Gtc);
+            let other = self.place(owner, quote);
+            self.brokers.post(&sign(Action::Place(quote)));
+            let at = self.brokers.time_of(group) + SWITCH_MS;
+            self.brokers.post(&sign(Action::CancelSessionAt { at }));
+            self.brokers.post(&sign(Action::Place(quote)));
+            if let Some(offer) = other {
+                self.act(
+                    owner,
+                    Action::Reduce { order: offer.id, market: u64::MAX, lots: u64::MAX },
+                );
+                self.act(&self.cast.traders[0], offer.take(1));
+            }
+            sleep(Duration::from_millis(2 * SWITCH_MS));
+            self.look(owner, group);
+            self.brokers.post(&sign(Action::CancelAll { market: None }));
+        }
+    }
+
     /// A new key is granted and revoked, and then places an order. Half of the grants are held up until after the revocation.
     fn revoke(&self, limit: Limit) {
         let (owner, brokers, group) = (&self.cast.sentry, self.brokers, self.payer(limit));

@@ -47,9 +47,10 @@ fn play_hasty_scenes<'a>(cast: &Cast, mut scene: impl FnMut() -> Scene<'a>, unti
 /// Plays ladders, safeguards, contests and repeats.
 fn play_steady_scenes<'a>(mut scene: impl FnMut() -> Scene<'a>, until_ms: u64) {
     scope(|threads| {
-        let (climber, sentry) = (scene(), scene());
+        let (climber, sentry, desk) = (scene(), scene(), scene());
         threads.spawn(move || climber.climb(until_ms));
         threads.spawn(move || sentry.try_guards(until_ms));
+        threads.spawn(move || desk.lose_sessions(until_ms));
         while now_ms() < until_ms {
             let (rivals, nagger) = (scene(), scene());
             threads.spawn(|| rivals.contest());

@@ -56,7 +56,7 @@ fn a_switch_that_fires_early_or_late_is_caught() {
             matches!(it.record, Record::Closed { cause: Cause::DeadMansSwitch, .. })
         };
         forgery.lists().flatten().filter(by_switch).for_each(edit);
-        forgery.breaks("the switch fires")
+        forgery.breaks("the switch fires") && forgery.breaks("a session's switch fires")
     };
     assert!(fired(|it| it.time -= 500));
     assert!(fired(|it| it.at.height += 1_000_000));

@@ -6,6 +6,7 @@ mod effects;
 mod follow_ups;
 mod liveness;
 mod losers;
+mod sessions;
 mod signatures;
 mod stops;
 mod witnesses;
@@ -101,6 +102,7 @@ fn rare_path(record: &Record) -> Option<String> {
     match record {
         Record::Claimed(claimed) => Some(format!("claim {}", variant(&claimed.result))),
         Record::Closing { cause, .. } => Some(format!("close waits {}", variant(cause))),
+        Record::Closed(closed) => Some(format!("close {}", variant(&closed.cause))),
         Record::Provisional { .. } => Some("provisional reading".to_owned()),
         Record::Effects(effects) if effects.own_offers.is_empty() => {
             Some("fills counted".to_owned())

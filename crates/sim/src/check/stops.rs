@@ -39,6 +39,7 @@ pub fn check(world: &World, records: &Records) -> Result<()> {
         return Ok(());
     }
     let ran = admitted(world, records);
+    let lapsed = super::sessions::check(&world.plan.network.genesis, records)?;
     let stop = |(at, time, record): &(RecordRef, Millis, Record)| {
         let &Record::Stopped { owner, market, by, .. } = record else { return None };
         let by = by.and_then(|id| ran.get(&id).copied());
@@ -51,7 +52,7 @@ pub fn check(world: &World, records: &Records) -> Result<()> {
         for stop in met().filter(|stop| stop.must_end(*order)) {
             check_ended(*id, (stop.at, stop.by.map(|it| it.first.id)), records)?;
         }
-        if let Some(at) = stopped_at(*id, records) {
+        if let Some(at) = stopped_at(*id, records).filter(|_| !lapsed.contains(id)) {
             let comes_first = |stop: &&Stop| stop.at.group != at.group || stop.at < at;
             let is_explained = met().filter(comes_first).any(|stop| stop.may_end(world, *order));
             ensure!(is_explained, "{id} is stopped at {at}, but was known to follow every stop");

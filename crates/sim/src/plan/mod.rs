@@ -6,6 +6,7 @@ mod listings;
 mod options;
 mod reductions;
 mod second_thoughts;
+pub mod sessions;
 mod spending;
 mod workload;
 
