@@ -85,6 +85,10 @@ pub const MAX_ORDERS_PER_ACCOUNT: u32 = 1_000_000;
 pub const MAX_KEYS: usize = 16;
 /// Sessions of one account that have a switch of their own in one group (O18).
 pub const MAX_SESSION_SWITCHES: usize = 128;
+/// The same with those of revoked keys.
+pub const MOST_SESSION_SWITCHES: usize = 512;
+/// How far ahead one may be set, since nothing disarms it.
+pub const LONGEST_SESSION_SWITCH_MS: Millis = 86_400_000;
 /// Claims queued on one offer.
 pub const MAX_QUEUE: usize = 4096;
 /// Offers that one claim queues on.

@@ -63,6 +63,7 @@ pub enum Section {
     ComingRanges(Millis),
     UsedRanges(Millis),
     Retries(Millis),
+    Lapsed(Millis),
 }
 
 /// The chunks of a section that holds one value.

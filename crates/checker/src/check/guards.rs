@@ -39,7 +39,7 @@ fn longest_hold(view: &View) -> u64 {
 
 /// The longest from an end's beginning in `group` to its turn.
 pub fn longest_wait(view: &View, group: u16) -> u64 {
-    longest_delay(view, group) + longest_hold(view)
+    cancel_waits(view, group).1 + longest_hold(view)
 }
 
 /// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after that time.

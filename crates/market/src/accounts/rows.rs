@@ -66,8 +66,8 @@ impl Accounts {
                         last.map_or((0, 0), |it| (it.height, it.time));
                 }
             }
-            Row::SessionSwitch { owner, through, due } if owner < self.len() => {
-                let switch = SessionSwitch { through: through.into(), due, held: None };
+            Row::SessionSwitch { owner, signer, through, due } if owner < self.len() => {
+                let switch = SessionSwitch { signer, through: through.into(), due, held: None };
                 self.set_session_switch(AccountNo(owner), switch);
             }
             Row::ClosedReserve(owner) if owner < self.len() => {
@@ -133,6 +133,7 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         .map(|(key, Withdrawal { height, time })| Row::Revocation { owner, key, height, time });
     let session_switches = (session_switches.into_iter()).map(|it| Row::SessionSwitch {
         owner,
+        signer: it.signer,
         through: it.through.into(),
         due: it.due,
     });

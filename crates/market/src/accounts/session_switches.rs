@@ -2,11 +2,13 @@
 
 use crate::accounts::stops::Serial;
 use crate::accounts::{AccountNo, Accounts};
-use harbourline_types::{Account, Millis};
+use harbourline_types::{Account, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SessionSwitch {
+    /// No other key may put it off.
+    pub signer: PublicKey,
     /// The session's last request that set it.
     pub through: Serial,
     pub due: Millis,
@@ -26,7 +28,8 @@ impl SessionSwitch {
 
 impl Accounts {
     pub fn session_switches(&self, owner: &Account) -> &[SessionSwitch] {
-        self.settings_of(owner).map_or(&[], |it| &it.session_switches)
+        let settings = self.session_switches.first().and_then(|_| self.settings_of(owner));
+        settings.map_or(&[], |it| &it.session_switches)
     }
 
     pub fn session_switch(&self, owner: &Account, session: Serial) -> Option<&SessionSwitch> {

@@ -49,6 +49,10 @@ impl Serial {
         (self.session == other.session && ours > 0 && theirs > 0).then_some(ours >= theirs)
     }
 
+    pub fn session(self) -> u32 {
+        self.session
+    }
+
     /// The later of two of one session.
     pub fn or_later(self, other: Serial) -> Serial {
         if other.follows(self) == Some(true) { other } else { self }

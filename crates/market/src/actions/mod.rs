@@ -5,12 +5,14 @@
 //! So no action is lost on its way, and none ends twice.
 
 mod horizon;
+mod lapsed;
 pub mod names;
 mod retries;
 mod rows;
 mod tries;
 
 use crate::actions::horizon::Horizon;
+use crate::actions::lapsed::Lapsed;
 use crate::actions::names::Names;
 use crate::actions::retries::Retries;
 use crate::actions::tries::Tries;
@@ -57,6 +59,7 @@ pub struct Actions {
     horizon: Horizon,
     pub names: Names,
     pub tries: Tries,
+    pub lapsed: Lapsed,
     pub retries: Retries,
 }
 
@@ -180,6 +183,7 @@ impl Actions {
         assert!(self.running.is_empty(), "an action has neither ended nor gone on");
         let horizon = self.remembers_from(cx);
         self.tries.forget(cx);
+        self.lapsed.0.forget_before(cx.citations.covers_before());
         self.retries.forget((cx.now, horizon), cx.room.order_answers);
         self.prompt.forget_before(horizon);
         self.late.forget_before(horizon);
@@ -193,6 +197,7 @@ impl Actions {
             .chain(buckets(Section::Prompt, self.prompt.freeze()))
             .chain(buckets(Section::Late, self.late.freeze()))
             .chain(buckets(Section::Barred, self.barred.freeze()))
+            .chain(buckets(Section::Lapsed, self.lapsed.0.freeze()))
             .chain(buckets(Section::Tries, self.tries.0.freeze()))
             .chain(buckets(Section::Retries, self.retries.0.freeze()));
         (SavedActions(self.under_way.sorted(), self.horizon.clone()), tables)
@@ -206,6 +211,7 @@ impl Actions {
             Section::Barred(at) => read_bucket(bytes, at, &mut self.barred),
             Section::Tries(at) => read_bucket(bytes, at, &mut self.tries.0),
             Section::Retries(at) => read_bucket(bytes, at, &mut self.retries.0),
+            Section::Lapsed(at) => read_bucket(bytes, at, &mut self.lapsed.0),
             _ => self.names.load(section, bytes),
         }
     }

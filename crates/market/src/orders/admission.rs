@@ -128,7 +128,9 @@ impl Exchange {
                 self.cancel_all(party, *market, (signed, position), out)
             }
             Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, request, out),
-            Action::CancelSessionAt { at } => self.set_session_switch(party, (serial, *at), out),
+            Action::CancelSessionAt { at } => {
+                self.set_session_switch(party, (serial, *at), request.signing_key(), out)
+            }
             Action::GrantKey { key }
             | Action::GrantRights { key, .. }
             | Action::GrantViewingKey { key } => {

@@ -40,6 +40,7 @@ impl Exchange {
         signed: Signing,
     ) -> Verdict {
         self.accounts.check_stops(&self.cx, owner, order, signed)?;
+        self.check_session(owner, signed)?;
         let held = self.endings.has_settings().then(|| self.accounts.find(owner)).flatten();
         if held.is_some_and(|it| self.endings.is_late(it, self.cx.now)) {
             return Err(Reason::Stopped);

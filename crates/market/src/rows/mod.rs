@@ -162,6 +162,7 @@ pub enum Row {
     /// When a session's switch fires, and its last request that set that (O18).
     SessionSwitch {
         owner: Holder,
+        signer: PublicKey,
         through: Session,
         due: Millis,
     },

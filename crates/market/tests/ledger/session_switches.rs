@@ -185,6 +185,52 @@ fn an_order_whose_setting_is_refused_is_refused_for_the_same_reason() {
 }
 
 #[test]
+fn it_ends_an_earlier_order_with_no_setting_of_its_own_that_waits_or_is_on_its_way() {
+    for (has_arrived, is_set_anew) in [(true, false), (false, false), (false, true)] {
+        let mut s = Script::new(3, 2);
+        s.session = Some(2);
+        let funds = s.rest(0, sell(100, FUNDS / 10));
+        crate::endings::hold_in_vain(&mut s, funds, 1_000);
+        s.act(0, BASE, crate::endings::replacing(funds, sell(200, 1), Gtc));
+        s.run_for(20);
+        s.session = Some(1);
+        let order = Order::new(sell(100, FUNDS / 10 - 1), Gtc);
+        let request = s.request(0, BASE, vec![Action::Place(order.clone())]);
+        has_arrived.then(|| s.submit(0, &request));
+        s.act(0, BASE, Action::CancelSessionAt { at: s.now + 100 });
+        s.run_for(6_000);
+        is_set_anew.then(|| s.act(0, BASE, Action::CancelSessionAt { at: s.now + 60_000 }));
+        s.run_for(40);
+        let id = s.submit(0, &request);
+        assert_eq!(s.outcome(id), Err(Reason::Stopped), "{has_arrived}, {is_set_anew}");
+        let next = s.order(0, order);
+        assert_eq!(s.outcome(next), Ok(0));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_key_neither_puts_off_anothers_switch_nor_keeps_its_room_once_revoked() {
+    let (mut s, key) = (Script::new(2, 2), account(1));
+    s.act(0, BASE, Action::GrantKey { key });
+    rest(&mut s, 100, 60_000);
+    let set = |s: &mut Script, session, after_ms| {
+        s.session = Some(session);
+        let request = s.request(0, BASE, vec![Action::CancelSessionAt { at: s.now + after_ms }]);
+        let id = s.submit(1, &Request { signer: Some(key), ..request });
+        s.outcome(id)
+    };
+    assert_eq!(set(&mut s, 1, 3_600_000), Err(Reason::NotAuthorised));
+    assert_eq!(set(&mut s, 2, 1 << 40), Err(Reason::Malformed));
+    assert!((2..200).any(|session| set(&mut s, session, 3_600_000) == Err(Reason::TooManyOpen)));
+    s.act(0, BASE, Action::RevokeKey { key });
+    s.run_for(40);
+    let order = rest(&mut s, 100, 60_000);
+    assert_eq!(s.outcome(order), Ok(0));
+    s.finish();
+}
+
+#[test]
 fn it_outlasts_an_upgrade() {
     let mut s = Script::new(2, 2);
     let offer = rest(&mut s, 100, 1_000);

@@ -56,8 +56,16 @@ pub fn check(genesis: &Genesis, records: &Records) -> Result<BTreeSet<ActionId>>
                 let through = switch.through.max(Some(stamp.sequence));
                 *switch = Switch { due, latest, through, ended: switch.ended_by(*time) };
             }
-            // An order that comes after the firing is ended only if its request began with a setting.
-            (Record::Escrowed(_), _) if may_end && !is_guarded => _ = late.insert(id),
+            // One that shares the last setting's sequence number may have been signed later.
+            (Record::Escrowed(_), _) if switch.ended_by(*time).contains(&Some(stamp.sequence)) => {
+                _ = late.insert(id)
+            }
+            (Record::Escrowed(receipt), _) => {
+                ensure!(
+                    !must_end || receipt.amount == 0,
+                    "{id} runs at {at}, after its session's switch was due"
+                );
+            }
             (Record::Closed(Closed { cause: CloseCause::DeadMansSwitch, .. }), _) if may_end => {
                 _ = ended.insert(id)
             }
