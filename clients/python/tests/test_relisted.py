@@ -3,6 +3,7 @@
 import copy
 import shutil
 from collections.abc import Iterator
+from contextlib import nullcontext
 from decimal import Decimal as D
 from pathlib import Path
 from typing import Any
@@ -111,3 +112,31 @@ async def test_a_repeat_that_fits_only_the_old_steps_is_no_bad_request(tmp_path:
                 await client.create_order(MARKET, "limit", "sell", "0.25", 1000, client_id="a")
             with pytest.raises(hl.BadRequest):
                 await client.create_order(MARKET, "limit", "sell", "0.25", 1000, client_id="b")
+
+
+@pytest.mark.parametrize("trouble", ["another call learns", "partner is down", "no lease"])
+async def test_a_stop_follows_its_symbol_to_the_successor(
+    dev: Dev, trader: NewTrader, monkeypatch: pytest.MonkeyPatch, trouble: str
+) -> None:
+    async def troubled(actions: list[Any]) -> list[Any]:
+        if trouble == "another call learns":
+            await bot.load_markets()
+        lost = hl.OutcomeUnknown("", await bot.sign(0, [actions[0][1]]), "it is down")
+        is_lost = [trouble == "partner is down" and it[0] != market.base.group for it in actions]
+        return [lost if no else it for no, it in zip(is_lost, await batch(actions), strict=True)]
+
+    async def unconfirmed(*_: object) -> None:
+        raise hl.Unavailable("there is no lease")
+
+    owner = await trader()
+    await owner.create_order(MARKET, "limit", "sell", 1, 2000)
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner)) as exchange:
+        bot: hl.Client = exchange._calls._signer
+        batch, market = bot.batch, bot.network.market(MARKET)
+        assert market.number != owner.network.market(MARKET).number
+        monkeypatch.setattr(bot, "batch", troubled)
+        if trouble == "no lease":
+            monkeypatch.setattr("harbourline.listings.learn_markets", unconfirmed)
+        with pytest.raises(hl.OutcomeUnknown) if trouble == "partner is down" else nullcontext():
+            await bot.cancel_all_orders(MARKET)
+    assert await owner.fetch_open_orders() == []

@@ -35,7 +35,7 @@ from .errors import (
 from .grants import granting
 from .keys import Key, parse_key
 from .lapsed_ids import old_order
-from .listings import every_asset, learn_markets, learning, look_for, look_up, rumoured
+from .listings import every_asset, learn_markets, learning, look_for, look_up, look_up_in, rumoured
 from .loose_ends import narrow
 from .network import Amount, Asset, Market, Network, OffStep
 from .old_transfers import old_transfer
@@ -290,9 +290,10 @@ class Client(Reader):
 
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         """Places a batch. Each order has its own result, so errors are returned, not raised."""
+        revision = self.network.revision
         results = await self._create(orders)
         late = [n for n, it in enumerate(results) if is_delisted(it)]
-        if late and await look_up(self._brokers, None):
+        if late and (self.network.revision != revision or await look_up(self._brokers, None)):
             # The others have run, so a price that does not fit the successor must not be raised.
             with suppress(BadRequest):
                 again = await self._create([orders[n] for n in late])
@@ -523,24 +524,38 @@ class Client(Reader):
         It also ends each order that was signed before it and is still on its way. The count has
         `finished`, the fills that it had to wait for.
         """
-        early = await self._stop_if_unheard_of(symbol) if symbol else []
-        market = None if symbol is None else self.network.market(symbol).number
-        return Stop.of(early + await self._set(self._assets_of(symbol), wire.CancelAll(market)))
-
-    async def _stop_if_unheard_of(self, symbol: str) -> list[r.Acknowledged]:
-        """With no lease a market cannot be learnt, but each group that runs must get its stop."""
-
-        async def stop_in(asset: Asset) -> list[r.Acknowledged]:
-            numbers = await rumoured(self._brokers, asset, symbol)
-            return await to_the_end([self._set([asset], wire.CancelAll(it)) for it in numbers])
-
-        assets = self.network.assets_of(symbol)
-        try:
+        if symbol is None:
+            return Stop.of(await self._set(None, wire.CancelAll(None)))
+        assets, known = self.network.assets_of(symbol), None
+        with suppress(Unavailable):
             if assets and symbol.strip().upper() not in self.network.markets.by_name:
                 await look_for(self._brokers, symbol)
-        except Unavailable:
-            return await to_the_end([*map(stop_in, assets)])
-        return []
+            known = self.network.market(symbol)
+            assets = [known.base, known.quote]
+        return Stop.of(await to_the_end([self._stop_in(it, symbol, known) for it in assets]))
+
+    async def _stop_in(
+        self, asset: Asset, symbol: str, known: Market | None
+    ) -> list[r.Acknowledged]:
+        """Follows `symbol` to its successor in one group, whatever becomes of the other."""
+        if known:
+            try:
+                return await self._set([asset], wire.CancelAll(known.number))
+            except Refused as refusal:
+                if not is_delisted(refusal):
+                    raise
+                is_answered = await look_up_in(self._brokers, asset)
+                if (present := self.network.market(symbol)).number != known.number:
+                    return await self._stop_in(asset, symbol, present)
+                if is_answered:
+                    raise
+        # With no lease a market cannot be learnt, but each group that runs must get its stop.
+        numbers = await rumoured(self._brokers, asset, symbol)
+        said = await self.batch([(asset.group, wire.CancelAll(it)) for it in numbers])
+        if not (live := [it for it in said if not is_delisted(it)]):
+            raise Unavailable(f"in {asset.symbol}: no broker named the market {symbol}")
+        records = [_in_all({asset.symbol: it})[0].record for it in live]
+        return [record for record in records if isinstance(record, r.Acknowledged)]
 
     async def cancel_all_orders_after(
         self, timeout_ms: int, assets: Sequence[str] | None = None

@@ -64,6 +64,15 @@ async def look_up(brokers: Brokers, symbol: str | None) -> bool:
     return brokers.network.revision != before
 
 
+async def look_up_in(brokers: Brokers, asset: Asset) -> bool:
+    """Asks one group about its markets. Returns whether it has answered."""
+    with suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(_WITHIN):
+            await learn_markets(brokers.apart(), [asset])
+        return True
+    return False
+
+
 async def look_for(brokers: Brokers, name: str) -> bool:
     """As `look_up`, for a name that is not known. Only an answer shows that there is no such."""
     before = brokers.network.revision
@@ -109,14 +118,19 @@ async def await_newcomers(brokers: Brokers, known: Sequence[Asset]) -> list[Asse
     return others
 
 
-async def _was_out_of_date(brokers: Brokers, error: HarbourlineError, only_reads: bool) -> bool:
-    """Each of these errors means that nothing has run."""
+async def _was_out_of_date(
+    brokers: Brokers, error: HarbourlineError, only_reads: bool, revision: int
+) -> bool:
+    """Each of these errors means that nothing has run. The call began by what `revision` knew."""
     if isinstance(error, _Succeeded):
         return True
+    # Another call may have learnt it meanwhile.
+    has_news = brokers.network.revision != revision
     if isinstance(error, UnknownName) and (only_reads or not isinstance(error, UnknownNumber)):
-        return await (look_up if isinstance(error, OffStep) else look_for)(brokers, error.market)
+        ask = look_up if isinstance(error, OffStep) else look_for
+        return has_news or await ask(brokers, error.market)
     is_delisted = isinstance(error, Refused) and error.reason is Reason.MARKET_DELISTED
-    return is_delisted and await look_up(brokers, None)
+    return is_delisted and (has_news or await look_up(brokers, None))
 
 
 async def has_successor(brokers: Brokers, symbol: object) -> bool:
@@ -174,10 +188,11 @@ def _call_again(method: Callable[..., Any]) -> Callable[..., Any]:
         begun = self._brokers.places.begin(name)
         try:
             while True:
+                revision = self._brokers.network.revision
                 try:
                     return await once(self, *arguments, **keywords)
                 except HarbourlineError as error:
-                    if not await _was_out_of_date(self._brokers, error, "fetch" in name):
+                    if not await _was_out_of_date(self._brokers, error, "fetch" in name, revision):
                         raise
         finally:
             self._brokers.places.end(begun)
@@ -190,6 +205,7 @@ def _watch_again(method: Callable[..., Any]) -> Callable[..., Any]:
     async def watch(self: Any, *arguments: Any, **keywords: Any) -> AsyncGenerator[Any, None]:
         has_begun = False
         while True:
+            revision = self._brokers.network.revision
             try:
                 async with aclosing(method(self, *arguments, **keywords)) as stream:
                     async with _confirming(self._brokers, keywords.get("symbol", *arguments[:1])):
@@ -200,7 +216,7 @@ def _watch_again(method: Callable[..., Any]) -> Callable[..., Any]:
                         yield item
                 return
             except HarbourlineError as error:
-                if not await _was_out_of_date(self._brokers, error, True) or has_begun:
+                if not await _was_out_of_date(self._brokers, error, True, revision) or has_begun:
                     raise
 
     return watch
