@@ -41,6 +41,8 @@ class _Life:
     is_arriving: bool = False
     has_release: bool = False
     reduced_to: int = 2**64
+    # What an order that has ended gave back while fills held the rest.
+    given_back: int = 0
     reason: Reason | None = None
     listed: tuple[Ref, ...] = ()
     ended_legs: set[tuple[str, Side, str]] = field(default_factory=set)
@@ -247,6 +249,9 @@ class OrderHistory:
                     self._lives[id].reduced_to = min(size, self._lives[id].reduced_to)
                 case r.Released(order=id):
                     self._lives[id].has_release = True
+                case r.Closing(order=id, released=released):
+                    self._lives[id].given_back += released
+                    continue
                 case _:
                     continue
             touched.setdefault(id, [])
@@ -292,6 +297,9 @@ class OrderHistory:
         is_over = life.is_released or (life.is_answered_for_good and not is_leg)
         is_open = not is_over and counted + filled < limit.lots
         order = views.order(network, id, limit, (counted, filled), is_open, life.placed_at)
+        if is_open and life.given_back:
+            held = limit.lots - counted - filled - life.given_back
+            order = replace(order, remaining=market.size.show(held))
         in_doubt = self.in_doubt if is_open else ()
         return replace(
             order, as_of=life.changed_at, trades=trades, in_doubt=in_doubt, reason=life.reason

@@ -173,7 +173,8 @@ impl Exchange {
         }
         let pending = match self.offers.find(&key).map(|slot| &self.offers[slot]) {
             Some(offer) if offer.activity().arriving.is_none() => {
-                let (answer, open) = (offer.answer().record(group), offer.view(group));
+                let (answer, mut open) = (offer.answer().record(group), offer.view(group));
+                open.limit.lots -= offer.activity().released;
                 return Fate::Answered { answer, filled: open.filled, open: Some(open.into()) };
             }
             Some(_) => Some(Some(*id)),

@@ -125,7 +125,7 @@ impl Exchange {
             }
         };
         one.into_iter()
-            .filter(|slot| self.offers[*slot].owner == number && self.may_trade(*slot))
+            .filter(|slot| self.offers[*slot].owner == number && self.is_live(&self.offers[*slot]))
             .collect()
     }
 
@@ -140,15 +140,10 @@ impl Exchange {
         let pick = Pick { market: None, skips_stopped: true };
         let owned = self.accounts.find(owner).map(|it| self.offers.owned(it, pick, after));
         owned.into_iter().flatten().map_while(move |(_, slot, _)| {
-            let listed = (room > 0).then(|| self.may_trade(slot).then_some(slot))?;
+            let listed = (room > 0).then(|| self.is_live(&self.offers[slot]).then_some(slot))?;
             room -= u32::from(listed.is_some());
             Some(listed)
         })
-    }
-
-    /// An offer that has ended may still trade what fills hold of it (O11).
-    fn may_trade(&self, slot: Slot) -> bool {
-        self.is_live(&self.offers[slot]) || self.offers[slot].activity().reserved > 0
     }
 
     fn detail(&self, slot: Slot) -> OrderDetail {

@@ -116,8 +116,7 @@ fn sizes_read(s: &mut Script, order: ActionId) -> [Lots; 3] {
 }
 
 #[test]
-#[should_panic(expected = "it is read at its full size")]
-fn known_issue_an_ended_offer_is_read_with_only_the_size_that_is_in_doubt() {
+fn an_ended_offer_is_in_no_list_and_its_fate_has_only_the_size_that_is_in_doubt() {
     let mut s = Script::new(2, 2);
     let offer = s.rest(0, sell(100, 10));
     s.place(1, buy(100, 1), Ioc);
@@ -127,7 +126,12 @@ fn known_issue_an_ended_offer_is_read_with_only_the_size_that_is_in_doubt() {
     s.cancel(0, offer);
     s.run_for(4_000);
     assert_eq!(s.holds(0, BASE).1, 10, "one lot is in escrow");
-    assert_eq!(sizes_read(&mut s, offer), [1; 3], "it is read at its full size");
+    assert_eq!(sizes_read(&mut s, offer), [0; 3]);
+    let list = s.ask(BASE, Query::Orders { owner: account(0), which: Which::Id(offer) });
+    assert_eq!(s.answer(list).reading().unwrap().in_doubt.len(), 1);
+    let fate = s.read(BASE, Query::Fate(offer));
+    let Reading::Fate(Fate::Answered { open: Some(open), .. }) = fate else { panic!("{fate:?}") };
+    assert_eq!((open.limit.lots, open.reserved), (1, 1));
     s.finish();
 }
 
