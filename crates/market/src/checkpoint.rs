@@ -63,6 +63,7 @@ pub enum Section {
     ComingRanges(Millis),
     UsedRanges(Millis),
     Retries(Millis),
+    Swept,
     Lapsed(Millis),
 }
 

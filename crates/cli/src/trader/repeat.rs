@@ -100,7 +100,14 @@ impl Try<'_> {
             Err(_) => None,
         };
         if let Some(action) = signed.map(|signed| &signed.action) {
-            return if rebuild(action).as_ref() == Some(action) { found } else { different };
+            return match rebuild(action).filter(|it| it == action) {
+                // Its size is the first try's, so the ledger must say whether that kept the old one too.
+                Some(edit) if self.options.kept_size => {
+                    self.client.act(&self.trader, edit, self.options).await
+                }
+                Some(_) => found,
+                None => different,
+            };
         }
         // History lacks its request. If it is open, the ledger has its terms, and can compare again.
         let open = self.client.order_detail(self.trader.account(), first).await;

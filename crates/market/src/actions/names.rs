@@ -9,14 +9,17 @@ use crate::actions::Ended;
 use crate::actions::names::open::OpenNames;
 use crate::actions::names::series::{Numbered, Ranges};
 use crate::actions::names::traces::Traces;
-use crate::checkpoint::{Section, buckets, read_bucket, whole};
+use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table, whole};
 use crate::context::Context;
 use crate::tables::{Expiring, Key, Keyed, warm};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{Account, Action, Bytes, ClientId, Digest, Extras, Height, Millis, codec};
+use harbourline_types::{
+    Account, Action, Bytes, ClientId, Digest, Extras, Height, MarketId, Millis, codec,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 /// How long an action keeps its client id once it is over.
@@ -70,15 +73,23 @@ pub struct Fingerprint([u8; 8]);
 impl Fingerprint {
     /// A retry may give another date, but not another memo or way to count its size.
     pub fn of(action: &Action, extras: Extras) -> Fingerprint {
-        let size = replaces(action).then_some(u8::from(extras.is_full_size()));
+        let way = 2 + u8::from(extras.is_full_size()) + 2 * u8::from(extras.is_kept_size());
+        Fingerprint::with(action, extras, replaces(action).then_some(way))
+    }
+
+    fn with(action: &Action, extras: Extras, size: Option<u8>) -> Fingerprint {
         let memo = extras.memo().map_or("", |memo| memo.as_str()).as_bytes();
         let write = |bytes| codec::encode_onto(action, bytes);
         Fingerprint(codec::with_scratch(write, |bytes| shortened(&[bytes, size.as_slice(), memo])))
     }
 
-    /// Whether it was taken of `action`, whose own is `new`. Before format 5 it covered the action alone.
+    /// Whether it was taken of `action`, whose own is `new`. Format 5's did not show whether a
+    /// replacement kept its size, and earlier ones covered the action alone.
     pub fn fits(self, action: &Action, new: Fingerprint) -> bool {
-        self == new || replaces(action) && self.0 == shortened(&[&codec::encode(action)])
+        let with = |size| Fingerprint::with(action, Extras::default(), size);
+        let is_full_size = || [3, 5].into_iter().any(|way| new == with(Some(way)));
+        self == new
+            || replaces(action) && [None, Some(is_full_size().into())].map(with).contains(&self)
     }
 }
 
@@ -153,6 +164,9 @@ pub struct Names {
     inherited: Expiring<Lapsing, { Millis::MAX }>,
     /// The start of that minute. No id is known of an action that ended earlier.
     pub known_from: Option<Millis>,
+    /// The markets between other groups in which this one's sweeps have traded, and when they last did.
+    /// It hears of no listing there.
+    pub swept: BTreeMap<MarketId, Millis>,
 }
 
 impl Names {
@@ -252,6 +266,7 @@ impl Names {
             .chain(buckets(Section::InheritedIds, self.inherited.freeze()))
             .chain(whole(Section::IdsKnownFrom, self.known_from))
             .chain(self.ranges.save())
+            .chain(table(Section::Swept, self.swept.clone().into_iter().map(Some)))
     }
 
     pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
@@ -263,6 +278,7 @@ impl Names {
             Section::CutShort => codec::decode(bytes).map(|at| self.cut_short_at = Some(at)),
             Section::InheritedIds(at) => read_bucket(bytes, at, &mut self.inherited),
             Section::IdsKnownFrom => codec::decode(bytes).map(|at| self.known_from = Some(at)),
+            Section::Swept => read_rows(bytes, |(market, at)| _ = self.swept.insert(market, at)),
             Section::Traces => self.traces.load(bytes),
             _ => self.ranges.load(section, bytes),
         }

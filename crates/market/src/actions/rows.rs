@@ -31,6 +31,7 @@ impl Actions {
             .chain(self.barred.frozen().map(|(until, order)| Row::Barred { order, until }))
             .chain([Row::Horizon(self.horizon.0.iter().copied().collect())])
             .chain(self.names.rows(group))
+            .chain(self.names.swept.clone().into_iter().map(|(market, at)| Row::Swept(market, at)))
             .chain(self.retries.0.frozen().map(retry))
     }
 
@@ -44,6 +45,7 @@ impl Actions {
             Row::Barred { order, until } => self.bar(until, order),
             Row::Horizon(seconds) => self.horizon.0 = seconds.into(),
             Row::Retry { id, first } => self.retries.note((&id).into(), (&first).into()),
+            Row::Swept(market, at) => _ = self.names.swept.insert(market, at),
             other => return self.names.import(other),
         }
         None

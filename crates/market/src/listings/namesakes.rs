@@ -12,11 +12,12 @@ const MOST_RESTATEMENTS: usize = 32;
 type Choice = BTreeMap<MarketId, MarketId>;
 
 impl Exchange {
-    /// This group's other markets that have the name and the groups of `market`.
+    /// The other markets that this group serves or has swept, and that have the name and the groups of `market`.
     pub(super) fn namesakes(&self, market: MarketId) -> Vec<MarketId> {
         let groups = |id| self.cx.genesis.market(id).map(|it| (it.base, it.quote));
         let name = |id| self.cx.genesis.market_name(id).map(|it| it.to_uppercase());
         let mut others = self.cx.markets_served();
+        others.extend(self.actions.names.swept.keys());
         others.retain(|id| {
             *id != market && groups(*id) == groups(market) && name(*id) == name(market)
         });
@@ -44,7 +45,9 @@ impl Exchange {
             changes.extend(self.namesakes(from).into_iter().chain([from]).map(|to| (from, to)));
         }
         let age = |it: Listing| (it.state() != MarketState::Delisted, it.since);
-        changes.sort_by_key(|(_, to)| Reverse(self.cx.listing(*to).map(age)));
+        let swept =
+            |market| self.actions.names.swept.get(&market).map_or((true, 0), |at| (false, *at));
+        changes.sort_by_key(|(_, to)| Reverse(self.cx.listing(*to).map_or(swept(*to), age)));
         // The first try's markets were open together, so undoing one listing after another comes to them.
         let as_they_were = changes.iter().scan(Choice::new(), |choice, (from, to)| {
             choice.insert(*from, *to);

@@ -166,6 +166,11 @@ impl Exchange {
         let taker = self.takers.get_mut(order);
         self.purges.note_end_of(taker);
         taker.answered = true;
+        if taker.open.kind.sweep().is_some() && !taker.fills.is_empty() {
+            let markets = taker.open.legs.iter().map(|leg| leg.limit.market);
+            let others = markets.filter(|market| !self.cx.serves(*market));
+            self.actions.names.swept.extend(others.map(|market| (market, self.cx.now)));
+        }
         let Party { order: id, owner } = taker.party();
         let (receipt, mut fills, filled) =
             (taker.receipt.record(group), taker.fills.clone(), taker.filled);

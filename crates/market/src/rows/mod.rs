@@ -179,6 +179,8 @@ pub enum Row {
         first: ActionId,
     },
     ClosedReserve(Holder),
+    /// When a sweep of this group last traded in a market between two others (O9).
+    Swept(MarketId, Millis),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -425,3 +425,18 @@ fn taking_back_a_retry_leads_to_the_first_try_for_as_long_as_that_is_open() {
     s.finish();
     assert_eq!(s.closed(first), Some((CloseCause::Cancel(end), 0, 10)));
 }
+
+#[test]
+fn an_edit_that_keeps_its_size_is_no_repeat_of_one_that_gave_a_size() {
+    for (first_keeps, second_keeps) in [(false, true), (true, true), (false, false)] {
+        let mut s = Script::new(2, 2);
+        let edit = crate::endings::replacing(s.rest(0, sell(9, 10)), sell(8, 4), Gtc);
+        let [_, second] = [first_keeps, second_keeps].map(|keeps| {
+            let mut request = new_try(&mut s, edit.clone());
+            request.extras.extend(keeps.then_some((0, Extra::KeptSize)));
+            let id = s.submit(0, &request);
+            duplicate(&mut s, id)
+        });
+        assert_eq!(second.map(|it| it.same), Some(first_keeps == second_keeps));
+    }
+}

@@ -309,10 +309,8 @@ fn a_sweep_is_a_retry_however_often_its_markets_have_been_listed_anew() {
     repeat_a_sweep_in_successors(s, markets);
 }
 
-/// journal/bugs/retry-after-relisting-is-another-action.md
 #[test]
-#[should_panic(expected = "a repeat is called another action")]
-fn known_issue_a_sweeps_home_knows_no_relisting_between_two_other_groups() {
+fn a_sweep_is_a_retry_though_a_market_between_two_other_groups_was_listed_anew() {
     let (s, markets) = two_markets(|first, second| second.partner_of(first.base).is_none());
     repeat_a_sweep_in_successors(s, markets);
 }
