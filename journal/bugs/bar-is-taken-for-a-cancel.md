@@ -11,3 +11,5 @@
 **Fix.** The proof passes over such a record if its fate shows the order as open or pending.
 
 **Test.** `verify` `a_bar_that_found_its_order_alive_is_no_cancel`.
+
+The outside checker had the same fault, unseen because it sent no bar. It now sends them, lets none explain a close, and passes over the same records.

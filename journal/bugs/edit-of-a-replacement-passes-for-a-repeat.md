@@ -9,3 +9,10 @@
 **Fix.** It reads the order's reductions, which give the whole size.
 
 **Test.** `an_edit_of_a_reduced_order_is_repeated`. Python had no such fault: `test_an_edit_of_a_replacement_is_repeated_after_fills_and_reductions`.
+
+## Once history is pruned
+
+The old size was then unknown, so a repeat took the first try's, and any edit that left out the size passed for it. The ledger's hash of a replacement now covers whether it kept its size, and the command asks the ledger.
+The cost is that an edit which names the old size, and one which leaves it out, are two actions. Nothing marks a price as kept, so with no history an edit that leaves out a price which the first try gave still gets that try's answer.
+
+**Test.** `market` `client_ids::an_edit_that_keeps_its_size_is_no_repeat_of_one_that_gave_a_size`.

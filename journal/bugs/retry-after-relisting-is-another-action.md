@@ -1,6 +1,6 @@
 # After a relisting, the ledger called a repeat another action
 
-**Fixed, but for one case.**
+**Fixed.**
 
 **Found by** an independent test of the operator's tools.
 
@@ -10,6 +10,6 @@
 
 **Fix.** Reductions are restated. The markets of a first try were open together, so the search also undoes the listings one by one, newest first. That takes one hash for each listing, where all mixes would take their product.
 
-**Left.** A sweep's home hears of no listing between two other groups. If such a leg's market is listed anew, the repeat runs nothing and names the first try, but is still called another action. No fix was built. A hash of amounts in place of markets would match, but the answer could not then give the first try's action, against which clients check it.
+A sweep's home hears of no listing between two other groups. So it keeps the ids of such markets in which its sweeps have traded, and tries those too. Only a real market can have a trade, which bounds that list. It does not cover a sweep that ran under format 5.
 
-**Test.** `a_reduction_that_is_repeated_in_a_successor_is_a_retry` and `a_sweep_is_a_retry_however_often_its_markets_have_been_listed_anew`. `known_issue_a_sweeps_home_knows_no_relisting_between_two_other_groups` shows what is left.
+**Test.** `a_reduction_that_is_repeated_in_a_successor_is_a_retry` and `a_sweep_is_a_retry_however_often_its_markets_have_been_listed_anew`. Also `a_sweep_is_a_retry_though_a_market_between_two_other_groups_was_listed_anew`.

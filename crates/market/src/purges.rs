@@ -14,7 +14,9 @@ use crate::steps::step;
 use crate::tables::{Key, Mark};
 use crate::takers::{Taker, Takers};
 use allowance::Allowance;
-use harbourline_types::{ActionId, CloseCause, FillId, Finished, Lots, MarketId, Output, Terms};
+use harbourline_types::{
+    ActionId, CloseCause, FillId, Finished, Height, Lots, MarketId, Output, Terms,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -94,9 +96,13 @@ impl Purge {
         self.id.is_none() && self.signed.serial == Serial::default()
     }
 
+    pub fn is_of_session(&self) -> bool {
+        self.id.is_none() && !self.is_of_accounts_switch()
+    }
+
     /// A session's switch has a serial and no id. It ends only what that session had signed (O18).
     fn spares(&self, order: Placed) -> bool {
-        match self.id.is_none() && !self.is_of_accounts_switch() {
+        match self.is_of_session() {
             true => self.signed.serial.follows(order.serial) != Some(true),
             false => self.is_overtaken_by(order),
         }
@@ -279,24 +285,33 @@ impl Purges {
         !self.is_empty() && self.of_taker(takers.get(order)).next().is_some()
     }
 
-    /// Whether a market's book may still list an offer that has expired or been stopped.
+    /// If a market's book may still list an offer that has expired or been stopped: the height from which
+    /// reads must wait for that. They wait for no later firing of a session's switch, since one may
+    /// follow another for good and end nothing.
     pub fn leave_dead_offers_in(
         &self,
         cx: &Context,
         accounts: &Accounts,
         offers: &Offers,
         market: MarketId,
-    ) -> bool {
+    ) -> Option<Height> {
+        if offers.expired(cx.now).next().is_some() || accounts.has_overdue_switches(cx) {
+            return Some(0);
+        }
         let pick = Pick { market: Some(market), skips_stopped: true };
-        let has_more = |(owner, own): (&AccountNo, &Vec<Purge>)| {
+        let since = |(owner, own): (&AccountNo, &Vec<Purge>)| {
             let its =
                 own.iter().filter(|it| it.withdrawing && it.market.is_none_or(|it| it == market));
-            let after = its.map(Purge::withdrawn_to).min();
-            after.is_some_and(|after| offers.owned(*owner, pick, after).next().is_some())
+            offers.owned(*owner, pick, its.clone().map(Purge::withdrawn_to).min()?).next()?;
+            its.map(|it| if it.is_of_session() { it.began.height() } else { 0 }).min()
         };
-        offers.expired(cx.now).next().is_some()
-            || accounts.has_overdue_switches(cx)
-            || self.by_owner.iter().any(has_more)
+        self.by_owner.iter().filter_map(since).min()
+    }
+
+    /// The owner's firings of sessions' switches whose offers a book may still list.
+    pub fn lapsing(&mut self, owner: AccountNo) -> impl Iterator<Item = &mut Purge> {
+        let own = self.by_owner.get_mut(&owner).into_iter().flatten();
+        own.filter(|it| it.withdrawing && it.is_of_session())
     }
 
     /// The purges that are to end this order, which is in the markets that `is_in` picks.

@@ -69,6 +69,8 @@ from .wire import Action, Extra, SignedRequest
 T = TypeVar("T")
 _MOST_LEGS = 64
 _MOST_RESTING = 50_000
+# Seconds after which a stop with no answer also goes to the markets that a broker tells of.
+_RUMOURS_AFTER = 1.5
 # How often an edit reads the amount anew, if reductions keep coming before it (O17).
 _EDIT_TRIES = 4
 # Seconds for which other groups may show an order of the same name, once one has been found.
@@ -538,21 +540,32 @@ class Client(Reader):
         self, asset: Asset, symbol: str, known: Market | None
     ) -> list[r.Acknowledged]:
         """Follows `symbol` to its successor in one group, whatever becomes of the other."""
-        if known:
+        if not known:
+            return await self._stop_by_rumour(asset, symbol, None)
+        done: list[r.Acknowledged] = []
+        async with running([self._set([asset], wire.CancelAll(known.number))]) as (stop,):
+            # With no lease no answer is believed, not even that the market has a successor.
+            if not (await asyncio.wait([stop], timeout=_RUMOURS_AFTER))[0]:
+                with suppress(HarbourlineError):
+                    done = await self._stop_by_rumour(asset, symbol, known.number)
             try:
-                return await self._set([asset], wire.CancelAll(known.number))
+                return done + await stop
             except Refused as refusal:
                 if not is_delisted(refusal):
                     raise
-                is_answered = await look_up_in(self._brokers, asset)
-                if (present := self.network.market(symbol)).number != known.number:
-                    return await self._stop_in(asset, symbol, present)
-                if is_answered:
-                    raise
-        # With no lease a market cannot be learnt, but each group that runs must get its stop.
-        numbers = await rumoured(self._brokers, asset, symbol)
-        said = await self.batch([(asset.group, wire.CancelAll(it)) for it in numbers])
-        if not (live := [it for it in said if not is_delisted(it)]):
+                await look_up_in(self._brokers, asset)
+        if (present := self.network.market(symbol)).number != known.number:
+            return done + await self._stop_in(asset, symbol, present)
+        return done or await self._stop_by_rumour(asset, symbol, known.number)
+
+    async def _stop_by_rumour(
+        self, asset: Asset, symbol: str, but: int | None
+    ) -> list[r.Acknowledged]:
+        """With no lease a market cannot be learnt, but each group that runs must get its stop."""
+        numbers = [it for it in await rumoured(self._brokers, asset, symbol) if it != but]
+        stops = [(asset.group, wire.CancelAll(it)) for it in numbers]
+        live = [it for it in await self.batch(stops) if not is_delisted(it)]
+        if not live:
             raise Unavailable(f"in {asset.symbol}: no broker named the market {symbol}")
         records = [_in_all({asset.symbol: it})[0].record for it in live]
         return [record for record in records if isinstance(record, r.Acknowledged)]

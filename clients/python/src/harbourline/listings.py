@@ -64,13 +64,11 @@ async def look_up(brokers: Brokers, symbol: str | None) -> bool:
     return brokers.network.revision != before
 
 
-async def look_up_in(brokers: Brokers, asset: Asset) -> bool:
-    """Asks one group about its markets. Returns whether it has answered."""
+async def look_up_in(brokers: Brokers, asset: Asset) -> None:
+    """Asks one group about its markets."""
     with suppress(Unavailable, TimeoutError):
         async with asyncio.timeout(_WITHIN):
             await learn_markets(brokers.apart(), [asset])
-        return True
-    return False
 
 
 async def look_for(brokers: Brokers, name: str) -> bool:

@@ -85,6 +85,7 @@ impl Exchange {
             .collect();
         for (owner, (closes, withdrawals)) in owners.into_iter().zip(shares) {
             let shares = (closes, withdrawals.max(LEAST_STEPS));
+            self.withdraw_lapsed(owner, shares.1, out);
             (0..self.purges.of(owner).len())
                 .fold(0, |at, _| at + usize::from(self.advance_purge(owner, at, shares, out)));
         }
@@ -149,7 +150,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         purge.withdrawing &= purge.scanning;
-        if !purge.withdrawing {
+        if !purge.withdrawing || purge.is_of_session() {
             return;
         }
         let after = purge.withdrawn_to();

@@ -7,13 +7,15 @@ use crate::accounts::AccountNo;
 use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
+use crate::book::owners::Pick;
 use crate::bounds::{LONGEST_SESSION_SWITCH_MS, MAX_SESSION_SWITCHES, MOST_SESSION_SWITCHES};
 use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use harbourline_types::{
-    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Request,
+    Account, Action, Atoms, CloseCause, Millis, Output, Party, PublicKey, Reason, Request,
 };
+use std::collections::BTreeSet;
 
 impl Exchange {
     pub(super) fn set_session_switch(
@@ -120,6 +122,39 @@ impl Exchange {
         self.actions.lapsed.note(&self.cx, account, switch.through, out.height());
         self.start_purge(owner, Purge::of_session(switch.through, out), out);
         true
+    }
+
+    /// Withdraws the offers of the owner's lapsed sessions, with a `share` of looks for each. They lie
+    /// among all its others, so one pass serves all the firings that came before it began.
+    pub(super) fn withdraw_lapsed(&mut self, owner: AccountNo, share: usize, out: &mut Output) {
+        let reached = Vec::from_iter(
+            self.purges.lapsing(owner).map(|it| (it.withdrawn_through, it.signed.serial.session())),
+        );
+        let Some(from) = reached.iter().map(|it| it.0).max() else { return };
+        let sessions = BTreeSet::from_iter(reached.iter().filter(|it| it.0 == from).map(|it| it.1));
+        let (mut left, mut through, mut ended) = (share * reached.len(), from, Vec::new());
+        for (key, slot, market) in
+            self.offers.owned(owner, Pick { market: None, skips_stopped: true }, from)
+        {
+            let placed = self.offers[slot].placed();
+            let mut looks = 1;
+            if sessions.contains(&placed.serial.session()) {
+                let own = self.purges.of(owner);
+                let first = own
+                    .iter()
+                    .position(|it| it.is_of_session() && it.covers(placed, |it| it == market));
+                ended.extend(first.map(|_| slot));
+                looks += first.unwrap_or(own.len());
+            }
+            (left, through) = (left.saturating_sub(looks), Some(key));
+            if left == 0 {
+                break;
+            }
+        }
+        for purge in self.purges.lapsing(owner).filter(|it| it.withdrawn_through == from) {
+            (purge.withdrawn_through, purge.withdrawing) = (through, left == 0);
+        }
+        ended.into_iter().for_each(|it| self.withdraw_offer(it, CloseCause::DeadMansSwitch, out));
     }
 
     /// Goes on with a setting whose turn has come (J7).

@@ -91,9 +91,17 @@ impl Exchange {
             // It is not charged while it waits for a fill, so its page is not looked at.
             let may_look = has_room && !(awaited.is_some() && may_wait);
             let would_show_dead = match read.query {
-                Query::Book { market, .. } => *lists_dead.entry(market).or_insert_with(|| {
-                    self.purges.leave_dead_offers_in(&self.cx, &self.accounts, &self.offers, market)
-                }),
+                Query::Book { market, .. } => lists_dead
+                    .entry(market)
+                    .or_insert_with(|| {
+                        self.purges.leave_dead_offers_in(
+                            &self.cx,
+                            &self.accounts,
+                            &self.offers,
+                            market,
+                        )
+                    })
+                    .is_some_and(|since| since <= arrival.height),
                 _ if !may_look => false,
                 _ => {
                     let dead = self.dead_in_page(&read.query);

@@ -86,7 +86,9 @@ impl Exchange {
             self.cx.waits.push(line, WaitingRequest { signed, since, actions });
         }
         self.actions.go_on(&party.order, Stage::Waiting);
-        if self.accounts.authorise(&self.cx, &signed.request, action).is_ok() {
+        if self.accounts.authorise(&self.cx, &signed.request, action).is_ok()
+            && !self.has_late_switch(&party.owner)
+        {
             self.keep_place_if_due(party, action, out);
         }
     }
@@ -167,6 +169,8 @@ impl Exchange {
             (Reason::WouldTake, Action::Place(order)) => {
                 self.rule_on_cross(party, order, since, out)
             }
+            // The firing refuses it, so that its next try can cite that (O8).
+            (Reason::Stopped, _) if self.has_late_switch(&party.owner) => Ruling::Wait,
             _ => Ruling::Refuse(reason),
         };
         if let Ruling::Refuse(reason) = ruling {

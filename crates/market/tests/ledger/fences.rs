@@ -108,12 +108,11 @@ fn a_group_that_does_not_answer_holds_up_a_switch_in_no_other_market() {
         };
         s.act(0, BASE, setting);
         assert!((200..220).contains(&time_to_close(&mut s, sound)));
-        if !is_of_session {
-            let late = s.submit(0, &late);
-            assert_eq!(s.outcome(late), Err(Reason::Stopped));
-        }
+        let late = s.submit(0, &late);
+        s.run_for(100);
         assert_eq!(s.closed(held_up), None, "an earlier order may be on its way");
         assert!(time_to_close(&mut s, held_up) < FENCED);
+        assert_eq!(s.outcome(late), Err(Reason::Stopped));
         s.finish();
     }
 }

@@ -129,11 +129,48 @@ fn a_short_setting_passes_no_earlier_order_and_spares_the_sessions_next() {
     s.act(0, BASE, Action::CancelSessionAt { at: s.now + 7 });
     s.run_for(150);
     assert_eq!(cause(&s, left), None);
+    let unguarded = s.place(0, sell(103, 1), Gtc);
     s.run_for(150);
+    assert_eq!((s.outcome(unguarded), cause(&s, unguarded)), (Ok(0), None));
     let next = rest(&mut s, 102, 60_000);
     s.finish();
     assert_eq!(s.outcome(ioc), Ok(1));
     assert_eq!([taken, left, next].map(|it| cause(&s, it)), [None, Some(LAPSED), None]);
+}
+
+#[test]
+#[should_panic(expected = "the lapse passed it")]
+fn known_issue_a_sessions_switch_that_is_not_renewed_passes_an_earlier_order() {
+    let filled = |before_ms| {
+        let mut s = Script::delaying((2, 2), 200);
+        let due = s.now + 1_000;
+        rest(&mut s, 100, 1_000);
+        s.run_until(due - before_ms);
+        let ioc = s.place(1, buy(100, 1), Ioc);
+        s.outcome(ioc)
+    };
+    assert_eq!(filled(50), Ok(1));
+    assert_eq!(filled(1), Ok(1), "the lapse passed it");
+}
+
+#[test]
+fn sessions_that_lapse_one_after_another_keep_nobody_from_the_book() {
+    let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
+    (0..4).for_each(|_| s.flood(0, Order::new(sell(100, 1), Gtc), 25_000));
+    let mut reads = Vec::new();
+    for session in 2..200 {
+        s.session = Some(session);
+        let request = guarded(&mut s, Order::new(sell(99, 1), Gtc), 20);
+        s.submit(0, &request);
+        s.run_for(1);
+        if session == 150 {
+            reads.push(s.ask(BASE, Query::Book { market: MarketId(0), after: None, levels: 1 }));
+        }
+    }
+    assert!(s.answers.contains_key(&reads[0]), "the read waits for later firings");
+    s.run_for(30);
+    let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 1 });
+    assert!(matches!(&book, Reading::Book { levels, .. } if levels[0].price == 100), "{book:?}");
 }
 
 #[test]

@@ -52,7 +52,8 @@ _LIMIT = 100
 _MOST_KNOWN = 50_000
 # A cancel waits no longer than this to learn the market of an order that was not seen here.
 _LOOK_UP_WITHIN = 1.0
-_SEARCH_WITHIN = 5
+# The same once it has run, if the order was not open then.
+_SEARCH_WITHIN = 5.0
 _LOOK_UPS_AT_ONCE = 32
 _BETWEEN_LOOKS = 0.05
 _NEEDED = ("symbol", "type", "side", "amount")
