@@ -6,6 +6,7 @@
 //! it, or changing its owner, mode or times, does none of these.
 
 use super::pool::FileName;
+use super::reached::Reached;
 use crate::directory::{Claim, Owner};
 use crate::error::{At, Result};
 use crate::files::{self, Draft, Name};
@@ -70,8 +71,7 @@ impl Mark {
         for name in files::names(directory, EXTENSION)? {
             let path = name.path(directory, EXTENSION);
             let bytes = fs::read(&path).at(&path)?;
-            let whole = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum);
-            if let Some(label) = whole.and_then(|(_, body)| codec::decode(body).ok()) {
+            if let Some(label) = checked(&bytes) {
                 // A start that was cut short may have made it, under a new `identity`.
                 let made = |at| own_fingerprint(&path, birth(directory)?, at).map(Some);
                 let own = [made(claim.first_labelled_at)?, made(claim.labelled_at)?];
@@ -104,6 +104,12 @@ impl Mark {
     }
 }
 
+/// What follows its own hash in `bytes`.
+pub fn checked<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (_, body) = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum)?;
+    codec::decode(body).ok()
+}
+
 /// An inode's number may be used again. So where a file system keeps no birth times, the status
 /// time of `identity` stands in, though `chown` and the like change it too.
 /// `home` is the birth of the file's directory, whose inode number an overlay does not keep.
@@ -132,7 +138,8 @@ pub struct Marker {
 }
 
 impl Marker {
-    pub fn start(directory: PathBuf, mut name: Name) -> Result<Marker> {
+    pub fn start(directory: PathBuf, label: &Label, mut name: Name) -> Result<Marker> {
+        let in_place = Reached::open(&directory, label, name.0);
         let (reached, (stop, stopped)) = (Arc::new(AtomicU64::new(name.0)), mpsc::channel());
         let (read, place) = (reached.clone(), directory.clone());
         let work = move || {
@@ -140,6 +147,9 @@ impl Marker {
             while is_running {
                 is_running = stopped.recv_timeout(RENAME_EVERY) == Err(RecvTimeoutError::Timeout);
                 let new = Name(read.load(Relaxed), name.1);
+                if new != name {
+                    in_place.write(new.0);
+                }
                 let [from, to] = [name, new].map(|name| name.path(&directory, EXTENSION));
                 // It needs no sync, since an earlier name claims less.
                 match if new == name { Ok(()) } else { fs::rename(&from, to).at(&from) } {

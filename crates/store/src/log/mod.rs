@@ -9,6 +9,7 @@ mod index;
 mod mark;
 mod origin;
 mod pool;
+mod reached;
 mod shared_log;
 mod survey;
 mod tail;
@@ -66,7 +67,7 @@ impl Stored {
     pub fn read(data: &Path, claim: &Claim, from: Option<u64>) -> Result<Stored> {
         let directory = data.join(DIRECTORY);
         files::make_directory(&directory)?;
-        let (origin, strays) = Origin::of(&directory, claim)?;
+        let (mut origin, strays) = Origin::of(&directory, claim)?;
         let survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
         let next = survey.next();
         unmarked::check_none_goes_on(&directory, &strays.unclaimed, &next, from.unwrap_or(0))?;
@@ -75,6 +76,8 @@ impl Stored {
         let reached = origin.mark.map_or(from.is_some().into(), |name| name.0);
         let is_damaged = next.sequence < reached.max(origin.label.accepted)
             || survey.gaps().iter().any(|gap| gap.end > origin.label.accepted);
+        origin.is_restored |=
+            origin.mark.is_some() && reached::is_beyond(&directory, &origin.label, next.sequence);
         let Survey { full, mut batches, .. } = survey;
         batches.retain(|found| found.batch.sequence >= next.floor);
         Ok(Stored { directory, origin, full, batches, next, is_damaged })
@@ -107,7 +110,7 @@ impl Stored {
         let log = Log {
             current: pool.make(Kind::Log, SMALLEST)?,
             tail: Tail::new(pool.make(Kind::Tail, tail::SIZE)?),
-            marker: Marker::start(directory, mark)?,
+            marker: Marker::start(directory, &origin.label, mark)?,
             started: Instant::now(),
             segment_bytes: 0,
             largest: LARGEST,

@@ -238,10 +238,8 @@ fn a_backup_of_hard_links_casts_doubt_only_once_it_is_restored() {
     assert!(!is_doubted(), "the copy is now its own");
 }
 
-/// journal/bugs/backup-linked-into-the-old-directories.md
 #[test]
-#[should_panic(expected = "it looks like the disk that ran last")]
-fn known_issue_a_backup_that_is_linked_back_into_the_old_directories_casts_no_doubt() {
+fn a_backup_that_is_linked_back_into_the_old_directories_casts_doubt() {
     let root = tempdir().unwrap();
     let data = root.path().join("data");
     fill(&data, 0, 0, 3);
@@ -249,4 +247,6 @@ fn known_issue_a_backup_that_is_linked_back_into_the_old_directories_casts_no_do
     assert!(!run(&data, 3..6));
     shell(root.path(), "find data -type f -delete; cp -al backup/. data");
     assert!(run(&data, 0..0), "it looks like the disk that ran last");
+    fs::remove_file(data.join("doubt")).ok();
+    assert!(!run(&data, 0..0), "the same loss is found again");
 }
