@@ -43,6 +43,7 @@ fn numbers(Config { limits, http_limits, tuning, .. }: &Config) -> Vec<Bounded> 
             peer_rate in LEAST_PEER_RATE..=ANY,
             overload_after_ms in 10..=60_000,
         ),
+        bounded!("tuning.disk", tuning.disk, fetched_commit_mib in 16..=4_096),
         bounded!("tuning.links", tuning.links,
             idle_wait_us | tick_us in 0..=SECOND,
             least_patience_us in 1_000..=SECOND,

@@ -144,8 +144,8 @@ pub enum RepairMessage {
     },
     /// From the top down.
     Commits { token: u64, packs: Vec<harbourline_types::io::Pack> },
-    /// A piece of the top commit's encoded pack, which has `total` bytes.
-    Part { token: u64, total: u32, bytes: Bytes },
+    /// A piece of the top commit's encoded pack, which has `total` bytes, and `plain` once unpacked.
+    Part { token: u64, total: u32, plain: u32, bytes: Bytes },
     /// The sender lacks the top commit. The highest that it has below that is just under `next_end`.
     Lacks {
         token: u64,

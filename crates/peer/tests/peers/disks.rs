@@ -472,6 +472,23 @@ fn a_commit_that_is_larger_than_a_page_is_repaired_in_parts() {
 }
 
 #[test]
+fn a_commit_over_the_limit_is_fetched_only_once_two_members_offer_it() {
+    let mut tuning = frequent_checkpoints();
+    tuning.disk.fetched_commit_mib = 0;
+    for keepers in [1, 2] {
+        let mut net = Net::new(3, &[BROKER], &tuning);
+        (0..40).for_each(|_| _ = rest(&mut net, 0, Side::Sell, 10, 1));
+        net.run(1_000);
+        let others = MEMBERS.into_iter().filter(|it| *it != MEMBER);
+        others.skip(keepers).for_each(|it| _ = net.disks[it.index()].history.remove(&30));
+        lose(&mut net, MEMBER, 30..31);
+        net.run(30_000);
+        let has_it = net.disks[MEMBER.index()].history.contains_key(&30);
+        assert_eq!([has_it, status(&net, MEMBER).ready], [keepers == 2; 2]);
+    }
+}
+
+#[test]
 fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
     let mut net = network();
     let set_short = |net: &mut Net, peer, is_short| {

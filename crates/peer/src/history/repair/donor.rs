@@ -34,16 +34,22 @@ struct Served {
 struct Large {
     end: Height,
     encoded: Bytes,
+    plain: u32,
     until: Micros,
 }
 
 impl Served {
-    fn part_of(&mut self, encoded: Bytes, wanted: &Wanted, now: Micros) -> RepairMessage {
+    fn part_of(
+        &mut self,
+        (encoded, plain): (Bytes, u32),
+        wanted: &Wanted,
+        now: Micros,
+    ) -> RepairMessage {
         let (total, start) = (encoded.len(), encoded.len().min(wanted.offset as usize));
         let bytes = encoded.slice(start..total.min(start + wanted.bytes as usize));
-        let large = Large { end: wanted.heights.end, encoded, until: now + KEPT_FOR };
+        let large = Large { end: wanted.heights.end, encoded, plain, until: now + KEPT_FOR };
         self.large = (start + bytes.len() < total).then_some(large);
-        RepairMessage::Part { token: wanted.token, total: total as u32, bytes }
+        RepairMessage::Part { token: wanted.token, total: total as u32, plain, bytes }
     }
 
     fn rest(&mut self, sent: u64, since: Micros, now: Micros) {
@@ -92,7 +98,7 @@ impl Donor {
             let is_wanted = |it: &mut Large| it.end == wanted.heights.end && wanted.offset > 0;
             if let Some(large) = line.large.take_if(is_wanted) {
                 line.rest(wanted.bytes.into(), now, now);
-                let part = line.part_of(large.encoded, &wanted, now);
+                let part = line.part_of((large.encoded, large.plain), &wanted, now);
                 self.shelf.send(cx, Seat::wrapping(number), part);
             } else {
                 let (token, heights) = (number as u64, wanted.heights.clone());
@@ -120,7 +126,7 @@ impl Donor {
         let answer = match &packs[..] {
             [] => RepairMessage::Lacks { token, next_end, is_unread },
             [large] if size > bytes.into() => {
-                line.part_of(codec::encode_exactly(large), &wanted, now)
+                line.part_of((codec::encode_exactly(large), large.plain_length), &wanted, now)
             }
             _ => RepairMessage::Commits { token, packs },
         };

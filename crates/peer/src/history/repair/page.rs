@@ -11,13 +11,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// The largest pack that is taken, packed or not.
-pub const MAX_PACK: usize = 256 << 20;
 /// No honest pack has more than this before its last commit. A larger one would slow every read of it.
 const MAX_BEFORE_LAST: usize = 4 << 20;
 const MAX_COUNT: u32 = 1 << 16;
 
-/// Packs from the top of `heights` down, as they came.
+/// Packs from the top of `heights` down, as they came. Their sizes have been checked.
 pub struct Page {
     pub shelf: Shelf,
     pub from: Seat,
@@ -85,7 +83,7 @@ impl Page {
 
 /// The pack will be stored as it is, so it must be of a kind that this member could have made.
 fn entries(pack: &Pack) -> Option<Vec<Bytes>> {
-    let fits = pack.plain_length as usize <= MAX_PACK && pack.count <= MAX_COUNT && pack.is_lean();
+    let fits = pack.count <= MAX_COUNT && pack.is_lean();
     let entries = harbourline_pack::unpack(Some(pack).filter(|_| fits)?)?;
     (pack.plain_length as usize - entries.last()?.len() <= MAX_BEFORE_LAST).then_some(entries)
 }

@@ -2,12 +2,12 @@
 
 use super::{Pass, RETRY, Step};
 use crate::context::Context;
-use crate::history::repair::page::{Checked, MAX_PACK, Page};
+use crate::history::repair::page::{Checked, Page};
 use crate::history::repair::{RepairMessage, lanes::Request, pace::TIMEOUT};
 use harbourline_market::Exchange;
 use harbourline_replica::Replica;
 use harbourline_types::io::{DiskOp, Effect, Pack};
-use harbourline_types::{Digest, Height, Micros, Seat, codec};
+use harbourline_types::{Digest, Height, Micros, SEATS, Seat, codec};
 
 /// How long a member may go on sending the parts of one commit, before the others get a turn.
 const TURN: Micros = 20_000_000;
@@ -44,10 +44,15 @@ impl Pass {
                 self.unconfirmed[from.index()] = Default::default();
             }
         }
+        if !self.admits(from, largest_in(&answer), cx) {
+            self.sources[from.index()].lacks_from =
+                self.is_top(lane).then_some(0).or(self.sources[from.index()].lacks_from);
+            return self.keep_to_top(from, now);
+        }
         let packs = match answer {
             RepairMessage::Commits { packs, .. } => packs,
-            RepairMessage::Part { total, bytes, .. } if self.is_top(lane) => {
-                let Some(pack) = self.add_part(request, (&bytes, total), cx) else { return };
+            RepairMessage::Part { total, plain, bytes, .. } if self.is_top(lane) => {
+                let Some(pack) = self.add_part(request, (&bytes, total, plain), cx) else { return };
                 vec![pack]
             }
             RepairMessage::Lacks { next_end, is_unread, .. } if self.is_top(lane) => {
@@ -69,11 +74,20 @@ impl Pass {
             .push(Effect::Job(Box::new(move || Box::new((shelf, Checked(token, page.check()))))));
     }
 
+    /// Whether a pack of `bytes` may be held. Format 5 put no bound on a commit, and a liar must not choose
+    /// one. So the limit gives way only to what two members have offered.
+    fn admits(&mut self, from: Seat, bytes: u64, cx: &Context) -> bool {
+        self.offered[from.index()] = self.offered[from.index()].max(bytes);
+        let mut offered = self.offered;
+        offered.sort_unstable();
+        bytes <= (cx.tuning.disk.fetched_commit_mib << 20).max(2 * offered[SEATS - 2])
+    }
+
     /// Gives the top commit's pack once it is whole.
     fn add_part(
         &mut self,
         request: Request,
-        (part, total): (&[u8], u32),
+        (part, total, plain): (&[u8], u32, u32),
         cx: &mut Context,
     ) -> Option<Pack> {
         let source = &mut self.sources[request.seat.index()];
@@ -85,7 +99,9 @@ impl Pass {
             }
             return None;
         }
-        let pack = codec::decode(&std::mem::take(&mut source.parts)).ok().filter(|_| is_next);
+        let pack = codec::decode(&std::mem::take(&mut source.parts))
+            .ok()
+            .filter(|it: &Pack| is_next && it.plain_length == plain);
         source.lacks_from = if pack.is_some() { source.lacks_from } else { Some(0) };
         pack
     }
@@ -183,8 +199,19 @@ impl Pass {
     }
 }
 
+/// The size of its largest pack, packed or not.
+fn largest_in(answer: &RepairMessage) -> u64 {
+    u64::from(match answer {
+        RepairMessage::Commits { packs, .. } => {
+            packs.iter().map(|it| it.plain_length).max().unwrap_or(0)
+        }
+        RepairMessage::Part { total, plain, .. } => *total.max(plain),
+        _ => 0,
+    })
+}
+
 /// Parts are full pages, so that a commit cannot be sent a byte at a time.
 fn is_next_part(held: &[u8], part: &[u8], total: u32, page: u32) -> bool {
     let left = (total as usize).saturating_sub(held.len());
-    total as usize <= MAX_PACK && part.len() == left.min(page as usize)
+    part.len() == left.min(page as usize)
 }

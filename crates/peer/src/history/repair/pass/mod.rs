@@ -98,6 +98,8 @@ pub struct Pass {
     denials: [Denials; SEATS],
     /// Those that a member gave before it last came back.
     unconfirmed: [Denials; SEATS],
+    /// The largest pack that each member has offered.
+    offered: [u64; SEATS],
     token: u64,
     /// When it last looked for something to ask.
     polled_at: Micros,
@@ -137,6 +139,7 @@ impl Pass {
             paces: Default::default(),
             denials: Default::default(),
             unconfirmed: Default::default(),
+            offered: [0; SEATS],
             token: 0,
             polled_at: 0,
             appended: 0,
