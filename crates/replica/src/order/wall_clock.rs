@@ -23,6 +23,8 @@ const FIRST_WAIT: Micros = 2_000_000;
 const ASK_AT_FIRST: Micros = 100_000;
 const ASK_AGAIN: Micros = 1_000_000;
 const ASK_LATER: Micros = 10_000_000;
+/// How long a witness's answer counts. Asking each of 60 groups takes half a minute.
+const TIME_COUNTS_FOR: Micros = 120_000_000;
 
 /// How many milliseconds a clock is ahead of the monotonic one.
 type Lead = i128;
@@ -31,16 +33,15 @@ type Lead = i128;
 #[derive(Clone, Copy, Debug)]
 pub struct Jury {
     own: GroupId,
-    /// Or so many other groups: more than may be over-faulted, if the network has that many.
+    /// Or so many other groups: more than may be over-faulted. In a network that has fewer, it waits.
     others: usize,
 }
 
 impl Jury {
     /// `None` if the network has no other group.
     pub fn of(genesis: &Genesis, own: GroupId) -> Option<Jury> {
-        let enough = (Panel::full(genesis).may_be_over_faulted() + 1).max(2);
-        let others = enough.min(genesis.assets.len() - 1);
-        (others > 0).then_some(Jury { own, others })
+        let others = (Panel::full(genesis).may_be_over_faulted() + 1).max(2);
+        (genesis.assets.len() > 1).then_some(Jury { own, others })
     }
 }
 
@@ -56,8 +57,8 @@ pub struct WallClock {
     group: (Millis, Lead),
     /// `None` if the member goes by its own clock alone.
     jury: Option<Jury>,
-    /// What other peers' clocks show, by group.
-    witnesses: BTreeMap<GroupId, [Option<Lead>; SEATS]>,
+    /// What other peers' clocks show, and when they said so, by group.
+    witnesses: BTreeMap<GroupId, [Option<(Lead, Micros)>; SEATS]>,
     ask_at: Micros,
     start: Start,
     /// Set once the time for an upgrade has passed, so that the other groups may be gone (V6).
@@ -101,14 +102,22 @@ impl WallClock {
     }
 
     pub fn hear(&mut self, witness: PeerId, wall: Millis, now: Micros) {
+        self.forget_old_times(now);
         let group = self.witnesses.entry(witness.group()).or_default();
-        group[witness.seat().index()] = Some(lead(wall, now));
+        group[witness.seat().index()] = Some((lead(wall, now), now));
+    }
+
+    /// A clock that was once wrong must not count beside one that is wrong now.
+    fn forget_old_times(&mut self, now: Micros) {
+        for told in self.witnesses.values_mut().flatten() {
+            told.take_if(|(_, at)| *at + TIME_COUNTS_FOR <= now);
+        }
     }
 
     /// Each group's clocks, highest first. Only one of a group can be wrong, but one of each may be.
     fn groups(&self) -> impl Iterator<Item = (GroupId, Vec<Lead>)> {
         self.witnesses.iter().map(|(id, group)| {
-            let mut leads: Vec<_> = group.iter().flatten().copied().collect();
+            let mut leads: Vec<_> = group.iter().flatten().map(|(lead, _)| *lead).collect();
             leads.sort_unstable_by(|a, b| b.cmp(a));
             (*id, leads)
         })
@@ -219,6 +228,9 @@ impl WallClock {
         let reach = self.reach(now.monotonic);
         let needs_leap = |lead: Lead| lead > reach + LONGEST_SLEW;
 
+        if self.doubted_since.is_some() {
+            self.forget_old_times(now.monotonic);
+        }
         let shown = lead(now.wall, now.monotonic);
         let expected = if needs_leap(shown) { self.believed } else { self.highest };
         if shown <= expected + Lead::from(JUMP)
@@ -379,8 +391,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "holds its time back")]
-    fn known_issue_a_right_clock_yields_to_the_only_other_group_though_that_is_over_faulted() {
+    fn a_time_that_was_told_long_ago_does_not_second_a_liars() {
+        let mut clock = among(3, at(0, YEAR));
+        clock.hear(PeerId(8), 5_000, 0);
+        clock.judge_start(at(0, YEAR), 5_000);
+        clock.hear(PeerId(9), 205_000, 200_000_000);
+        clock.judge_start(at(200, YEAR + 200_000), 5_000);
+        assert!(!clock.is_judged());
+    }
+
+    #[test]
+    fn a_clock_does_not_yield_to_the_only_other_group() {
         assert!(!is_held_back(2, 0..4), "an over-faulted group holds its time back");
     }
 
@@ -398,11 +419,11 @@ mod tests {
         let cases: [(&[Millis], u64, Millis); 4] = [
             (&[0, YEAR, YEAR], 0, YEAR),
             (&[0, 0, 0, 0, YEAR, YEAR], 0, YEAR),
-            (&[9_000, 9_000], 2, 11_000),
-            (&[YEAR, 9_000, 9_000, 0], 2, 11_000),
+            (&[9_000; 6], 2, 11_000),
+            (&[YEAR, 9_000, 9_000, 0, 9_000, 9_000], 2, 11_000),
         ];
         for (witnesses, judged_at, expected) in cases {
-            let mut clock = among(2, at(0, YEAR));
+            let mut clock = among(3, at(0, YEAR));
             hear(&mut clock, 0, witnesses);
             let now = |second| at(second, YEAR + 1_000 * second);
             for second in 0..=judged_at {
