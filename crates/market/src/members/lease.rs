@@ -54,6 +54,11 @@ fn winding_down(genesis: &Genesis) -> Millis {
 }
 
 impl Lease {
+    /// For a ledger that is made from rows, which do not say how old its pins are (V3).
+    pub fn ended(me: GroupId) -> Lease {
+        Lease { confirmed: BTreeMap::from([(me, 0)]), ..Lease::default() }
+    }
+
     pub fn holds(&self, (genesis, me): (&Genesis, GroupId), group: GroupId, now: Millis) -> bool {
         let until = |at: &Millis| at.saturating_add(genesis.roster_lease());
         needed((genesis, me), group) == 0

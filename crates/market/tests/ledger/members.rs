@@ -468,6 +468,28 @@ fn a_group_that_may_have_missed_two_handovers_takes_no_stream_until_half_of_the_
 }
 
 #[test]
+fn a_ledger_that_is_made_from_rows_takes_no_stream_until_half_of_the_others_agree() {
+    let (mut ledger, _) = long_cut_off();
+    let rows = Vec::from_iter(ledger.exchange.export());
+    ledger.exchange = Machine::restore(&ledger.origin, &rows).unwrap();
+    ledger.commit(&[]);
+    let (asked, signers) = (ledger.now, Succession::new(&ledger.origin.genesis, OTHER));
+    assert!(!takes_stream(&mut ledger, &signers, &[]));
+    [2, 3].into_iter().for_each(|by| answer(&mut ledger, (by, asked), &[]));
+    assert!(takes_stream(&mut ledger, &signers, &[]));
+}
+
+/// journal/bugs/ledger-has-no-lease.md
+#[test]
+#[should_panic(expected = "its first lease was not asked for")]
+fn known_issue_a_group_that_first_starts_cut_off_takes_streams_from_founding_keys() {
+    let mut ledger = Ledger::among(6);
+    ledger.now += 2 * USUAL_HANDOVER_GAP;
+    let retired = Succession::new(&ledger.origin.genesis, OTHER);
+    assert!(!takes_stream(&mut ledger, &retired, &[]), "its first lease was not asked for");
+}
+
+#[test]
 fn a_group_that_knows_of_more_handovers_confirms_nothing_until_they_are_pinned() {
     let (mut ledger, asked) = long_cut_off();
     let retired = Succession::new(&ledger.origin.genesis, OTHER);
