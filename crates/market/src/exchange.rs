@@ -33,7 +33,7 @@ pub struct Origin {
 /// One group's ledger: the balances in its asset, and the offers that give it. Each part keeps its
 /// own state, and the ledger's methods lead actions, fills and reads from part to part.
 ///
-/// A clone shares what it learns of listings. `Machine::fork` gives one that does not.
+/// A clone shares what it learns of listings.
 #[derive(Clone)]
 pub struct Exchange {
     pub(crate) cx: Context,

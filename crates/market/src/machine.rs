@@ -10,18 +10,14 @@ use crate::waits::Timer;
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{
-    Bytes, Input, Machine, Membership, Millis, Output, Reason, Record, Rules, Seat, Unsealing,
-    Verifier,
+    Bytes, Input, Machine, Membership, Millis, Output, Reason, Record, Rules, Seat,
 };
 use std::borrow::Cow;
-use std::sync::Arc;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
 /// message of another group leads to; and an action's answer.
 const RECORDS_PER_INPUT: usize = 4;
 const RECORDS_PER_ACTION: usize = 1;
-
-type Inputs<'a> = [(Seat, &'a Input)];
 
 impl Exchange {
     /// When any work is next due, but for the renewal of the lease, which never ends (T8).
@@ -39,29 +35,6 @@ impl Exchange {
             self.offers.next_expiry().map(|(time, _)| time),
         ];
         due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
-    }
-
-    /// Phase 3. A round begins with its streams, so requests that are carried come before it (R5).
-    fn take_in_order(
-        &mut self,
-        ordered: &Inputs,
-        (streams, requests): (&Inputs, &Inputs),
-        ahead: &mut Ahead,
-        out: &mut Output,
-    ) {
-        let (carried, own, has_round) = match ordered.first() {
-            Some((_, Input::Unsealing(Unsealing::Carried { is_alone }))) => {
-                (requests, &[][..], !is_alone)
-            }
-            _ => (&[][..], requests, true),
-        };
-        self.take_inputs(carried, ahead, out);
-        if has_round {
-            self.endings.begin_commit(ordered, self.cx.now);
-        }
-        self.take_inputs(streams, ahead, out);
-        self.run_ends(out);
-        self.take_inputs(own, ahead, out);
     }
 
     fn take_inputs(&mut self, inputs: &[(Seat, &Input)], ahead: &mut Ahead, out: &mut Output) {
@@ -259,7 +232,10 @@ impl Machine for Exchange {
         out.reserve(RECORDS_PER_INPUT * events + RECORDS_PER_ACTION * ahead.actions());
         self.clear_overdue(ahead.actions(), out);
         let (streams, requests) = inputs.split_at(streams);
-        self.take_in_order(&ordered, (streams, requests), &mut ahead, out);
+        self.endings.begin_commit(&ordered, self.cx.now);
+        self.take_inputs(streams, &mut ahead, out);
+        self.run_ends(out);
+        self.take_inputs(requests, &mut ahead, out);
         self.pass_deadlines(out);
         self.advance_upgrade(out);
         self.serve_waiters(out);
@@ -288,20 +264,6 @@ impl Machine for Exchange {
 
     fn awaits_commit(&self) -> bool {
         self.endings.awaits_commit(self.cx.now)
-    }
-
-    fn may_guess(&self) -> bool {
-        // The next commit may withdraw millions (O11), and a wrong guess would do that twice.
-        let is_withdrawing = self.offers.expired(self.cx.now).next().is_some()
-            || self.purges.all().any(|purge| purge.withdrawing);
-        !self.members.is_electing() && !self.upgrade.has_ended() && !is_withdrawing
-    }
-
-    fn fork(&self) -> Exchange {
-        let (mut copy, genesis) = (self.clone(), Arc::new(self.cx.genesis.as_ref().clone()));
-        *copy.cx.engine.verifier() = Verifier::new(genesis.clone());
-        (copy.offers.genesis, copy.cx.genesis) = (genesis.clone(), genesis);
-        copy
     }
 
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

@@ -163,15 +163,6 @@ pub trait Machine: Sized + Send + 'static {
         false
     }
 
-    /// Whether the next commit may be executed before it is decided (R5). Not if its result could
-    /// lead a member to sign anything but its header, or if it may change much of the state.
-    fn may_guess(&self) -> bool {
-        true
-    }
-
-    /// A copy that no later commit of this one changes.
-    fn fork(&self) -> Self;
-
     /// Freezes the state in about a millisecond, whatever its size (K3). The chunks are encoded as
     /// the iterator is run, on another thread. Each is about 1 MiB at most.
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send>;

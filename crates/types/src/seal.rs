@@ -227,11 +227,6 @@ pub enum Unsealing {
     Keys(std::collections::BTreeMap<Digest, Digest>),
     /// The member has inputs that wait for the next wave, and a claim may be among them (J7).
     More,
-    /// Begins a commit whose requests are of an earlier round, and so run ahead of its streams (R5).
-    /// If they are alone, it brings no new round. No block may hold it.
-    Carried {
-        is_alone: bool,
-    },
 }
 
 /// One member's parts of the keys of one commit's seals. They are of use only with another

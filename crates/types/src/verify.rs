@@ -229,11 +229,7 @@ impl Verifiable for Input {
                         || checks.verifier.committee(group, lineage).is_some()
                 })
             }
-            Input::Unsealing(
-                crate::Unsealing::NextRound
-                | crate::Unsealing::Keys(_)
-                | crate::Unsealing::Carried { .. },
-            ) => false,
+            Input::Unsealing(crate::Unsealing::NextRound | crate::Unsealing::Keys(_)) => false,
             // Reads and matches are unsigned. Who may approve or consent depends on the epoch, so
             // the ledger checks that, a few times at most.
             Input::Read(_)

@@ -95,11 +95,6 @@ impl Members {
         self.election.calls_roll()
     }
 
-    /// Whether a replacement has been chosen, or could be with no new consent.
-    pub(crate) fn is_electing(&self) -> bool {
-        self.calls_roll() || self.election.chosen().is_some()
-    }
-
     /// The one replacement that members may sign in this epoch, if `seat` has yet to.
     pub fn to_approve(&self, seat: Seat) -> Option<&Replacement> {
         self.election.chosen().filter(|chosen| !self.succession.has(seat, chosen))

@@ -33,7 +33,7 @@ impl<T: Keyed> Bucket<T> {
 /// without visiting its entries, and the bucket being filled is small enough to stay in cache.
 #[derive(Clone, Debug)]
 pub struct Expiring<T, const SPAN: Millis> {
-    /// By the start of their span. A fork shares those that no commit writes to.
+    /// By the start of their span. A copy shares those that no commit writes to.
     buckets: BTreeMap<Millis, Arc<Bucket<T>>>,
 }
 

@@ -7,7 +7,6 @@ mod answers;
 mod audited;
 mod border;
 mod candles;
-mod carried;
 mod claims;
 mod client_ids;
 mod clocks;
@@ -24,7 +23,6 @@ mod endings;
 mod gone;
 
 mod fences;
-mod forks;
 mod harness;
 mod instant;
 mod instant_with_no_delay;

@@ -150,14 +150,8 @@ fn start(seed: u64) -> (Run, u16) {
 }
 
 fn run(seed: u64) -> Script {
-    run_with(seed, |_| ())
-}
-
-/// Does something to the network `before_each` step.
-fn run_with(seed: u64, before_each: impl Fn(&mut Script)) -> Script {
     let (mut run, groups) = start(seed);
     for step in 0..400 {
-        before_each(&mut run.s);
         if step == 200 && seed.is_multiple_of(2) {
             let group = GroupId(run.s.rng.random_range(0..groups.min(3)));
             run.s.cut.insert(group);
@@ -181,16 +175,6 @@ fn run_with(seed: u64, before_each: impl Fn(&mut Script)) -> Script {
 #[test]
 fn every_promise_holds_in_random_runs() {
     for_each_seed("0..14", |seed| drop(run(seed)));
-}
-
-#[test]
-fn every_promise_holds_where_requests_are_carried_and_a_fork_gives_the_same_records() {
-    fn spread(s: &mut Script) {
-        let at = s.now as usize % s.groups.len();
-        s.groups[at].left.get_or_insert_default();
-        s.groups[at].fork();
-    }
-    for_each_seed("0..6", |seed| drop(run_with(seed, spread)));
 }
 
 /// Each group upgrades at a time of its own, while some are cut off with fills open. Gives how many

@@ -130,10 +130,6 @@ impl Machine for Toy {
         self.timers.first().map(|(due, _)| *due)
     }
 
-    fn fork(&self) -> Toy {
-        self.clone()
-    }
-
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
         let chunks: Vec<_> = codec::encode(self).chunks(48).map(Bytes::copy_from_slice).collect();
         Box::new(chunks.into_iter())

@@ -17,8 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// As a peer has.
-#[cfg_attr(not(test), global_allocator)]
-pub static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 pub const START: Millis = 1_700_000_000_000;
 
@@ -65,8 +65,6 @@ pub struct Group {
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
     twin: Option<Exchange>,
     inbox: Vec<(Seat, Input)>,
-    /// Set if it leaves each round's requests to the next commit, as a spread group does (R5).
-    pub left: Option<Vec<(Seat, Input)>>,
     pub height: Height,
     pub history: Vec<StoredCommit>,
     pub records: Vec<(RecordRef, Record)>,
@@ -127,7 +125,6 @@ impl Net {
                 exchange,
                 twin,
                 inbox,
-                left: None,
                 height,
                 history,
                 records,
@@ -207,8 +204,7 @@ impl Net {
                     || group.exchange.next_timer().is_some_and(|due| due <= self.now + group.ahead);
                 let Conditions { commit_ms, idle_ms, .. } = self.conditions;
                 let has_turn = |gap| (self.now + u64::from(id.0)).is_multiple_of(gap);
-                let is_busy =
-                    group.inbox.iter().chain(group.left.iter().flatten()).next().is_some();
+                let is_busy = !group.inbox.is_empty();
                 if has_turn(commit_ms) && (is_busy || has_turn(idle_ms) && is_due()) {
                     self.commit(id);
                 }
@@ -320,13 +316,7 @@ fn processor_time() -> Duration {
 impl Group {
     #[inline(never)]
     fn apply(&mut self, now: Millis) -> Vec<Record> {
-        let mut inputs = std::mem::take(&mut self.inbox);
-        if let Some(left) = &mut self.left {
-            let stays = |input: &Input| input.is_of_a_stream() || input.is_promise_of_more();
-            let requests = inputs.extract_if(.., |(_, input)| !stays(input)).collect();
-            inputs.insert(0, (Seat(0), Input::Unsealing(Unsealing::Carried { is_alone: false })));
-            inputs.extend(std::mem::replace(left, requests));
-        }
+        let inputs = std::mem::take(&mut self.inbox);
         let run = |exchange: &mut Exchange| {
             let mut output = Output::new(self.origin.group, self.height + 1, now);
             exchange.apply(inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
@@ -353,11 +343,6 @@ impl Group {
         let bytes = rows.fold(rows::MAGIC.to_vec(), |bytes, row| codec::encode_onto(&row, bytes));
         self.exchange = Exchange::restore(&self.origin, &[bytes.into()]).expect("rows import");
         self.twin = None;
-    }
-
-    /// Gives the ledger a fork for its twin.
-    pub fn fork(&mut self) {
-        self.twin = Some(self.exchange.fork());
     }
 
     pub fn renew_twin(&mut self) {
