@@ -6,6 +6,7 @@
 
 **Cause.** It cannot tell a long outage from [wrong clocks](panel-kb18-group-time-thrown-ahead.md), and no member signs a block meanwhile.
 
-**Why it is open.** Not tried. The group could order only cancels at its old time, but it would have to admit requests that are dated far ahead of that. While it waits, none of its offers can be taken.
+**Why it is open.** Nothing was built. Any commit needs a time, and we found no safe one. The members' own clocks may be the wrong ones. At the old time, a cancel is dated too far ahead to be admitted, and a lying member could put a request of an expired key into its block.
+So it needs a state of the ledger in which only ends run, whatever their dates, and a rule for that in the audit. While the group waits, none of its offers can be taken.
 
 **Test.** `replica` `known_issue_a_group_that_starts_cut_off_after_ten_minutes_serves_nothing` is expected to fail.

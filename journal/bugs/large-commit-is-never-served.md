@@ -10,6 +10,9 @@
 
 **Cost.** One answer at a time may exceed `unsent_mib`.
 
-**Left.** By reading, repair takes no commit over 256 MiB, and the audit no answer over 1 GiB. Those limits bound what a liar can make a member hold. A member that lacks such a commit is not ready, and its file must be copied.
+**Over 256 MiB.** Repair took no such commit, since that limit bounds what a liar can make a member hold. It now gives way to twice the size that two members have offered, of whom one is honest.
+A lone keeper cannot be told from a liar before the commit is whole. The member is then not ready, until its operator raises `fetched_commit_mib`.
 
-**Test.** `api` `an_answer_that_is_larger_than_all_the_room_is_still_given`.
+**Left.** By reading, the audit takes no answer over 1 GiB from a broker.
+
+**Test.** `api` `an_answer_that_is_larger_than_all_the_room_is_still_given`. `peer` `a_commit_over_the_limit_is_fetched_only_once_two_members_offer_it`, which lowers the limit.

@@ -14,3 +14,6 @@
 
 **It seemed to come back,** since its script failed in about half of the runs. History was trimmed in each. The script's load now ends close to the first checkpoint, and one of 2.3 MiB raises the reserve from 8 MiB to 12.5.
 The script filled the disk by the lower figure, so the 2.5 MiB that it freed were too few. Filled by the true reserve, it passed 5 runs of 5, two of them with a checkpoint.
+
+**It seemed so again** under format 6, so we printed each member's status at the end of 24 runs. The 20 that had no checkpoint passed. The 4 that had one failed, with 9.6 to 10.3 MB free of a reserve of 13.1 to 13.8.
+Those members were short, as the manual defines it, and their status said so.

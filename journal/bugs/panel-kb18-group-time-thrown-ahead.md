@@ -26,10 +26,11 @@ A whole group that starts over 10 minutes after its last commit does nothing unt
 
 `a_start_far_ahead_waits_for_two_clocks_of_one_group` and `a_clock_yields_only_to_its_own_group_or_to_more_groups_than_may_be_over_faulted` in `crates/replica/src/order/wall_clock.rs`, and `g5_a_start_after_a_long_silence_needs_other_clocks` in `crates/replica/src/tests/scenarios.rs`.
 
-## Still open
+## Two more ways
 
-In a network of two groups, the other one can show an old time if it is over-faulted. That looks just like wrong clocks at home, and there is nobody else to ask. Such a network has no market with two sound groups.
-The expected failure is `known_issue_a_right_clock_yields_to_the_only_other_group_though_that_is_over_faulted` in `wall_clock.rs`.
+In a network of two groups, a member set its clock aside on the other one's word, though that may be over-faulted. It now waits there until its own clocks are mended. That costs time, where a time that is held back keeps expired keys alive.
+A witness's answer also counted for ever, so a clock that had once been wrong could second a liar later. It now counts for two minutes.
+The tests are `a_clock_does_not_yield_to_the_only_other_group` and `a_time_that_was_told_long_ago_does_not_second_a_liars` in `wall_clock.rs`.
 
 ## Tried, and left
 

@@ -28,8 +28,8 @@ fn the_stages_of_a_takers_wait_show_the_distance_between_sites() {
         let named = stages.iter().filter(|stage| stage["stage"].as_str().unwrap().contains(name));
         named.map(|stage| stage["median_ms"].as_f64().unwrap()).sum::<f64>()
     };
-    // A sealed order takes three hops. A claim takes at least one.
-    assert!(ms("order") >= 90.0 && ms("claim") >= 30.0, "{stages:?}");
+    // A sealed order takes three hops. A claim takes at least two.
+    assert!(ms("order") >= 90.0 && ms("claim") >= 60.0, "{stages:?}");
     for cause in ["frames/ordering", "frames/streams", "syncs/inputs", "commits/streams"] {
         assert!(run.count(&format!("/causes/{cause}")) > 0, "{cause}");
     }

@@ -140,7 +140,8 @@ fn cut_after_three_syncs() -> TempDir {
             fs::write(path, bytes).unwrap();
         }
     }
-    // The last sync is to be torn, so the mark cannot have heard of it.
+    // The last sync is to be torn, so neither the mark nor `reached` can have heard of it.
+    fs::remove_file(log.with_file_name("reached")).unwrap();
     let fingerprint = mark.to_str().unwrap().rsplit_once('-').unwrap().1;
     fs::rename(&mark, log.join(format!("{:020}-{fingerprint}", 2))).unwrap();
     directory
