@@ -6,10 +6,8 @@
 
 **Cause.** Only late answers were followed. Reduce had no guard. An order that cannot reach the other group rests first, so its answer names no own offer.
 
-**Fix.** A prompt answer is followed as a late one is. Reduce ignores a repeat that is under way, and a failed cancel scrolls into view. The page itself says that an order crosses listed offers of its trader, if the answer does not.
+**Fix.** A prompt answer is followed as a late one is. Reduce ignores a repeat that is under way, and a failed cancel scrolls into view. The page itself says that an order crosses listed offers of its trader, if the answer does not. If it could not list them, as when it was opened during the pause, it names those that then give way from their history.
 
-**Cost.** Two reads every 2 s while the last order rests.
+**Cost.** Two reads every 2 s while the last order rests, and one more if the offers were not listed.
 
-**Limit.** A page that was opened during the pause cannot list that group's offers, and so does not name them.
-
-**Test.** The last three tests of `late.test.js`.
+**Test.** In `late.test.js`, from "an order is not called resting" to "a page that is opened in a pause".

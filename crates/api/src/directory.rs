@@ -7,24 +7,34 @@ use axum::response::Response;
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use harbourline_types::{MarketId, MarketState};
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 /// For how long a name is taken to mean what its group last said.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 /// The most that a call waits to hear whether a known market has a successor.
 const CONFIRM_WITHIN: Duration = Duration::from_millis(500);
+/// A list of all markets that is older than this is not given without that wait.
+const LIST_LASTS: Duration = Duration::from_secs(10);
 
 type LookUp = Shared<BoxFuture<'static, ()>>;
 
-/// Each market's last look-up, and under `None` that of all of them.
 #[derive(Default)]
-pub struct Directory(Mutex<HashMap<Option<MarketId>, (Instant, LookUp)>>);
+pub struct Directory {
+    /// Each market's last look-up, and under `None` that of all of them.
+    last: Mutex<HashMap<Option<MarketId>, (Instant, LookUp)>>,
+    /// When one of all of them last ended.
+    listed_at: Mutex<Option<Instant>>,
+}
 
 impl Directory {
+    fn listed_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.listed_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Starts `look`, unless a recent one stands for it. All who ask meanwhile wait for that one.
     fn share(&self, market: Option<MarketId>, look: impl Future + Send + 'static) -> LookUp {
-        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut all = self.last.lock().unwrap_or_else(PoisonError::into_inner);
         if all.get(&market).is_none_or(|(at, _)| at.elapsed() >= FRESH_FOR) {
             let started = tokio::spawn(look.map(drop)).map(drop).boxed().shared();
             all.insert(market, (Instant::now(), started));
@@ -72,10 +82,19 @@ impl App {
         }
     }
 
-    pub fn look_up_all_soon(self: &Arc<Self>) {
+    /// Starts a look-up. It gives a wait for that, which is over at once if another has lately ended.
+    pub fn look_up_all_soon(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
         let app = self.clone();
-        let look = async move { Some(app.gateway.client().await.ok()?.learn_markets().await) };
-        drop(self.directory.share(None, look));
+        let started = self.directory.share(None, async move {
+            app.gateway.client().await.ok()?.learn_markets().await;
+            app.directory.listed_at().replace(Instant::now())
+        });
+        let is_old = self.directory.listed_at().is_none_or(|at| at.elapsed() >= LIST_LASTS);
+        async move {
+            if is_old {
+                _ = tokio::time::timeout(CONFIRM_WITHIN, started).await;
+            }
+        }
     }
 }
 

@@ -23,7 +23,7 @@ pub async fn network(call: Call) -> Result<Response> {
             "supply": render.amount(group, asset.supply), "reserve": asset.reserve,
         })
     });
-    call.app.look_up_all_soon();
+    call.app.look_up_all_soon().await;
     call.plain(json!({
         "id": genesis.id(), "name": genesis.name, "test_network": genesis.test_network,
         "broker": call.app.peer, "time": wall_clock(), "limits": call.app.limits,

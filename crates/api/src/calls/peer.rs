@@ -29,7 +29,7 @@ pub async fn ready(call: Call) -> Result<&'static str> {
 /// Whether this peer's group and each partner gives a certified read. Idle groups exchange too
 /// little to notice an outage by themselves.
 async fn who_answers(call: &Call) -> Vec<(String, bool)> {
-    call.app.look_up_all_soon();
+    drop(call.app.look_up_all_soon());
     let ask = async |group| {
         let read = tokio::time::timeout(HEALTH_PATIENCE, call.read(group, Query::Health)).await;
         (call.app.render.symbol(group).unwrap_or_default().to_owned(), matches!(read, Ok(Ok(_))))

@@ -47,7 +47,7 @@ async function updateMarkets({ id, markets }) {
   for (const market of now?.id === id ? now.markets : []) {
     const known = markets.find(({ name }) => name === market.name);
     const position = known ? markets.indexOf(known) : markets.length;
-    const option = list.options[position] ?? list.appendChild(new Option("", String(position)));
+    const option = list.options[position] ?? list.appendChild(new Option("", market.name));
     markets[position] = market;
     if (option.text !== label(market)) option.text = label(market);
     if (option.selected && known?.id !== market.id) list.dispatchEvent(new Event("change"));
@@ -60,11 +60,15 @@ async function start() {
   noteNetwork(network);
   const broker = network.broker === 0xffff ? "seatless" : network.broker;
   byId("network").textContent = `${network.name} · ${network.id.slice(0, 8)} · broker ${broker}`;
-  byId("market").append(...network.markets.map((market, n) => new Option(label(market), String(n))));
+  byId("market").append(...network.markets.map((market) => new Option(label(market), market.name)));
   ["market", "interval"].forEach(remember);
+  if ((sessionStorage.getItem("market") ?? field("market").value) !== field("market").value) {
+    byId("notice").textContent = `The market that you had chosen is not in the list, so this page starts on ${field("market").value}.`;
+  }
+  sessionStorage.setItem("market", field("market").value);
 
   const streams = new Streams(network.id, (state) => report(...STATES[state]));
-  const market = () => network.markets[Number(field("market").value)];
+  const market = () => network.markets.find(({ name }) => name === field("market").value);
   follow(["market"], (until) => {
     const shown = market();
     if (shown) [showBook, showTrades].forEach((show) => show(streams, shown, until));

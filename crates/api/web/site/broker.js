@@ -32,6 +32,17 @@ export async function call(path, parameters = {}, body, pass) {
 }
 
 /**
+ * Reads a page of history. One that follows another is `undefined` if it is pruned, or its keepers are away.
+ * @param {string} path
+ * @param {Record<string, string>} parameters
+ * @param {boolean} isFirst
+ */
+export const readPage = (path, parameters, isFirst) =>
+  call(path, parameters).catch((error) => {
+    if (isFirst || !["not_found", "history_away"].includes(error.cause)) throw error;
+  });
+
+/**
  * Calls until it gets an answer.
  * @param {string} path
  * @param {(why: string) => void} onFailure

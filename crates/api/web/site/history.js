@@ -1,7 +1,7 @@
 // A trader's own trades, and what they say of an order that went into the book.
 
 /** @import { Answer, Market, OwnTrade } from "./types.js" */
-import { call } from "./broker.js";
+import { call, readPage } from "./broker.js";
 import { byId, clock, el, link, reason, row, table } from "./dom.js";
 import { ratio } from "./request.js";
 
@@ -21,7 +21,8 @@ async function readOwnTrades({ account, asset }, mostPages, isEnough) {
   const trades = [];
   let [cursor, isInDoubt] = [{}, false];
   for (let pages = 0; pages < mostPages; pages++) {
-    const page = await call(`accounts/${account}/fills`, { asset, limit: "100", certificates: "false", ...cursor });
+    const page = await readPage(`accounts/${account}/fills`, { asset, limit: "100", certificates: "false", ...cursor }, pages === 0);
+    if (!page) break;
     trades.push(...page.fills);
     isInDoubt ||= page.in_doubt.length > 0;
     if (!page.next || isEnough(trades, page.next)) return { trades, isWhole: !isInDoubt };
@@ -61,6 +62,21 @@ export async function sequel(whose, { id, record, result }) {
   } catch {
     return { text: " Whether it has since filled is not known.", isFinal: false };
   }
+}
+
+/**
+ * Names the offers that have lately given way to their owner's own orders (O6).
+ * @param {{account: string, asset: string}} whose
+ * @param {number} since
+ * @returns {ReturnType<typeof sequel>}
+ */
+export async function ownOffersEnded({ account, asset }, since) {
+  /** @type {{changes: {records: {type: string, cause?: string, order: string, time: number}[]}[]} | undefined} */
+  const page = await call(`accounts/${account}/history`, { asset, limit: "100", certificates: "false" }).catch(() => undefined);
+  const records = page?.changes.flatMap((change) => change.records) ?? [];
+  const ended = records.filter(({ type, cause, time }) => type === "closed" && cause === "self_trade" && time >= since);
+  const named = ended.slice(0, TRADES_NAMED).map(({ order }) => order.slice(-8)).join(", ");
+  return { text: named && `${ended.length} of your own offers gave way (${named}). When two of yours meet, the older is cancelled.`, isFinal: false };
 }
 
 /**

@@ -23,6 +23,16 @@ const SETTLE_MS = 600;
  * @property {number} [movedAt]
  */
 
+/**
+ * Whether an order comes after `last` in an account's list of one asset, which goes by deadline and then by tag.
+ * @param {string} id
+ * @param {string} last
+ */
+function isAfter(id, last) {
+  const [[, deadline, tag = ""], [, lastDeadline, lastTag = ""]] = [id.split("-"), last.split("-")];
+  return deadline === lastDeadline ? tag > lastTag : Number(deadline) > Number(lastDeadline);
+}
+
 export class OrderList {
   /** @type {Map<string, Line>} */
   #lines = new Map();
@@ -50,7 +60,22 @@ export class OrderList {
   }
 
   /**
-   * Takes the orders that one asset pays for. A new one goes last, so that no row moves.
+   * The ids of the open rows that a read which has come as far as `last` says nothing about.
+   * @param {string} asset
+   * @param {string} last
+   */
+  openAfter(asset, last) {
+    const own = [...this.#lines].filter(([id, line]) => line.asset === asset && line.closedAt === undefined && isAfter(id, last));
+    return new Set(own.map(([id]) => id));
+  }
+
+  /** @param {string} asset */
+  isWhole(asset) {
+    return this.#isWhole.get(asset);
+  }
+
+  /**
+   * Takes the orders that one asset pays for, which must include every row that is still open. A new one goes last, so that no row moves.
    * @param {string} asset
    * @param {OpenOrder[]} orders
    * @param {boolean} isWhole

@@ -13,6 +13,8 @@ const KEPT_MS = 86_400_000;
 const OTHER_TAB_MS = 15_000;
 /** A request that gets one of these errors cannot be admitted by anyone. */
 const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
+/** An action whose answer has one of these is over, and history no longer says how it ended. */
+export const UNTOLD = ["not_found", "retry_too_old"];
 
 /**
  * An action whose answer the trader has yet to see.
@@ -39,7 +41,7 @@ async function post(network, signed, locks) {
     const body = "id" in signed ? await seal(network, signed, locks ?? (await call("locks", { asset: signed.asset }))) : signed;
     const answer = (await call("requests", { wait_ms: WAIT_MS }, body)).answers[0];
     // After these it may have run, but it will not run now, and asking again would tell no more.
-    return ["forgotten", "conflict"].includes(answer.error?.code) ? { ...answer, might_run: false } : answer;
+    return ["forgotten", "conflict", ...UNTOLD].includes(answer.error?.code) ? { ...answer, might_run: false } : answer;
   } catch (error) {
     const code = String(error instanceof Error && error.cause);
     return { status: "unknown", might_run: !HOPELESS.includes(code), result: null, fills: [], error: { code, message: reason(error) } };

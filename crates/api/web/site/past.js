@@ -1,7 +1,7 @@
 // Reads a market's trades and candles back through its history, a page at a time.
 
 /** @import { Candle, Market, Print } from "./types.js" */
-import { call } from "./broker.js";
+import { readPage } from "./broker.js";
 import { roughly } from "./dom.js";
 
 /** A page covers up to 1,000 changes of the book, whether or not they hold a trade. */
@@ -17,9 +17,7 @@ const MOST_PAGES = 50;
 async function walk(path, parameters, take, until) {
   let cursor = {};
   for (let pages = 0; pages < MOST_PAGES && !until.aborted; pages++) {
-    const page = await call(path, { ...parameters, ...cursor }).catch((error) => {
-      if (pages === 0 || error.cause !== "not_found") throw error;
-    });
+    const page = await readPage(path, { ...parameters, ...cursor }, pages === 0);
     if (!page) break;
     if (take(page) || !page.next) return true;
     cursor = { from: page.next };

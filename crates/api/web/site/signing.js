@@ -34,15 +34,17 @@ export async function sign(network, trader, action) {
  * @type {(network: string, account: string, key: CryptoKey, order: NewOrder) => Promise<{signed: SignedOrder, locks: Locks}>}
  */
 async function signOrder(network, account, key, order) {
-  const [action, asset] = [place(order), order.side === "buy" ? order.market.quote : order.market.base];
+  const asset = order.side === "buy" ? order.market.quote : order.market.base;
   /** @type {[Network, Genesis, Locks, {balances: [Balance]}]} */
-  const [{ id: served }, { timings }, locks, { balances: [{ at, time }] }] = await Promise.all([
+  const [{ id: served, markets }, { timings }, locks, { balances: [{ at, time }] }] = await Promise.all([
     call("network"),
     call("genesis"),
     call("locks", { asset }),
     call("balances", { accounts: account, assets: asset }),
   ]);
   if (served !== network) throw new Error(NEW_NETWORK);
+  // Its name may have passed to a successor since the form was drawn.
+  const action = place({ ...order, market: markets.find(({ name }) => name === order.market.name) ?? order.market });
   const [group = "", height = ""] = at.split("-");
   const admitBy = time + Math.min(VALID_FOR_MS, Math.floor(timings.admit_window_ms / 2));
   const { encoded, id } = request(account, action, { group: Number(group), height: BigInt(height), time, admitBy });

@@ -5,8 +5,9 @@
 /** @import { Action, Answer, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
 import { call, paced, sleep } from "./broker.js";
 import { DOUBLE_CLICK_MS, byId, clock, el, field, isOnScreen, onPress, reason, row, staleMarker, table } from "./dom.js";
-import { TRADES_NAMED, sequel, showOwnTrades } from "./history.js";
+import { TRADES_NAMED, ownOffersEnded, sequel, showOwnTrades } from "./history.js";
 import { OrderList } from "./orders.js";
+import { UNTOLD } from "./outbox.js";
 
 /** The pause between two looks at what has become of an order, or at the trader's latest trades. */
 const SEQUEL_MS = 2000;
@@ -36,6 +37,7 @@ function summary({ status, result, might_run, error }, isFresh) {
   // No deadline holds: a group that has taken an order in time runs it whenever it is back.
   if (might_run) return "It may still run, however long its answer takes, and it will not run twice. The page keeps asking.";
   if (error?.code === "forgotten") return "It is too old to run now, and it placed, filled and moved nothing.";
+  if (UNTOLD.includes(error?.code ?? "")) return "It cannot run now. It may have run, but its answer is no longer kept, so check your balances and orders.";
   if (status === "never_ran") return "It was not admitted in time, and never will be.";
   if (!result) return `It has no result: ${error?.message ?? "the broker gave none"}.`;
   const isLong = result.paged || result.trades.length > TRADES_NAMED;
@@ -172,19 +174,24 @@ async function send(outbox, [trader, action, what], until) {
 }
 
 /**
+ * Reads so many pages, and from later ones the orders that are listed already: new orders can push those back.
  * @param {DemoTrader} trader
  * @param {string} asset
  * @param {number} pages
- * @returns {Promise<{orders: OpenOrder[], next: string | null}>}
+ * @param {OrderList} list
+ * @returns {Promise<{orders: OpenOrder[], isWhole: boolean}>}
  */
-async function readOrders(trader, asset, pages) {
+async function readOrders(trader, asset, pages, list) {
   const read = (after = {}) => call(`accounts/${trader.account}/orders`, { asset, limit: ORDERS_PAGE, ...after });
   const all = await read();
-  for (let page = 1; page < pages && all.next; page++) {
+  for (let page = 1; all.next; page++) {
+    const listed = list.openAfter(asset, all.next);
+    if (page >= pages && listed.size === 0) break;
     const { orders, next } = await read({ after: all.next });
-    Object.assign(all, { orders: all.orders.concat(orders), next });
+    const wanted = orders.filter((/** @type {OpenOrder} */ { id }) => page < pages || listed.has(id));
+    Object.assign(all, { orders: all.orders.concat(wanted), next, isCut: all.isCut || wanted.length < orders.length });
   }
-  return all;
+  return { orders: all.orders, isWhole: !all.next && !all.isCut };
 }
 
 /**
@@ -214,9 +221,9 @@ function showAccount({ streams, outbox }, market, trader, until) {
     const [free, escrowed] = [el("span", ""), el("span", "")];
     const refresh = paced(async () => {
       if (until.aborted) return;
-      const [{ balances }, { orders, next }] = await Promise.all([
+      const [{ balances }, { orders, isWhole }] = await Promise.all([
         call("balances", { accounts: trader.account, assets: asset }),
-        readOrders(trader, asset, pages),
+        readOrders(trader, asset, pages, list),
       ]).catch((error) => {
         if (!until.aborted) mark(`${asset} orders`, reason(error));
         throw error;
@@ -224,8 +231,8 @@ function showAccount({ streams, outbox }, market, trader, until) {
       if (until.aborted) return;
       mark(`${asset} orders`, undefined);
       [free.textContent, escrowed.textContent] = [balances[0].free, balances[0].escrowed];
-      list.update(asset, orders.filter((order) => order.market === market.name), !next);
-      hasMore[next ? "add" : "delete"](asset);
+      list.update(asset, orders.filter((order) => order.market === market.name), isWhole);
+      hasMore[isWhole ? "delete" : "add"](asset);
       byId("more-orders").hidden = hasMore.size === 0;
     }, 300);
     streams.subscribe({ channel: "account", account: trader.account, asset }, until, {
@@ -263,6 +270,19 @@ function warnOfOwnOffers(crossed, answer) {
 }
 
 /**
+ * The same, if the trader's offers on the other side could not be listed. Their history names them once it can be read.
+ * @param {{account: string, asset: string}} whose
+ * @param {Answer} [answer]
+ */
+async function followOwnOffers(whose, answer) {
+  if (answer?.result?.status !== "resting" || answer.result.own_offers_cancelled?.length) return;
+  const line = newLine("other");
+  await followOrder(line, () => ownOffersEnded(whose, answer.record?.time ?? 0), ({ text }) => {
+    if (text && line.textContent !== text) line.textContent = text;
+  });
+}
+
+/**
  * @param {{streams: Streams, outbox: Outbox}} broker
  * @param {Market} market
  * @param {DemoTrader} trader
@@ -289,7 +309,11 @@ export function showTicket(broker, market, trader, until) {
       const action = { type: "place", market, side, price, size, tif };
       field("sides").disabled = true;
       const crossed = list.crossedBy(side, price);
-      const sent = send(broker.outbox, [trader, action, what], until).then((answer) => warnOfOwnOffers(crossed, answer));
+      const other = { account: trader.account, asset: side === "buy" ? market.base : market.quote };
+      const isListed = list.isWhole(other.asset) || crossed.length > 0;
+      const sent = send(broker.outbox, [trader, action, what], until).then(
+        (answer) => void (isListed ? warnOfOwnOffers(crossed, answer) : followOwnOffers(other, answer)),
+      );
       await Promise.all([sent, sleep(DOUBLE_CLICK_MS)]);
       field("sides").disabled = false;
     });

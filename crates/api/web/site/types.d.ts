@@ -61,7 +61,7 @@ export interface Answer {
   id?: string;
   status: string;
   might_run: boolean;
-  record?: { at: string } | null;
+  record?: { at: string; time: number } | null;
   result: Result | null;
   fills: Fill[];
   error?: Failure;
