@@ -18,6 +18,7 @@ Each time, our answer was within CCXT's rules, and Freqtrade's source shows that
 | A fee on top of a sale | Cut the sale's size | Not built. By its source, Freqtrade then keeps a rest that it cannot sell, and the position never closes. |
 | | Pay a smaller fee | Rejected. That ignores the option. |
 | | Show `free` less the fee under Freqtrade | Kept. It has its own rule for a wallet that is up to 2% short. For other programs, `free` and `used` still add up to `total`. |
+| | Give a purchase's fee in the base asset under Freqtrade | Added, since that rule failed for a small rest and for a higher fee. `info` has the fee as it was paid. |
 
 ## Choice
 

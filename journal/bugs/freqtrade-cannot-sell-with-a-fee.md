@@ -8,6 +8,8 @@
 
 **Fix.** [Under Freqtrade](../541-what-freqtrade-takes-for-granted.md), `free` is what can be spent with the fee on top. An edit changes the fee only if the option is there.
 
-**Limit.** Freqtrade sells what is free in place of its position only if that is within 2% of it. With a higher fee, or for a small rest after a partial sale, the account needs spare coins.
+That left a fee of over 2%, and a small rest after a partial sale: Freqtrade sells what is free in place of its position only if that is within 2% of it. So a purchase's fee is now given to it in the base asset. It takes that off its position, which leaves just what the sales' fees need.
 
-**Test.** `test_freqtrade_can_sell_all_that_it_is_told_is_free`, and `test_an_edit_keeps_the_fee_and_the_expiry_unless_they_are_named`.
+**Cost.** Freqtrade books no fee of 2% or more by itself, and goes by the market's stated rate. Its profit is a close estimate: for a purchase and two sales it booked a loss of 498 against a true 499 at 0.2%, and of 11,438 against 11,727 at 5%.
+
+**Test.** `test_freqtrade_can_sell_all_that_it_is_told_is_free`, `test_what_freqtrade_books_of_a_purchase_can_be_sold_in_parts`, and `test_an_edit_keeps_the_fee_and_the_expiry_unless_they_are_named`.

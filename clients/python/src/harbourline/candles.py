@@ -1,7 +1,10 @@
 """Candles and tickers, which a market's base group certifies (M8)."""
 
 import re
-from functools import partial
+from decimal import MAX_PREC, Context
+from functools import partial, reduce
+from itertools import groupby
+from operator import itemgetter
 
 from . import records as r
 from . import views
@@ -24,20 +27,47 @@ def interval_of(timeframe: str) -> int:
 
 
 async def read_candles(
-    brokers: Brokers, market: Market, interval: int, since: int | None, limit: int
+    brokers: Brokers, markets: list[Market], interval: int, since: int | None, limit: int
 ) -> Listed[Candle]:
-    """Those that the group does not keep are built here, from verified trades."""
+    """Of all the markets that have had one name, which come oldest first."""
     if limit < 1:
         raise BadRequest("a limit is 1 or more")
+    found = Listed[Candle]([], ())
+    for market in reversed(markets):
+        part, is_cut = await _of_one(brokers, market, interval, since, limit)
+        both = groupby(sorted([*part, *found], key=itemgetter(0)), itemgetter(0))
+        joined = (reduce(_join, halves) for _, halves in both)
+        found = Listed(
+            joined, part.in_doubt + found.in_doubt, part.history_away or found.history_away
+        )
+        if since is None and (is_cut or len(found) > limit):
+            break
+    wanted = found[-limit:] if since is None else found[:limit]
+    return Listed(wanted, found.in_doubt, found.history_away)
+
+
+def _join(older: Candle, newer: Candle) -> Candle:
+    high, low = max(older.high, newer.high), min(older.low, newer.low)
+    volume = Context(MAX_PREC).add(older.volume, newer.volume)
+    return Candle(older.timestamp, older.open, high, low, newer.close, volume)
+
+
+async def _of_one(
+    brokers: Brokers, market: Market, interval: int, since: int | None, limit: int
+) -> tuple[Listed[Candle], bool]:
+    """Those that the group does not keep are built here, from verified trades.
+
+    The flag is set if it has dropped some, so that an earlier market's might follow a gap.
+    """
     if interval % _UNIT_MS["m"]:
-        return await _built(brokers, market, interval, since, limit)
+        return await _built(brokers, market, interval, since, limit), False
     kept, kept_from = await _kept(brokers, market, interval, since, limit)
     if kept_from <= (since or 0) or (since is None and len(kept) == limit):
-        return kept
+        return kept, kept_from > 0
     built = await _built(brokers, market, interval, since, limit)
     both = [it for it in built if it.timestamp < kept_from] + kept
     wanted = both[-limit:] if since is None else both[:limit]
-    return Listed(wanted, built.in_doubt + kept.in_doubt, built.history_away)
+    return Listed(wanted, built.in_doubt + kept.in_doubt, built.history_away), True
 
 
 async def _kept(

@@ -133,7 +133,12 @@ class Chain(ABC, Generic[T]):
 
         def use(read: Read) -> tuple[Position, list[Link[T]]]:
             first = start or self._page_head(read)
-            return first, self.run(read.evidence, first.sequence)
+            try:
+                return first, self.run(read.evidence, first.sequence)
+            except Forged:
+                if start or self.links(read.evidence):
+                    raise
+                return first, []
 
         try:
             first, page = await brokers.read(*self._page_call(start, size), use, group=self.group)
@@ -143,6 +148,9 @@ class Chain(ABC, Generic[T]):
             raise
         if start is None:
             self.in_doubt = first.in_doubt
+            if not page and first.sequence > origin(first.sequence):
+                # A head that is no longer kept is left out. Asked for by place, brokers say why.
+                return await self._page(brokers, first, size)
         return page
 
     async def backward(

@@ -464,8 +464,8 @@ class Reader:
         self, symbol: str, timeframe: str = "1m", since: int | None = None, limit: int = 100
     ) -> Listed[Candle]:
         """The last `limit` candles, or the first from `since`. An empty interval has none."""
-        market = self.network.market(symbol)
-        return await read_candles(self._brokers, market, interval_of(timeframe), since, limit)
+        markets = self.network.markets_named(symbol)
+        return await read_candles(self._brokers, markets, interval_of(timeframe), since, limit)
 
     async def watch_order_book(
         self, symbol: str, limit: int = 100

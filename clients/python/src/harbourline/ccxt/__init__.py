@@ -48,8 +48,8 @@ In a program that has imported Freqtrade, three things are as that needs them:
 
 - `create_order` waits up to a day for an order's outcome, since Freqtrade would place it again.
 - An order that ends on arrival with a part unfilled is `expired`, in place of `canceled`.
-- With a `fee`, `free` is what can be spent with the fee on top. Freqtrade sells that in place of
-  its position only if it is within 2%, so for a higher fee keep some spare coins.
+- With a `fee`, `free` is what can be spent with the fee on top. A purchase's fee is given in the
+  base asset, so that Freqtrade keeps back what its sale will need. `info` has it as it was paid.
 """
 
 from importlib import import_module

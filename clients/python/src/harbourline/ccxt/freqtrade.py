@@ -2,10 +2,11 @@
 
 import sys
 from dataclasses import replace
+from decimal import ROUND_UP, Context, Decimal
 from fractions import Fraction
 
 from ..network import Asset
-from ..results import Balance, BrokerFee, Order
+from ..results import Balance, BrokerFee, Order, Trade
 from ..wire import Reason
 
 # It gives no client id, and takes an order that has timed out for one that was never placed.
@@ -32,3 +33,14 @@ def spendable(balance: Balance, asset: Asset, fee: BrokerFee) -> Balance:
     """It sells up to all that is `free`, and the fee comes on top of that."""
     atoms = Fraction(balance.free) / asset.atom * 10**6 // (10**6 + fee.ppm)
     return replace(balance, free=asset.amount.show(atoms))
+
+
+def fee_in_base(trade: Trade) -> Decimal | None:
+    """It takes a purchase's fee off its position only if that is in the coins bought.
+
+    This is what the fee would have bought, and so what a sale of the rest needs for its own fee.
+    """
+    if not (trade.side == "buy" and trade.fee and is_running()):
+        return None
+    up = Context(rounding=ROUND_UP)
+    return up.divide(up.multiply(trade.amount, trade.fee), up.add(trade.cost, trade.fee))

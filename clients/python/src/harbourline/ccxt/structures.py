@@ -121,6 +121,11 @@ class Structures:
         copied = {name: info.get(name) for name in ("id", "order", "symbol", "side", "price")}
         sizes = {"amount": info["amount"], "cost": info.get("cost"), "type": None}
         fee = {"cost": info["fee"], "currency": info["fee_asset"]} if "fee" in info else None
+        if isinstance(trade, Trade) and (in_base := freqtrade.fee_in_base(trade)):
+            fee = {
+                "cost": exact(in_base),
+                "currency": self._exchange.safe_market(trade.symbol, None, "/")["base"],
+            }
         own = {"takerOrMaker": info.get("taker_or_maker"), "fee": fee}
         return self._exchange.safe_trade(copied | sizes | own | self._dated(trade.timestamp, info))
 
