@@ -9,6 +9,6 @@ A later ioc took another lot before the offer closed, which J7 allows. The check
 
 **Fix.** The checker lets a match, and nothing else, pass an offer whose claims show that it had given way. That explains all 76 flags in the nine saved records. Its tests of forged records still find a passed offer.
 
-**What it no longer sees.** An offer that has once given way is excused from all later matches, though it comes back if its fill is aborted. Since M2 lets a match leave out a newer offer, the checker and the auditor allow that too, and do not ask whether a claim was waiting.
+**What it no longer sees.** An offer that has once given way is excused from all later matches, though it comes back if its fill is aborted. [The audit does see that](audit-passes-a-jumped-claim.md).
 
 **A wrong turn.** The first flag was left untraced since five more runs passed. Five times the rate made it common.

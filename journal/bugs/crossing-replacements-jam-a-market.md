@@ -9,6 +9,6 @@
 **Faults of the fix.** An independent test found two, on real peers.
 
 - With a delay of 900 ms, one plain edit had the next trader's refused. The 500 ms now count from the end of a fixed delay (`a_long_delay_alone_has_no_replacement_refused`).
-- **Open.** In a fenced market with links of 75 ms, one key's 40 replacements a second had over half of another's crossing edits refused. The test does not ask whose places it finds. The fix stays, since the jam refused all kinds of taker with no ill will, and a refused edit can still cancel and place anew. `known_issue_one_keys_replacements_have_anothers_refused` is expected to fail.
+- It let [one key have others' edits refused](one-key-has-others-edits-refused.md).
 
 **Test.** `jams::replacements_that_cross_have_no_other_takers_refused`, in `market`.

@@ -5,3 +5,5 @@
 **Cause.** An order keeps its place between its fills (C11), and has 1,024 trades in each round trip. [242](../242-limits-of-priority.md) has the options.
 
 **Test.** `market` `overtaking::known_issue_two_keys_hold_up_a_side_of_a_market_by_trading_small_offers`.
+
+**Weighed, and not built.** Ending an ioc's further fills once others have waited 1 s. A one-lot order could then cut anyone's large order short, and a gtc, which must stay fillable, would hold the line as before.

@@ -11,5 +11,7 @@
 **Two more forms.** A claim also passed if replacements on both sides each stood behind the claim that waited for the other, or if the replacement's claim stood behind a kept place (J9).
 A replacement that is older than all ahead of it is now served out of turn in those rings (`no_ioc_passes_a_replacement_whose_claim_stands_behind_a_kept_place`).
 
-**What is left has no fix.** If an older order stands ahead of it, one claim still passes. [290](../290-who-may-go-before-a-claim-that-waits.md) has the proof.
-The expected failure is `overtaking::known_issue_an_ioc_passes_one_of_two_replacements_that_wait_for_each_other`.
+**With a fence**, which [every market now has](../600-every-market-is-fenced.md), the ring of [290](../290-who-may-go-before-a-claim-that-waits.md) cannot form: each old offer stays until the other side's earlier ioc has come (`no_ioc_passes_one_of_two_replacements_that_wait_for_each_other`).
+
+**Left.** In about 1% of races in which both sides replace and cross, some order still comes between an offer's end and its replacement, as between a cancel and a new order. Traces show two ways: a ring of two replacements' own claims, and an ioc replacement that takes an order which rested after its old offer had closed.
+The expected failure is `instant::known_issue_an_order_falls_between_an_offer_and_its_replacement`.

@@ -9,3 +9,5 @@
 **What a fix needs.** Refusing this one form leaves others: an expiry, or a second account that takes the old offer. Entry 248 has a design in which the replacement claims at once, and keeps no place.
 
 **Test.** Expected to fail: `market` `ending_limits::known_issue_a_crossing_replacement_that_never_trades_holds_up_later_takers`.
+
+**Narrowed.** A place whose limit reaches no offer [now holds up nobody](../602-places-have-prices.md), and a fence makes the wait one round trip. One that does cross must hold later takers, or a member could jump it.

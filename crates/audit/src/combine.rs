@@ -2,7 +2,7 @@
 
 use crate::{
     GroupSummary, Map, Report, Set, Violation, Witness,
-    summary::{Settlement, Settlements, record_at, short_id, shorten},
+    summary::{Overtaking, Settlement, Settlements, record_at, short_id, shorten},
     violation::{Check, fault, require},
     votes::{Vote, certify},
 };
@@ -148,6 +148,7 @@ impl Whole<'_> {
             let bad = |(at, filled): &(_, _)| Some(self.certificate(filled).err()?.at(*at));
             found.extend(certificates.iter().find_map(bad));
             found.extend(self.jumps(group));
+            found.extend(self.overtakings(group));
             found.extend(self.acknowledgements(group));
         }
         found.extend(self.false_refusal());
@@ -229,14 +230,32 @@ impl Whole<'_> {
         group.summary.evidence.jumps.iter().find_map(|jump| {
             let home = self.groups.get(&jump.fill.home)?;
             let unseen = self.live && jump.fill.sequence >= home.summary.evidence.next_fill;
-            let is_match = home.summary.evidence.matches.binary_search(&jump.fill.sequence).is_ok();
+            let dates = home.summary.evidence.matches.get(&jump.fill.sequence);
             let allowed = unseen
-                || is_match && jump.is_open_to_matches
+                || dates.is_some_and(|dates| jump.is_in_order(dates))
                 || home.named.contains(&(jump.fill.sequence, jump.offer.tag));
             let (fill, offer, passed) = (jump.fill, jump.offer, jump.passed);
             let fault = || fault!(Priority, "fill {fill} reserved {offer} ahead of {passed}");
             (!allowed).then(|| fault().at(jump.at))
         })
+    }
+
+    /// M6: no claim passes an older order of its side.
+    fn overtakings(&self, group: &Group) -> Option<Violation> {
+        let &Overtaking { at, fill, offer, passed } =
+            group.summary.evidence.overtakings.iter().find(|it| {
+                let maker = self.groups.get(&it.offer.group).map(|maker| &maker.summary.evidence);
+                maker.is_some_and(|maker| {
+                    !maker.in_no_cross.contains(&(it.fill, it.offer.tag))
+                        && (!self.live || self.has_settled(it.offer.group, it.fill))
+                })
+            })?;
+        Some(fault!(Priority, "fill {fill} took {offer} ahead of the older {passed}").at(at))
+    }
+
+    fn has_settled(&self, group: GroupId, fill: FillId) -> bool {
+        let all = self.groups.get(&group).and_then(|it| it.settlements(fill.home));
+        all.is_some_and(|all| all.iter().any(|it| it.fill == fill))
     }
 
     /// M5: no `Gone` record lets a broker refuse a claim that has filled.

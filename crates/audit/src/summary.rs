@@ -6,7 +6,7 @@ use harbourline_types::{
     RecordRef, Tag, codec,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A header that a client verified, or a countersigned answer. The final history must hold it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,8 +48,8 @@ pub(crate) struct Evidence {
     pub certificates: Vec<(RecordRef, Filled)>,
     /// The offers named by the claims of the fills that this group opened.
     pub named: Vec<(u64, Tag)>,
-    /// The numbers of this group's matches, ascending.
-    pub matches: Vec<u64>,
+    /// By the number of each of this group's matches, its legs' times.
+    pub matches: BTreeMap<u64, Vec<Millis>>,
     /// By the number of a fill that this group opened, part of the digest of the answer it led to.
     pub answers: BTreeMap<u64, u64>,
     /// Above the sequence number of every fill that this group opened.
@@ -59,6 +59,9 @@ pub(crate) struct Evidence {
     /// The first fault that old rules are known to have had, such as a cancel admitted twice.
     pub outdated: Option<Violation>,
     pub jumps: Vec<Jump>,
+    pub overtakings: Vec<Overtaking>,
+    /// The offers that fills reserved after queueing, or while those gave way. No match could have had them.
+    pub in_no_cross: BTreeSet<(FillId, Tag)>,
     /// The offers that this group listed as gone after trades, each with its `named_until` (M5).
     pub gone: Vec<(ShortId, Millis)>,
     /// The trades of the named claims that this group paid for, each with the claim's admit-by time.
@@ -145,6 +148,26 @@ pub(crate) struct Jump {
     pub fill: FillId,
     pub offer: ActionId,
     pub passed: ActionId,
-    /// Whether a match may do so too, since it must leave out the offers that were passed (M2, O6).
-    pub is_open_to_matches: bool,
+    /// The time of the first offer passed, unless one that a match could have had is older than `offer` (M2, O6).
+    pub passed_from: Option<Millis>,
+    /// The positions of the legs that were granted `offer`.
+    pub legs: Option<Vec<u16>>,
+}
+
+impl Jump {
+    /// M2: in a match whose legs have these `dates`, each offer passed must be later than both orders of each trade.
+    pub fn is_in_order(&self, dates: &[Millis]) -> bool {
+        let is_earlier =
+            |at: &u16| dates.get(usize::from(*at)).is_some_and(|it| Some(*it) <= self.passed_from);
+        self.legs.as_ref().is_some_and(|legs| legs.iter().all(is_earlier))
+    }
+}
+
+/// A claim of this group took an offer that an older, free one of its own side crossed (M6).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Overtaking {
+    pub at: RecordRef,
+    pub fill: FillId,
+    pub offer: ActionId,
+    pub passed: ActionId,
 }

@@ -157,6 +157,7 @@ formats! {
         SwitchDone { owner: Key, stopped: Ref, closed: u32, finished: Vec<(FillId, Id, u64)> },
         Restated, Listing, Joined,
         Reduced { id: Id, owner: Key, order: Id, size: u64, counted: u64, filled: u64, released: u64 },
+        Heard, Restored,
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub tail: TapeTail,

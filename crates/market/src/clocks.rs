@@ -1,7 +1,7 @@
 //! What this group has heard of the other groups' times, which may be minutes from its own (G5).
 
 use crate::rows::Row;
-use harbourline_types::{GroupId, Header, Millis};
+use harbourline_types::{GroupId, Header, Millis, Output, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -11,6 +11,8 @@ pub const MOST_SKEW_MS: Millis = 600_000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Clocks {
     heard: BTreeMap<GroupId, Millis>,
+    /// What history says of those.
+    recorded: BTreeMap<GroupId, Millis>,
 }
 
 impl Clocks {
@@ -23,6 +25,17 @@ impl Clocks {
     pub fn after(&self, other: GroupId, now: Millis) -> Millis {
         let theirs = self.heard.get(&other).map_or(0, |time| time.saturating_add(1));
         theirs.clamp(now, now.saturating_add(MOST_SKEW_MS))
+    }
+
+    /// The same for an offer, with a record by which an audit can work out that time.
+    pub fn date_offer(&mut self, other: GroupId, out: &mut Output) -> Millis {
+        let date = self.after(other, out.time());
+        if let Some(&time) = self.heard.get(&other).filter(|_| date > out.time())
+            && self.recorded.insert(other, time) != Some(time)
+        {
+            out.push(Record::Heard { group: other, time });
+        }
+        date
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {

@@ -195,6 +195,13 @@ pub enum Record {
     /// A quorum of the founding groups has approved this group (L6).
     Joined(Box<crate::Newcomer>),
     Reduced(Box<crate::Reduced>),
+    /// The last time that another group has told, where that dates the next offer after its receipt (M2).
+    Heard {
+        group: GroupId,
+        time: crate::Millis,
+    },
+    /// An offer that gave way is back in its book, since that fill was aborted (O6).
+    Restored(ActionId),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).

@@ -1,17 +1,12 @@
 //! The order of the claims on each offer (C1-C3).
 
 use super::Replay;
-use crate::{
-    summary::Jump,
-    violation::{Check, require},
-};
+use crate::violation::{Check, require};
 use harbourline_types::{ClaimResult, Claimed, FillId, Reason, RecordRef, Rules};
 use std::collections::BTreeMap;
 
 /// The first rules under which an offer's end counts its claims.
 const COUNTED_SINCE: Rules = Rules(5);
-/// The first under which a match leaves offers to the claims that wait in a line.
-const LINES_SINCE: Rules = Rules(5);
 
 /// The claims so far on one offer.
 #[derive(Default)]
@@ -71,17 +66,7 @@ impl Replay {
         let waited = self.change(offer, |order| order.claims.push(claim, at))?;
         let ClaimResult::Reserved(lots) = result else { return Ok(()) };
         self.check_markets_open(offer)?;
-        // A claim that queued chose its offers when it arrived.
-        if !waited && let Some(passed) = self.ahead_of(&offer) {
-            let is_open_to_matches = self.rules >= LINES_SINCE && self.is_open_to_matches(&offer);
-            self.evidence.jumps.push(Jump { at, fill, offer, passed, is_open_to_matches });
-        }
-        if !waited && self.rules >= LINES_SINCE {
-            for (passed, owner) in self.giving_way_ahead_of(&offer) {
-                let jump = Jump { at, fill, offer, passed, is_open_to_matches: true };
-                self.fill(fill).unless_its_own.push((owner, jump));
-            }
-        }
+        self.note_passed(fill, offer, waited);
         self.reserve(fill, offer, 0, lots)
     }
 }

@@ -1,6 +1,6 @@
 //! A fill as one group sees it: what it reserves, and what it releases (F1-F3, F7).
 
-use super::Replay;
+use super::{Replay, priority::Elder};
 use crate::{
     Hold, Map,
     summary::Jump,
@@ -37,6 +37,7 @@ pub(super) struct Fill {
     pub unless_its_own: Vec<(Account, Jump)>,
     /// The markets in which this group pays for it, each with the count of orders by then.
     claimed_in: SmallVec<[(MarketId, u64); 1]>,
+    pub elders: SmallVec<[Elder; 1]>,
 }
 
 impl Fill {
@@ -66,6 +67,15 @@ impl Fills {
 
     pub fn get(&self, id: FillId) -> Option<&Fill> {
         self.open.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: FillId) -> Option<&mut Fill> {
+        self.open.get_mut(&id)
+    }
+
+    /// The count of orders when a place was kept for `order`.
+    pub fn place_of(&self, market: MarketId, order: ActionId) -> Option<u64> {
+        self.places.get(&(market, order)).copied()
     }
 
     /// The count of orders when this group sent its oldest open claim in `market`, or kept its oldest place.
@@ -98,10 +108,7 @@ impl Replay {
             Message::Fill(fill, Step::Open(open)) if is_new => self.opened(*fill, open),
             Message::Fill(fill, Step::Funded(_)) if is_new => self.funded(*fill),
             Message::Fill(fill, Step::Granted(trades)) if is_new => {
-                let passed = self.fills.open.get_mut(fill).map(|it| it.unless_its_own.drain(..));
-                let claimant = trades.first().map(|trade| trade.claimant.owner);
-                let others = passed.into_iter().flatten().filter(|it| Some(it.0) != claimant);
-                self.evidence.jumps.extend(others.map(|(_, jump)| jump));
+                self.granted(*fill, trades);
                 Ok(())
             }
             Message::Place(place) if is_new => {
@@ -132,6 +139,7 @@ impl Replay {
             opened: false,
             unless_its_own: Vec::new(),
             claimed_in: SmallVec::new(),
+            elders: SmallVec::new(),
         })
     }
 
@@ -143,7 +151,10 @@ impl Replay {
         let fresh = fill.home == self.group && fill.sequence >= self.evidence.next_fill;
         require!(fresh, AtMostOnce, "fill {fill} is not this group's next");
         self.evidence.next_fill = fill.sequence.saturating_add(1);
-        self.evidence.matches.extend((open.kind == FillKind::Match).then_some(fill.sequence));
+        if open.kind == FillKind::Match {
+            let dates = open.legs.iter().map(|leg| leg.escrowed_at).collect();
+            self.evidence.matches.insert(fill.sequence, dates);
+        }
         for (position, leg) in open.legs.iter().enumerate() {
             let id = leg.claimant.order;
             if open.kind == FillKind::Match
@@ -163,9 +174,12 @@ impl Replay {
                 part.ok_or_else(|| fault!(Signed, "{id} did not sign for leg {position}"))?;
             self.evidence.named.extend(leg.offers.iter().map(|offer| (fill.sequence, offer.tag)));
             if part.paid_here {
+                let elder = self.elder_of(open, position).filter(|_| open.kind != FillKind::Match);
+                self.fill(fill).elders.extend(elder);
                 self.stake(fill, id, index, leg.limit)?;
             }
         }
+        self.orders.note_claim(open.legs.iter().map(|leg| leg.claimant.order));
         Ok(())
     }
 

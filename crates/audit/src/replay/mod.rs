@@ -10,6 +10,7 @@ mod fills;
 mod keys;
 mod listings;
 mod orders;
+mod priority;
 mod replacing;
 mod requests;
 mod rule;
@@ -216,6 +217,14 @@ impl Replay {
                 self.switches.firings += 1;
                 Ok(())
             }
+            Record::Heard { group, time } => {
+                self.orders.heard.insert(group, time);
+                Ok(())
+            }
+            Record::Restored(offer) => self.change(offer, |order| {
+                order.claims.gives_way = false;
+                Ok(())
+            }),
             Record::Rules(rules) => {
                 require!(rules > self.rules, OneHistory, "the rules go back");
                 require!(

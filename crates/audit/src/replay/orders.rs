@@ -41,6 +41,11 @@ pub(super) struct Order {
     expires_at: Millis,
     /// Counts the group's orders as they are escrowed.
     pub number: u64,
+    /// Its time in a match. Under rules that did not record that, it is taken to be late (M2).
+    pub date: Millis,
+    /// How often it has left the book or come back.
+    pub moves: u32,
+    pub has_claimed: bool,
     pub origin: Origin,
     pub replaced: Option<Box<Replaced>>,
     /// Whether it replaced an order under rules by which it can then no longer be refused.
@@ -62,8 +67,8 @@ pub(super) struct Order {
     pub claims: Claims,
 }
 
-/// An order may pass thousands of its owner's offers, and each of its trades is held against this many.
-const MAX_GIVING_WAY: usize = 16;
+/// An offer is dated at most so far after its receipt (M2).
+const MOST_SKEW_MS: Millis = 600_000;
 
 /// Sorts a half of the book, best first.
 type Rank = (MarketId, Ticks, u64);
@@ -77,6 +82,8 @@ pub(super) struct Orders {
     giving_way: BTreeMap<Rank, ActionId>,
     /// The orders so far, which numbers each as it arrives.
     pub arrivals: u64,
+    /// The other groups' times, as far as they have dated an offer.
+    pub heard: Map<GroupId, Millis>,
     /// Orders that this commit has ended. Its later records may still name them.
     over: Vec<ActionId>,
 }
@@ -115,6 +122,9 @@ impl Order {
             expires_at: expires_at.unwrap_or(Millis::MAX),
             bond: 0,
             number: 0,
+            date: 0,
+            moves: 0,
+            has_claimed: false,
             origin,
             replaced: None,
             must_complete: false,
@@ -199,6 +209,10 @@ impl Orders {
         self.open.get(id).map(Box::as_ref)
     }
 
+    pub fn note_claim(&mut self, claimants: impl Iterator<Item = ActionId>) {
+        claimants.for_each(|id| _ = self.open.entry(id).and_modify(|it| it.has_claimed = true));
+    }
+
     /// Forgets the orders that this commit has ended, and gives their ids.
     pub fn end_commit(&mut self) -> Vec<ActionId> {
         let mut over = std::mem::take(&mut self.over);
@@ -213,7 +227,14 @@ impl Replay {
     /// An offer that a book claim should be served from before the order `id`. Dead ones that it
     /// passes are dropped from the book, so that no claim passes them again.
     pub(super) fn ahead_of(&mut self, id: &ActionId) -> Option<ActionId> {
-        let rank = self.orders.get(id)?.rank()?;
+        self.first_before(self.orders.get(id)?.rank()?)
+    }
+
+    pub(super) fn best_in(&mut self, market: MarketId) -> Option<ActionId> {
+        self.first_before((market, Ticks::MAX, u64::MAX))
+    }
+
+    fn first_before(&mut self, rank: Rank) -> Option<ActionId> {
         loop {
             let (&first, &other) = self.orders.servable.range((rank.0, 0, 0)..rank).next()?;
             let order = &self.orders.open[&other];
@@ -224,24 +245,24 @@ impl Replay {
         }
     }
 
-    /// M2: whether a match may take `id`, since each live offer ahead of it came after it, and after an
-    /// order of this half that still waits.
-    pub(super) fn is_open_to_matches(&self, id: &ActionId) -> bool {
-        let Some(rank) = self.orders.get(id).and_then(Order::rank) else { return false };
-        let last_heeded = self.fills.first_wait_in(rank.0).max(rank.2);
-        self.orders.servable.range((rank.0, 0, 0)..rank).all(|(ahead, other)| {
-            let order = &self.orders.open[other];
-            ahead.2 > last_heeded || self.may_be_dead(order)
-        })
+    /// The free offers ahead of `id` that give way, or that do not. A dead one is `None`.
+    pub(super) fn live_ahead_of(
+        &self,
+        id: &ActionId,
+        give_way: bool,
+    ) -> impl Iterator<Item = Option<&Order>> {
+        let book = if give_way { &self.orders.giving_way } else { &self.orders.servable };
+        let rank = self.orders.get(id).and_then(Order::rank);
+        let ahead = rank.into_iter().flat_map(|rank| book.range((rank.0, 0, 0)..rank));
+        ahead.map(|(_, other)| self.orders.get(other).filter(|it| !self.may_be_dead(it)))
     }
 
-    /// The first few live offers ahead of `id` that have given way, each with its owner.
-    pub(super) fn giving_way_ahead_of(&self, id: &ActionId) -> Vec<(ActionId, Account)> {
-        let Some(rank) = self.orders.get(id).and_then(Order::rank) else { return Vec::new() };
-        let ahead = self.orders.giving_way.range((rank.0, 0, 0)..rank).take(MAX_GIVING_WAY);
-        let orders = ahead.map(|(_, other)| (*other, &self.orders.open[other]));
-        let live = orders.filter(|(_, it)| !self.may_be_dead(it));
-        live.map(|(other, order)| (other, order.owner)).collect()
+    /// M2: an offer comes after all that its market's other group had told by then.
+    fn date_of(&self, Limit { market, side, .. }: Limit) -> Millis {
+        let heard = self.orders.heard.get(&self.genesis.pair(market).paying_group(side.opposite()));
+        let told = heard.map_or(0, |time| time.saturating_add(1));
+        let date = told.clamp(self.time, self.time.saturating_add(MOST_SKEW_MS));
+        if self.rules.has(Rule::PairingByEscrow) { date } else { Millis::MAX }
     }
 
     /// Whether the order has expired or been stopped. It may be some commits until it is closed.
@@ -250,7 +271,7 @@ impl Replay {
     }
 
     /// The same, or a switch may have ended it with no record so far.
-    fn may_be_dead(&self, order: &Order) -> bool {
+    pub(super) fn may_be_dead(&self, order: &Order) -> bool {
         self.is_dead(order)
             || self.switch_may_be_overdue(&order.owner)
             || self.session_has_lapsed(order)
@@ -278,6 +299,7 @@ impl Replay {
         self.accounts.hold(&order.owner, held, order.escrow(&self.genesis)?)?;
         let (books, after) = ([servable, giving_way], order.standing());
         if before != after {
+            order.moves = order.moves.wrapping_add(1);
             before.map(|(rank, gives_way)| books[usize::from(gives_way)].remove(&rank));
             after.map(|(rank, gives_way)| books[usize::from(gives_way)].insert(rank, id));
         }
@@ -332,6 +354,7 @@ impl Replay {
         self.accounts.hold(&owner, 0, amount)?;
         self.orders.arrivals += 1;
         order.number = self.orders.arrivals;
+        order.date = self.date_of(order.parts[0].limit);
         order.arrival = rests.then_some(self.orders.arrivals);
         if id.group == self.group {
             order.claiming = receipt.claiming;

@@ -37,6 +37,8 @@ pub(super) enum Rule {
     PayersIds,
     /// A revocation and a daily limit hold across a new grant, and that limit across midnight (O5, O7).
     LastingRevocations,
+    /// A match pairs offers in order of escrow, and history has what dates them (M2).
+    PairingByEscrow,
     /// An order can be taken back just before a claim of its own (O3, O17).
     ReducedClaims,
     /// A switch that one market holds up past its time stops the others (O8).
@@ -55,7 +57,7 @@ impl Has for Rules {
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
             AbridgedIds | PayersIds => 5,
-            LastingRevocations | ReducedClaims | LapsesByMarket => 6,
+            LastingRevocations | ReducedClaims | LapsesByMarket | PairingByEscrow => 6,
         };
         self >= Rules(since)
     }

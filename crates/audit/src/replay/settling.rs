@@ -86,6 +86,7 @@ impl Replay {
 
     /// Moves this group's asset for one trade.
     fn trade(&mut self, id: FillId, fill: &mut Fill, trade: &Trade) -> Check {
+        fill.elders.iter().for_each(|elder| self.note_overtaking(id, *elder, trade));
         let market = self.genesis.pair(trade.market);
         let (payer, payee, side) = match market.paying_group(trade.side) == self.group {
             true => (trade.claimant, trade.offer, trade.side),

@@ -42,6 +42,16 @@ pub fn longest_wait(view: &View, group: u16) -> u64 {
     cancel_waits(view, group).1 + longest_hold(view)
 }
 
+/// In ms, of the actions that were under way between two times. In a calm time no fence may take longer.
+fn slowest_answer(view: &View, from_us: u64, to_us: u64) -> u64 {
+    let firsts = view
+        .acts
+        .iter()
+        .filter_map(|(id, act)| Some((act.sent_us(), act.answers(*id).next()?.0.back_us)));
+    let under_way = firsts.filter(|(sent, back)| *sent <= to_us && from_us <= *back);
+    under_way.map(|(sent, back)| back.saturating_sub(sent) / 1000).max().unwrap_or(0)
+}
+
 /// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after that time.
 /// In a troubled time, claims that came before a short setting may have held it up (J7).
 pub fn switch_fires(view: &View, tally: &mut Tally) {
@@ -56,9 +66,11 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
             let sent_ms = act.sent_us() / 1000;
             let (least, delay) = cancel_waits(view, id.group);
             let due = least.max(*after_ms);
-            let held =
-                if troubles.is_calm(sent_ms, sent_ms + due.max(delay)) { 0 } else { longest_hold };
-            switch.push((armed.at, armed.time + due, armed.time + due.max(delay + held)));
+            let held = match troubles.is_calm(sent_ms, sent_ms + due.max(delay)) {
+                true => delay.min(slowest_answer(view, act.sent_us(), act.sent_us() + due * 1000)),
+                false => delay + longest_hold,
+            };
+            switch.push((armed.at, armed.time + due, armed.time + due.max(held)));
         }
     }
     switches.values_mut().for_each(|armings| armings.sort_unstable());

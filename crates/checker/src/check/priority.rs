@@ -59,16 +59,12 @@ impl<'a> Rung<'a> {
         self.results().any(|(at, _, result)| at < claim && result == own)
     }
 
-    /// Whether an order of its side that was sent before its answer may have had none by `at` (M2).
-    fn may_have_elder(&self, view: &View, at: Ref) -> bool {
-        let answered_us = self.act.answers(self.id).map(|(call, _)| call.back_us).min();
-        let is_rival = |it: Limit| (it.market, it.side) == (self.limit.market, self.limit.side);
-        let waits = |(id, act): (&Id, &Act)| {
-            answered_us.is_none_or(|answered_us| act.sent_us() < answered_us)
-                && !act.answers(*id).any(|(_, it)| it.at.group == at.group && it.at < at)
-                && act.legs().iter().any(|(limit, _)| is_rival(*limit))
-        };
-        !view.alone || view.acts.iter().any(waits)
+    /// Whether it can count as later than the order of `act`: by their receipts' times, or since its group had heard
+    /// of that one's time.
+    fn may_follow(&self, act: &Act) -> bool {
+        let time = |act: &Act| act.receipt().map(|it| it.time);
+        time(self.act) >= time(act)
+            || self.act.answers(self.id).all(|(call, _)| call.back_us >= act.sent_us())
     }
 
     /// Whether someone else's claim could have had some of it, all the way to the end of the commit at `height`.
@@ -131,10 +127,10 @@ pub fn best_first(view: &View, tally: &mut Tally) {
                 let by_book = act.legs().get(leg).is_some_and(|(_, named)| named.is_empty());
                 let Some(at) = taken.served(fill).filter(|_| by_book) else { continue };
                 let is_free = |rung: &&Rung| {
-                    // A match leaves out a newer offer that a waiting claim comes before (M2).
+                    // A match pairs two orders before an offer that came after both (M2).
                     let is_in_no_match = || {
                         rung.gave_way_before(at)
-                            || rung.receipt > taken.receipt && rung.may_have_elder(view, at)
+                            || rung.receipt > taken.receipt && rung.may_follow(act)
                     };
                     rung.passive_from.is_some_and(|from| from.height < at.height)
                         && rung.is_free_for(act.request.owner, at.height)

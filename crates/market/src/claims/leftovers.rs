@@ -4,6 +4,7 @@
 use crate::book::offer::rank;
 use crate::claims::Desk;
 use crate::claims::line::{CutShort, Holder};
+use crate::feeds::tops::{GIVING_WAY, NEXT_PLACE};
 use crate::feeds::unheard::{ANY_PRICE, Rest};
 use harbourline_types::{
     ClaimNews, FillId, FillKind, Height, Lots, MarketId, Millis, Outlook, Output, Reason, Ticks,
@@ -80,6 +81,12 @@ impl Desk<'_> {
                 hold.awaited = Some(goes_first);
                 self.claims.awaited.insert((market, FillId { home, sequence: fill }));
             }
+            (ClaimNews::Elders(price), _) if fill == NEXT_PLACE => {
+                self.tops.cross_mut(market).next_place = price
+            }
+            (ClaimNews::Elders(price), _) if fill == GIVING_WAY => {
+                self.tops.cross_mut(market).their_giving_way = price
+            }
             (ClaimNews::Elders(price), Some(hold)) => {
                 let elders = &mut self.tops.cross_mut(market).elders;
                 elders.tell(hold.came.arrival, price.map_or(u64::MAX, rank));
@@ -136,8 +143,13 @@ impl Desk<'_> {
         self.claims.lines.stir(market);
     }
 
-    /// Tells the other group what it has yet to hear of this group's claims.
+    /// Tells the other group what it has yet to hear of this group's claims, and of the offers that give way.
     pub fn tell_news(&mut self, market: MarketId, out: &mut Output) {
+        let best = self.offers.book(market).giving_way.but_for(None).next();
+        let best = best.map(|(_, slot)| self.offers[slot].price);
+        if std::mem::replace(&mut self.tops.cross_mut(market).told_giving_way, best) != best {
+            self.tops.add_news(market, GIVING_WAY, ClaimNews::Elders(best));
+        }
         if self.tops.cross(market).is_some_and(|cross| !cross.news.is_empty()) {
             self.tell_outlook(market, out);
         }

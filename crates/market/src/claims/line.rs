@@ -47,6 +47,8 @@ pub struct Kept {
     pub order: ActionId,
     pub lots: Lots,
     pub placed_at: Millis,
+    /// The worst rank of prices that it accepts.
+    pub accepts: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

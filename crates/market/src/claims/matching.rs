@@ -12,7 +12,7 @@ use harbourline_types::{
     Side, limits,
 };
 
-/// The least time between a match that failed and one that a hint opens.
+/// The least time between a match that failed and one that a hint opens, or that claims may wait for.
 const HINT_GAP_MS: Millis = 100;
 /// How often a crossed market looks whether its other group is back in reach.
 const REACH_GAP_MS: Millis = 500;
@@ -73,6 +73,8 @@ impl Desk<'_> {
             return;
         }
         let Cross { failed_at, pause, .. } = *self.tops.cross_mut(market);
+        let pause =
+            if self.claims.has_any_waiting(market) { pause.min(HINT_GAP_MS) } else { pause };
         if failed_at + pause > self.cx.now {
             self.cx.waits.set_timer(failed_at + pause, Timer::Market(market));
         } else if self.is_held_off(market) {
@@ -140,7 +142,7 @@ impl Desk<'_> {
             let stays = |it: &Activity| it.closing.is_none() && it.gives_way_to.is_empty();
             offer.is_some_and(|it| it.remaining() > 0 && stays(it.activity()))
         };
-        let is_wide = legs.get(FIRST_LEGS - 1).is_some_and(|leg| !is_open(leg));
+        let is_wide = legs.iter().filter(|leg| !is_open(leg)).count() >= FIRST_LEGS;
         let has_failed = aborted.is_some() && is_open(&legs[0]);
         let cross = self.tops.cross_mut(market);
         cross.open.take_if(|open| *open == fill);

@@ -11,6 +11,7 @@ pub mod line;
 mod matching;
 mod notes;
 mod own_offers;
+mod pairing;
 pub mod places;
 mod plan;
 pub mod precedence;
@@ -143,6 +144,11 @@ impl Claims {
 
     fn wanted(&self, market: MarketId) -> Wanted {
         self.wanted.get(&market).copied().unwrap_or_default()
+    }
+
+    /// Whether a claim of either half may stand in a line of `market`.
+    fn has_any_waiting(&self, market: MarketId) -> bool {
+        self.lines.get(market).is_some() || self.wanted(market).claims > 0
     }
 
     /// The claim of `fill` in `market`, if this group pays for it.

@@ -8,7 +8,7 @@ use crate::claims::Desk;
 use crate::claims::plan::{Decision, MAX_DEAD, Plan};
 use harbourline_types::limits::MAX_OWN_OFFERS;
 use harbourline_types::{
-    ClaimResult, CloseCause, FillId, FillKind, GroupId, Leg, Note, Output, Reason,
+    ClaimResult, CloseCause, FillId, FillKind, GroupId, Leg, Note, Output, Reason, Record,
 };
 
 /// The most offers that give way in one plan. A claim that takes what there is goes on with another.
@@ -87,8 +87,11 @@ impl Desk<'_> {
     }
 
     /// Brings those back, since the fill will not settle.
-    pub fn restore_evicted(&mut self, fill: FillId, with: GroupId) {
+    pub fn restore_evicted(&mut self, fill: FillId, with: GroupId, out: &mut Output) {
         for slot in self.evicted_by(fill, with) {
+            if self.offers[slot].activity().gives_way_to == [fill] {
+                out.push(Record::Restored(self.party(slot).order));
+            }
             self.offers.update(slot, |it| it.activity_mut().gives_way_to.retain(|to| *to != fill));
         }
     }

@@ -2,17 +2,24 @@
 //! it meanwhile. So it keeps its place in the other group's line from the moment it is opened (J9).
 
 use crate::accounts::AccountNo;
+use crate::book::offer::rank;
 use crate::claims::line::{Holder, Kept};
 use crate::claims::{Claims, Desk};
+use crate::feeds::tops::NEXT_PLACE;
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output, Place,
+    ActionId, ClaimNews, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output,
+    Place,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-/// The places that a group keeps in one market. A further order has none until it claims.
+/// The places that a group keeps in one market, and those of one owner. A further order is refused.
 const MAX_PLACES: usize = 1024;
+const MAX_OWN_PLACES: usize = MAX_PLACES / FEW_OWNERS;
+/// So many owners may have places however long those have stood. More would jam the line (journal 602).
+const FEW_OWNERS: usize = 4;
 /// Behind more places than this, a claim waits even if there is enough for all.
 const MAX_PASSED: usize = 64;
 
@@ -20,6 +27,7 @@ const MAX_PASSED: usize = 64;
 pub struct OwnPlace {
     pub order: ActionId,
     pub owner: AccountNo,
+    pub limit: Limit,
     pub height: Height,
     pub time: Millis,
     pub since: Mark,
@@ -44,6 +52,10 @@ impl Claims {
 
     pub(super) fn place_of(&self, market: MarketId, order: ActionId) -> Option<&OwnPlace> {
         self.places.0.get(&market)?.iter().find(|place| place.order == order)
+    }
+
+    pub(super) fn places_in(&self, market: MarketId) -> &[OwnPlace] {
+        self.places.0.get(&market).map_or(&[], Vec::as_slice)
     }
 
     pub fn own_places(&self) -> impl Iterator<Item = (MarketId, &OwnPlace)> {
@@ -82,12 +94,28 @@ impl Desk<'_> {
 
     /// Whether a place of this group, or the line here, has stood so long that no place should be added.
     /// Each holds up the other line, and with it the ends for which that half's places wait.
-    pub fn is_backed_up(&self, market: MarketId) -> bool {
+    fn is_backed_up(&self, market: MarketId) -> bool {
         let place = self.claims.first_place(market).map(|it| it.time);
         let turn = self.claims.lines.first(market).map(|it| it.since);
         let delay = self.cx.genesis.cancel_wait(market).delay;
         let long = self.cx.genesis.timings.claim_wait_ms / 2 + delay;
         place.into_iter().chain(turn).any(|since| since + long < self.cx.now)
+    }
+
+    /// Whether an order of `owner` that needs a place must be refused. Those who have places are refused
+    /// first, so a few keys can have no other's order refused.
+    pub fn lacks_place(&self, market: MarketId, (order, owner): (ActionId, AccountNo)) -> bool {
+        let places = self.claims.places_in(market);
+        if self.claims.place_of(market, order).is_some() {
+            return false;
+        }
+        let mut own = places.iter().filter(|it| it.owner == owner);
+        let is_crowded =
+            || BTreeSet::from_iter(places.iter().map(|it| it.owner)).len() >= FEW_OWNERS;
+        let has_one = own.next().is_some();
+        places.len() >= MAX_PLACES
+            || 1 + own.count() >= MAX_OWN_PLACES
+            || self.is_backed_up(market) && (has_one || is_crowded())
     }
 
     /// Keeps a place for an order of this group that will claim within `limit`.
@@ -100,17 +128,20 @@ impl Desk<'_> {
         let Limit { market, lots, .. } = *limit;
         let (places, time) = (&mut self.claims.places.0, self.cx.now);
         let own = places.get(&market).map_or(&[][..], Vec::as_slice);
-        let is_new = own.len() < MAX_PLACES && own.iter().all(|place| place.order != order);
+        let is_new = own.iter().all(|place| place.order != order);
         if is_new && self.cx.can_claim(limit).is_ok() {
             let own = OwnPlace {
                 order,
                 owner,
+                limit: *limit,
                 height: out.height(),
                 time,
                 since: Mark::next(out),
                 last_fill: self.cx.engine.last_opened(),
             };
             places.entry(market).or_default().push(own);
+            self.tops.add_news(market, NEXT_PLACE, ClaimNews::Elders(Some(limit.price)));
+            self.tell_outlook(market, out);
             let place = Place { market, order, lots, placed_at: time };
             self.cx.engine.send_place(self.cx.half(market).1, place, out);
         }
@@ -132,25 +163,42 @@ impl Desk<'_> {
     pub fn take_place(&mut self, Place { market, order, lots, placed_at }: Place) {
         let (now, wait) = (self.cx.now, self.cx.genesis.timings.longest_wait_ms());
         let turns = self.claims.lines.get(market).map_or(0, |line| line.turns.len());
+        let price = self.tops.cross_mut(market).next_place.take();
+        let accepts = price.map_or(u64::MAX, |price| rank(self.cx.half(market).0, price));
         if lots == 0 {
             self.claims.drop_place(market, order);
         } else if turns < 4 * MAX_PLACES {
-            self.claims.keep_place(market, Kept { order, lots, placed_at }, (now, now + wait));
+            self.claims.keep_place(
+                market,
+                Kept { order, lots, placed_at, accepts },
+                (now, now + wait),
+            );
         }
     }
 
     /// Whether a market's line has only kept places, and its best price has enough for them and for `open`.
     pub fn has_enough_for_all(&self, market: MarketId, open: &Open) -> bool {
         let Some(line) = self.claims.lines.get(market) else { return true };
-        let kept = |holder| if let Holder::Kept(it) = holder { it.lots } else { Lots::MAX };
-        let legs = self.cx.made_here(open).filter(|leg| leg.limit.market == market);
-        let wanted =
-            line.turns.iter().map(|turn| kept(turn.holder)).chain(legs.map(|it| it.limit.lots));
-        let best = || {
-            let rank = self.offers[self.on_offer(market).next()?].priority().0;
-            Some(self.offers.book(market).open_levels(rank).next()?.1)
+        let Some(rank) = self.on_offer(market).next().map(|it| self.offers[it].priority().0) else {
+            return false;
         };
+        let hidden = self.offers.book(market).giving_way.but_for(None).next();
+        let best = hidden.map_or(rank, |((hidden, _), _)| rank.min(hidden));
+        let kept = |holder| match holder {
+            Holder::Kept(it) if it.accepts < best => 0,
+            Holder::Kept(it) => it.lots,
+            _ => Lots::MAX,
+        };
+        let legs = self.cx.made_here(open).filter(|leg| leg.limit.market == market);
+        let ahead = line
+            .turns
+            .iter()
+            .take(MAX_PASSED)
+            .map(|turn| kept(turn.holder))
+            .fold(0, Lots::saturating_add);
+        let wanted = legs.map(|it| it.limit.lots).fold(ahead, Lots::saturating_add);
+        let best = self.offers.book(market).open_levels(rank).next();
         line.turns.len() <= MAX_PASSED
-            && best().is_some_and(|lots| wanted.fold(0, Lots::saturating_add) <= lots)
+            && (ahead == 0 || best.is_some_and(|(_, lots)| wanted <= lots))
     }
 }

@@ -62,14 +62,14 @@ pub(super) struct Planner<'a> {
     pub desk: &'a Desk<'a>,
     fill: FillId,
     pub hold: &'a Hold,
-    plan: Plan,
+    pub plan: Plan,
     /// Each offer's position in the plan, where several legs could want it; none once evicted.
     seen: Lookup<Slot, Option<usize>>,
     dead: usize,
     /// Whether a leg has walked on only because other fills hold what would be enough for it.
     has_spares: bool,
     /// Whether the market's line waits for this match, so that no leg is left out for its sake (M2).
-    is_awaited: bool,
+    pub is_awaited: bool,
     pub reach: Reach,
 }
 
@@ -94,39 +94,27 @@ impl<'a> Planner<'a> {
 
     fn what_there_is(&mut self) -> Decision {
         let mut otherwise = Decision::Refuse(Reason::NotEnoughOffered);
-        let is_match = self.hold.open.kind == FillKind::Match;
         let market = self.hold.first_leg().limit.market;
-        let mut free = self.desk.offers.free(market, self.claimant()).peekable();
         for (position, leg) in self.legs() {
             let is_named = !leg.offers.is_empty();
-            while position > 0 && free.next_if(|slot| self.is_spent(*slot)).is_some() {}
             let found = match is_named {
                 true => self.named(position, leg),
-                false => self.walk(position, leg, free.clone()),
+                false => self.walk(position, leg, self.desk.offers.free(market, self.claimant())),
             };
             match found {
-                Err(Decision::Queue) => continue,
-                // A match never waits. Its home opens the next.
-                Err(Decision::Defer(_)) if is_match => {}
                 Err(Decision::Defer(market)) => return Decision::Defer(market),
                 Err(_) if self.plan.is_cut && !self.plan.trades.is_empty() => {}
-                // Its home cancels it, so the legs behind it are next.
-                Err(Decision::Refuse(why @ (Reason::SelfTrade | Reason::WouldTake)))
-                    if is_match =>
-                {
-                    let GiveWay { self_trades, would_take } = &mut self.plan.give_way;
-                    if why == Reason::SelfTrade { self_trades } else { would_take }.push(position);
-                    otherwise = Decision::Refuse(why);
-                    continue;
-                }
                 Err(stop) => otherwise = stop,
                 Ok(found) if is_named && found.at_best > 0 => otherwise = Decision::Queue,
-                // The legs of a match are in order of priority, so none may pass a short one.
                 Ok(found) if found.now == leg.limit.lots => continue,
                 Ok(_) => {}
             }
             break;
         }
+        self.grant_or(otherwise)
+    }
+
+    pub(super) fn grant_or(&self, otherwise: Decision) -> Decision {
         // Offers that give way need a fill to close them, even one with no trade (O6).
         let is_free = |(slot, _): &(Slot, _)| self.desk.offers[*slot].standing().free;
         let closes = !self.hold.own.is_empty() || self.plan.evicted.iter().any(is_free);
@@ -191,7 +179,7 @@ impl<'a> Planner<'a> {
             {
                 break;
             }
-            if self.leaves_to_elder((position, leg), offer)? || self.gives_way(leg, slot, offer)? {
+            if self.gives_way(leg, slot, offer)? {
                 continue;
             }
             self.has_spares |= passed >= leg.limit.lots;
@@ -230,42 +218,17 @@ impl<'a> Planner<'a> {
         self.hold.open.kind == FillKind::Partial && leg.offers.len() == 1 && offer.unreserved() == 0
     }
 
-    /// Whether a match leaves out `offer` for an older order's sake. The error leaves out the leg.
-    fn leaves_to_elder(
+    /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).
+    pub(super) fn gives_way(
         &mut self,
-        (position, leg): (u16, &Leg),
+        leg: &Leg,
+        slot: Slot,
         offer: &Offer,
     ) -> Result<bool, Decision> {
-        let is_taker = self.is_newer(leg, offer);
-        let has_elder = match is_taker {
-            _ if self.hold.open.kind != FillKind::Match => false,
-            true => self.desk.has_elder_there(offer, leg),
-            false => {
-                !self.is_awaited && self.desk.has_elder_here(self.hold.received_at(position), offer)
-            }
-        };
-        if !has_elder {
-            return Ok(false);
-        }
-        self.plan.searched += 1;
-        self.plan.leaves_offers |= is_taker;
-        match is_taker {
-            _ if self.plan.searched > MAX_DEAD => Err(Decision::Defer(offer.market)),
-            true => Ok(true),
-            false => Err(Decision::Queue),
-        }
-    }
-
-    /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).
-    fn gives_way(&mut self, leg: &Leg, slot: Slot, offer: &Offer) -> Result<bool, Decision> {
         let is_own = *self.desk.accounts.key(offer.owner) == leg.claimant.owner;
         let cause = match (self.is_newer(leg, offer), is_own) {
             _ if !self.desk.is_live(offer) => None,
             _ if self.seen.get(&slot) == Some(&None) => return Ok(true),
-            // No leg gives way to an offer that those before it have used up.
-            _ if self.hold.open.kind == FillKind::Match && self.is_used_up(slot, offer) => {
-                return Ok(true);
-            }
             (true, _) if offer.flags.is_post_only() => Some(CloseCause::WouldTake),
             (false, _) if leg.post_only => return Err(Decision::Refuse(Reason::WouldTake)),
             (true, true) => return Err(Decision::Refuse(Reason::SelfTrade)),
@@ -298,22 +261,12 @@ impl<'a> Planner<'a> {
         if self.dead > MAX_DEAD { Err(Decision::Defer(offer.market)) } else { Ok(true) }
     }
 
-    /// Whether the earlier legs of a match have left nothing of an offer.
-    fn is_spent(&self, slot: Slot) -> bool {
-        self.seen.get(&slot) == Some(&None) || self.is_used_up(slot, &self.desk.offers[slot])
-    }
-
-    fn is_used_up(&self, slot: Slot, offer: &Offer) -> bool {
-        let entry = self.seen.get(&slot).copied().flatten();
-        entry.is_some_and(|entry| self.plan.offers[entry].1 == offer.unreserved())
-    }
-
     /// M2: only in a match can the offer be newer than the claimant. A tie goes to the home.
-    fn is_newer(&self, leg: &Leg, offer: &Offer) -> bool {
+    pub(super) fn is_newer(&self, leg: &Leg, offer: &Offer) -> bool {
         self.hold.open.kind == FillKind::Match && offer.escrowed_at >= leg.escrowed_at
     }
 
-    fn entry(&mut self, slot: Slot) -> usize {
+    pub(super) fn entry(&mut self, slot: Slot) -> usize {
         if let Some(Some(entry)) = self.seen.get(&slot) {
             return *entry;
         }
@@ -373,6 +326,8 @@ impl Desk<'_> {
             let mut planner = planner();
             let decision = if hold.is_all_or_none() {
                 planner.all_or_none(with_held)
+            } else if hold.open.kind == FillKind::Match {
+                planner.pair_off()
             } else {
                 planner.what_there_is()
             };
@@ -389,7 +344,7 @@ impl Desk<'_> {
                 return (decision, plan);
             }
             let mut planner = Planner { is_awaited, ..planner() };
-            return (planner.what_there_is(), planner.plan);
+            return (planner.pair_off(), planner.plan);
         }
         // Free size is usually enough, and then the claim need not walk past all that is reserved.
         let is_queued = hold.wait_until.is_some();

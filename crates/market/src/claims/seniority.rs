@@ -31,12 +31,12 @@ impl Desk<'_> {
         self.cx.engine.undecided_since(fill).is_some_and(|since| self.is_recent(since))
     }
 
-    /// Whether one of this group's claims may yet be served. A sweep may have been, and wait elsewhere.
+    /// Whether one of this group's claims may yet be served. A sweep of several groups may have been, and wait elsewhere.
     fn may_still_wait(&self, fill: FillId) -> bool {
         let longest = self.cx.genesis.timings.longest_hold_ms();
         let has_time = |since: Millis| self.cx.now < since.saturating_add(longest);
         self.has_just_opened(fill)
-            || self.claims.holds[&fill].open.kind.sweep().is_none()
+            || !self.cx.is_spanning(&self.claims.holds[&fill].open)
                 && self.cx.engine.undecided_since(fill).is_some_and(has_time)
     }
 
@@ -57,7 +57,9 @@ impl Desk<'_> {
             Some(self.claims.holds[&fill].received_at(0))
         };
         let of_turn = |turn: &Turn| match turn.holder {
-            Holder::Kept(place) => self.is_recent(turn.since).then_some(place.placed_at),
+            Holder::Kept(place) => (self.is_recent(turn.since)
+                && offer.priority().0 <= place.accepts)
+                .then_some(place.placed_at),
             _ => of_claim(turn.claim()?),
         };
         let line = self.claims.lines.get(offer.market).into_iter().flat_map(|line| &line.turns);
@@ -83,12 +85,14 @@ impl Desk<'_> {
     /// Whether one of those could take `leg`, or an older order keeps a place (J9).
     pub(super) fn has_elder_there(&self, offer: &Offer, leg: &Leg) -> bool {
         let may_be_ring = LazyCell::new(|| self.may_wait_for(leg));
-        let place = self.claims.first_place(offer.market).filter(|it| self.is_recent(it.time));
+        let places = self.claims.places_in(offer.market).iter().take(MAX_ELDERS);
+        let mut places =
+            places.take_while(|it| self.is_recent(it.time) && it.height < offer.receipt.height());
         let could_take = |(fill, _)| {
             self.leg_for(fill, leg.claimant.order, leg.limit).is_some()
                 && (self.has_just_opened(fill) || !*may_be_ring)
         };
-        place.is_some_and(|it| it.height < offer.receipt.height())
+        places.any(|it| it.limit.side.accepts(it.limit.price, leg.limit.price))
             || self.claims_before(offer).any(could_take)
     }
 

@@ -4,7 +4,7 @@
 //! another group's grant, or an all-or-none claim in a queue. Each market owes for the time that
 //! its offers were tied in vain, whoever tied them. While it owes too much it is *sheltered*:
 //! ordinary claims wait for the ties in their way, and get those offers before any new tie does.
-//! Even before that, a tie cannot hide the book from an order that would then pay far more.
+//! Even before that, a book claim waits for a tie rather than pay more or come up short.
 
 use crate::book::offer::{Offer, rank};
 use crate::claims::hold::Hold;
@@ -125,15 +125,38 @@ impl Desk<'_> {
         best.checked_add(rank(self.cx.half(market).0, best) / FAR_PART + 1)
     }
 
-    /// The market in which `plan` passes a tied offer for a far worse one, unless its trader named that.
+    /// The rank from which a claim waits for an offer that another fill ties: `past` so many ticks. One that
+    /// queues is waiting already, unless it would take a far worse price meanwhile.
+    fn past_ties(
+        &self,
+        market: MarketId,
+        (fill, decision): (FillId, Decision),
+        past: u64,
+    ) -> Option<u64> {
+        if decision == Decision::Queue {
+            return self.far_from_ties(market, Some(fill));
+        }
+        self.claims.ties(market)?.best(Some(fill))?.0.0.checked_add(past)
+    }
+
+    /// The market in which `plan` passes a tied offer for a far worse one.
     pub(super) fn passes_far(&self, fill: FillId, plan: &Plan) -> Option<MarketId> {
+        self.reaches(fill, plan, |market| self.far_from_ties(market, Some(fill)))
+    }
+
+    /// The market in which `plan` takes an offer of the rank `from` or worse, unless its trader named that.
+    fn reaches(
+        &self,
+        fill: FillId,
+        plan: &Plan,
+        from: impl Fn(MarketId) -> Option<u64>,
+    ) -> Option<MarketId> {
         let legs = &self.claims.holds[&fill].open.legs;
-        let is_far = |trade: &&Trade| {
-            let far = self.far_from_ties(trade.market, Some(fill));
-            far.is_some_and(|far| rank(trade.side.opposite(), trade.price) >= far)
+        let is_reached = |trade: &&Trade| {
+            from(trade.market).is_some_and(|from| rank(trade.side.opposite(), trade.price) >= from)
                 && legs[usize::from(trade.leg)].offers.is_empty()
         };
-        plan.trades.iter().find(is_far).map(|trade| trade.market)
+        plan.trades.iter().find(is_reached).map(|trade| trade.market)
     }
 
     fn would_tie(&self, hold: &Hold, decision: Decision) -> bool {
@@ -150,8 +173,10 @@ impl Desk<'_> {
         let hold = &self.claims.holds[&fill];
         let is_tied = |leg: &&Leg| {
             let limit = rank(leg.limit.side.opposite(), leg.limit.price);
-            let far = self.far_from_ties(leg.limit.market, None).filter(|_| leg.offers.is_empty());
-            self.best_tied(leg.limit.market).or(far).is_some_and(|best| best <= limit)
+            let first = self
+                .past_ties(leg.limit.market, (fill, decision), 0)
+                .filter(|_| leg.offers.is_empty());
+            self.best_tied(leg.limit.market).or(first).is_some_and(|best| best <= limit)
         };
         let is_short = || match decision {
             Decision::Queue => true,
@@ -168,7 +193,8 @@ impl Desk<'_> {
             return false;
         }
         let tied = is_short().then(|| self.cx.made_here(&hold.open).find(is_tied)).flatten();
-        let tied = tied.map(|leg| leg.limit.market).or_else(|| self.passes_far(fill, plan));
+        let worse = |market| self.past_ties(market, (fill, decision), 1);
+        let tied = tied.map(|leg| leg.limit.market).or_else(|| self.reaches(fill, plan, worse));
         let tied = tied.filter(|_| !is_spanning);
         let tied = tied.and_then(|market| Some((market, self.end_of_shelter(fill, market)?)));
         let (market, waiter) = match (tied, self.behind_waiters(hold, plan)) {

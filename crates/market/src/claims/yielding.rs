@@ -33,6 +33,7 @@ pub struct Bearing {
     pub replaces_since: Option<Mark>,
     /// How often its gtc has missed another, and its weight if it does so again (M9).
     pub misses: u8,
+
     pub weight: Lots,
 }
 

@@ -1,14 +1,17 @@
 //! Finds the claims that wait here, and may yet take an offer that is ending (J7).
 
 use crate::accounts::AccountNo;
+use crate::book::offer::Offer;
 use crate::book::offer::rank;
 use crate::book::owners::Pick;
+use crate::claims::line::Holder;
 use crate::endings::Ending;
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use crate::waits::ForTies;
+use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{FillId, Limit, MarketId, Millis};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// When the first claim came that accepts each worse rank of prices. Both ascend.
 type Steps = Vec<(u64, Millis)>;
@@ -20,6 +23,8 @@ pub struct Ahead {
     steps: Option<BTreeMap<MarketId, [Steps; 2]>>,
     /// For each owner and market, when the first came that queues on one of those offers.
     queued: Option<BTreeMap<(AccountNo, MarketId), Millis>>,
+    /// For each market, the owners of the best offers that the other half crosses.
+    crossed: BTreeMap<MarketId, BTreeSet<AccountNo>>,
 }
 
 fn steps(mut claims: Vec<(u64, Millis)>) -> Steps {
@@ -50,8 +55,11 @@ impl Exchange {
                         widest = widest.max(self.waits_since(fill).and(turn.accepts));
                         waiting.push((fill, Some(market)));
                     }
-                    // A place does not say what its order accepts.
-                    None => claims.entry(market).or_default()[0].push((u64::MAX, turn.since)),
+                    None => {
+                        let accepts =
+                            if let Holder::Kept(it) = turn.holder { it.accepts } else { u64::MAX };
+                        claims.entry(market).or_default()[0].push((accepts, turn.since));
+                    }
                 }
             }
         }
@@ -116,6 +124,31 @@ impl Exchange {
         let queued = ahead.queued.get_or_insert_with(|| self.queued_claims());
         let own = queued.range((owner, MarketId(0))..=(owner, MarketId::LAST));
         own.filter(|((_, it), _)| is_meant(*it)).map(|(_, since)| *since).chain(waiting).min()
+    }
+
+    /// Whether the offer `order`, or else any that `ending` is for, has yet to be matched with a resting order that
+    /// crosses it. Only the fence's answer shows that such an order is still there.
+    pub(super) fn awaits_match(
+        &self,
+        order: Option<Key>,
+        ending: &Ending,
+        ahead: &mut Ahead,
+    ) -> bool {
+        let is_crossed =
+            |offer: &Offer| offer.standing().is_firm() && self.tops.will_cross(&offer.limit(0));
+        let may_match = |market: &&MarketId| {
+            self.tops.answered(**market) >= ending.began.0
+                && self.cx.check_open(**market).is_ok()
+                && !self.claims.waits_for_later(**market, ending.owner, ending.height)
+        };
+        ending.guard.fenced.iter().filter(may_match).any(|market| match order {
+            Some(order) => self.offers.find(&order).is_some_and(|it| is_crossed(&self.offers[it])),
+            None => {
+                let best = self.offers.firm(*market).take(MAX_TRADES).map(|it| &self.offers[it]);
+                let owners = || best.take_while(|it| is_crossed(it)).map(|it| it.owner).collect();
+                ahead.crossed.entry(*market).or_insert_with(owners).contains(&ending.owner)
+            }
+        })
     }
 
     fn queued_claims(&self) -> BTreeMap<(AccountNo, MarketId), Millis> {

@@ -5,7 +5,7 @@ use crate::claims::places::OwnPlace;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::Key;
-use harbourline_types::{Action, Limit, MarketId, Order, Output, Party, TimeInForce};
+use harbourline_types::{Action, Limit, MarketId, Order, Output, Party, Reason, TimeInForce};
 use std::collections::BTreeMap;
 
 impl Exchange {
@@ -13,12 +13,15 @@ impl Exchange {
     pub(crate) fn claims_at_once(&self, order: &Order) -> bool {
         match order.tif {
             TimeInForce::Ioc | TimeInForce::Fok => true,
-            TimeInForce::Gtc => self.tops.crosses(&order.limit),
+            TimeInForce::Gtc => {
+                self.tops.crosses(&order.limit) || self.tops.reaches_giving_way(&order.limit)
+            }
             TimeInForce::PostOnly => false,
         }
     }
 
     /// Keeps a place for an order that has begun to wait, if its owner's ending offers may pay for it.
+    /// It is refused if there is none to be had.
     pub(crate) fn keep_place_if_due(&mut self, party: Party, action: &Action, out: &mut Output) {
         let owner = self.accounts.find(&party.owner);
         let Some(owner) = owner.filter(|it| self.endings.has_any(*it, out.height())) else {
@@ -36,8 +39,15 @@ impl Exchange {
             cost = money::escrow(genesis, limit, None).saturating_add(cost);
             let sum = wanted.entry(limit.market).or_insert(Limit { lots: 0, ..*limit });
             sum.lots = sum.lots.saturating_add(limit.lots);
+            if limit.side.accepts(limit.price, sum.price) {
+                sum.price = limit.price;
+            }
         }
-        for limit in wanted.values().filter(|_| cost <= balance.free + balance.escrowed) {
+        wanted.retain(|_, _| cost <= balance.free + balance.escrowed);
+        if wanted.keys().any(|market| self.desk().lacks_place(*market, (party.order, owner))) {
+            return self.refuse_waiting(party, Reason::Contended, out);
+        }
+        for limit in wanted.values() {
             self.desk().keep_place((party.order, owner), limit, out);
         }
     }

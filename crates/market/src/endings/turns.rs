@@ -206,7 +206,8 @@ impl Exchange {
             (None, _) => self.first_claim_of(ending, None, ahead),
         };
         // An order that goes on in fill after fill must not keep offers from their owners for good.
-        first_claim.is_some_and(|since| since <= due)
+        (first_claim.is_some_and(|since| since <= due)
+            || self.awaits_match(self.order_of(ending), ending, ahead))
             && self.cx.now < due + self.cx.genesis.timings.longest_hold_ms()
     }
 }

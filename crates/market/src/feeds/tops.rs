@@ -18,6 +18,11 @@ const FIRST_PAUSE_MS: Millis = 20;
 
 const LONGEST_PAUSE_MS: Millis = 2_000;
 
+/// No fill has these numbers. Their news is the limit of the place that is kept next (J9), and the best
+/// price of the offers that give way (O6).
+pub const NEXT_PLACE: u64 = u64::MAX;
+pub const GIVING_WAY: u64 = u64::MAX - 1;
+
 /// The last height at which the other group was asked for its best price, and the last that it has
 /// answered.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -37,6 +42,10 @@ pub struct Cross {
     pub news: Vec<(u64, ClaimNews)>,
     /// The claim that was last announced: how far its legs' times are ahead of their receipts, and its weight.
     pub announced: (Vec<u32>, Lots),
+    pub next_place: Option<Ticks>,
+    /// The best price of the other half's offers that give way, and what that half was told of this one's.
+    pub their_giving_way: Option<Ticks>,
+    pub told_giving_way: Option<Ticks>,
     /// When a worse price than `told` must go out.
     tell_by: Option<Millis>,
     /// The open match that may have left out offers which cross. No other opens until it has ended.
@@ -111,6 +120,12 @@ impl Tops {
     pub fn will_cross(&self, limit: &Limit) -> bool {
         let rest = self.cross(limit.market).and_then(|it| it.unheard.best_before(u64::MAX));
         self.crosses(limit) || rest.is_some_and(|it| it <= rank(limit.side.opposite(), limit.price))
+    }
+
+    /// Whether an offer within `limit` gives way there. It is in no cross, so only a claim can have it (O6).
+    pub fn reaches_giving_way(&self, limit: &Limit) -> bool {
+        let best = self.cross(limit.market).and_then(|cross| cross.their_giving_way);
+        best.is_some_and(|best| limit.side.accepts(limit.price, best))
     }
 
     /// The rank of the other half's best price, by its last word.

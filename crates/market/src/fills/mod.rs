@@ -145,7 +145,7 @@ impl Exchange {
             self.desk().withdraw(fill, reason, out);
         }
         self.desk().unreserve(fill, with);
-        self.desk().restore_evicted(fill, with);
+        self.desk().restore_evicted(fill, with, out);
         self.desk().untie(fill, with, true);
         self.desk().charge_hold(fill, reason);
     }

@@ -168,7 +168,9 @@ impl Exchange {
             self.funded(&party.owner, promised)?;
         }
         self.check_entry(order)?;
-        if self.claims_at_once(order) && self.desk().is_backed_up(order.limit.market) {
+        if self.claims_at_once(order)
+            && self.desk().lacks_place(order.limit.market, (party.order, old.owner))
+        {
             return Err(Reason::Contended);
         }
         let (id, successors) = (Key::from(&party.order), &self.endings.successors);

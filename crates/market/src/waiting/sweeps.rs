@@ -5,7 +5,7 @@ use crate::exchange::Exchange;
 use crate::waiting::actions::Ruling;
 use crate::waiting::arrival;
 use crate::waits::{ForFunds, UnfundedSweep};
-use harbourline_types::{FillId, Note, Open, Output, Reason};
+use harbourline_types::{FillId, Leg, Note, Open, Output, Reason};
 use std::sync::Arc;
 
 impl Exchange {
@@ -34,6 +34,7 @@ impl Exchange {
                 Ruling::Wait if has_waited && self.gives_way(&sweep) => {
                     Ruling::Refuse(Reason::InsufficientFunds)
                 }
+                Ruling::Wait if self.may_hold_up_elder(&sweep) => Ruling::Refuse(Reason::Contended),
                 ruling => ruling,
             },
             Reason::Contended => Ruling::Wait,
@@ -61,6 +62,16 @@ impl Exchange {
         exposure.eldest.is_some_and(|it| it < (leg.escrowed_at, leg.claimant.order))
             && exposure.pledged_at.is_none_or(|height| height >= sweep.arrival.height)
             && !exposure.is_in_doubt
+    }
+
+    /// Whether the older sweep that has its funds may queue for an offer that it holds, in any group. Each would then
+    /// wait for the other, so this one dies (C5).
+    fn may_hold_up_elder(&mut self, sweep: &UnfundedSweep) -> bool {
+        let eldest = self.exposure_of_balance(&sweep.open.legs[0].claimant.owner).eldest;
+        let elder = eldest.filter(|_| self.gives_way(sweep)).and_then(|it| self.takers.get(&it.1));
+        let half = |leg: &Leg| (leg.limit.market, leg.limit.side);
+        let mut legs = elder.into_iter().flat_map(|it| &it.open.legs);
+        legs.any(|theirs| sweep.open.legs.iter().any(|ours| half(ours) == half(theirs)))
     }
 
     pub(super) fn resume_sweeps(&mut self, out: &mut Output) {

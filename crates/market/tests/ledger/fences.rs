@@ -14,7 +14,7 @@ fn founded_with(delay: Millis, link_ms: Millis) -> (Script, ActionId) {
     (s, offer)
 }
 
-fn ways_back(order: ActionId) -> [Action; 5] {
+pub fn ways_back(order: ActionId) -> [Action; 5] {
     [
         Action::Cancel { order },
         Action::CancelAll { market: None },

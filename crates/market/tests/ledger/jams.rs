@@ -73,21 +73,40 @@ fn a_long_delay_alone_has_no_replacement_refused() {
     assert_eq!(s.outcome(second), Ok(0));
 }
 
-#[test]
-#[should_panic(expected = "another's edit is refused")]
-fn known_issue_one_keys_replacements_have_anothers_refused() {
-    let mut s = Script::delaying((2, 2), FENCED);
-    let own = Vec::from_iter((0..200).map(|_| [sell(500, 1), buy(2, 1)].map(|it| s.rest(0, it))));
-    let others = Vec::from_iter((0..10).map(|_| s.rest(1, sell(500, 1))));
+/// Whether another's edit is refused while so many `keys` keep replacing offers on both sides with iocs, which
+/// find nothing unless they `cross`.
+fn is_refused_beside(keys: u64, cross: bool) -> bool {
+    let mut s = Script::on(with_delay((2, 8), FENCED), Conditions::CALM, 1);
+    let limits = [sell(500, 1), buy(2, 1)];
+    let iocs = if cross { [sell(2, 1), buy(500, 1)] } else { limits };
+    let own = Vec::from_iter((0..200).map(|n| (n % keys, limits.map(|it| s.rest(n % keys, it)))));
+    let others = Vec::from_iter((0..10).map(|_| s.rest(6, sell(500, 1))));
+    [sell(400, 500), buy(3, 500)].into_iter().for_each(|it| _ = s.rest(7, it));
     s.conditions.delay_ms = (100, 140);
     let mut edits = Vec::new();
     for (second, other) in own.chunks(20).zip(others) {
-        for pair in second {
-            pair.iter().for_each(|old| _ = replace_by_ioc(&mut s, 0, *old));
+        for (key, olds) in second {
+            for (old, ioc) in olds.iter().zip(iocs) {
+                s.act(*key, old.group, crate::endings::replacing(*old, ioc, Ioc));
+            }
             s.run_for(50);
         }
-        edits.push(replace_by_ioc(&mut s, 1, other));
+        if edits.last().is_none_or(|last| s.answers.contains_key(last)) {
+            edits.push(replace_by_ioc(&mut s, 6, other));
+        }
     }
-    let is_refused = edits.into_iter().any(|id| s.outcome(id) == Err(Reason::Contended));
-    assert!(!is_refused, "another's edit is refused");
+    assert!(edits.len() >= if cross { 4 } else { 10 });
+    edits.into_iter().any(|id| s.outcome(id) == Err(Reason::Contended))
+}
+
+#[test]
+fn one_keys_replacements_have_no_others_refused() {
+    assert!(!is_refused_beside(1, false) && !is_refused_beside(1, true));
+}
+
+#[test]
+#[should_panic(expected = "another's edit is refused")]
+fn known_issue_several_keys_whose_replacements_trade_have_anothers_refused() {
+    assert!(!is_refused_beside(6, false));
+    assert!(!is_refused_beside(6, true), "another's edit is refused");
 }

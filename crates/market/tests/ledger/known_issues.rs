@@ -114,23 +114,6 @@ fn known_issue_a_replacement_that_comes_to_cross_has_no_place() {
 }
 
 #[test]
-#[should_panic(expected = "a later ioc took what the gtc could not")]
-fn known_issue_an_offer_that_gives_way_is_hidden_from_a_gtc_but_not_from_a_later_ioc() {
-    let later_order_gets = |gives_way| {
-        let mut s = Script::delaying((2, 3), DELAY);
-        s.rest(0, sell(100, 1));
-        if gives_way {
-            ioc(&mut s, 0, buy(100, 1));
-            s.run_for(40);
-        }
-        s.rest(1, buy(100, 1));
-        ioc(&mut s, 2, buy(100, 1))
-    };
-    assert_eq!(later_order_gets(false), 0);
-    assert_eq!(later_order_gets(true), 0, "a later ioc took what the gtc could not");
-}
-
-#[test]
 #[should_panic(expected = "an order that was signed before the stop traded after it")]
 fn known_issue_an_order_that_cites_a_future_height_outlives_a_stop() {
     let trades = |heights_ahead| {

@@ -57,6 +57,7 @@ mod tape;
 mod times;
 mod traces;
 mod transfer_ids;
+mod turns;
 mod upgrades;
 mod waiting;
 mod words;

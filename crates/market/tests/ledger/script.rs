@@ -32,7 +32,7 @@ pub fn account(trader: u64) -> Account {
 }
 
 /// Runs the `usual` seeds, or those of `SEEDS=A..B`, and names the first that fails.
-pub fn for_each_seed(usual: &str, run: fn(u64)) {
+pub fn for_each_seed(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
     let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
     let (from, to) = seeds.split_once("..").expect("SEEDS=A..B");
     for seed in from.parse().unwrap()..to.parse().unwrap() {

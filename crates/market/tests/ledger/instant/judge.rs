@@ -178,7 +178,9 @@ impl Instant {
     fn is_hopeless(&self, calls: &[Call]) -> bool {
         let mut needs = Vec::from_iter(calls.iter().map(|call| call.rests));
         for (&(buyer, seller, _), lots) in self.to_explain.iter().filter(|it| *it.1 > 0) {
-            if self.each[buyer].moments + self.each[seller].moments == 0 && !calls[buyer].may_cross
+            if self.each[buyer].moments + self.each[seller].moments == 0
+                && !calls[buyer].may_cross
+                && !calls[seller].may_cross
             {
                 return true;
             }

@@ -9,6 +9,7 @@ use harbourline_types::*;
 use judge::{Call, Deed, is_explained};
 use race::{Mix, Race};
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Known {
@@ -16,8 +17,8 @@ enum Known {
     GtcInParts,
     /// An order falls between an offer and its replacement (M7).
     ReplacementInParts,
-    /// A match pairs crossed offers by price, whichever came first (M2).
-    MatchByPrice,
+    /// An order that rests unasked, across one that is unheard of, counts as an offer until its match (M9).
+    RestsAcross,
 }
 use Known::*;
 
@@ -34,11 +35,11 @@ fn issues_in(mix: Mix, seed: u64) -> &'static [Known] {
         let loosen = |(id, call): (ActionId, &Call)| {
             let Deed::Place { tif, old, .. } = call.deed else { return *call };
             let is_in_parts = known.contains(&GtcInParts) && has_miss && tif == Gtc;
-            let has_match = known.contains(&MatchByPrice) && race.s.matches > 0;
+            let is_unasked = known.contains(&RestsAcross) && claims(id) == 0;
             Call {
                 moments: 1 + if is_in_parts { claims(id) } else { 0 },
                 has_gap: known.contains(&ReplacementInParts) && old.is_some(),
-                may_cross: has_match && matches!(tif, Gtc | PostOnly),
+                may_cross: is_unasked && matches!(tif, Gtc | PostOnly),
                 ..*call
             }
         };
@@ -48,39 +49,50 @@ fn issues_in(mix: Mix, seed: u64) -> &'static [Known] {
         &[],
         &[GtcInParts],
         &[ReplacementInParts],
-        &[MatchByPrice],
+        &[RestsAcross],
         &[GtcInParts, ReplacementInParts],
-        &[GtcInParts, MatchByPrice],
-        &[ReplacementInParts, MatchByPrice],
-        &[GtcInParts, ReplacementInParts, MatchByPrice],
+        &[GtcInParts, RestsAcross],
+        &[ReplacementInParts, RestsAcross],
+        &[GtcInParts, ReplacementInParts, RestsAcross],
     ];
     let known = choices.into_iter().find(explains);
     known.unwrap_or_else(|| panic!("nothing explains {trades:?} from {calls:#?}"))
 }
 
-fn name_issues(mix: Mix, seed: u64) {
-    if let known @ [_, ..] = issues_in(mix, seed) {
-        println!("{mix:?}, seed {seed}: {known:?}");
+/// Names each race that needs a known issue. None may excuse more of them than it is known to.
+fn judge_races(mix: Mix, seeds: &str) {
+    let all = Mutex::new(Vec::new());
+    for_each_seed(seeds, |seed| {
+        let known = issues_in(mix, seed);
+        if !known.is_empty() {
+            println!("{mix:?}, seed {seed}: {known:?}");
+        }
+        all.lock().unwrap().push(known);
+    });
+    let all = all.into_inner().unwrap();
+    for (known, one_in) in [(GtcInParts, 80), (ReplacementInParts, 70), (RestsAcross, 1_000)] {
+        let excused = all.iter().filter(|it| it.contains(&known)).count();
+        assert!(excused <= all.len().div_ceil(one_in), "{known:?} excuses {excused} races");
     }
 }
 
 #[test]
 fn orders_that_race_trade_as_in_an_instant_exchange_but_for_known_issues() {
-    for_each_seed("0..2000", |seed| name_issues(Mix::Orders, seed));
+    judge_races(Mix::Orders, "0..2000");
 }
 
 #[test]
 fn so_do_orders_that_race_with_edits_and_cancels() {
-    for_each_seed("0..600", |seed| name_issues(Mix::Edits, seed));
+    judge_races(Mix::Edits, "0..600");
 }
 
 #[test]
 fn so_do_those_that_race_through_a_short_partition() {
-    for_each_seed("0..600", |seed| name_issues(Mix::Cuts, seed));
+    judge_races(Mix::Cuts, "0..600");
 }
 
-fn assert_never(known: Known, mix: Mix) {
-    for seed in 0..2_000 {
+fn assert_never(known: Known, mix: Mix, seeds: std::ops::Range<u64>) {
+    for seed in seeds {
         assert!(!issues_in(mix, seed).contains(&known), "seed {seed} needs {known:?}");
     }
 }
@@ -88,19 +100,19 @@ fn assert_never(known: Known, mix: Mix) {
 #[test]
 #[should_panic(expected = "needs GtcInParts")]
 fn known_issue_a_gtc_that_misses_another_takes_effect_in_parts() {
-    assert_never(GtcInParts, Mix::Orders);
+    assert_never(GtcInParts, Mix::Orders, 0..2_000);
 }
 
 #[test]
 #[should_panic(expected = "needs ReplacementInParts")]
-fn known_issue_in_a_partition_an_order_falls_between_an_offer_and_its_replacement() {
-    assert_never(ReplacementInParts, Mix::Cuts);
+fn known_issue_an_order_falls_between_an_offer_and_its_replacement() {
+    assert_never(ReplacementInParts, Mix::Edits, 0..2_000);
 }
 
 #[test]
-#[should_panic(expected = "needs MatchByPrice")]
-fn known_issue_a_match_pairs_offers_by_price_whichever_came_first() {
-    assert_never(MatchByPrice, Mix::Orders);
+#[should_panic(expected = "needs RestsAcross")]
+fn known_issue_a_claim_takes_an_order_that_has_rested_across_an_unheard_one() {
+    assert_never(RestsAcross, Mix::Orders, 5_200..12_000);
 }
 
 fn assert_no_stall(seed: u64) {

@@ -1,0 +1,234 @@
+//! Orders get what they would have had in their turns, though they cross, wait or meet held offers (M2, C7, J9).
+
+use crate::script::*;
+use harbourline_types::*;
+
+fn prices(s: &Script, order: ActionId) -> Vec<Ticks> {
+    let trades = s.settled(order.group).into_iter();
+    trades
+        .filter(|it| [it.claimant.order, it.offer.order].contains(&order))
+        .map(|it| it.price)
+        .collect()
+}
+
+/// In a cut, an offer is crossed by one order, and then by so many `better` ones. Gives the first one's prices.
+fn first_to_cross(side: Side, better: usize) -> Vec<Ticks> {
+    let mut s = Script::delaying((2, 3), FENCED);
+    let bold = if side == Side::Buy { buy(101, 1) } else { sell(99, 1) };
+    s.cut.insert(BASE);
+    s.rest(0, Limit { side: side.opposite(), ..buy(100, 1) });
+    let first = s.rest(1, Limit { side, ..buy(100, 1) });
+    (0..better).for_each(|_| _ = s.rest(2, bold));
+    s.finish();
+    prices(&s, first)
+}
+
+#[test]
+fn a_match_gives_an_offer_to_the_first_order_that_crossed_it() {
+    assert_eq!(first_to_cross(Side::Buy, 200), [100]);
+    assert_eq!(first_to_cross(Side::Sell, 63), [100]);
+}
+
+#[test]
+#[should_panic(expected = "a later order had the offer")]
+fn known_issue_a_match_has_only_the_homes_best_64_offers() {
+    assert_eq!(first_to_cross(Side::Sell, 64), [100], "a later order had the offer");
+}
+
+/// What an ioc of this limit pays just after a sweep has tied the offer at 100. The sweep fails, and takes `lag` more to.
+fn behind_a_failing_sweep(limit: Ticks, lag: Millis) -> Vec<Ticks> {
+    let mut s = Script::new(4, 3);
+    [100, 101].into_iter().for_each(|price| _ = s.rest(0, on(2, sell(price, 1))));
+    s.cut.insert(QUOTE);
+    s.sweep(1, &[(on(2, buy(100, 1)), &[]), (on(4, buy(100, 1)), &[])]);
+    s.run_for(1);
+    let ioc = s.place(2, on(2, buy(limit, 1)), Ioc);
+    s.run_for(lag);
+    s.finish();
+    prices(&s, ioc)
+}
+
+#[test]
+fn the_first_sweep_that_fails_costs_no_other_order_its_price() {
+    assert_eq!([100, 101].map(|limit| behind_a_failing_sweep(limit, 0)), [[100]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "it passed the tied offer")]
+fn known_issue_an_order_passes_a_tie_that_outlasts_its_wait() {
+    assert_eq!(behind_a_failing_sweep(101, 3_000), [100], "it passed the tied offer");
+}
+
+#[test]
+#[should_panic(expected = "it passed size that came back")]
+fn known_issue_an_order_passes_size_whose_fill_then_aborts() {
+    let paid = |is_held| {
+        let mut s = Script::new(2, 3);
+        [100, 101].into_iter().for_each(|price| _ = s.rest(0, sell(price, 1)));
+        s.deaf.insert(QUOTE);
+        s.place(1, buy(if is_held { 100 } else { 99 }, 1), Ioc);
+        s.run_for(1_900);
+        let later = s.place(2, buy(101, 1), Ioc);
+        s.run_for(200);
+        s.deaf.clear();
+        s.finish();
+        assert_eq!(s.trades, 1);
+        prices(&s, later)
+    };
+    assert_eq!(paid(false), [100]);
+    assert_eq!(paid(true), [100], "it passed size that came back");
+}
+
+/// A request has a post-only bid for `lots` that crosses, and then an ioc. Another's ioc follows at once.
+fn behind_a_post_only_order(lots: Lots, is_gone: bool) -> [Result<Lots, Reason>; 2] {
+    let mut s = Script::new(2, 3);
+    let crossed = s.rest(0, sell(100, 1));
+    if is_gone {
+        s.cancel(0, crossed);
+        s.run_for(10);
+    }
+    let orders = [Order::new(buy(100, lots), PostOnly), Order::new(buy(100, 1), Ioc)];
+    let request = s.request(1, QUOTE, orders.map(Action::Place).into());
+    s.submit(1, &request);
+    s.run_for(1);
+    s.place(2, buy(100, 1), Ioc);
+    s.finish();
+    [0, 1].map(|at| s.outcome(request.id_at(at)))
+}
+
+#[test]
+fn no_order_passes_one_that_follows_a_post_only_order_in_its_request() {
+    assert_eq!(behind_a_post_only_order(1, false)[1], Ok(1));
+}
+
+#[test]
+fn a_post_only_order_keeps_its_funds_from_the_rest_of_its_request() {
+    assert_eq!(
+        behind_a_post_only_order(FUNDS / 100, true),
+        [Ok(0), Err(Reason::InsufficientFunds)]
+    );
+}
+
+#[test]
+fn a_replacement_has_a_place_or_is_refused_and_one_key_cannot_have_them_all() {
+    let mut s = Script::on(with_delay((2, 7), 200), crate::harness::Conditions::CALM, 1);
+    s.rest(6, buy(100, 1));
+    let replace = |s: &mut Script, by, old, price| {
+        s.act(by, BASE, crate::endings::replacing(old, sell(price, 1), Ioc))
+    };
+    for (keys, outcome) in [(4, Err(Reason::Contended)), (1, Ok(1))] {
+        let olds = Vec::from_iter((0..1_024).map(|n| s.place(n % keys, sell(500, 1), Gtc)));
+        let old = s.rest(4, sell(500, 1));
+        (0..).zip(olds).for_each(|(n, old)| _ = replace(&mut s, n % keys, old, 400));
+        s.run_for(5);
+        let last = replace(&mut s, 4, old, 100);
+        s.run_for(5);
+        s.place(5, sell(100, 1), Ioc);
+        assert_eq!(s.outcome(last), outcome, "{keys} keys");
+        s.run_for(1_000);
+        s.rest(6, buy(100, 1));
+    }
+    s.finish();
+}
+
+/// The old offer's end waits for an order that needs a round trip for each 1,024 offers.
+#[test]
+#[should_panic(expected = "a later order passed the replacement")]
+fn known_issue_a_place_lapses_while_its_order_still_waits() {
+    let gets = |ahead| {
+        let mut s = Script::on(with_delay((2, 4), FENCED), crate::harness::Conditions::CALM, 1);
+        s.flood(0, Order::new(sell(100, 1), Gtc), ahead);
+        s.rest(0, buy(50, 1));
+        let old = s.rest(1, sell(100, 1));
+        s.conditions.delay_ms = (200, 200);
+        s.place(2, buy(100, ahead as Lots), Ioc);
+        let new = s.act(1, BASE, crate::endings::replacing(old, sell(50, 1), Ioc));
+        s.run_for(5);
+        s.place(3, sell(50, 1), Ioc);
+        s.outcome(new)
+    };
+    assert_eq!(gets(2_000), Ok(1));
+    assert_eq!(gets(6_000), Ok(1), "a later order passed the replacement");
+}
+
+#[test]
+fn a_sweep_does_not_hold_an_offer_from_the_older_one_that_has_its_funds() {
+    let mut s = Script::new(3, 2);
+    s.rest(1, on(2, sell(200, FUNDS / 10 - 1)));
+    let bids = [0, 2].map(|market| [s.rest(0, on(market, buy(20, 1)))]);
+    let [a, b] = [(on(0, sell(20, 1)), &bids[0][..]), (on(2, sell(20, 1)), &bids[1][..])];
+    let (began, older) = (s.now, s.sweep(1, &[b, a]));
+    s.run_for(1);
+    let younger = s.sweep(1, &[a, b]);
+    assert_eq!(s.outcome(older), Ok(2));
+    assert!(s.outcome(younger).is_err());
+    assert!(s.now - began < 500, "only a timer ended their waits");
+    s.finish();
+}
+
+#[test]
+fn a_gtc_takes_an_offer_that_gives_way_as_an_ioc_would() {
+    let later_order_gets = |gives_way| {
+        let mut s = Script::delaying((2, 3), 200);
+        s.rest(0, sell(100, 1));
+        if gives_way {
+            let own = s.place(0, buy(100, 1), Ioc);
+            s.answer(own);
+            s.run_for(40);
+        }
+        s.rest(1, buy(100, 1));
+        let later = s.place(2, buy(100, 1), Ioc);
+        s.finish();
+        s.outcome(later).unwrap()
+    };
+    assert_eq!(later_order_gets(false), 0);
+    assert_eq!(later_order_gets(true), 0, "a later ioc took what the gtc could not");
+}
+
+#[test]
+fn no_end_takes_an_offer_from_an_order_that_has_come_to_rest_across_it() {
+    for (way, ending) in (0..5).flat_map(|way| [(way, 0), (way, 1)]) {
+        let mut s = Script::delaying((2, 2), FENCED);
+        let orders = [(0, sell(100, 1)), (1, buy(100, 1))].map(|(by, it)| s.place(by, it, Gtc));
+        // Each group hears of the other's order only with its question or its answer.
+        s.conditions.delay_ms = (400, 400);
+        s.run_for(10);
+        s.conditions.delay_ms = (1, 1);
+        let order = orders[ending];
+        let action = match crate::fences::ways_back(order)[way].clone() {
+            Action::Place(new) if ending == 1 => Action::Place(Order { limit: buy(50, 1), ..new }),
+            other => other,
+        };
+        s.act(ending as u64, order.group, action);
+        s.run_for(20);
+        s.finish();
+        assert_eq!(s.trades, 1, "way {way} for order {ending}");
+    }
+}
+
+/// Whether a sweep of so many `legs` fills, which waits out a cut of over a second ahead of a replacement.
+fn sweep_fills_after_a_cut(legs: usize) -> bool {
+    let mut s = Script::delaying((3, 4), FENCED);
+    let old = s.rest(3, buy(90, 1));
+    s.rest(0, on(2, buy(100, 1)));
+    s.cut.insert(BASE);
+    s.rest(0, sell(100, 2));
+    s.rest(1, buy(100, 1));
+    let sweep = s.sweep(2, &[(buy(100, 1), &[][..]), (on(2, sell(100, 1)), &[])][..legs]);
+    s.run_for(1);
+    s.act(3, QUOTE, crate::endings::replacing(old, buy(101, 1), Gtc));
+    s.run_for(1_100);
+    s.finish();
+    s.outcome(sweep).is_ok()
+}
+
+#[test]
+fn a_match_heeds_a_sweep_that_one_group_grants() {
+    assert!(sweep_fills_after_a_cut(1));
+}
+
+#[test]
+#[should_panic(expected = "a later order had the offer")]
+fn known_issue_a_replacement_is_matched_before_a_sweep_of_several_groups() {
+    assert!(sweep_fills_after_a_cut(2), "a later order had the offer");
+}

@@ -1,0 +1,13 @@
+# A match paired offers by price, whichever came first
+
+**Found by** the ledger's search for an instant exchange that explains a race.
+
+**How it showed.** Two bids came to rest across an ask that their group had not heard of. The later, higher one had the ask.
+
+**Cause.** A match walked both halves best first.
+
+**Fix.** It takes them in order of escrow. [601](../601-pairing-by-escrow.md) has the choices.
+
+**Tests.** In `market`: `turns::a_match_gives_an_offer_to_the_first_order_that_crossed_it`.
+
+**Left.** Expected to fail: `turns::known_issue_a_match_has_only_the_homes_best_64_offers` and `instant::known_issue_a_claim_takes_an_order_that_has_rested_across_an_unheard_one`. 601 says why.
