@@ -8,8 +8,10 @@
 
 **Cause.** A newcomer takes its own terms from its file, and nothing compared that with what the founders had admitted.
 
-**Fix.** On an empty disk, a member of a group that has yet to work waits until two members of a founding group name what has joined under its number. It exits if that is not its file. Stopping the ledger when the founders' message came would be too late: the group would have acknowledged messages, and could not start afresh.
+**Fix.** On an empty disk, a member of an added group waits until two members of a founding group name what has joined under its number. It exits if that is not its file. Stopping the ledger when the founders' message came would be too late: the group would have acknowledged messages, and could not start afresh.
 
-**Cost.** A new asset's peers no longer run before it has joined.
+At first a member skipped this if two mates had worked. An independent test started a fourth with the wrong decimals, and a payment of 5 that it prepared moved 500.
+
+**Cost.** A new asset's peers no longer run before it has joined, and a wiped one needs a founding group in reach.
 
 **Test.** `a_new_group_starts_only_from_the_file_that_the_founders_approved`.

@@ -10,6 +10,8 @@
 
 **Fix.** An empty directory takes the format that two mates have worked in. `status` shows the rules that two members have, and names differing rules as the reason why two groups do not trade.
 
+An independent test of this fix found that such a member then agreed to an upgrade at any time, as one does whose operator just starts the new program. Three wipes upgraded a group early. It now starts as one that has withdrawn.
+
 **Limit.** If no two mates answer at that start, it still takes its program's format, and must be wiped again.
 
 **Test.** `a_wiped_member_takes_the_format_of_its_group`.

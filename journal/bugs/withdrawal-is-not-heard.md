@@ -8,6 +8,6 @@
 
 **Cause.** `--withdraw` only wrote a file. The group goes by the last word that it has ordered, and cannot know the file of a peer that is down.
 
-**Fix.** The command waits until its peer shows that the group has ordered the withdrawal. Otherwise it fails, and says that the staging still counts.
+**Fix.** The command waits until its peer shows that the group has ordered the withdrawal. Otherwise it fails, and says that the staging still counts. It waits even if no program is staged, since a member also agrees by being started with the new one.
 
 **Test.** `a_withdrawal_fails_until_the_group_has_heard_it`.

@@ -89,7 +89,7 @@ fn await_withdrawal(data: &Path, upgrade: &Upgrade) -> Result<()> {
         Some(peer["working"] == true && peer["upgrade"]["staged"][seat].is_null())
     };
     let deadline = Instant::now() + TIMEOUT;
-    while upgrade.program().exists() && is_heard() != Some(true) {
+    while is_heard() != Some(true) {
         ensure!(
             Instant::now() < deadline,
             "the withdrawal is saved, but your staging counts until the group has heard of it. \

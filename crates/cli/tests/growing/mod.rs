@@ -228,10 +228,18 @@ fn a_new_group_starts_only_from_the_file_that_the_founders_approved() {
         let (code, log) = network.await_end(name);
         assert!(code == Some(1) && log.contains("use the file that they approved"), "{log}");
     }
+    fs::rename(network.path("TIN.json"), network.path("wrong.json")).unwrap();
     fs::write(network.path("TIN.json"), right).unwrap();
     members.iter().for_each(|name| network.start(name, "true"));
     network.await_groups(3);
     assert!(network.ok("balances --asset TIN --key seller").contains("1.000000"));
+
+    network.stop("TIN-0", "KILL");
+    fs::remove_dir_all(network.path("TIN-0/data")).unwrap();
+    fs::remove_file(network.path("genesis.roster.json")).unwrap();
+    fs::rename(network.path("wrong.json"), network.path("TIN.json")).unwrap();
+    network.start("TIN-0", "true");
+    assert_eq!(network.await_end("TIN-0").0, Some(1));
 }
 
 #[test]

@@ -57,6 +57,38 @@ fn a_wiped_member_takes_the_format_of_its_group() {
     fs::remove_dir_all(rig.data("BTC-0")).unwrap();
     rig.start_with(&installed, "BTC-0");
     rig.await_ready(&rig.programs.old, [4; 4]);
+    rig.stage(&["BTC-1".to_owned()], 86_400);
+    let staged = || {
+        let times = rig.status("BTC-0")?["upgrade"]["staged"].take();
+        Some(Vec::from_iter(times.as_array()?.iter().filter_map(Value::as_u64)))
+    };
+    let times = eventually("the staging", || staged().filter(|all| all.iter().any(|it| *it > 0)));
+    assert_eq!(times.len(), 1, "the wiped member has agreed to an upgrade");
+}
+
+#[test]
+fn a_split_of_the_founders_in_the_last_format_ends_with_the_upgrade() {
+    let rig = Rig::start(Programs::from_the_last_format(), 17935);
+    let network = &rig.network;
+    network.ok("key new --key seller");
+    network.propose("TIN", 40, "").unwrap();
+    let file = fs::read_to_string(network.path("TIN.json")).unwrap();
+    for (name, old, new) in
+        [("rival", "decimals\": 3", "decimals\": 6"), ("anew", "group\": 4", "group\": 5")]
+    {
+        fs::write(network.path(name), file.replace(old, new)).unwrap();
+    }
+    network.decide("asset approve TIN.json", &["BTC", "EUR"]);
+    network.decide("asset approve rival --despite-rival", &["GOLD", "WITNESS"]);
+    rig.stage(&everyone(), 0);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    for name in ["BTC", "EUR", "GOLD"].into_iter().flat_map(members) {
+        let approval = format!("asset approve anew --config {name}/node.toml");
+        eventually("the symbol to be free", || network.run(&approval).ok());
+    }
+    eventually("TIN to join", || {
+        network.ok("asset list --config BTC-0/node.toml").find("TIN has joined")
+    });
 }
 
 #[test]

@@ -124,25 +124,25 @@ impl Exchange {
         } else if admissions.backers(newcomer).len() >= Panel::full(genesis).quorum() {
             self.admit_newcomer(newcomer, out);
         } else {
-            self.give_up_if_split(number, newcomer, out);
+            self.give_up_if_split(number, out);
         }
     }
 
     /// For splits that an upgrade has carried over.
-    pub(super) fn give_up_split_numbers(&mut self, any: &Newcomer, out: &mut Output) {
+    pub(crate) fn give_up_split_numbers(&mut self, out: &mut Output) {
         for number in Vec::from_iter(self.cx.listings.admissions.heard.keys().copied()) {
-            self.give_up_if_split(number, any, out);
+            self.give_up_if_split(number, out);
         }
     }
 
-    fn give_up_if_split(&mut self, number: GroupId, any: &Newcomer, out: &mut Output) {
+    fn give_up_if_split(&mut self, number: GroupId, out: &mut Output) {
         let (genesis, admissions, own) =
             (&self.cx.genesis, &self.cx.listings.admissions, self.cx.group);
         if genesis.is_founder(own)
             && !admissions.has_given_up(own, number)
             && admissions.is_split(genesis, number)
         {
-            let asset = Asset { symbol: String::new(), ..any.asset.clone() };
+            let asset = Asset { symbol: String::new(), ..genesis[own].clone() };
             let nobody = Newcomer { group: number, asset };
             self.speak_for(&nobody, genesis.founders(), out);
             self.hear_of_newcomer(own, &nobody, out);

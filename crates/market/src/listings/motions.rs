@@ -18,9 +18,6 @@ impl Exchange {
     /// A motion that would change nothing only takes back its member's last on that matter.
     fn count_motion(&mut self, motion: &Motion, out: &mut Output) {
         let (Motion { by, measure, .. }, now) = (motion, self.cx.now);
-        if let Measure::Admit(newcomer) = measure {
-            self.give_up_split_numbers(newcomer, out);
-        }
         let would_change = self.would_change(measure);
         let motions = &mut self.cx.listings.motions;
         motions.sequences[by.index()] = motion.sequence;

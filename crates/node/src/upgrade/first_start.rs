@@ -9,19 +9,21 @@ use std::time::Duration;
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
-/// Gives the format that two mates have worked in, if there is one. A group that has yet to work and
-/// is not in the genesis file waits until it has been admitted, and just as its own file has it (L6).
-pub fn await_group(config: &Config) -> Result<Option<Rules>> {
+/// The format that two mates have worked in, if there is one.
+pub fn format_of_mates(config: &Config) -> Result<Option<Rules>> {
+    let mates = statuses_of_mates(config)?;
+    let worked = mates.iter().filter(|it| it["height"].as_u64() > Some(0));
+    let format = said_by_two(worked.filter_map(|it| it["versions"]["rules"].as_u64()));
+    Ok(format.and_then(|it| it.try_into().ok()).map(Rules))
+}
+
+/// Returns once the peer's asset has been admitted just as its own file has it, if it needs that (L6).
+pub fn await_admission(config: &Config) -> Result<()> {
     let setup = crate::seats::setup(config)?;
     let (genesis, mut has_waited) = (&setup.genesis, false);
+    let Some(own) = genesis.newcomer(setup.id.group()) else { return Ok(()) };
     let mut roster = crate::roster::load(config, genesis)?;
     loop {
-        let mates = statuses_of_mates(config)?;
-        let worked = mates.iter().filter(|it| it["height"].as_u64() > Some(0));
-        let format = said_by_two(worked.filter_map(|it| it["versions"]["rules"].as_u64()));
-        let (None, Some(own)) = (format, genesis.newcomer(setup.id.group())) else {
-            return Ok(format.and_then(|it| it.try_into().ok()).map(Rules));
-        };
         let admitted_by = |status: &Value| {
             let joined = serde_json::from_value(status["admissions"]["joined"].clone());
             joined
@@ -43,7 +45,7 @@ pub fn await_group(config: &Config) -> Result<Option<Rules>> {
                 own.group,
                 own.digest()
             );
-            return Ok(None);
+            return Ok(());
         }
         if !std::mem::replace(&mut has_waited, true) {
             tracing::warn!("this peer starts once a founding group says that its asset has joined");

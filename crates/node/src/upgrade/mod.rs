@@ -54,7 +54,7 @@ impl Onward {
             onward.go()?;
         }
         let is_ours = Upgrade::to_this(&config.data_dir).is_signed();
-        let found = if found.is_some() { found } else { first_start::await_group(config)? };
+        let found = if found.is_some() { found } else { format_for_empty_disk(config)? };
         if let Some(found) = found.filter(|found| *found < Rules::NEWEST && !is_ours) {
             run_previous(onward.all_args(), config, found)?;
         }
@@ -104,7 +104,9 @@ impl Onward {
             flag::register_conditional_shutdown(signal, 0, self.is_leaving.clone())?;
         }
         if self.caller.is_some() && self.staged().is_none() {
-            tracing::warn!("the upgrade was withdrawn, and waits for `harbourline member upgrade`");
+            tracing::warn!(
+                "no upgrade is staged here, so it waits for `harbourline member upgrade`"
+            );
         }
         let onward = self.clone();
         let (mut told, mut gap, mut asked_at) = (None, FIRST_GAP, Instant::now());
@@ -143,6 +145,17 @@ impl Onward {
         let output = command.stdin(Stdio::null()).output().ok()?;
         output.status.success().then_some(output.stdout)
     }
+}
+
+fn format_for_empty_disk(config: &Config) -> Result<Option<Rules>> {
+    first_start::await_admission(config)?;
+    let older = first_start::format_of_mates(config)?.filter(|it| *it < Rules::NEWEST);
+    let upgrade = Upgrade::to_this(&config.data_dir);
+    // Its operator's word went with the disk, so starting this program is no consent.
+    if older.is_some() && !upgrade.has_word() {
+        upgrade.withdraw()?;
+    }
+    Ok(older)
 }
 
 /// Has the program of the format before finish with a directory of the format `found`.
