@@ -13,6 +13,8 @@
 **Before the approval** nobody can prove the new address, so the old host still started. Each mate's status now lists the seats that it is connected to, and a start waits while two list its own. One may lie.
 A mate that is asked also sends something on each such connection, so that one to a host which has lost power ends within about 3 s. A peer with `--allow-faults` skips this, since tests run twins on purpose.
 
-**Left.** Nobody can see a twin that is cut off from its mates too.
+**The wait made a race,** which another test found. When the moved peer restarted, both saw the seat free, and both ran. A peer that has seen a twin for a second now starts only once that has been gone for 5 s.
 
-**Test.** `cli` `the_host_that_a_member_has_moved_from_does_not_start_beside_it` and `the_old_host_waits_beside_a_move_that_is_not_yet_approved`.
+**Left.** Nobody can see a twin that is cut off from its mates too. Two that start within the same moment, before either has a connection, also miss each other. Only a grant from the mates could close that, and they admit twins on purpose, so that neither can shut the other out.
+
+**Test.** `cli` `the_host_that_a_member_has_moved_from_does_not_start_beside_it` and `the_old_host_waits_beside_a_move_that_is_not_yet_approved`. `node` `a_twin_that_has_lasted_is_given_time_to_restart_and_a_leftover_is_not`.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures_util::future::select_all;
 use harbourline_types::{Genesis, GroupId, Millis, Pass, PeerId};
 use serde_json::Value;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::runtime::Handle;
@@ -19,8 +20,8 @@ const STATUS_KEPT: Duration = Duration::from_millis(200);
 /// The limits on connections already bound the memory of answers up to this size.
 const SMALL_ANSWER: usize = 32 << 10;
 
-/// When the peer was last asked for its status, and its answer if it gave one.
-type KeptStatus = (Instant, Option<Value>);
+/// When the peer was last asked for its status and when that ended, and its answer if it gave one.
+type KeptStatus = (Range<Instant>, Option<Value>);
 
 /// A clone shares everything but its caller's pass.
 #[derive(Clone)]
@@ -138,16 +139,33 @@ impl App {
         Ok(Bytes::from_owner(Counted(text, room)))
     }
 
-    /// The peer's own status.
+    /// The peer's own status, which may be a moment old.
+    pub async fn recent_status(self: &Arc<Self>) -> Result<Value> {
+        Ok(self.kept_status().await?.1)
+    }
+
+    /// The same, but it says `ready` only if the peer did so after this call. A disk may be wiped on that word.
     pub async fn status(self: &Arc<Self>) -> Result<Value> {
+        let called = Instant::now();
+        loop {
+            let (asking, status) = self.kept_status().await?;
+            if called <= asking.start || status["ready"] != true {
+                return Ok(status);
+            }
+            tokio::time::sleep_until(asking.end + STATUS_KEPT).await;
+        }
+    }
+
+    async fn kept_status(self: &Arc<Self>) -> Result<(Range<Instant>, Value)> {
         let (mut kept, app) = (self.status.clone().lock_owned().await, self.clone());
         // The lock goes with the question, so callers who hang up cannot multiply it.
         let ask = move || {
-            if kept.as_ref().is_none_or(|(at, _)| at.elapsed() > STATUS_KEPT) {
-                let status = (app.ask_status)();
-                *kept = Some((Instant::now(), status));
+            if kept.as_ref().is_none_or(|(asking, _)| asking.end.elapsed() >= STATUS_KEPT) {
+                let (began, status) = (Instant::now(), (app.ask_status)());
+                *kept = Some((began..Instant::now(), status));
             }
-            kept.as_ref()?.1.clone()
+            let (asking, status) = kept.clone()?;
+            Some((asking, status?))
         };
         let status = tokio::task::spawn_blocking(ask).await.ok().flatten();
         status.ok_or_else(|| Code::Unavailable.because("the peer's event loop does not answer"))

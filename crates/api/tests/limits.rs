@@ -5,7 +5,7 @@ use harbourline_types::{Genesis, PeerId, fixture};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -14,6 +14,7 @@ struct Server {
     address: SocketAddr,
     peer: TcpListener,
     statuses: Arc<AtomicU32>,
+    is_ready: Arc<AtomicBool>,
     _opening: tempfile::NamedTempFile,
 }
 
@@ -35,10 +36,11 @@ impl Server {
         let opening = tempfile::NamedTempFile::new().unwrap();
         opening.as_file().set_len(1 << 30).unwrap();
         let (address, statuses) = (listener.local_addr().unwrap(), Arc::new(AtomicU32::new(0)));
-        let asked = statuses.clone();
+        let is_ready = Arc::new(AtomicBool::new(false));
+        let (asked, ready) = (statuses.clone(), is_ready.clone());
         let status = Arc::new(move || {
             asked.fetch_add(1, Relaxed);
-            Some(serde_json::json!({ "ready": false }))
+            Some(serde_json::json!({ "ready": ready.load(Relaxed) }))
         });
         let (genesis, opening_file) = (Genesis::new(file).unwrap().into(), opening.path().into());
         let (listener, admin_listener, proxies) = (Some(listener), None, Vec::new());
@@ -55,7 +57,7 @@ impl Server {
             limits,
         };
         harbourline_api::spawn(setup).unwrap();
-        Server { address, peer, statuses, _opening: opening }
+        Server { address, peer, statuses, is_ready, _opening: opening }
     }
 
     fn send(&self, text: &str) -> TcpStream {
@@ -84,6 +86,15 @@ fn assert_refused(answer: &str, status: u16, code: &str) {
     let fits = answer.starts_with(&format!("HTTP/1.1 {status} "));
     assert!(fits && answer.contains(&format!(r#""code":"{code}""#)), "{answer}");
     assert_eq!(answer.contains("\r\nretry-after: 1\r\n"), matches!(status, 429 | 503), "{answer}");
+}
+
+#[test]
+fn a_caller_is_not_told_ready_on_a_word_from_before_its_call() {
+    let server = Server::start(Limits::default());
+    server.is_ready.store(true, Relaxed);
+    assert!(server.get("/ready").starts_with("HTTP/1.1 200 "));
+    server.is_ready.store(false, Relaxed);
+    assert_refused(&server.get("/ready"), 503, "catching_up");
 }
 
 #[test]

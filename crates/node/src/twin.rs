@@ -7,10 +7,15 @@ use harbourline_link::blocking::Session;
 use harbourline_types::{Genesis, PeerId, PublicKey, Seat};
 use std::collections::BTreeSet;
 use std::net::TcpListener;
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A twin that was seen for this long was no leftover of this peer's last run, and may only be restarting.
+const LIVE_AFTER: Duration = Duration::from_secs(1);
+/// So it must stay away for this long. Otherwise both would find the seat free at the same moment.
+const RESTART_TAKES: Duration = Duration::from_secs(5);
 
 /// Returns once no such peer answers, or is connected to two mates. It cannot see one that is out of
 /// everybody's reach. A peer that is to be given faults `may_be_twin` of one that only its mates see.
@@ -28,7 +33,7 @@ pub fn wait_until_alone(
         let dialled = config.addresses.get(address).unwrap_or(address);
         Session::open(dialled, genesis.id(), ANSWER_WITHIN).is_ok_and(|it| it.key() == Some(key))
     };
-    let mut has_warned = false;
+    let mut seen: Option<Range<Instant>> = None;
     loop {
         let Whereabouts { known, told, links } = ask_mates(config, genesis, id, key);
         // If it waited, it would take over whenever that one paused.
@@ -37,15 +42,25 @@ pub fn wait_until_alone(
         }
         let found = at_once(known, |address| answers(&address).then_some(address));
         let elsewhere = (links >= 2 && !may_be_twin).then(|| "one that its mates see".to_owned());
-        let Some(address) = found.into_iter().flatten().next().or(elsewhere) else { return Ok(()) };
-        if !std::mem::replace(&mut has_warned, true) {
-            tracing::warn!(
-                address,
-                "a peer with this key runs there; this one starts once it stops"
-            );
+        let now = Instant::now();
+        match (found.into_iter().flatten().next().or(elsewhere), &mut seen) {
+            (Some(address), None) => {
+                tracing::warn!(
+                    address,
+                    "a peer with this key runs there; this one starts once it stops"
+                );
+                seen = Some(now..now);
+            }
+            (Some(_), Some(seen)) => seen.end = now,
+            (None, Some(seen)) if may_be_restarting(seen, now) => {}
+            (None, _) => return Ok(()),
         }
         std::thread::sleep(LOOK_EVERY);
     }
+}
+
+fn may_be_restarting(seen: &Range<Instant>, now: Instant) -> bool {
+    seen.start + LIVE_AFTER <= seen.end && now < seen.end + RESTART_TAKES
 }
 
 struct Whereabouts {
@@ -94,4 +109,12 @@ fn at_once<T: Send, R: Send>(
         let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| work(item))));
         threads.into_iter().map(|it| it.join().expect("dialling does not panic")).collect()
     })
+}
+
+#[test]
+fn a_twin_that_has_lasted_is_given_time_to_restart_and_a_leftover_is_not() {
+    let began = Instant::now();
+    let at = |seconds| began + Duration::from_secs(seconds);
+    let waits = |(last_seen, now)| may_be_restarting(&(began..at(last_seen)), at(now));
+    assert_eq!([(0, 1), (3, 6), (3, 8)].map(waits), [false, true, false]);
 }

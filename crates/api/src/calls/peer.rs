@@ -13,7 +13,7 @@ pub async fn status(call: Call) -> Result<Response> {
 }
 
 pub async fn health(call: Call) -> Result<&'static str> {
-    call.app.status().await.map(|_| "ok\n")
+    call.app.recent_status().await.map(|_| "ok\n")
 }
 
 pub async fn ready(call: Call) -> Result<&'static str> {
@@ -38,7 +38,7 @@ async fn who_answers(call: &Call) -> Vec<(String, bool)> {
 }
 
 pub async fn metrics(call: Call) -> Result<Response> {
-    let (status, answers) = tokio::join!(call.app.status(), who_answers(&call));
+    let (status, answers) = tokio::join!(call.app.recent_status(), who_answers(&call));
     let text = crate::metrics::text(&status?, &answers);
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text).into_response())
 }
