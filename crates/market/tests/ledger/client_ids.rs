@@ -440,3 +440,38 @@ fn an_edit_that_keeps_its_size_is_no_repeat_of_one_that_gave_a_size() {
         assert_eq!(second.map(|it| it.same), Some(first_keeps == second_keeps));
     }
 }
+
+/// journal/bugs/sound-order-superseded-after-refusal.md
+#[test]
+#[should_panic(expected = "a sound try that was signed after the refusal is refused")]
+fn known_issue_a_refusal_bars_a_later_try_that_has_not_heard_of_it() {
+    let outcome = |has_heard: bool| {
+        let mut s = Script::new(2, 2);
+        let refused = new_try(&mut s, unfunded());
+        assert_eq!(outcome_of(&mut s, &refused), Err(Reason::InsufficientFunds));
+        let sound = new_try(&mut s, quote(9));
+        let seen = if has_heard { sound.seen.clone() } else { refused.seen };
+        outcome_of(&mut s, &Request { seen, ..sound })
+    };
+    assert_eq!(outcome(true), Ok(0));
+    assert_eq!(outcome(false), Ok(0), "a sound try that was signed after the refusal is refused");
+}
+
+/// journal/bugs/crowded-group-forgets-client-ids.md
+#[test]
+#[should_panic(expected = "a retry after three minutes gets no answer")]
+fn known_issue_a_crowded_group_soon_forgets_a_retrys_answer() {
+    let is_answered = |room| {
+        let mut s = Script::new(2, 2);
+        s.set_room(room);
+        s.rest(1, buy(9, 100));
+        let sale = Action::Place(Order::new(sell(9, 1), Ioc));
+        ["a", "b", "c"].into_iter().for_each(|name| _ = named(&mut s, 0, name, &sale));
+        wait(&mut s, 3 * limits::OTHER_ID_MS);
+        let retry = named(&mut s, 0, "c", &sale);
+        duplicate(&mut s, retry).is_some()
+    };
+    assert!(is_answered(Room::STANDARD));
+    let crowded = Room { order_answers: 2, ..Room::STANDARD };
+    assert!(is_answered(crowded), "a retry after three minutes gets no answer");
+}

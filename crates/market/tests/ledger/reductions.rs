@@ -371,3 +371,52 @@ fn an_edit_that_is_held_up_past_the_turn_of_its_end_trades_only_what_that_leaves
         }
     }
 }
+
+/// One trader that is short of funds places, retries, edits, reduces and cancels, and its requests
+/// arrive in any order.
+#[test]
+fn requests_that_overtake_each_other_are_all_answered_and_no_reduced_order_rests_larger() {
+    use rand::{Rng, SeedableRng, seq::IndexedRandom};
+    for_each_seed("0..100", |seed| {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut s = Script::delaying((2, 2), [0, 50, FENCED][seed as usize % 3]);
+        s.rest(0, sell(900, FUNDS / 10 - 25));
+        let (mut requests, mut orders) = (Vec::<Request>::new(), vec![s.rest(0, sell(101, 10))]);
+        for _ in 0..30 {
+            let order = *orders[orders.len().saturating_sub(3)..].choose(rng).unwrap();
+            let limit = sell(rng.random_range(99..103), rng.random_range(1..15));
+            let tif = *[Gtc, Gtc, Gtc, PostOnly, Ioc].choose(rng).unwrap();
+            let action = match rng.random_range(0..8) {
+                0..2 => Action::Place(Order::new(limit, tif)),
+                2..4 => replacing(order, limit, tif),
+                4..7 => Action::Reduce { order, market: MarketId(0), lots: limit.lots / 3 },
+                _ => Action::Cancel { order },
+            };
+            let name = Extra::ClientId((requests.len() as u64).into());
+            for _ in 0..1 + u8::from(rng.random_ratio(1, 5)) {
+                let mut request = s.request(0, BASE, vec![action.clone()]);
+                request.extras.push((0, name.clone()));
+                orders.extend(action.is_order().then(|| request.id_at(0)));
+                requests.insert(requests.len().saturating_sub(rng.random_range(0..5)), request);
+            }
+        }
+        for request in &requests {
+            s.submit(0, request);
+            match rng.random_range(0..10) {
+                0..3 => _ = s.place(1, buy(rng.random_range(99..102), 2), Gtc),
+                3 => _ = s.cut.insert(QUOTE),
+                4..7 => s.cut.clear(),
+                _ => {}
+            }
+            s.run_for(*[0, 0, 3, 10, 60, 400].choose(rng).unwrap());
+        }
+        s.finish();
+        for request in requests {
+            if let Record::Reduced(reduced) = s.answer(request.id_at(0)) {
+                let fate = s.groups[BASE.index()].exchange.fate(&reduced.order);
+                let Fate::Answered { filled, open, .. } = fate else { continue };
+                assert!(open.map_or(filled, |it| it.limit.lots) <= reduced.size);
+            }
+        }
+    });
+}
