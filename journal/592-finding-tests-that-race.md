@@ -20,3 +20,11 @@ Starving or pausing a peer slows its clients along with it. A test races when a 
 | Nobody fills a group | Its thousands of round trips outlasted its two minutes. | None. |
 
 To repeat it, give `DelayLine` a delay to all other groups in `Driver::open`.
+
+## The whole suite at a load of 250 on 32 cores
+
+| Test | Cause | Change |
+|---|---|---|
+| Four hosts share a trace | One action too few was sent. By the code, a cancel took its order back before that had left, and is counted apart. | It counts both kinds. |
+| A forged refusal as out of reach | A breach was found in a time that the forgery excuses. By the code, the real run had such a refusal too. | It looks for the forged action's id. |
+| A large batch of retries | Python's only broker took so long that the call ended as `CutOff`. | None. |

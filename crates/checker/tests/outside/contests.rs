@@ -92,7 +92,9 @@ fn a_refusal_as_out_of_reach_is_caught_unless_a_fault_ended_within_10_s() {
         });
         let to_ms = sent.min().unwrap() - fault_ended_ms_before;
         let outage = Outage { from_ms: to_ms - 25_000, to_ms, groups: Vec::new() };
-        forgery.with(Event::Outage(outage)).breaks("groups are in reach")
+        // On a slow machine the real run may have such refusals too.
+        let breaches = forgery.with(Event::Outage(outage)).breaches("groups are in reach");
+        breaches.iter().any(|it| it.contains(&format!("{id:?}")))
     };
     assert_eq!([10_000, 10_001, 30_000].map(refused), [false, true, true]);
 }

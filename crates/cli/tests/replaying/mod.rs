@@ -68,6 +68,11 @@ impl Run {
     }
 
     #[track_caller]
+    /// With the cancels that took their order back before it had been sent.
+    pub fn actions(&self) -> u64 {
+        self.count("/actions") + self.count("/left_out")
+    }
+
     pub fn assert_clean(&self) {
         assert_eq!(self.json("report")["audit"], "ok");
         assert_eq!((self.count("/unanswered"), self.count("/open_fills")), (0, 0));
