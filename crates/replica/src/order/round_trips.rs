@@ -15,6 +15,13 @@ struct Path {
     window_ends: Micros,
 }
 
+impl Path {
+    /// A quiet path may have had only one slow sample in each window, so the mean bounds this.
+    fn least(&self) -> Micros {
+        self.least[0].min(self.least[1]).min(self.mean)
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct RoundTrips([Path; SEATS]);
 
@@ -38,14 +45,12 @@ impl RoundTrips {
 
     /// How much of that is spent in queues.
     pub fn queueing(&self, seats: Seats) -> Micros {
-        self.second_highest(seats, |path| {
-            path.mean.saturating_sub(path.least[0].min(path.least[1]))
-        })
+        self.second_highest(seats, |path| path.mean - path.least())
     }
 
     /// The least that it has lately been.
     pub fn distance(&self, seats: Seats) -> Micros {
-        self.second_highest(seats, |path| path.least[0].min(path.least[1]))
+        self.second_highest(seats, Path::least)
     }
 
     /// The one of `seats` with the least round trip, if any has been timed.
@@ -70,7 +75,7 @@ impl RoundTrips {
     }
 
     fn least(&self, seat: usize) -> Micros {
-        self.0[seat].least[0].min(self.0[seat].least[1])
+        self.0[seat].least()
     }
 
     /// No single member can raise this.
@@ -83,6 +88,15 @@ impl RoundTrips {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_few_slow_samples_far_apart_make_no_distance_longer_than_its_round_trip() {
+        let mut trips = RoundTrips::default();
+        for (sample, now) in [(1_000, 0), (300_000, WINDOW), (300_000, 2 * WINDOW)] {
+            (1..SEATS).for_each(|seat| trips.record(seat, sample, now));
+        }
+        assert!(trips.distance(Seats::ALL) <= trips.typical(Seats::ALL));
+    }
 
     #[test]
     fn queueing_is_the_excess_over_the_least_round_trip_and_takes_two_members() {
