@@ -5,10 +5,14 @@ use harbourline_link::wire::{Agreement, Mismatch, Notice};
 use harbourline_link::{frame, tls};
 use harbourline_types::{NetworkId, PublicKey, limits};
 use std::io;
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio_rustls::{TlsConnector, client::TlsStream};
+
+/// TCP doubles its wait at each try, so a new dial finds a healed link sooner than an old one.
+const CONNECT_WITHIN: Duration = Duration::from_secs(4);
 
 /// Who answered a dial.
 pub enum Dialled {
@@ -23,7 +27,7 @@ pub async fn dial(
     address: &str,
     expected: Option<PublicKey>,
 ) -> io::Result<Dialled> {
-    let socket = TcpStream::connect(address).await?;
+    let socket = tokio::time::timeout(CONNECT_WITHIN, TcpStream::connect(address)).await??;
     socket.set_nodelay(true)?;
     let connector = TlsConnector::from(tls::client_config(network));
     let mut stream = connector.connect(tls::server_name(), socket).await?;

@@ -3,7 +3,8 @@
 
 mod mock;
 
-use harbourline_types::{Fetch, GroupId, PeerId, Reason, Select, TimeInForce};
+use harbourline_client::{Config, Core, Output};
+use harbourline_types::{Fetch, GroupId, PeerId, Reason, Select, TimeInForce, fixture, io::Now};
 use mock::*;
 
 const LOCAL: [u16; 4] = [0, 5, 10, 15];
@@ -124,4 +125,26 @@ fn a_search_of_history_is_not_repeated_for_being_slower_than_an_order() {
     world.is_stirred = true;
     world.run(1000);
     assert_eq!((world.others.len(), world.core.resent()), (1, 0));
+}
+
+/// Those are the three round trips of a dial, on a link of 800 ms.
+#[test]
+fn a_dial_may_take_almost_five_seconds() {
+    let config = Config::default();
+    let (mut core, mut out) =
+        (Core::new(fixture::small_network(6, 1, 1).0, config, [7; 32]), Vec::new());
+    for monotonic in (0..=4_800).map(|ms| ms * MS) {
+        core.poll(Now { monotonic, wall: 0 }, &mut out);
+    }
+    let dials = out.iter().filter(|it| matches!(it, Output::Connect { .. })).count();
+    assert!(dials > 0 && !out.iter().any(|it| matches!(it, Output::Close(_))));
+}
+
+#[tokio::test]
+async fn the_assets_are_learnt_though_each_inquiry_takes_over_three_seconds() {
+    let served = Served::start(Manner::Honest).await;
+    served.client.time(GroupId(0)).await.unwrap();
+    served.brokers().manners.extend((0..8).map(|it| (PeerId(it), Manner::Delay(3_050 * MS))));
+    let client = served.client.with_timeout(std::time::Duration::from_secs(60));
+    assert_eq!(client.all_assets().await.unwrap().len(), 2);
 }

@@ -10,7 +10,11 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// A session with one broker, all of which must end by one deadline.
+/// About as many round trips as a session takes: to connect, to shake hands, and for one question.
+const ROUND_TRIPS: u32 = 4;
+
+/// A session with one broker, all of which must end by one deadline. That allows for the link's length
+/// besides the caller's timeout, so a distant peer is not taken for one that is down.
 pub struct Session {
     stream: StreamOwned<ClientConnection, TcpStream>,
     buffer: BytesMut,
@@ -39,12 +43,17 @@ impl Session {
         config: Arc<ClientConfig>,
         timeout: Duration,
     ) -> io::Result<Session> {
-        let deadline = Instant::now() + timeout;
-        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
+        let began = Instant::now();
+        let connect = |address| {
+            let dialled = Instant::now();
+            TcpStream::connect_timeout(&address, timeout).map(|it| (it, dialled.elapsed()))
+        };
+        let mut connected = Err(io::ErrorKind::AddrNotAvailable.into());
         for address in address.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, timeout));
+            connected = connected.or_else(|_| connect(address));
         }
-        let socket = socket?;
+        let (socket, round_trip) = connected?;
+        let deadline = began + timeout + ROUND_TRIPS * round_trip;
         socket.set_nodelay(true)?;
         let tls = ClientConnection::new(config, tls::server_name());
         let stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);

@@ -3,7 +3,9 @@
 use super::pace::{MS, SECOND};
 use harbourline_types::{ClientMessage, GroupId, Micros};
 
-/// How long a connection may take to say Welcome, or stay mute, before it is dialled again.
+/// How long a connection may take to say Welcome, which is three round trips.
+pub const WELCOME_WITHIN: Micros = 8 * SECOND;
+/// How long it may stay mute before it is dialled again.
 const GIVE_UP_AFTER: Micros = 4 * SECOND;
 const FIRST_REDIAL: Micros = 100 * MS;
 const LONGEST_REDIAL: Micros = 2 * SECOND;
@@ -120,6 +122,10 @@ impl Broker {
 
     pub fn is_connected(&self) -> bool {
         !matches!(self.link, Link::Down { .. })
+    }
+
+    pub fn is_on_first_dial(&self) -> bool {
+        self.session == 0 && matches!(self.link, Link::Dialling { .. })
     }
 
     /// Whether it takes messages.
@@ -290,7 +296,7 @@ impl Broker {
     pub fn wake(&self, patience: Micros, any_heard: Micros) -> Micros {
         match (self.link, self.pinged) {
             (Link::Down { dial_at }, _) => dial_at,
-            (Link::Dialling { since }, _) => since + GIVE_UP_AFTER,
+            (Link::Dialling { since }, _) => since + WELCOME_WITHIN,
             (_, Some(pinged)) if self.mute => pinged + GIVE_UP_AFTER,
             (_, Some(pinged)) if any_heard <= pinged => pinged + patience,
             (_, Some(pinged)) => pinged + patience.min(2 * self.ping_time + PING_MARGIN),

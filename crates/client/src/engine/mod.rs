@@ -33,6 +33,7 @@ mod survey;
 mod vouching;
 
 pub use access::{Access, Reader};
+pub(crate) use broker::WELCOME_WITHIN;
 pub(crate) use citing::HEIGHTS_WITHIN;
 pub(crate) use delay::OUT_OF_REACH;
 pub use sealing::may_take;

@@ -264,12 +264,14 @@ impl Pool {
     }
 
     /// Drops the least useful brokers if there are over `most`, and says whether there were. Calls that
-    /// visit many at once would otherwise hang up on each other's dials.
+    /// visit many at once would otherwise hang up on each other's dials, and a client that is far from
+    /// all brokers on its own.
     fn keep_extras(&mut self, most: usize, now: Micros) -> bool {
         let excess = self.iter().filter(|(_, broker)| !broker.chosen).count().saturating_sub(most);
         for _ in 0..excess {
             let spare = self.iter().filter(|(peer, broker)| {
                 !broker.chosen
+                    && !broker.is_on_first_dial()
                     && Some(*peer) != self.current
                     && self.visited_until[peer.index()] <= now
             });

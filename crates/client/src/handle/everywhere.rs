@@ -50,11 +50,13 @@ impl Client {
 
     /// The same, however long the founding groups take to say.
     pub async fn await_assets(&self) -> Result<Vec<GroupId>, Error> {
+        let first = self.inquire_after_assets().await?;
         loop {
-            match self.learn_assets().await {
+            match self.learn_assets_from(first).await {
                 Err(Error::Timeout) => sleep(super::trade::POLL_GAP).await,
                 learnt => return learnt.map(|()| self.genesis.groups().collect()),
             }
+            self.inquire_after_assets().await?;
         }
     }
 

@@ -28,8 +28,16 @@ fn unknown(name: UnknownName, was_asked: bool) -> Error {
 impl Client {
     /// Asks the founding groups which assets have joined. [`Client::genesis`] then knows them.
     pub async fn learn_assets(&self) -> Result<(), Error> {
+        self.learn_assets_from(self.inquire_after_assets().await?).await
+    }
+
+    pub(super) async fn inquire_after_assets(&self) -> Result<u64, Error> {
+        self.call(|hub| hub.driver.core().look_for_newcomers()).await
+    }
+
+    /// Waits a little for `inquiry`, or any later one, to be answered.
+    pub(super) async fn learn_assets_from(&self, inquiry: u64) -> Result<(), Error> {
         let deadline = Instant::now() + self.read_timeout.min(LOOK_WITHIN);
-        let inquiry = self.call(|hub| hub.driver.core().look_for_newcomers()).await?;
         loop {
             match self.call(move |hub| hub.driver.core().has_found_newcomers(inquiry)).await? {
                 Some(true) => return Ok(()),
