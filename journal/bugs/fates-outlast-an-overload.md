@@ -34,3 +34,7 @@ The test is `a_late_fill_that_no_broker_passes_on_is_reported_or_the_receiver_is
 The first version counted a wide sweep's trade twice, and so stopped following an order that was only half filled. A reader found that on real peers.
 
 The core's own `Event::LateFill` is still only what a broker passes on. The replayer counts those, since it cannot follow a million accounts, so it can still report fills as unseen.
+That event breaks no promise. The promise to miss no fill is `Client::late_fills`'s. No fill is lost, since each is in its account's history, and no event says that an order has not filled.
+
+**Still open.** In the simulator, a client heard nothing for 40 s after it had sent 5,000 takers. Each then got its true answer and certificate, but at about 500 a second, though work takes no time there.
+So a window or a page sets that pace, and not the processor. Which one was not traced. `sim` `known_issue_a_client_learns_only_hundreds_of_forgotten_fates_a_second` is expected to fail.

@@ -1,6 +1,6 @@
 # At the peak, a hub refused takers while a member came back
 
-**Found by** one run on 40 two-core machines. **It is open, untraced, and has no test.**
+**Found by** one run on 40 two-core machines. **It is open.** The simulator [shows it close to capacity](../680-what-is-left-of-an-overload.md), in `known_issue_close_to_capacity_a_restart_costs_fills`.
 
 **How it showed.** A member of the busiest group lost power at about second 17. That refused nobody, and the median wait was back at 219 ms two seconds later.
 From second 21, about when it started again, waits grew to 1.1 s. In seconds 26 to 33, 1,142 takers were refused as overloaded. All were answered, and the audit passed.

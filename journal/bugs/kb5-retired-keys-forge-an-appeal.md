@@ -64,3 +64,5 @@ For a while the model hid this, by retiring signers only after their fill had en
 `known_issue_a_trade_waits_if_too_few_groups_hold_a_mark_whose_signers_have_retired`.
 
 The same can be done on purpose. An over-faulted participant shows its mark to one group, and replaces two members. If the quorum needs that group, its word looks like a forgery by retired keys, and the appeal waits.
+In a sweep that holds the legs between sound groups too: `known_issue_an_over_faulted_group_that_retires_its_signers_keeps_a_sweep_in_doubt`.
+No rule can end it. If the mark is ignored, a true one that had decided is overruled. If it is believed, retired keys and one over-faulted panel group can overrule a fill that has settled, which is the bug above.

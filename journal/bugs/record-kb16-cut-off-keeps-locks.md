@@ -20,7 +20,8 @@ More messages do not help, since some message is the last before a certificate e
 ## Fix
 
 None is possible. A side that holds a quorum of the groups ends its fills within 10 s, and the rest show theirs as in doubt until they reach a partner or a quorum. A network of two or three assets needs witness groups.
-A gtc that claims only because it is beyond the border (M9) is in such a fill too.
+A gtc that claims only because it is beyond the border (M9) is in such a fill too. Its group cannot know that it crosses nothing, since the other may have just taken an offer that it does cross.
+It could first only ask, as a post-only order does, and claim afterwards. That was not built: every gtc that meets an unheard offer would lose a round trip, and its turn to any claim in between.
 
 ## Cost
 
@@ -28,7 +29,7 @@ None.
 
 ## Test
 
-`a_group_that_is_cut_off_cannot_tell_a_settled_fill_from_an_aborted_one` in `crates/commit/tests/engine/impossible.rs` runs the argument. Expected to fail: `known_issue_a_group_that_is_cut_off_keeps_the_locks_of_a_fill_with_no_certificate`.
+`a_group_that_is_cut_off_cannot_tell_a_settled_fill_from_an_aborted_one` in `crates/commit/tests/engine/impossible.rs` runs the argument. Expected to fail: `known_issue_a_group_that_is_cut_off_keeps_the_locks_of_a_fill_with_no_certificate`, and in `market`, `known_issue_a_gtc_that_crosses_nothing_is_in_doubt_while_its_group_is_cut_off`.
 
 ## Tried, and left
 

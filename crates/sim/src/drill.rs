@@ -2,6 +2,7 @@
 
 mod healing;
 mod sites;
+mod strain;
 
 use crate::{
     MILLISECOND, Rng, SECOND,

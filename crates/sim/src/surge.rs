@@ -2,7 +2,7 @@
 
 use crate::{
     MILLISECOND, Rng, SECOND, check,
-    plan::{Act, CLIENTS, Call, Conditions, Plan, order},
+    plan::{ALWAYS, Act, CLIENTS, Call, Conditions, Plan, order},
     world::{Sent, World},
 };
 use harbourline_client::Outcome;
@@ -54,7 +54,7 @@ fn plan(rate: u64, ends: Micros) -> Plan {
     }
     plan.healed_at = ends;
     // Inputs may wait longer for a block than one faulty member could make them.
-    plan.disturbed.extend(plan.network.genesis.groups());
+    plan.disturb_all(ALWAYS);
     plan
 }
 
@@ -95,7 +95,7 @@ fn run(rate: u64, recovery: Micros) -> Figures {
     let mut world = World::new(&plan, false).unwrap();
     world.limit_processors(BYTES_A_SECOND);
     let mut told = BTreeMap::new();
-    remembering_signatures(|| {
+    let counts = remembering_signatures(|| {
         while world.now < ends {
             world.run_until(world.now + 50 * MILLISECOND)?;
             for sent in world.sent.iter().filter(|sent| sent.was_turned_away()) {
@@ -103,10 +103,10 @@ fn run(rate: u64, recovery: Micros) -> Figures {
             }
         }
         check::settle(&mut world)?;
-        // This has the bound on locks.
         check::safety(&world, true)
     })
     .unwrap();
+    assert_eq!(counts[check::LONG_LOCKS], 0);
     let steady = SURGE.start + 2 * SECOND..SURGE.end;
     let done =
         || world.sent.iter().filter(|sent| done_at(sent).is_some_and(|at| steady.contains(&at)));

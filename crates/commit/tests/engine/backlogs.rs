@@ -133,3 +133,19 @@ fn fills_do_not_each_appeal_alone_after_an_even_split_has_healed() {
     let alone = network.said(0).iter().filter(is_alone).count();
     assert!(alone < FILLS, "each fill appeals alone: {alone} messages");
 }
+
+/// Group 2's marks each carry its 63 trades with group 1. See journal/bugs/panel-handovers-fill-the-panel.md.
+#[test]
+#[should_panic(expected = "sweeps stay in doubt")]
+fn known_issue_thousands_of_wide_sweeps_in_doubt_fill_the_panel() {
+    let mut network = Network::new(4, 0);
+    for home in [0, 3] {
+        let legs = Vec::from_iter((0..64).map(|leg| (if leg == 0 { home } else { 1 }, 2)));
+        network.ledgers[usize::from(home)].to_open =
+            vec![samples::sweep(&network.genesis, &legs, 5); 2_700];
+    }
+    (0..4).for_each(|_| network.tick());
+    network.cut_off(1);
+    network.run(10_000);
+    assert_eq!(network.ledgers[2].engine.open_fills(), 0, "sweeps stay in doubt");
+}

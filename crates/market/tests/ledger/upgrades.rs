@@ -236,6 +236,21 @@ fn known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel() {
     assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
 }
 
+#[test]
+#[should_panic(expected = "it still holds the taker's funds")]
+fn known_issue_a_network_that_is_half_upgraded_has_no_panel() {
+    let mut s = Script::new(4, 2);
+    s.rest(0, sell(100, 2));
+    upgrade_only(&mut s, &[BASE, QUOTE]);
+    s.run_for(3_000);
+    let first = s.place(1, buy(100, 1), Ioc);
+    assert_eq!(s.outcome(first), Ok(1));
+    s.cut = [BASE].into();
+    s.place(1, buy(100, 1), Ioc);
+    s.run_for(10_000);
+    assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
+}
+
 /// A sweep of three groups that are cut apart so many milliseconds into it, until the `early` have upgraded.
 /// Gives whether the fill has ended once they reach each other.
 fn sweep_ends_before_all_upgrade(early: &[GroupId], cut_after: Millis) -> bool {

@@ -5,15 +5,21 @@ use super::{
     variant,
 };
 use crate::{
-    MILLISECOND,
+    MILLISECOND, SECOND,
     plan::Conditions,
     world::{Sent, World},
 };
 use anyhow::{Result, bail, ensure};
 use harbourline_audit::Witness;
 use harbourline_client::{Answer, Evidence, Outcome};
-use harbourline_types::{Action, ActionId, Millis, Reason, Record, RecordRef};
-use std::collections::BTreeMap;
+use harbourline_types::{Action, ActionId, Micros, Millis, Reason, Record, RecordRef};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+/// How long after an outage its groups may still refuse orders.
+const RECOVERY: Micros = 5 * SECOND;
 
 /// An outcome's kind, in a few words.
 pub fn describe(outcome: &Outcome) -> String {
@@ -76,22 +82,50 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
             Some(Outcome::Forgotten) => recorded.is_none_or(|(_, record)| leaves_no_trace(record)),
             _ => false,
         };
+        let reach = || world.plan.during(exposure(world, sent));
         ensure!(
-            !sent.was_turned_away() || world.plan.disturbed.contains(&id.group),
+            !sent.was_turned_away() || reach().is_disturbed(id.group),
             "{id} met overload: its group stalled with at most one faulty member"
         );
         let lost_a_group = answer(sent).and_then(Answer::refusal).filter(|reason| {
             matches!(reason, Reason::FillAborted | Reason::GroupUnreachable | Reason::Overloaded)
         });
         let groups = groups_of(world, &sent.act.action, id.group);
-        if let Some(reason) = lost_a_group.filter(|_| !world.plan.may_part(&groups)) {
+        if let Some(reason) = lost_a_group.filter(|_| !reach().may_part(&groups)) {
             bail!("{id} is refused as {reason:?}, with at most one faulty member in its groups");
         }
         if let (false, Some((_, outcome))) = (is_true, &sent.ended) {
             bail!("{id} ended as {}, but history has {recorded:?}", describe(outcome));
         }
     }
-    if world.plan.faults.is_empty() { races(world) } else { Ok(()) }
+    races(world)
+}
+
+/// The time in which an outage may have `sent` refused. A repeat gets the answer of its first try.
+fn exposure(world: &World, sent: &Sent) -> Range<Micros> {
+    let first = world.sent.iter().find(|it| it.id == sent.id).unwrap_or(sent);
+    first.at.saturating_sub(RECOVERY)..sent.ended.as_ref().map_or(Micros::MAX, |it| it.0)
+}
+
+/// Whether each of `racers` had its groups and their clocks in order, and its offers there in time.
+/// One member's fault is no excuse.
+fn is_fair<'a>(world: &World, mut racers: impl Iterator<Item = &'a Sent>) -> bool {
+    let plan = world.plan;
+    let is_placed = |offer: &ActionId, by| {
+        let placed = world.sent.iter().find(|it| it.id == *offer).and_then(answer);
+        placed.and_then(|it| world.committed_at(it.at)).is_some_and(|at| at < by)
+    };
+    racers.all(|sent| {
+        let groups = groups_of(world, &sent.act.action, sent.id.group);
+        let prizes = match &sent.act.action {
+            Action::Take { offer, .. } => vec![*offer],
+            Action::Sweep { legs, .. } => legs.iter().flat_map(|it| it.offers.clone()).collect(),
+            _ => Vec::new(),
+        };
+        !plan.during(exposure(world, sent)).may_part(&groups)
+            && groups.iter().all(|group| !plan.has_wrong_time(*group))
+            && prizes.iter().all(|offer| is_placed(offer, sent.at))
+    })
 }
 
 /// Whether an answer is absent from its owner's account history, having moved nothing.
@@ -109,6 +143,10 @@ fn leaves_no_trace(record: &Record) -> bool {
 fn races(world: &World) -> Result<()> {
     for race in &world.plan.races {
         let racers = world.sent.iter().filter(|sent| race.racers.contains(&sent.id));
+        let is_calm = world.plan.faults.is_empty();
+        if !is_calm && !is_fair(world, racers.clone()) {
+            continue;
+        }
         let answers: BTreeMap<_, _> =
             racers.clone().filter_map(|s| Some((s.id, (&s.act.action, answer(s)?)))).collect();
         // A racer's own switch may fire, and then another racer must have its turn.
@@ -117,6 +155,13 @@ fn races(world: &World) -> Result<()> {
         };
         let due = race.winners.min(answers.values().filter(is_in).count());
         let won = answers.values().filter(|(_, answer)| !answer.fills.is_empty()).count();
+        // A fault may hold a racer back until a latecomer has had the offer.
+        let has_won = |it: &&Sent| {
+            answer(it).is_some_and(|it| !it.fills.is_empty())
+                && answers.values().any(|(action, _)| **action == it.act.action)
+        };
+        let all = BTreeSet::from_iter(world.sent.iter().filter(has_won).map(|it| it.id)).len();
+        let due = due.min(race.winners.saturating_sub(all - won));
         ensure!(won == due, "{won} racers filled, not {due}");
         // On a fast network, only a deadlock makes a racer sit out a claim's whole wait (C5).
         let Conditions { latency, jitter, sync_time, .. } = world.plan.conditions;
@@ -124,7 +169,9 @@ fn races(world: &World) -> Result<()> {
         let slow = racers
             .filter_map(|sent| Some(sent.ended.as_ref()?.0 - sent.at))
             .find(|wait| *wait >= limit);
-        if let Some(wait) = slow.filter(|_| latency + jitter + sync_time <= 8 * MILLISECOND) {
+        if let Some(wait) =
+            slow.filter(|_| is_calm && latency + jitter + sync_time <= 8 * MILLISECOND)
+        {
             bail!("a racer waited {} ms", wait / MILLISECOND);
         }
     }

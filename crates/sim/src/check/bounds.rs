@@ -1,14 +1,20 @@
 //! The promises that have a time in them.
 
 use super::{Records, answers::answer, liveness::groups_of};
-use crate::{MILLISECOND, plan::EPOCH, world::World};
+use crate::{
+    MILLISECOND,
+    plan::{ALWAYS, EPOCH, Plan},
+    world::World,
+};
 use anyhow::{Context, Result, ensure};
 use harbourline_audit::Report;
 use harbourline_peer::Peer;
-use harbourline_types::{Action, Envelope, Message, Millis, Record, StoredCommit, codec};
-use std::collections::BTreeMap;
+use harbourline_types::{
+    Action, Envelope, GroupId, Message, Micros, Millis, Record, StoredCommit, codec,
+};
+use std::{collections::BTreeMap, ops::Range};
 
-const BOUND_MS: Millis = 10_000;
+pub const BOUND_MS: Millis = 10_000;
 /// The longest that one faulty member may keep the others' inputs waiting for a block.
 const STALL_MS: Millis = 250;
 
@@ -34,7 +40,7 @@ fn stalls(world: &World) -> Result<()> {
         // The longest wait may be the faulty member's own.
         waits.sort_unstable();
         let longest = waits.iter().rev().nth(1).copied().unwrap_or(0);
-        let excused = world.plan.disturbed.contains(&group);
+        let excused = world.plan.during(ALWAYS).is_disturbed(group);
         ensure!(
             excused || longest <= STALL_MS,
             "group {group} stalled for {longest} ms with at most one faulty member"
@@ -67,16 +73,28 @@ fn holds(world: &World, report: &Report, records: &Records) -> Result<()> {
         let truly = |time| dated.get(&(group, time)).and_then(|at| world.committed_at(*at));
         let span = truly(hold.from).zip(truly(hold.until));
         let (from, until) = span.with_context(|| format!("no member has all of fill {fill}"))?;
-        let is_cut_off = !plan.reaches_panel(group)
-            && plan.may_part(parties.get(&fill).map_or(&[group], Vec::as_slice));
-        let start = if is_cut_off { from.max(plan.healed_at) } else { from };
-        let late = until.saturating_sub(start) / MILLISECOND;
+        let partners = parties.get(&fill).cloned().unwrap_or(vec![group]);
+        let late = in_reach_for(plan, (group, &partners), from..until)
+            .max(until.saturating_sub(from.max(plan.healed_at)) / MILLISECOND);
         ensure!(
             late <= BOUND_MS,
             "group {group} held fill {fill} for {late} ms with others in reach"
         );
     }
     Ok(())
+}
+
+/// How much of `span` is left once `group` has had its `partners` or a panel in reach for the next 10 s.
+fn in_reach_for(
+    plan: &Plan,
+    (group, partners): (GroupId, &[GroupId]),
+    span: Range<Micros>,
+) -> Millis {
+    let healings = plan.outages.iter().map(|it| it.span.end).filter(|at| span.contains(at));
+    let is_in_reach =
+        |at: &Micros| !plan.during(*at..at + BOUND_MS * MILLISECOND).is_cut_off(group, partners);
+    let start = healings.chain([span.start]).filter(is_in_reach).min();
+    start.map_or(0, |start| span.end.saturating_sub(start) / MILLISECOND)
 }
 
 fn waits(world: &World) -> Result<()> {
@@ -90,20 +108,21 @@ fn waits(world: &World) -> Result<()> {
             Action::Take { .. } | Action::Sweep { .. } | Action::Transfer { .. } => false,
             _ => true,
         };
-        let groups = match may_wait_for_any {
+        // A client believes nothing until over half of the groups have told it who the members are (T3).
+        let lacks_lease = world.clients[sent.act.client].leased_at.is_none_or(|at| sent.at < at);
+        let groups = match may_wait_for_any || lacks_lease {
             true => plan.network.genesis.groups().collect(),
             false => groups_of(world, action, home),
         };
-        let is_cut_off = !plan.reaches_panel(home) && plan.may_part(&groups);
         // An action that a wrong clock dooms is only known never to have run once it is due.
         let may_be_doomed = sent.act.own_clock || plan.has_wrong_time(home);
         // A certificate has records of each group, which one that is out cannot give.
-        let is_out = groups.iter().any(|group| plan.disturbed.contains(group));
+        let is_out = groups.iter().any(|group| plan.during(sent.at..ended).is_disturbed(*group));
         let certified = answer(sent).filter(|answer| is_out && !answer.fills.is_empty());
         let ended = certified.and_then(|answer| world.committed_at(answer.at)).unwrap_or(ended);
-        let waited = ended.saturating_sub(sent.at) / MILLISECOND;
+        let waited = in_reach_for(plan, (home, &groups), sent.at..ended);
         ensure!(
-            is_cut_off || may_be_doomed || waited <= BOUND_MS,
+            may_be_doomed || waited <= BOUND_MS,
             "{} waited {waited} ms for sound groups",
             sent.id
         );

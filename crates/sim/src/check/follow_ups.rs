@@ -37,7 +37,7 @@ pub fn check(world: &World, records: &Records) -> Result<()> {
         let Some(sent) = world.sent.iter().find(|sent| sent.id == *id) else { continue };
         let Some((_, Outcome::Answered(answer))) = &sent.ended else { continue };
         let is_in_doubt = answer.refusal() == Some(Reason::InDoubt);
-        let is_excused = is_in_doubt && world.plan.may_part(groups);
+        let is_excused = is_in_doubt && world.plan.during(crate::plan::ALWAYS).may_part(groups);
         let is_paid = answer.refusal().is_none();
         ensure!(is_paid || is_excused, "{} cannot spend what a certificate gave it", sent.id);
     }

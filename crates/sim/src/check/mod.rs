@@ -26,6 +26,9 @@ use harbourline_types::{
 };
 use std::collections::BTreeMap;
 
+/// The count of the locks that lasted over 10 s by their group's time, whatever the cause.
+pub const LONG_LOCKS: &str = "long locks";
+
 /// Every record, with its group's time.
 type Records = [(RecordRef, Millis, Record)];
 
@@ -84,7 +87,14 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
         bounds::check(world, &report, &records)?;
         losers::check(world, &records)?;
     }
-    let mut counts = BTreeMap::from([("fills".to_owned(), report.fills)]);
+    let long_locks = report
+        .groups
+        .iter()
+        .flat_map(|it| &it.long_holds)
+        .filter(|it| it.until - it.from > bounds::BOUND_MS)
+        .count() as u64;
+    let mut counts =
+        BTreeMap::from([("fills".to_owned(), report.fills), (LONG_LOCKS.to_owned(), long_locks)]);
     let outcomes = world.sent.iter().filter_map(|sent| Some(describe(&sent.ended.as_ref()?.1)));
     let faults = plan.faults.iter().map(|(_, _, fault)| format!("fault {}", variant(fault)));
     let paths = records.iter().chain(&shares).filter_map(|(_, _, record)| rare_path(record));

@@ -79,3 +79,21 @@ fn known_issue_two_groups_that_reach_only_each_other_stop_when_their_leases_end(
     assert!(has_filled(1));
     assert!(has_filled(2), "the small side has stopped");
 }
+
+/// See journal/bugs/fates-outlast-an-overload.md.
+#[test]
+#[should_panic(expected = "fates come late")]
+fn known_issue_a_client_learns_only_hundreds_of_forgotten_fates_a_second() {
+    let mut plan = idle(HOP);
+    let inside = plan.network.genesis.peers().collect();
+    let deaf = Fault::Cut(Cut { inside, outside: None, blocks_in: false, blocks_out: true });
+    plan.healed_at = BEGINS + 40 * SECOND;
+    plan.faults = vec![(BEGINS, plan.healed_at, deaf)];
+    add_trade(&mut plan, BEGINS..BEGINS + SECOND / 5, MILLISECOND / 25);
+    let mut world = World::new(&plan, false).unwrap();
+    remembering_signatures(|| world.run_until(plan.healed_at + 100 * SECOND)).unwrap();
+    let takers = takers_of(&world);
+    assert!(takers.iter().all(|taker| taker.filled));
+    let last = takers.iter().map(|taker| taker.at + taker.wait).max().unwrap();
+    assert!(last < plan.healed_at + 5 * SECOND, "fates come late");
+}

@@ -1,7 +1,7 @@
 //! What goes wrong. Anyone may crash, pause or be cut off, but only one member of a group lies or
 //! loses its past, unless that group is the plan's over-faulted one.
 
-use super::{CLIENTS, Plan, pick, some_of};
+use super::{ALWAYS, CLIENTS, Plan, pick, some_of};
 use crate::{MILLISECOND, Rng, SECOND};
 use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat, io::Lie};
 use rand::{Rng as _, seq::SliceRandom};
@@ -200,28 +200,27 @@ impl Saboteur<'_> {
             Kind::Liars => return self.liars(from, until),
             Kind::Twin => Fault::Twins(vec![self.faulty(group)]),
             Kind::Group => {
-                self.plan.disturbed.insert(group);
+                self.plan.disturb(group, from..until);
                 self.outage(members(group))
             }
             Kind::Split => {
                 let mut half = members(group);
                 half.shuffle(self.rng);
                 half.truncate(self.rng.random_range(1..SEATS));
-                self.plan.disturbed.insert(group);
+                self.plan.disturb(group, from..until);
                 self.outage(half)
             }
             Kind::Between => {
                 let other = self.group();
-                self.plan.parted.extend([(group, other), (other, group)]);
-                self.plan.disturbed.extend((group == other).then_some(group));
+                self.plan.part((group, other), from..until);
                 Fault::Cut(self.cut(members(group), Some(members(other))))
             }
             Kind::PowerCut => {
-                self.plan.disturbed.extend(self.plan.network.genesis.groups());
+                self.plan.disturb_all(from..until);
                 Fault::Crash(everyone, DiskFate::Kept)
             }
             Kind::Loss => {
-                self.plan.disturbed.extend(self.plan.network.genesis.groups());
+                self.plan.disturb_all(from..until);
                 Fault::Loss(pick(self.rng, &[0.005, 0.03, 0.15]))
             }
             Kind::Replace if self.plan.replaces(self.suspect(group)) => return,
@@ -275,7 +274,7 @@ impl Saboteur<'_> {
         let back = second_ends + self.some_hops(&[4, 60, 300]);
         let mute = Cut { inside: vec![peer], outside: None, blocks_in: false, blocks_out: true };
         let restart = |at, disk| (at, at + 1, Fault::Crash(vec![peer], DiskFate::RolledBack(disk)));
-        self.plan.disturbed.insert(group);
+        self.plan.disturb(group, copied..back);
         self.plan.faults.extend([
             (copied, back, Fault::Crash(vec![PeerId::new(group, neighbour)], DiskFate::Kept)),
             (copied, first_ends, Fault::Cut(mute)),
@@ -338,10 +337,11 @@ impl Saboteur<'_> {
         use Stage::*;
         let mut stages = some_of(self.rng, &[Funded, Ready, Noted, Mark, Accepted, Decided], 0.5);
         stages.extend([Granted, GiveUp].into_iter().filter(|_| self.rng.random_bool(0.85)));
-        self.plan.disturbed.extend(self.plan.network.genesis.groups());
         let last_call =
             self.plan.calls.iter().map(|(at, _)| *at).filter(|at| *at < 10 * SECOND).max();
-        self.plan.faults.push((0, last_call.unwrap_or(0) + 9 * SECOND, Fault::Ambush(stages)));
+        let until = last_call.unwrap_or(0) + 9 * SECOND;
+        self.plan.disturb_all(0..until);
+        self.plan.faults.push((0, until, Fault::Ambush(stages)));
     }
 
     /// One group forks or forges. If it only sits on panels, a cut gives them something to decide.
@@ -349,7 +349,7 @@ impl Saboteur<'_> {
         let among = pick(self.rng, &[self.traded, self.plan.groups()]);
         let group = GroupId(self.rng.random_range(0..among));
         self.plan.over_faulted = Some(group);
-        self.plan.disturbed.insert(group);
+        self.plan.disturb(group, ALWAYS);
         self.plan.faulty.extend(members(group));
         let (from, fault) = match self.rng.random() {
             true => (self.moment(), Fault::Twins(members(group))),

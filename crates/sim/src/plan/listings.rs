@@ -80,7 +80,7 @@ pub(super) fn draw_newcomer(plan: &mut Plan, rng: &mut Rng) {
     let newcomer = fixture::newcomer(group, "NEW", fixture::trader_key(1).public(), 1_000_000);
     genesis.learn_newcomer(&newcomer);
     std::sync::Arc::make_mut(&mut plan.network.opening).join(&newcomer.opening(), group);
-    plan.disturbed.insert(group);
+    plan.disturb(group, super::ALWAYS);
     let pair = Pair { base: group, quote: GroupId(0), lot: 10, tick: 1 };
     let market =
         MarketTerms { pair, cancel_delay_ms: 0, series: 0 }.id().expect("its steps are round");

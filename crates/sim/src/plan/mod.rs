@@ -4,6 +4,7 @@
 mod faults;
 mod listings;
 mod options;
+mod outages;
 mod reductions;
 mod second_thoughts;
 pub mod sessions;
@@ -14,12 +15,13 @@ mod workload;
 pub use faults::members;
 pub use faults::{Cut, DiskFate, Fault, Kind, Stage};
 pub use listings::Agendum;
+pub use outages::ALWAYS;
 pub use spending::SPENDER;
 pub use workload::{Act, Call, Race, order};
 
 use crate::{MILLISECOND, Rng, SECOND};
 use harbourline_audit::Network;
-use harbourline_types::{Genesis, GenesisFile, GroupId, Micros, Millis, Panel, PeerId, fixture};
+use harbourline_types::{Genesis, GenesisFile, GroupId, Micros, Millis, PeerId, fixture};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use std::{collections::BTreeSet, fmt};
 
@@ -48,10 +50,7 @@ pub struct Plan {
     pub healed_at: Micros,
     /// The one member of a group, if any, that lies or loses its past.
     pub faulty: BTreeSet<PeerId>,
-    /// Groups that may for a while have no quorum in reach.
-    pub disturbed: BTreeSet<GroupId>,
-    /// Pairs of groups that may for a while not reach each other, in both orders.
-    pub parted: BTreeSet<(GroupId, GroupId)>,
+    pub outages: Vec<outages::Outage>,
     pub over_faulted: Option<GroupId>,
 }
 
@@ -82,8 +81,7 @@ impl Plan {
             faults: Vec::new(),
             healed_at: 0,
             faulty: BTreeSet::new(),
-            disturbed: BTreeSet::new(),
-            parted: BTreeSet::new(),
+            outages: Vec::new(),
             over_faulted: None,
         }
     }
@@ -112,7 +110,7 @@ impl Plan {
         }
         // A race's result is exact only without faults.
         if only.contains(&Kind::Succession) {
-            plan.disturbed.extend(plan.network.genesis.groups());
+            plan.disturb_all(ALWAYS);
             plan.races.clear();
             // So that appeals are under way through several handovers.
             if seed / 2 % 3 == 2 {
@@ -181,23 +179,6 @@ impl Plan {
         })
     }
 
-    /// Whether a fault may keep one of `groups` from hearing another in time.
-    pub fn may_part(&self, groups: &[GroupId]) -> bool {
-        groups.iter().any(|&one| groups.iter().any(|&other| self.may_lose(one, other)))
-    }
-
-    /// Whether `group` always has a quorum of the panel in reach.
-    pub fn reaches_panel(&self, group: GroupId) -> bool {
-        let genesis = &self.network.genesis;
-        let away = genesis.founders().filter(|other| self.may_lose(group, *other)).count();
-        away <= Panel::full(genesis).may_be_away()
-    }
-
-    fn may_lose(&self, one: GroupId, other: GroupId) -> bool {
-        [one, other].iter().any(|group| self.disturbed.contains(group))
-            || self.parted.contains(&(one, other))
-    }
-
     /// Whether all of `group`'s clocks may be wrong.
     pub fn has_wrong_time(&self, group: GroupId) -> bool {
         self.clock_errors(group).next().is_some()
@@ -246,11 +227,7 @@ impl fmt::Display for Plan {
         writeln!(f, "seed {}: {} groups, {:?}", self.seed, self.groups(), self.conditions)?;
         let GenesisFile { markets, cancel_delays, timings, .. } = &**self.network.genesis;
         writeln!(f, "{:?}, {timings:?}, delays {cancel_delays:?}, {markets:?}", self.options)?;
-        writeln!(
-            f,
-            "faulty {:?}, disturbed {:?}, parted {:?}",
-            self.faulty, self.disturbed, self.parted
-        )?;
+        writeln!(f, "faulty {:?}, {:?}", self.faulty, self.outages)?;
         for (from, until, fault) in &self.faults {
             writeln!(f, "fault {from}..{until} {fault:?}")?;
         }

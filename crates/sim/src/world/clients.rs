@@ -22,6 +22,8 @@ pub struct Client {
     /// The session that its stamps name.
     pub session: u32,
     pub(super) poll_at: Micros,
+    /// When it first had a lease on the roster (T3).
+    pub leased_at: Option<Micros>,
     /// The ends of its reads, with the height of each reading.
     pub readings: BTreeMap<Ticket, Option<(u64, Reading)>>,
     pub proofs: BTreeMap<Ticket, Arc<harbourline_client::Proven>>,
@@ -61,7 +63,7 @@ impl Client {
         // It is as old as the network, which has made no commit.
         genesis.groups().for_each(|group| core.assume_height(Now::default(), group, 0));
         let (readings, proofs, barred) = Default::default();
-        Client { core, session, poll_at: 0, readings, proofs, barred }
+        Client { core, session, poll_at: 0, leased_at: None, readings, proofs, barred }
     }
 }
 
@@ -190,6 +192,7 @@ impl World<'_> {
             return;
         }
         client.core.poll(now, &mut outputs);
+        client.leased_at = client.leased_at.or(client.core.witnesses().map(|_| self.now));
         if let Some(at) = client.core.next_wake() {
             self.wake(node, at);
         }
