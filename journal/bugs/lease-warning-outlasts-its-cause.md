@@ -1,5 +1,7 @@
 # Takers were refused for 2 s after groups resumed from a long pause
 
+**Mostly fixed.** On real peers, an independent test still had orders refused that were sent within 100 ms of the last group's return.
+
 **Found by** [a check of format 5](../460-the-release-on-forty-machines.md) on real peers, in three runs of three.
 
 **How it showed.** Groups resumed in turn from a pause longer than their lease. When all ran again, iocs were still refused as `group_unreachable`. In the simulator that lasted 1.66 s.

@@ -1,17 +1,16 @@
-# A resting order with a client id learnt its refusal only after 15 s
+# A resting order with a client id learns its refusal only after 15 s
 
-**Fixed in the Rust and Python clients, and so for FIX.**
+**Open.** A fix was undone.
 
 **Found by** reading [entry 410](../410-barring-every-order.md).
 
-**How it showed.** Brokers turned the order away in an overload. Whether it had run was known only at its admit-by time.
+**How it shows.** Brokers turn the order away in an overload. Whether it has run is known only at its admit-by time. So it is for any order from the page, which signs no bar.
 
-**Cause.** Clients once ended that doubt with a cancel, and spared such an order, since its repeat would not have shown the cancel. [A bar](overload-cancels-an-order-that-rests.md) cancels nothing, but the exception stayed.
+**Cause.** Clients end that doubt with [a bar](overload-cancels-an-order-that-rests.md), but spare such an order.
 
-**Fix.** The exception is deleted.
+**Tried, and undone.** We took the exception for a leftover from when the bar was a cancel, and deleted it in Rust and Python. The refusal then came at once.
+But an independent test repeated an open, half-filled order during 3 s of overload, and got `NeverRan` in place of its first answer. That is true of the repeat, but a program would take it to be about the order. A slow answer is better than that.
 
-**Cost.** One bar for each such order, in place of a read of its fate.
+A whole fix would bar the try, and then ask whether its client id has been used, before it says anything. That was not built.
 
-**What is left.** The HTTP API holds no keys, so its callers sign the bar themselves. The page does not, and shows such an order as unknown until its time is over.
-
-**Test.** `client` `an_order_that_can_rest_is_as_soon_certain_never_to_run`, and Python's `test_an_order_that_is_turned_away_is_barred_unless_it_has_come_to_rest`.
+**Test.** `client` `known_issue_one_with_a_client_id_learns_its_refusal_late` is expected to fail.

@@ -159,10 +159,9 @@ async def test_refused_orders_go_again_at_one_pace_and_hold_up_no_cancel(
     assert placed == {it.id: "open" for it in await client.fetch_open_orders(MARKET)}
 
 
-@pytest.mark.parametrize("name", [None, "turned-away"])
 @pytest.mark.parametrize("slips_through", [False, True])
 async def test_an_order_that_is_turned_away_is_barred_unless_it_has_come_to_rest(
-    trader: NewTrader, liar: Liar, slips_through: bool, name: str | None
+    trader: NewTrader, liar: Liar, slips_through: bool
 ) -> None:
     client, seller, copies = await trader([liar.url]), await trader(), list[bytes]()
 
@@ -176,7 +175,7 @@ async def test_an_order_that_is_turned_away_is_barred_unless_it_has_come_to_rest
         return web.json_response({"error": {"code": "overloaded", "message": ""}}, status=503)
 
     liar.instead["/v1/requests"] = shed
-    (result,) = await client.create_orders([hl.OrderRequest(MARKET, "buy", 1, 20, client_id=name)])
+    (result,) = await client.create_orders([hl.OrderRequest(MARKET, "buy", 1, 20)])
     if slips_through:
         assert isinstance(result, hl.Order)
         assert (result.status, result.reason) == ("open", None)

@@ -153,13 +153,23 @@ fn one_that_ran_all_the_same_has_its_fill_long_before_its_admit_by_time() {
 
 #[test]
 fn an_order_that_can_rest_is_as_soon_certain_never_to_run() {
-    for (tif, client_id) in [(Gtc, None), (PostOnly, None), (Gtc, Some(7.into()))] {
+    for tif in [Gtc, PostOnly] {
         let mut world = shedding();
-        let options = Options { client_id, ..Options::default() };
-        let id = world.send(&world.trader.clone(), order(tif), options);
+        let id = world.place(tif);
         world.run(200);
         assert!(matches!(world.outcomes.get(&id), Some(Outcome::NeverRan { .. })));
     }
+}
+
+/// See journal/bugs/named-order-waits-out-its-refusal.md.
+#[test]
+#[should_panic(expected = "it waits for its admit-by time")]
+fn known_issue_one_with_a_client_id_learns_its_refusal_late() {
+    let mut world = shedding();
+    let options = Options { client_id: Some(7.into()), ..Options::default() };
+    let id = world.send(&world.trader.clone(), order(Gtc), options);
+    world.run(10_000);
+    assert!(world.outcomes.contains_key(&id), "it waits for its admit-by time");
 }
 
 #[test]

@@ -45,7 +45,7 @@ from .reading import Read
 from .sealing import Sealers
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
-from .wire import Id, Place, Ref, SignedRequest
+from .wire import ClientId, Id, Place, Ref, Request, SignedRequest, TimeInForce
 
 _FETCHES_AT_ONCE = 4
 # From a retry to its first answer, to the last record that that lists, and to the others.
@@ -122,7 +122,8 @@ class Submission:
 
     async def _bar(self, cancel: Cancel) -> bool:
         """Returns whether that has left no order open."""
-        orders = list(self._open())
+        spared = _named_offers(self._signed.request)
+        orders = [id for id in self._open() if id not in spared]
         unknown = None
         for id, said in zip(orders, await cancel(orders), strict=True):
             match said:
@@ -327,3 +328,10 @@ class Submission:
                 raise BrokerError("it proved no outcome")
 
         await self._brokers.race(attempt)
+
+
+def _named_offers(request: Request) -> set[Id]:
+    """One of these may be a repeat, which a bar would keep from its first answer (O9)."""
+    ids, rest = action_ids(request), (TimeInForce.GTC, TimeInForce.POST_ONLY)
+    named = {at: request.actions[at][1] for at, it in request.extras if isinstance(it, ClientId)}
+    return {ids[at] for at, it in named.items() if isinstance(it, Place) and it.tif in rest}

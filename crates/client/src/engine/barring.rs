@@ -6,7 +6,7 @@
 use super::Core;
 use super::jobs::{Body, Work};
 use crate::{Options, Outcome, Proven, Trader};
-use harbourline_types::{Account, Action, ActionId, Reason};
+use harbourline_types::{Account, Action, ActionId, Extra, Reason};
 use std::sync::Arc;
 
 /// Who signed a request in this program.
@@ -26,7 +26,7 @@ impl Core {
     }
 
     /// Bars the orders of a request that was turned away for load. One that can rest is spared if it
-    /// may have been sent before, since its owner may count on that copy.
+    /// may have been sent before, or has a client id, since its owner may be repeating it.
     pub(super) fn bar_orders(&mut self, number: u64) {
         let job = &self.jobs.table[&number];
         let (
@@ -41,10 +41,12 @@ impl Core {
             signed.request.identified().filter(|(id, it)| it.is_order() && open.contains(id));
         let (trader, options) =
             (trader.clone(), Options { seal: *hides_key, ..Options::default() });
+        let named = signed.request.extras.iter().filter(|it| matches!(it.1, Extra::ClientId(_)));
+        let named = Vec::from_iter(named.map(|(at, _)| signed.request.id_at((*at).into())));
         for (order, can_rest) in Vec::from_iter(orders.map(|(id, it)| (id, !it.only_takes()))) {
             let is_new = self.actions.get(&order).is_some_and(|it| it.is_new);
             let action = if can_rest { Action::bar(order) } else { Action::Cancel { order } };
-            if (!can_rest || is_new)
+            if (!can_rest || is_new && !named.contains(&order))
                 && let Ok(bar) = self.submit(self.now, &trader, action, options)
                 && let Some(pending) = self.actions.get_mut(&bar)
             {
