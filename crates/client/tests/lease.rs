@@ -115,6 +115,19 @@ fn one_group_that_has_pinned_a_handover_outweighs_all_the_others() {
     assert_eq!(stage.core.roster().epoch(ASKED), 2);
 }
 
+/// The one group in reach that had pinned the handovers has made two itself, and its retired keys answer for
+/// it. So the client gets the same bytes as if there had been none (journal/251-a-lease-on-the-roster.md).
+#[test]
+#[should_panic(expected = "it believes retired keys")]
+fn known_issue_retired_keys_of_two_groups_deceive_a_new_client_in_a_partition() {
+    let mut stage = Stage::new(GROUPS / 2 + 1);
+    let mut real = Succession::new(&stage.genesis, ASKED);
+    (0..2).for_each(|seat| real.replace(Seat(seat), 1));
+    let is_believed = stage.read().is_some();
+    let knows_members = stage.core.roster().lineage(ASKED) == real.lineage();
+    assert!(knows_members || !is_believed, "it believes retired keys");
+}
+
 #[test]
 fn a_stored_roster_counts_alone_only_while_its_lease_runs() {
     let believes = |minutes_ago: i64| {

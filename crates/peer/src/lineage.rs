@@ -70,13 +70,32 @@ mod tests {
     use harbourline_types::io::{Effect, Event, Now, Recovered};
     use harbourline_types::{GroupId, PeerId, Seat, fixture};
 
-    #[test]
-    fn an_outgoing_mate_is_kept_while_its_epoch_may_still_need_it() {
+    /// A peer with no disk, and the handovers of its own group and the other.
+    fn newly_started() -> (Peer, [fixture::Succession; 2], Now) {
         let ((genesis, opening), id) = (fixture::small_network(2, 1, 1), PeerId(0));
-        let mut groups = [0, 1].map(|group| fixture::Succession::new(&genesis, GroupId(group)));
+        let groups = [0, 1].map(|group| fixture::Succession::new(&genesis, GroupId(group)));
         let (key, tuning, now) = (fixture::peer_key(id), Tuning::default(), Now::default());
         let setup = Setup { genesis, opening, id, key, tuning, disclosure: Default::default() };
-        let mut peer = Peer::open(setup, Recovered::default(), now).unwrap();
+        (Peer::open(setup, Recovered::default(), now).unwrap(), groups, now)
+    }
+
+    /// journal/bugs/ops-damaged-roster-stops-peer.md
+    #[test]
+    #[should_panic(expected = "it keeps the forged handovers")]
+    fn known_issue_a_peer_with_no_disk_or_roster_follows_the_first_handovers_that_it_meets() {
+        let (mut peer, [mut real, _], now) = newly_started();
+        let mut forged = real.clone();
+        forged.replace(Seat(3), 9);
+        (1..3).for_each(|seat| real.replace(Seat(seat), 1));
+        for told in [&forged, &real] {
+            peer.handle(now, Event::Lineage(told.lineage().to_vec()));
+        }
+        assert!(peer.roster.lineage(GroupId(0)) == real.lineage(), "it keeps the forged handovers");
+    }
+
+    #[test]
+    fn an_outgoing_mate_is_kept_while_its_epoch_may_still_need_it() {
+        let (mut peer, mut groups, now) = newly_started();
         let linked_epochs = [(1, 1), (0, 1), (0, 2)].map(|(group, seat)| {
             groups[group].replace(Seat(seat), 1);
             peer.handle(now, Event::Lineage(groups[group].lineage().to_vec()));
