@@ -22,6 +22,7 @@ The new rules failed about one seed in 200 at first. Each that was traced was a 
 - A member's fault can hold a racer back until a latecomer has had the offer.
 
 One older rule was wrong too. A client that has yet to get its first lease believes no answer, so it needs over half of the groups, and not only its action's.
+And under `succession`, the checks of stops and keys overlooked all that a client had done before it was started afresh.
 
 ## Still excused
 

@@ -19,5 +19,6 @@ Counting only the answers that a broker brought while it was crowded sent the st
 
 **Test.** `client` `nor_can_any_number_that_give_no_room_while_another_has_some` and `an_order_leaves_a_line_that_stands_still_in_time_to_ask_another`, and the two seeds. Two more fresh seeds, 68004762 and 68000827 (with copies), failed so before the fix and pass with it.
 
-**Still open, for signed orders.** In seed 68018679 two groups were cut apart, first in one direction. A client was told that an order had met an overload, though its group had admitted it, and later answered it.
-By reading, cut-off brokers refused its copies as `overloaded`, which they still say after up to 1.5 s of silence. Our first guess, that they said `group_unreachable`, was wrong. It has no test.
+**The same for a signed order.** In seed 68018679 two groups were cut apart, first in one direction. A client was told that an order had met an overload, though its group had admitted it, and later answered it.
+Its cut-off brokers gave up on its copies after 0.75 s of silence, but call that an overload until 1.5 s. They now hold a signed order until the silence is certain, for at most 3 s in all.
+Our first guess, that they had said `group_unreachable`, was wrong: its test passed without its fix. The test is `peer`'s `nor_is_one_that_has_only_just_fallen_silent`.

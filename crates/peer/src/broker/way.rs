@@ -210,7 +210,9 @@ impl<T> Way<T> {
     /// How long a signed order may wait, and how long an unsigned one.
     fn longest_waits(&self, now: Micros) -> (Micros, Micros) {
         if self.cause(now + SILENCE / 2) != Reason::Overloaded {
-            return (LONGEST_WAIT, LONGEST_WAIT);
+            // A signed order waits until the silence is certain, or it would be put down to load.
+            let is_certain = self.cause(now) != Reason::Overloaded;
+            return (if is_certain { LONGEST_WAIT } else { UNWARNED_WAIT }, LONGEST_WAIT);
         }
         let refused_for = self.refusing.map_or(0, |(since, _)| now - since);
         let unsigned = LONGEST_WAIT.saturating_sub(2 * refused_for).max(STANDING_WAIT);

@@ -72,9 +72,7 @@ fn admitted<'a>(world: &'a World, records: &Records) -> BTreeMap<ActionId, Calls
         };
         let session = request.stamp.map(|stamp| stamp.session);
         for (position, (id, _)) in (0..=u8::MAX).zip(request.identified()) {
-            let is_its = |sent: &&Sent| {
-                sent.id == id && Some(world.clients[sent.act.client].session) == session
-            };
+            let is_its = |sent: &&Sent| sent.id == id && Some(sent.session) == session;
             let calls = || world.sent.iter().filter(is_its);
             let both = calls().min_by_key(|it| it.called).zip(calls().max_by_key(|it| it.called));
             if let Some((first, last)) =

@@ -35,6 +35,8 @@ pub struct Client {
 pub struct Sent {
     pub id: ActionId,
     pub act: Act,
+    /// Its client's, which may since have been started afresh.
+    pub session: u32,
     pub at: Micros,
     /// When it was called for, and a number that orders calls of one moment.
     pub called: (Micros, u64),
@@ -168,7 +170,8 @@ impl World<'_> {
             Err(SubmitError::Duplicate) => {}
             id => {
                 let (at, ended, met_overload) = (self.now, None, false);
-                self.sent.push(Sent { id: id?, act, at, called, ended, met_overload })
+                let session = self.clients[act.client].session;
+                self.sent.push(Sent { id: id?, act, session, at, called, ended, met_overload })
             }
         }
         Ok(())

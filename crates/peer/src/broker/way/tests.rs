@@ -43,6 +43,16 @@ fn only_an_overload_shortens_the_line_and_a_silent_group_is_not_called_overloade
     assert_eq!(last_refusal(false), (1_810 * MS, Reason::GroupUnreachable));
 }
 
+#[test]
+fn nor_is_one_that_has_only_just_fallen_silent() {
+    let mut way = full();
+    way.line(Lane::Orders).push(MS, 1, (1, true), 7);
+    way.answered((MS, 1_000 * MS), (Lane::Cancels, 1, Answer::Receipt), ALLOWED);
+    let mut ticks = (180..300).map(|tick| tick * 10 * MS);
+    let refused_at = ticks.find(|now| !way.expire(*now).is_empty()).unwrap();
+    assert_eq!(way.cause(refused_at), Reason::GroupUnreachable);
+}
+
 /// An order past its broker: that broker, its session, and when it was sent.
 type Passing = (usize, SessionId, Micros);
 
