@@ -21,7 +21,8 @@ The audit had allowed a claiming order to end with no `Closing` only for a reduc
 | Option | Verdict |
 |---|---|
 | As it arrives | An edit that crosses, followed at once by its cancel, would take nothing even in calm times. An instant exchange would trade. |
-| Once its turn has come (J7) | **Chosen.** A cancel-all stops an edit at just that moment. |
+| Once its turn has come (J7) | Built first. In a fenced market a slow partner holds up the cancel as long as the edit, which [then still traded](bugs/cancelled-edit-trades-after-a-short-pause.md). |
+| Also once it is 250 ms past its delay | **Chosen.** |
 
 ## A reduction whose order has yet to come
 

@@ -102,9 +102,8 @@ pub const MAX_OWN_WAITING_ACTIONS: usize = MAX_WAITING_ACTIONS / 4;
 pub const MAX_REPLACEMENTS: usize = 16;
 /// Cancels, edits and other ends under way (J7).
 pub const ENDS: Share = Share { own: 65_536, crowd: 262_144, own_in_crowd: 256 };
-/// Reductions that came before their orders (O17), and the most that a group keeps.
+/// Reductions that came before their orders (O17).
 pub const EARLY: Share = Share { own: 1024, crowd: 8192, own_in_crowd: 4 };
-pub const MAX_EARLY: usize = 32_768;
 /// Cancel-alls and fired switches under way. Past its share an owner may still have the least: so many
 /// firings, and so many cancel-alls for each market and for all.
 pub const STOPS: Share = Share { own: 256, crowd: 8192, own_in_crowd: 4 };

@@ -119,10 +119,10 @@ class DuplicateId(HarbourlineError):
 
 
 class RanAs(HarbourlineError):
-    """A cancel or reduction in a `batch` named a retry, whose order is still open as `first`."""
+    """A cancel or reduction in a `batch` named a retry, whose order ran as `first`."""
 
     def __init__(self, first: str) -> None:
-        super().__init__(f"that is the id of a retry, and its order is still open as {first}")
+        super().__init__(f"that is the id of a retry, and its order ran as {first}")
         self.first = first
 
 

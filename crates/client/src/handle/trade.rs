@@ -360,21 +360,31 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        match self.act_in_time(trader, action.clone(), options).await {
-            Err(Error::RanAs { first, .. }) => {
-                let options = Options { client_id: None, first_tried: None, ..options };
-                self.act_in_time(trader, action.taking_back(first), options).await
+        let result = self.act_in_time(trader, action.clone(), options).await;
+        let first = match &result {
+            Err(Error::RanAs { first, .. }) => Some(*first),
+            Ok(Answer { id, record: Record::NothingToCancel { fate, .. }, .. })
+                if !action.is_bar() =>
+            {
+                let unproven = Error::Delayed { id: *id, delay: Delay::Unproven };
+                self.reading_as(trader).first_try_by(fate).await.or(Err(unproven))?
             }
-            result => result,
-        }
+            _ => None,
+        };
+        let Some(first) = first else { return result };
+        let options = Options { client_id: None, first_tried: None, ..options };
+        self.act_in_time(trader, action.taking_back(first), options).await
     }
 
-    /// The open order that ran in the place of `id`, if that was a retry under its client id (O9).
+    /// The order that ran in the place of `id`, if that was a retry under its client id (O9).
     pub async fn first_try_of(
         &self,
         trader: &Trader,
         id: ActionId,
     ) -> Result<Option<ActionId>, Error> {
+        if let found @ Some(_) = self.first_try_by(&self.fate_alone(id).await?.value).await? {
+            return Ok(found);
+        }
         // It is in no market, so it changes nothing.
         let question = Action::Reduce { order: id, market: MarketId::LAST, lots: Lots::MAX - 1 };
         match self.act_in_time(trader, question, Options::default()).await {

@@ -1,15 +1,16 @@
-//! The order that each retry found open under its client id (O9). A trader whose retry went unanswered
+//! The order that each retry found under its client id (O9). A trader whose retry went unanswered
 //! has only the retry's id to take that order back by.
 
 use crate::tables::{Expiring, Key, Keyed};
-use harbourline_types::Millis;
 use harbourline_types::limits::ORDER_ID_MS;
+use harbourline_types::{Account, Millis};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Retry {
     pub id: Key,
     pub first: Key,
+    pub owner: Account,
 }
 
 impl Keyed for Retry {
@@ -25,12 +26,12 @@ impl Keyed for Retry {
 pub struct Retries(pub Expiring<Retry, 65_536>);
 
 impl Retries {
-    pub fn note(&mut self, id: Key, first: Key) {
-        self.0.put(id.admit_by, Retry { id, first });
+    pub fn note(&mut self, id: Key, first: Key, owner: Account) {
+        self.0.put(id.admit_by, Retry { id, first, owner });
     }
 
-    pub fn first_try_of(&self, id: Key) -> Option<Key> {
-        self.0.get(id.admit_by, &id).map(|it| it.first)
+    pub fn first_try_of(&self, id: Key, owner: &Account) -> Option<Key> {
+        self.0.get(id.admit_by, &id).filter(|it| it.owner == *owner).map(|it| it.first)
     }
 
     /// Keeps them for a day. Past `room`, the oldest go, up to the time from which fates are known.

@@ -26,6 +26,7 @@ impl Actions {
         let retry = move |(_, it): (_, Retry)| Row::Retry {
             id: it.id.id(group),
             first: it.first.id(group),
+            owner: it.owner,
         };
         (prompt.chain(late).map(answer))
             .chain(self.barred.frozen().map(|(until, order)| Row::Barred { order, until }))
@@ -44,7 +45,9 @@ impl Actions {
             Row::Answer { answer, late: Some(at) } => self.late.put(at, answer.into()),
             Row::Barred { order, until } => self.bar(until, order),
             Row::Horizon(seconds) => self.horizon.0 = seconds.into(),
-            Row::Retry { id, first } => self.retries.note((&id).into(), (&first).into()),
+            Row::Retry { id, first, owner } => {
+                self.retries.note((&id).into(), (&first).into(), owner)
+            }
             Row::Swept(market, at) => _ = self.names.swept.insert(market, at),
             other => return self.names.import(other),
         }

@@ -4,7 +4,7 @@
 
 use crate::endings::shift;
 use crate::tables::Key;
-use harbourline_types::{Account, Lots, MarketId, Millis};
+use harbourline_types::{Account, Height, Lots, MarketId, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,8 @@ pub struct EarlyReduction {
     pub id: Key,
     pub market: MarketId,
     pub lots: Lots,
+    /// The granted key that signed it, and where that had last been revoked.
+    pub signer: Option<(PublicKey, Height)>,
     /// Whether it has kept its order from running, and so is answered as a cancel.
     pub has_cancelled: bool,
 }

@@ -2,13 +2,15 @@
 
 use crate::bounds::ENDS_PER_COMMIT;
 use crate::endings::ahead::Ahead;
-use crate::endings::{End, Ending};
+use crate::endings::{End, Ending, Endings};
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use harbourline_types::{CloseCause, Lots, Millis, Output, Party};
 
 /// After so many looks at ends that had to wait, the rest are not tried again until later.
 const SECOND_LOOKS: usize = 4096;
+/// Past its delay, an end in a calm market has its turn within this time.
+const LATE_MS: Millis = 250;
 
 impl Exchange {
     /// Carries out the ends whose turn it is. One may be what another waits for.
@@ -21,6 +23,7 @@ impl Exchange {
             End::Cancel { id, order } => Some((it.owner, id, order)),
             _ => None,
         }));
+        self.hasten_ends_of_unplaced();
         let (mut room, mut looks) = (ENDS_PER_COMMIT, 0);
         while !self.endings.due.is_empty() && room > 0 && looks < SECOND_LOOKS {
             let room_before = room;
@@ -30,6 +33,30 @@ impl Exchange {
                 break;
             }
         }
+    }
+
+    /// A group that is slow to answer holds up a replacement and its cancel alike. If one is about to be
+    /// placed, the cancels and reductions that are that late have their turn. No claim can be for it yet.
+    fn hasten_ends_of_unplaced(&mut self) {
+        let Endings { due, held, behind, successors, .. } = &mut self.endings;
+        let is_late = |it: &Ending| it.began.1 + it.guard.delay + LATE_MS < self.cx.now;
+        if !due.iter().any(|it| matches!(it.end, End::Replacement(_)) && is_late(it)) {
+            return;
+        }
+        for line in [due].into_iter().chain(held.values_mut()) {
+            line.retain(|ending| match ending.end {
+                End::Cancel { order, .. } | End::Reduction { order, .. }
+                    if is_late(ending)
+                        && successors.get(ending.owner, order).is_some()
+                        && successors.of(order).is_empty() =>
+                {
+                    behind.entry(order).or_default().push(ending.clone());
+                    false
+                }
+                _ => true,
+            });
+        }
+        held.retain(|_, line| !line.is_empty());
     }
 
     /// Gives each end that is due one chance, and keeps the order of those that are left.

@@ -86,7 +86,7 @@ impl Exchange {
                 return Err(Reason::CancelledFirst);
             }
             if !matches!(action, Action::Place(it) if it.replaces.is_some()) {
-                self.check_uncut(party, action)?;
+                self.check_uncut(party, action, out)?;
             }
             self.check_stops(&party.owner, action, signing)?;
             self.check_guarded(request)?;
@@ -114,7 +114,7 @@ impl Exchange {
             Action::Cancel { order } => self.cancel(party, order, out),
             Action::Reduce { order, .. } if action.is_bar() => self.bar(party, order, out),
             Action::Reduce { order, market, lots } => {
-                self.reduce(party, (order, *market, *lots), out)
+                self.reduce(party, (order, *market, *lots), request.signer, out)
             }
             Action::Take { limit, offer, fee } => {
                 self.take(party, (limit, offer, fee), serial, out)

@@ -6,8 +6,8 @@ use crate::actions::{Actions, Ended, Verdict};
 use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record,
-    Request, SignedRequest,
+    Action, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request,
+    SignedRequest,
 };
 use std::sync::Arc;
 
@@ -103,8 +103,8 @@ impl Exchange {
         let is_first = |it: &Action| held.fits(it, Fingerprint::of(it, extras));
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
-        if same && asked.is_order() && self.actions.names.open.called(&name).is_some() {
-            self.actions.retries.note((&id).into(), (&first).into());
+        if same && asked.is_order() {
+            self.actions.retries.note((&id).into(), (&first).into(), owner);
         }
         let duplicate = Duplicate { id, owner, first, same, fate, first_action };
         self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
@@ -112,7 +112,7 @@ impl Exchange {
         false
     }
 
-    /// If `action` takes back a retry whose first try is still open, answers it with the action to
+    /// If `action` takes back a retry, answers it with the action to
     /// sign instead, and says so. An answer may tell only of the order that was signed for.
     pub(super) fn refer_to_first_try(
         &mut self,
@@ -122,24 +122,16 @@ impl Exchange {
     ) -> bool {
         let (Party { order: id, owner }, group) = (party, self.cx.group);
         let retry = action.taken_back().filter(|it| it.group == group && !action.is_bar());
-        let first = retry.and_then(|it| self.actions.retries.first_try_of((&it).into()));
-        let Some(first) = first.map(|it| it.id(group)).filter(|it| self.is_open(&owner, it)) else {
+        let first = retry.and_then(|it| self.actions.retries.first_try_of((&it).into(), &owner));
+        let Some(first) = first.map(|it| it.id(group)) else {
             return false;
         };
-        let (fate, first_action) = (self.fate(&first), Some(action.taking_back(first)));
+        // It changes nothing, so it must not show the order to a key that may only cancel (O7).
+        let (fate, first_action) = (Fate::Forgotten, Some(action.taking_back(first)));
         let duplicate = Duplicate { id, owner, first, same: false, fate, first_action };
         self.actions.names.open.remove(&(&id).into());
         self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
         true
-    }
-
-    /// Whether `order` is one of the owner's that may still trade.
-    fn is_open(&self, owner: &Account, order: &ActionId) -> bool {
-        let offerer = self.offers.slot_of(order).map(|slot| self.offers[slot].owner);
-        let holder = offerer.or_else(|| self.takers.get(order).map(|taker| taker.owner));
-        holder.is_some_and(|it| self.accounts.key(it) == owner)
-            || self.waiting_action(owner, order).is_some()
-            || self.successor_of(owner, order).is_some()
     }
 
     /// The name under which a transfer's client id is held, or else the one to take. `own` is its key's.

@@ -148,8 +148,11 @@ impl Exchange {
         } else {
             self.desk().advance(&order.limit);
         }
-        // A receipt cannot say what the replaced order had filled, so a Completed record follows.
-        let claiming = takes || old.is_some_and(|old| !old.was_untouched());
+        // A receipt cannot say what the replaced order had filled, or a reduction leaves, so a
+        // Completed record follows.
+        let claiming = takes
+            || !self.endings.early.of(((&party.order).into(), party.owner)).is_empty()
+            || old.is_some_and(|old| !old.was_untouched());
         let Party { order: id, owner } = party;
         let receipt = Escrowed { id, owner, amount, offer: Some(order.limit), claiming };
         let mut offer = Offer {

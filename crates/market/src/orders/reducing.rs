@@ -3,11 +3,12 @@
 
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
-use crate::bounds::{EARLY, MAX_EARLY, MAX_WAITING};
+use crate::bounds::{EARLY, MAX_WAITING};
 use crate::endings::{Alike, EarlyReduction, End};
 use crate::exchange::Exchange;
 use harbourline_types::{
-    Action, ActionId, Lots, MarketId, Millis, Order, Output, Party, Reason, Record, Reduced,
+    Action, ActionId, Height, Lots, MarketId, Millis, Order, Output, Party, PublicKey, Reason,
+    Record, Reduced,
 };
 
 impl Exchange {
@@ -15,13 +16,20 @@ impl Exchange {
         &mut self,
         party: Party,
         (order, market, lots): (&ActionId, MarketId, Lots),
+        signer: Option<PublicKey>,
         out: &mut Output,
     ) -> Verdict {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
         }
-        let early =
-            EarlyReduction { id: (&party.order).into(), market, lots, has_cancelled: false };
+        let signer = self.standing_of(party, signer);
+        let early = EarlyReduction {
+            id: (&party.order).into(),
+            market,
+            lots,
+            signer,
+            has_cancelled: false,
+        };
         // To end a replacement for its reduction would leave the old offer whole.
         let stays = |it: &Order| it.replaces.is_some() || it.limit.lots <= lots;
         match self.waiting_action(&party.owner, order) {
@@ -50,12 +58,29 @@ impl Exchange {
     fn keep_reduction(&mut self, party: Party, order: &ActionId, it: EarlyReduction) -> Verdict {
         let (early, order) = (&mut self.endings.early, (order.into(), party.owner));
         let (own, all) = early.held(&party.owner);
-        if EARLY.is_used(own, all) || all >= MAX_EARLY || early.of(order).len() >= MAX_WAITING {
+        if EARLY.is_used(own, all) || early.of(order).len() >= MAX_WAITING {
             return Err(Reason::Overloaded);
         }
         early.keep(order, it);
         self.actions.go_on(&party.order, Stage::Ending);
         Ok(())
+    }
+
+    /// A key that the owner has granted, with where it was last revoked.
+    fn standing_of(&self, of: Party, key: Option<PublicKey>) -> Option<(PublicKey, Height)> {
+        let held = self.accounts.settings_of(&of.owner)?.trading_key(&key?)?;
+        Some((held.key, held.revoked_at))
+    }
+
+    /// Refuses those that have waited for `order`, and whose keys were revoked meanwhile (O5).
+    fn drop_revoked(&mut self, order: Party, out: &mut Output) {
+        for (party, it) in self.take_early(order) {
+            if self.standing_of(order, it.signer.map(|(key, _)| key)) == it.signer {
+                self.endings.early.keep(((&order.order).into(), order.owner), it);
+            } else {
+                self.refuse_alone(party, Reason::NotAuthorised, out);
+            }
+        }
     }
 
     /// Those that have waited for `order`, each with its own id.
@@ -75,7 +100,13 @@ impl Exchange {
     }
 
     /// An order that never rests cannot shrink, so it does not run if it has been taken back in part.
-    pub(super) fn check_uncut(&mut self, party: Party, order: &Action) -> Verdict {
+    pub(super) fn check_uncut(
+        &mut self,
+        party: Party,
+        order: &Action,
+        out: &mut Output,
+    ) -> Verdict {
+        self.drop_revoked(party, out);
         if !order.only_takes() {
             return Ok(());
         }

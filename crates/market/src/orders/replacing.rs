@@ -323,7 +323,7 @@ impl Exchange {
         } else if lots == 0 {
             return Err(Reason::AlreadyFilled);
         }
-        self.check_uncut(party, &Action::Place(order.clone()))?;
+        self.check_uncut(party, &Action::Place(order.clone()), out)?;
         self.check_expiry(order)?;
         self.cx.check_open(order.limit.market)?;
         let (signer, seen) = ((&party.owner, manner.signer), manner.seen);

@@ -173,10 +173,11 @@ pub enum Row {
         hour: Millis,
         amount: Atoms,
     },
-    /// The order that a retry found open under its client id (O9).
+    /// The order that a retry found under its client id (O9).
     Retry {
         id: ActionId,
         first: ActionId,
+        owner: Account,
     },
     ClosedReserve(Holder),
     /// When a sweep of this group last traded in a market between two others (O9).

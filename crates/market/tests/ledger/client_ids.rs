@@ -397,7 +397,7 @@ fn an_id_from_the_last_minute_of_format_2_holds_for_the_term_of_the_action_that_
 }
 
 #[test]
-fn taking_back_a_retry_leads_to_the_first_try_for_as_long_as_that_is_open() {
+fn taking_back_a_retry_leads_to_the_first_try_and_shows_nothing_of_it() {
     let mut s = Script::new(2, 2);
     let order = Action::Place(Order::new(sell(9, 10), Gtc));
     let first = named(&mut s, 0, "a", &order);
@@ -417,11 +417,12 @@ fn taking_back_a_retry_leads_to_the_first_try_for_as_long_as_that_is_open() {
     for action in [&cancel, &reduction] {
         let [own, strangers] = [0, 1].map(|trader| named(&mut s, trader, "b", action));
         assert_eq!(instead(&mut s, own), Some(action.taking_back(first)));
+        assert_eq!(duplicate(&mut s, own).map(|it| it.fate), Some(Fate::Forgotten));
         assert_eq!(instead(&mut s, strangers), None);
     }
     let end = named(&mut s, 0, "b", &cancel.taking_back(first));
     let late = s.act(0, BASE, cancel);
-    assert!(matches!(s.answer(late), Record::NothingToCancel { .. }));
+    assert_eq!(instead(&mut s, late), Some(Action::Cancel { order: first }));
     s.finish();
     assert_eq!(s.closed(first), Some((CloseCause::Cancel(end), 0, 10)));
 }

@@ -420,3 +420,43 @@ fn requests_that_overtake_each_other_are_all_answered_and_no_reduced_order_rests
         }
     });
 }
+
+#[test]
+fn an_edit_whose_fence_is_answered_late_takes_no_more_than_its_reduction_leaves() {
+    for lots in [0, 2] {
+        let mut s = Script::delaying((2, 2), FENCED);
+        s.rest(1, buy(50, 9));
+        let old = s.rest(0, sell(100, 10));
+        s.cut.insert(QUOTE);
+        let new = s.act(0, BASE, replacing(old, sell(50, 10), Gtc));
+        s.run_for(20);
+        reduce(&mut s, new, lots);
+        s.run_for(600);
+        s.finish();
+        assert_eq!(sold(&s), lots);
+    }
+}
+
+#[test]
+fn an_orders_answer_shows_its_early_reduction_unless_that_keys_revocation_barred_it() {
+    for (is_revoked, rests) in [(false, 1), (true, 10)] {
+        let (mut s, key) = (Script::new(2, 2), account(1));
+        s.act(0, BASE, Action::GrantKey { key });
+        s.run_for(40);
+        let held = s.request(0, BASE, vec![Action::Place(Order::new(sell(100, 10), PostOnly))]);
+        let cut = Action::Reduce { order: held.id_at(0), market: MarketId(0), lots: 1 };
+        let cut = Request { signer: Some(key), ..s.request(0, BASE, vec![cut]) };
+        s.submit(1, &cut);
+        s.run_for(40);
+        is_revoked.then(|| s.act(0, BASE, Action::RevokeKey { key }));
+        s.run_for(40);
+        let order = s.submit(0, &held);
+        let told = match s.answer(order) {
+            Record::Completed(it) => it.resting,
+            Record::Escrowed(it) => it.offer.unwrap().lots,
+            other => panic!("{other:?}"),
+        };
+        s.finish();
+        assert_eq!((told, s.holds(0, BASE).1), (rests, 10 * rests));
+    }
+}

@@ -22,7 +22,9 @@ use crate::shared::Shared;
 use fetches::Fetches;
 use harbourline_replica::Timer;
 use harbourline_types::io::SessionId;
-use harbourline_types::{ActionId, GroupId, Input, Micros, PeerId, Record, Seat, SignedRequest};
+use harbourline_types::{
+    ActionId, GroupId, Input, Micros, PeerId, Reason, Record, Seat, SignedRequest,
+};
 use requests::{Answer, Outgoing, Requests};
 
 /// From a broker taking an input to its holding the answer.
@@ -191,6 +193,14 @@ impl Broker {
             Record::Reading { .. } | Record::Provisional { .. } => {
                 (Answer::Reading, &mut self.stages.receipt)
             }
+            Record::Reduced(_)
+            | Record::Closed(_)
+            | Record::NothingToCancel { .. }
+            | Record::Duplicate(_)
+            | Record::Refused {
+                reason: Reason::NothingToReplace | Reason::WrongMarket | Reason::NotAuthorised,
+                ..
+            } => (Answer::End, &mut self.stages.receipt),
             _ => (Answer::Receipt, &mut self.stages.receipt),
         };
         let now = cx.now.monotonic;

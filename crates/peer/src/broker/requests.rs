@@ -8,7 +8,7 @@ use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
 use crate::routing::table::RouteTable;
 use harbourline_flow::Due;
-use harbourline_types::{ActionId, GroupId, Input, Micros, SEATS, Seat};
+use harbourline_types::{Action, ActionId, GroupId, Input, Micros, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
 
@@ -28,6 +28,20 @@ pub enum Answer {
     /// The end of an order's claims, after two commits or more.
     Fill,
     Reading,
+    /// A receipt of a kind that a reduction can get.
+    End,
+}
+
+impl Answer {
+    /// A reduction may wait for its order for as long as its sender likes (O17). A seal may hold one.
+    pub fn is_timed(self, input: &Input) -> bool {
+        match input {
+            Input::Request { request, .. } => {
+                !matches!(request.request.actions.first(), Some((_, it @ Action::Reduce { .. })) if !it.is_bar())
+            }
+            _ => self != Answer::End,
+        }
+    }
 }
 
 struct Outstanding {
@@ -139,7 +153,8 @@ impl Requests {
             let served = &mut self.takers_served[id.group.index()][by.index()];
             *served = sent.max(*served);
         }
-        if !is_taker && !may_overtake(&entry.outgoing.0) {
+        let tells_speed = answer.is_timed(&entry.outgoing.0);
+        if tells_speed && !is_taker && !may_overtake(&entry.outgoing.0) {
             self.openings[id.group.index()].plain_wait = now - sent;
         }
         // A broker cannot tell which orders will fill, so it allows each the time of a fill.
@@ -147,7 +162,7 @@ impl Requests {
         // One route could so raise the timeout step by step. If the group is slow, the next is too.
         let is_timed = !may_have_dropped
             || self.late[id.group.index()].replace(by).is_some_and(|last| last != by);
-        table.answered(now, (id.group, by), sent, is_timed.then_some(as_a_fill));
+        table.answered(now, (id.group, by), sent, (is_timed && tells_speed).then_some(as_a_fill));
         Some((entry.first_sent, entry.outgoing.0))
     }
 
@@ -286,7 +301,7 @@ impl Requests {
 mod tests {
     use super::*;
     use crate::routing::table::SHUN_FOR;
-    use harbourline_types::{Action, Digest, PeerId, Query, Read, Request, Tag, fixture};
+    use harbourline_types::{Digest, PeerId, Query, Read, Request, Tag, fixture};
 
     const FAR: GroupId = GroupId(1);
     const LEAST: Micros = 50_000;
@@ -322,6 +337,22 @@ mod tests {
         fn resent(&mut self, now: Micros) -> usize {
             self.requests.overdue(now, &mut self.routing).len()
         }
+    }
+
+    #[test]
+    fn a_reduction_that_waits_for_its_order_says_nothing_of_the_groups_speed() {
+        let (mut bench, key) = (Bench::warm(), fixture::trader_key(0));
+        let usual = bench.routing.table.usual_wait();
+        let order = ActionId { admit_by: 0, group: FAR, tag: Tag([1; 16]) };
+        let cut = Action::Reduce { order, market: harbourline_types::MarketId(0), lots: 1 };
+        let request = Request::new(key.public(), FAR, 9, vec![(0, cut)]);
+        let (id, genesis) = (request.id_at(0), fixture::small_network(2, 1, 1).0);
+        let input =
+            Input::Request { request: request.sign(genesis.id(), &key).into(), broker: PeerId(0) };
+        bench.requests.sent(10_000, &bench.routing.table, id, (input, false), Seat(1));
+        let table = &mut bench.routing.table;
+        assert!(bench.requests.answered(2_000_000, table, &id, Answer::Receipt, Seat(1)).is_some());
+        assert_eq!(table.usual_wait(), usual);
     }
 
     #[test]

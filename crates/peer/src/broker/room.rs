@@ -85,7 +85,10 @@ impl Room {
         let held = fence.clamp(wait.delay, wait.longest());
         let slack = cx.tuning.limits.overload_after_ms.saturating_add(held).saturating_mul(1000);
         let allowed = Allowance { slack, distance: self.distance };
-        way.answered((sent, now), (Lane::of(input), weight(input), answer), allowed);
+        match answer.is_timed(input) {
+            true => way.answered((sent, now), (Lane::of(input), weight(input), answer), allowed),
+            false => way.passed((sent, now), Lane::of(input)),
+        }
         if way.waiting() > 0 {
             self.due.by(now);
         }

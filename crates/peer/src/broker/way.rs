@@ -181,6 +181,12 @@ impl<T> Way<T> {
         self.lanes[lane as usize].0.answered((sent, now), weight, (allowed, further));
     }
 
+    /// Frees the room of an input whose wait says nothing of the group's speed.
+    pub fn passed(&mut self, (sent, now): (Micros, Micros), lane: Lane) {
+        let allowed = self.allowed.saturating_mul(lane.patience());
+        self.lanes[lane as usize].0.pass((sent, now), allowed);
+    }
+
     /// One quick answer proves little, since another broker may have asked for it earlier.
     fn learn_calm_wait(&mut self, now: Micros, wait: Micros) -> Micros {
         let wait = wait.min(LONGEST_CALM_WAIT);
