@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -79,7 +80,9 @@ async def http(dev: Dev) -> AsyncIterator[Buy]:
 
 
 @asynccontextmanager
-async def fix(dev: Dev) -> AsyncIterator[Buy]:
+async def fix_session(
+    dev: Dev, journals: Path
+) -> AsyncIterator[tuple[Callable[[str, str], None], Callable[[], Awaitable[str]]]]:
     def send(kind: str, fields: str) -> None:
         now = time.strftime("%Y%m%d-%H:%M:%S", time.gmtime())
         body = f"35={kind}|49=bot|56=HARBOURLINE|34={next(numbers)}|52={now}|{fields}|"
@@ -89,15 +92,9 @@ async def fix(dev: Dev) -> AsyncIterator[Buy]:
     async def receive() -> str:
         return (await reader.readuntil(b"\x0110=")).decode().replace("\x01", "|")
 
-    async def buy(market: str) -> None:
-        send("D", f"11=a|55={market}|54=1|60=20270101-00:00:00|38=1|40=2|44=20|59=4")
-        while "|151=0" not in (report := await receive()):
-            pass
-        assert "|39=2|" in report
-
     config = own_genesis(dev).with_name("fix.toml")
     config.write_text(
-        "genesis = 'genesis.json'\ndata_dir = 'fix'\nlisten = '127.0.0.1:0'\n"
+        f"genesis = 'genesis.json'\ndata_dir = '{journals}'\nlisten = '127.0.0.1:0'\n"
         f"sessions.bot = {{ key = '{dev.key('carol')}', password = 'open' }}"
     )
     async with serving("fix", "--config", config) as port:
@@ -105,7 +102,19 @@ async def fix(dev: Dev) -> AsyncIterator[Buy]:
         with closing(writer):
             send("A", "98=0|108=0|141=Y|554=open")
             assert "|35=A|" in await receive()
-            yield buy
+            yield send, receive
+
+
+@asynccontextmanager
+async def fix(dev: Dev) -> AsyncIterator[Buy]:
+    async def buy(market: str) -> None:
+        send("D", f"11=a|55={market}|54=1|60=20270101-00:00:00|38=1|40=2|44=20|59=4")
+        while "|151=0" not in (report := await receive()):
+            pass
+        assert "|39=2|" in report
+
+    async with fix_session(dev, Path("fix")) as (send, receive):
+        yield buy
 
 
 @asynccontextmanager
@@ -116,7 +125,16 @@ async def page(dev: Dev) -> AsyncIterator[Buy]:
         await tab.fill("#price", "20")
         await tab.fill("#size", "1")
         await tab.click("#buy")
-        await tab.locator("#messages", has_text="Filled 1 at 20").wait_for()
+        await tab.locator("#messages", has_text=re.compile(r"Filled 1[.0]* at 20")).wait_for()
+        await tab.locator("#own-trades", has_text=re.compile(r"buy\s*20")).wait_for()
+        await tab.fill("#price", "12")
+        await tab.click("#buy")
+        await (
+            tab.locator("#orders tr", has_text=re.compile(r"buy\s*12"))
+            .get_by_text("Cancel")
+            .press("Enter")
+        )
+        await tab.locator("#messages", has_text="Cancelled").wait_for()
 
     async with (
         serving("page", "--port", "0", "--genesis", own_genesis(dev)) as port,

@@ -61,3 +61,17 @@ async def test_freqtrade_can_sell_all_that_it_is_told_is_free(exchange: Any) -> 
     held = (await bot.fetch_balance())["BTC"]
     order = await bot.create_order(MARKET, "limit", "sell", held["free"], 9000)
     assert (held["total"], order["amount"]) == (2, 1.996)
+
+
+@pytest.mark.usefixtures("freqtrade")
+async def test_what_freqtrade_books_of_a_purchase_can_be_sold_in_parts(exchange: Any) -> None:
+    maker, bot = (
+        await exchange(),
+        await exchange(fee={"to": hl.Key.generate().public, "ppm": 50_000}),
+    )
+    await bot.transfer("BTC", 2, "spot", hl.Key.generate().address)
+    await maker.create_order(MARKET, "limit", "sell", 1.05, 1000)
+    bought = await bot.create_order(MARKET, "limit", "buy", 1.05, 1000)
+    assert (bought["fee"]["currency"], bought["fee"]["cost"]) == ("BTC", 0.05)
+    for part in 0.99, 0.01:
+        assert (await bot.create_order(MARKET, "limit", "sell", part, 9000))["amount"] == part

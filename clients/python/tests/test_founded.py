@@ -80,7 +80,14 @@ class Founded(Dev):
             are_current = all(it and it["versions"]["rules"] == rules for it in peers)
             if status and are_current and all(it["ready"] == 4 for it in json.loads(status)):
                 return
-        pytest.fail("the network did not start")
+        pytest.fail(f"the network did not start: {status}")
+
+    def upgrade(self) -> None:
+        for member in self.members:
+            staging = "--program", BINARY, "--at", "2020-01-01T00:00:00Z"
+            run("member", "upgrade", *staging, "--config", member / "node.toml")
+        self.program = BINARY
+        self.start([])
 
     def stop(self, members: list[Path]) -> None:
         for member in members:

@@ -1,10 +1,12 @@
 """A CCXT program that knows only the genesis file, once its market has finer steps."""
 
+import asyncio
 import copy
 import shutil
 from collections.abc import Iterator
 from contextlib import nullcontext
 from decimal import Decimal as D
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -140,3 +142,24 @@ async def test_a_stop_follows_its_symbol_to_the_successor(
         with pytest.raises(hl.OutcomeUnknown) if trouble == "partner is down" else nullcontext():
             await bot.cancel_all_orders(MARKET)
     assert await owner.fetch_open_orders() == []
+
+
+async def test_candles_by_name_have_the_trades_of_each_market_that_had_it(tmp_path: Path) -> None:
+    with start_dev(tmp_path / "network") as dev:
+        alice, bob = (
+            hl.Client(dev.network, dev.urls, hl.Key.load(dev.key(it))) for it in ("alice", "bob")
+        )
+        async with alice, bob, asyncio.timeout(120):
+            for price in 1000, 1004:
+                await alice.create_order(MARKET, "limit", "sell", 1, price)
+                await bob.create_order(MARKET, "limit", "buy", 1, price)
+                while (await bob.fetch_ticker(MARKET)).last != price:
+                    pass
+                if price == 1000:
+                    decide(
+                        "market open BTC/EUR --size-step 0.5 --price-step 4", configs(dev, BTC, EUR)
+                    )
+            for frame, since in product(("1000d", "999999s"), (None, 0)):
+                candles = await bob.fetch_ohlcv(MARKET, frame, since)
+                volume = sum(it.volume for it in candles)
+                assert (candles[0].open, candles[-1].close, volume) == (1000, 1004, 2)

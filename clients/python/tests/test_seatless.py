@@ -163,6 +163,18 @@ async def test_an_asset_joins_under_load_and_each_client_trades_it_until_it_is_d
         assert "4 groups" in run(*audit)
 
 
+@pytest.mark.parametrize("dev", [for_tests], indirect=True)
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="it cannot fetch opening.bin")
+async def test_known_issue_it_serves_the_opening_balances(dev: Founded, stack: ExitStack) -> None:
+    file = dev.folder / "opening.bin"
+    stack.callback(file.rename(file.with_suffix(".away")).rename, file)
+    async with aiohttp.ClientSession(dev.urls[0]) as http:
+        answer = await http.get("/v1/opening?asset=BTC")
+        if b"cannot read the opening balances" in await answer.read():
+            raise FileNotFoundError(file)
+        assert answer.ok
+
+
 async def first_in(symbol: str, orders: AsyncGenerator[hl.Order | hl.BareOrder, None]) -> None:
     async with aclosing(orders):
         while (await anext(orders)).symbol != symbol:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, NewTrader, run
+from conftest import BINARY, NewTrader
 from test_founded import MARKET, Founded
 
 
@@ -24,10 +24,6 @@ async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader:
     maker, taker = await trader(), await trader()
     await maker.create_order(MARKET, "limit", "sell", 2, 500)
     before = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
-    for member in dev.members:
-        staging = "--program", BINARY, "--at", "2020-01-01T00:00:00Z"
-        run("member", "upgrade", *staging, "--config", member / "node.toml")
-    dev.program = BINARY
-    await asyncio.to_thread(dev.start, [])
+    await asyncio.to_thread(dev.upgrade)
     after = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
     assert before.filled == after.filled == 1

@@ -55,11 +55,12 @@ export const call = async (path, body) =>
  * @param {number} trader
  * @param {object[]} actions
  * @param {string} [asset]
+ * @param {object} [more] Other fields of the request.
  */
-export async function act(trader, actions, asset) {
+export async function act(trader, actions, asset, more) {
   const { account, seed } = (await call("demo-traders")).traders[trader];
   const key = createPrivateKey({ key: `302e020100300506032b657004220420${seed}`, encoding: "hex", format: "der", type: "pkcs8" });
-  const { request, message } = await call("prepare", { owner: account, asset, actions });
+  const { request, message } = await call("prepare", { owner: account, asset, actions, ...more });
   const { answers } = await call("requests?evidence=false", { request, signature: sign(null, Buffer.from(message, "base64"), key).toString("hex") });
   assert.deepEqual(answers.filter((answer) => (answer.result?.status ?? "refused") === "refused"), []);
   return answers;

@@ -215,3 +215,40 @@ test("an own offer that gives way after a pause does not end with no word", asyn
   await page.locator("#orders tr", { hasText: /sell\s*8000/ }).waitFor({ state: "detached" });
   assert.match(await textOf(page, "#messages"), /1 of your own offers/);
 });
+
+test("a page that is opened in a pause names the own offer that gives way", async (context) => {
+  await act(1, [{ type: "cancel_all" }], "EUR");
+  const [{ id }] = await act(1, [order("sell", "0.1", "7000")]);
+  const thaw = freeze(context, [1, 2, 3]);
+  const page = await open(context, undefined, { state: "Not current" });
+  await place(page, 1, "buy", "0.1", "7000");
+  await shows(page, "#messages", "the book");
+  thaw();
+  await shows(page, "#messages", `1 of your own offers gave way (${id.slice(-8)})`);
+});
+
+test("an order whose answer is no longer kept is not said to be under way, and can be sent anew", async (context) => {
+  const page = await open(context);
+  const pruned = { status: "unknown", might_run: true, result: null, fills: [], error: { code: "not_found", message: "" } };
+  await page.route(/v1\/requests/, (route) => route.fulfill({ json: { answers: [pruned] } }));
+  await place(page, 2, "buy", "0.1", "700");
+  await shows(page, "#result", "It may have run, but its answer is no longer kept");
+  await page.unrouteAll();
+  await place(page, 2, "buy", "0.1", "700");
+  await shows(page, "#result", "resting in the book");
+});
+
+test("an order that newer ones push off the first page stays open until it ends", async (context) => {
+  const offers = (count) => Array.from({ length: count }, () => order("sell", "0.001", "90000"));
+  await act(2, offers(250));
+  await act(2, offers(249));
+  const [{ id }] = await act(2, [order("sell", "0.2", "80000")], undefined, { admit_by: Date.now() + 110_000 });
+  const page = await open(context);
+  await page.selectOption("#trader", "2");
+  await shows(page, "#orders", /80000\s*0.200/);
+  await act(2, [order("sell", "0.001", "85000")]);
+  await shows(page, "#orders", "85000");
+  assert.match(await textOf(page, "#orders"), /80000\s*0.200\s*0.000\s*Cancel/);
+  await act(2, [{ type: "cancel", order: id }]);
+  await page.locator("#orders tr", { hasText: "80000" }).waitFor({ state: "detached" });
+});

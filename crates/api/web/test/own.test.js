@@ -17,6 +17,10 @@ async function servePage(context) {
   return line.match(/http:\/\/[\d.]+:\d+/)[0];
 }
 
+const decide = (words, peers) => {
+  for (const peer of peers) execFileSync(process.env.HARBOURLINE, ["market", ...words.split(" "), "--config", join(dir, `net/setup/${peer}.toml`)]);
+};
+
 test("a broker's page takes no order, and has no code that could", async (context) => {
   const page = await open(context, undefined, { origin: brokerUrl });
   await shows(page, "#watching", "harbourline page");
@@ -50,9 +54,6 @@ test("no order is sealed while its group certifies no locks", async (context) =>
 
 test("an open page follows a market to its successor, and shows its halt", async (context) => {
   const page = await open(context, undefined, { origin: await servePage(context) });
-  const decide = (words, peers) => {
-    for (const peer of peers) execFileSync(process.env.HARBOURLINE, ["market", ...words.split(" "), "--config", join(dir, `net/setup/${peer}.toml`)]);
-  };
   await shows(page, "#balances", "EUR");
   decide("open BTC/EUR --size-step 0.5 --price-step 100", [0, 1, 2, 4, 5, 6]);
   decide("halt BTC/EUR", [0, 1, 2]);
@@ -61,4 +62,15 @@ test("an open page follows a market to its successor, and shows its halt", async
   await place(page, 0, "sell", "0.5", "60100");
   await shows(page, "#result", "resting in the book");
   assert.deepEqual((await call("depth?market=BTC/EUR")).asks.levels, [{ price: "60100", size: "0.5" }]);
+});
+
+test("a reload keeps the market, though another has been listed before it", async (context) => {
+  decide("open EUR/GOLD --size-step 1 --price-step 0.0001", [4, 5, 6, 8, 9, 10]);
+  const page = await open(context);
+  await page.selectOption("#market", { label: "EUR/GOLD" });
+  decide("open EUR/BTC --size-step 1 --price-step 0.00001", [0, 1, 2, 4, 5, 6]);
+  await shows(page, "#market", "EUR/BTC");
+  await page.reload();
+  await shows(page, "#size-label", "(");
+  assert.equal(await page.locator("#market :checked").textContent(), "EUR/GOLD");
 });
