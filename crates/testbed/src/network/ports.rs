@@ -9,6 +9,8 @@ use super::Listeners;
 
 /// Below the ports that any common system hands to outgoing connections.
 const RANGE: Range<u16> = 10_000..16_384;
+/// Browsers refuse to connect to this one.
+const BLOCKED: u16 = 10_080;
 
 /// A free TCP port. The UDP port of the same number serves as a lock: it holds while a killed
 /// peer is not listening, and goes with this process however that ends.
@@ -22,7 +24,7 @@ pub fn reserve(address: IpAddr, runs: usize, length: u16) -> anyhow::Result<Vec<
     let claim = |number| {
         let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, number)).ok()?;
         TcpListener::bind((address, number)).ok()?;
-        Some(Port { number, _lock: lock })
+        (number != BLOCKED).then_some(Port { number, _lock: lock })
     };
     let claim_run = |first| (first..first + length).map(claim).collect::<Option<Vec<_>>>();
     let firsts = RANGE.step_by(length.into());
@@ -49,6 +51,12 @@ pub fn listeners(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_port_is_one_that_browsers_refuse() {
+        let ports = reserve(Ipv4Addr::LOCALHOST.into(), 81, 1).unwrap();
+        assert!(ports.iter().all(|port| port.number != 10_080));
+    }
 
     #[test]
     fn two_reservations_share_no_port_though_nothing_listens() {
