@@ -12,6 +12,8 @@
 | Kept as an offer, though it crosses | A later order of the other side takes it ahead of the older one that it crosses. The audit caught that in 4 of 12,000 races. |
 | **Kept, and no taker passes an earlier order that crosses its maker** | Chosen. |
 
+That can hold up a pair for which the claim itself waits. In 1 of 80,000 races the claim was then refused. So such a claim is heeded for only 1 s, as in other rings.
+
 ## Tried, and left out
 
 Each is the count of races that needed an order to rest across the book.

@@ -8,4 +8,7 @@
 
 **Test.** `jams::takers_are_served_again_within_ten_seconds_of_a_surge`, in `market`. It counts `contended` as a failure.
 
-**Left.** That test is in made-up time. On real peers, in an unoptimised build on a busy machine, the first case still failed: the share of failed takers fell to 14%, and then rose to 76%. That relapse is not traced.
+**Left.** A cross still clears at 1,024 trades a round trip, so recovery takes longer on slower links. With 350 ms each way, 2,732 of 13,353 takers fail later than 10 s after the surge. That is expected to fail: `known_issue_on_slower_links_a_surges_cross_takes_over_ten_seconds_to_clear`.
+On real peers, on a very busy machine, the first case still fails. Fills aborted for 13 s after the surge, the cross that they left took 6 s more to clear, and then nobody was refused.
+
+**Tried.** Keeping a match wide after an abort, and also counting the gtcs that rest because they cannot claim. Neither changed that figure. Several matches at a time were not built: a later one would pass what an earlier one gives back.

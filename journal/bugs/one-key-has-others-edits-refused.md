@@ -10,4 +10,4 @@
 
 **Tests.** In `market`: `jams::one_keys_replacements_have_no_others_refused`.
 
-**Left.** Four or more keys whose replacements do trade. Expected to fail: `known_issue_several_keys_whose_replacements_trade_have_anothers_refused`.
+**Left.** Two or more keys whose replacements do trade, or one such key while another trader has a place. Expected to fail: `known_issue_several_keys_whose_replacements_trade_have_anothers_refused`.

@@ -85,6 +85,11 @@ fn a_key_that_may_not_search_history_is_told_so_and_holds_up_nobody() {
     }
 }
 
+#[test]
+fn two_sweeps_of_one_owner_do_not_wait_for_each_other() {
+    simulate(7_209_697, &[], false).unwrap();
+}
+
 /// A void block leaves nothing but parts of seals in a round that a member executes early.
 #[test]
 fn both_copies_of_a_ledger_pass_over_a_commit_of_parts() {

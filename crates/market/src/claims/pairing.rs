@@ -81,7 +81,8 @@ impl Planner<'_> {
             halves[half].left.push(lots);
         }
         turns.sort_unstable();
-        for (_, half, _, taker) in turns {
+        let latest = legs.iter().map(|leg| leg.escrowed_at).max();
+        for (time, half, _, taker) in turns {
             halves[half].resting.insert(taker);
             while halves[half].left[taker] > 0 {
                 let pair_of =
@@ -98,7 +99,9 @@ impl Planner<'_> {
                     break;
                 }
                 let lots = halves[LEGS].left[pair[LEGS]].min(halves[OFFERS].left[pair[OFFERS]]);
-                match self.meet(pair[LEGS] as u16, slots[pair[OFFERS]], lots) {
+                // An offer that is left out keeps later legs from the older offers behind it.
+                let holds_up = rival.is_some() && Some(time) < latest;
+                match self.meet((pair[LEGS] as u16, slots[pair[OFFERS]]), lots, holds_up) {
                     Meeting::Trade(lots) => (0..2).for_each(|it| halves[it].take(pair[it], lots)),
                     Meeting::GivesWay(half) => halves[half].take(pair[half], Lots::MAX),
                     Meeting::LeftToElder => break,
@@ -108,12 +111,12 @@ impl Planner<'_> {
         }
     }
 
-    fn meet(&mut self, position: u16, slot: Slot, lots: Lots) -> Meeting {
+    fn meet(&mut self, (position, slot): (u16, Slot), lots: Lots, holds_up: bool) -> Meeting {
         let (leg, offer) = (&self.hold.open.legs[usize::from(position)], &self.desk.offers[slot]);
         let is_taker = self.is_newer(leg, offer);
         // A post-only order takes nothing, and so passes no claim.
         let has_elder = match is_taker {
-            true => !offer.flags.is_post_only() && self.desk.has_elder_there(offer, leg),
+            true => !offer.flags.is_post_only() && self.desk.has_elder_there(offer, leg, holds_up),
             false => {
                 !leg.post_only
                     && !self.is_awaited

@@ -17,9 +17,9 @@ use std::collections::BTreeSet;
 
 /// The places that a group keeps in one market, and those of one owner. A further order is refused.
 const MAX_PLACES: usize = 1024;
-const MAX_OWN_PLACES: usize = MAX_PLACES / FEW_OWNERS;
+const MAX_OWN_PLACES: usize = MAX_PLACES / 4;
 /// So many owners may have places however long those have stood. More would jam the line (journal 602).
-const FEW_OWNERS: usize = 4;
+const FEW_OWNERS: usize = 2;
 /// Behind more places than this, a claim waits even if there is enough for all.
 const MAX_PASSED: usize = 64;
 
@@ -103,7 +103,7 @@ impl Desk<'_> {
     }
 
     /// Whether an order of `owner` that needs a place must be refused. Those who have places are refused
-    /// first, so a few keys can have no other's order refused.
+    /// first, so one key can have no other's order refused.
     pub fn lacks_place(&self, market: MarketId, (order, owner): (ActionId, AccountNo)) -> bool {
         let places = self.claims.places_in(market);
         if self.claims.place_of(market, order).is_some() {

@@ -4,6 +4,7 @@ use crate::book::offer::Offer;
 use crate::claims::Desk;
 use crate::claims::line::{Holder, Turn};
 use crate::claims::yielding::OwnClaim;
+use crate::tables::Mark;
 use crate::waits::ForTies;
 use harbourline_types::{ActionId, ClaimNews, FillId, FillKind, Leg, Limit, MarketId, Millis};
 use std::cell::LazyCell;
@@ -82,9 +83,10 @@ impl Desk<'_> {
         own.take(MAX_ELDERS).filter(|(fill, _)| self.may_still_wait(*fill))
     }
 
-    /// Whether one of those could take `leg`, or an older order keeps a place (J9).
-    pub(super) fn has_elder_there(&self, offer: &Offer, leg: &Leg) -> bool {
-        let may_be_ring = LazyCell::new(|| self.may_wait_for(leg));
+    /// Whether one of those could take `leg`, or an older order keeps a place (J9). They may be waiting
+    /// for other pairs, if `offer` `holds_up` any.
+    pub(super) fn has_elder_there(&self, offer: &Offer, leg: &Leg, holds_up: bool) -> bool {
+        let may_be_ring = LazyCell::new(|| holds_up || self.may_wait_for(leg));
         let places = self.claims.places_in(offer.market).iter().take(MAX_ELDERS);
         let mut places =
             places.take_while(|it| self.is_recent(it.time) && it.height < offer.receipt.height());
@@ -100,11 +102,19 @@ impl Desk<'_> {
     /// have gone (M6). So each is told the best of those.
     pub fn tell_elders(&mut self, market: MarketId) {
         let offers = || self.on_offer(market).map(|slot| &self.offers[slot]).enumerate();
+        // A claim that has taken a kept place counts from then, and stands ahead of those that the match heeds.
+        let since =
+            |own: &OwnClaim| if own.admitted == Mark::FIRST { own.since } else { own.admitted };
         let best_before = |own: &OwnClaim| {
-            let best = offers().find(|(count, it)| it.receipt < own.since || *count == MAX_ELDERS);
+            let best = offers().find(|(count, it)| it.receipt < since(own) || *count == MAX_ELDERS);
             best.map(|(_, offer)| offer.price)
         };
-        let claims = offers().take(1).flat_map(|(_, best)| self.claims_before(best));
+        let best = offers().next().map(|(_, best)| best.receipt);
+        let claims = self
+            .claims
+            .own_in(market)
+            .take(MAX_ELDERS)
+            .filter(|(fill, own)| Some(since(own)) <= best && self.may_still_wait(*fill));
         let claims = claims.filter(|(fill, _)| fill.home == self.cx.group);
         for (fill, best) in claims.map(|(fill, own)| (fill, best_before(own))).collect::<Vec<_>>() {
             self.tops.add_news(market, fill.sequence, ClaimNews::Elders(best));

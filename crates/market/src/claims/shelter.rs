@@ -24,6 +24,8 @@ const ALLOWANCE_MS: Millis = 2_000;
 const MOST_DEBT_MS: Millis = 12_000;
 /// More waiters than this are surveyed once in a commit, and not compared with each offer.
 const WAITERS_COMPARED: usize = 64;
+/// The tied offers of one price among which the oldest is looked for.
+const TIES_COMPARED: usize = 16;
 /// Past so many pairs of its offers and waiters, a sweep is taken to be in a waiter's way.
 const PAIRS_COMPARED: usize = 4096;
 /// No book claim passes a tied offer for a price that is worse by more than this part of it.
@@ -159,6 +161,16 @@ impl Desk<'_> {
         plan.trades.iter().find(is_reached).map(|trade| trade.market)
     }
 
+    /// Whether `plan` has an offer that stands behind a tied one of the best price.
+    fn takes_newer_than_tied(&self, market: MarketId, plan: &Plan) -> bool {
+        let tied =
+            self.claims.ties(market).into_iter().flat_map(Ties::best_offers).take(TIES_COMPARED);
+        let first =
+            tied.filter_map(|key| Some(self.offers[self.offers.find(&key)?].priority())).min();
+        let mut offers = plan.offers.iter().map(|(slot, _)| &self.offers[*slot]);
+        first.is_some_and(|first| offers.any(|it| it.market == market && it.priority() > first))
+    }
+
     fn would_tie(&self, hold: &Hold, decision: Decision) -> bool {
         match decision {
             Decision::Grant => self.cx.is_spanning(&hold.open),
@@ -193,7 +205,13 @@ impl Desk<'_> {
             return false;
         }
         let tied = is_short().then(|| self.cx.made_here(&hold.open).find(is_tied)).flatten();
-        let worse = |market| self.past_ties(market, (fill, decision), 1);
+        let worse = |market| {
+            self.past_ties(
+                market,
+                (fill, decision),
+                u64::from(!self.takes_newer_than_tied(market, plan)),
+            )
+        };
         let tied = tied.map(|leg| leg.limit.market).or_else(|| self.reaches(fill, plan, worse));
         let tied = tied.filter(|_| !is_spanning);
         let tied = tied.and_then(|market| Some((market, self.end_of_shelter(fill, market)?)));

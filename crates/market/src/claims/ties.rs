@@ -51,6 +51,11 @@ impl Ties {
         self.by_offer.iter().inspect(|_| step()).copied().find(|(_, fill)| Some(*fill) != own)
     }
 
+    /// Best price first.
+    pub fn best_offers(&self) -> impl Iterator<Item = Key> {
+        self.by_offer.iter().map(|((_, key), _)| *key)
+    }
+
     /// The turn of the oldest that has an offer.
     pub fn first_turn(&self) -> Option<u64> {
         self.each.values().filter(|tie| !tie.offers.is_empty()).map(|tie| tie.turn).min()

@@ -5,12 +5,12 @@ use crate::book::offer::Offer;
 use crate::book::offer::rank;
 use crate::book::owners::Pick;
 use crate::claims::line::Holder;
-use crate::endings::Ending;
+use crate::endings::{End, Ending};
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use crate::waits::ForTies;
 use harbourline_types::limits::MAX_TRADES;
-use harbourline_types::{FillId, Limit, MarketId, Millis};
+use harbourline_types::{FillId, FillKind, Limit, MarketId, Millis};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// When the first claim came that accepts each worse rank of prices. Both ascend.
@@ -136,13 +136,23 @@ impl Exchange {
     ) -> bool {
         let is_crossed =
             |offer: &Offer| offer.standing().is_firm() && self.tops.will_cross(&offer.limit(0));
+        // A reduction would end an offer that a match holds, though that may give it all back (O17).
+        let is_held = |offer: &Offer| {
+            let is_match = |fill| self.claims.holds()[fill].open.kind == FillKind::Match;
+            matches!(ending.end, End::Reduction { .. })
+                && offer.activity().holders.iter().any(is_match)
+        };
         let may_match = |market: &&MarketId| {
             self.tops.answered(**market) >= ending.began.0
                 && self.cx.check_open(**market).is_ok()
                 && !self.claims.waits_for_later(**market, ending.owner, ending.height)
         };
         ending.guard.fenced.iter().filter(may_match).any(|market| match order {
-            Some(order) => self.offers.find(&order).is_some_and(|it| is_crossed(&self.offers[it])),
+            Some(order) => self
+                .offers
+                .find(&order)
+                .map(|it| &self.offers[it])
+                .is_some_and(|it| is_crossed(it) || is_held(it)),
             None => {
                 let best = self.offers.firm(*market).take(MAX_TRADES).map(|it| &self.offers[it]);
                 let owners = || best.take_while(|it| is_crossed(it)).map(|it| it.owner).collect();

@@ -164,8 +164,9 @@ fn a_small_fok_behind_very_many_reserved_offers_is_retried_and_not_called_too_la
         let mut s = Script::new(3, 4);
         s.flood(0, Order::new(sell(100, 1), Gtc), 1_200);
         s.conditions.delay_ms = (100, 100);
-        let in_vain = s.sweep(1, &[(buy(100, 600), &[]), (on(2, sell(1, 1)), &[])]);
-        let rivals = [in_vain, s.place(2, buy(100, 600), Ioc)];
+        let ioc = s.place(2, buy(100, 600), Ioc);
+        s.run_for(1);
+        let rivals = [s.sweep(1, &[(buy(100, 600), &[]), (on(2, sell(1, 1)), &[])]), ioc];
         s.run_for(10);
         let fok = s.place(3, buy(100, lots), Fok);
         s.finish();

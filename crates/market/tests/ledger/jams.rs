@@ -43,11 +43,22 @@ fn unserved(
     (takers.len(), takers.iter().filter(has_failed).count())
 }
 
+fn assert_recovers_from_a_surge(link_ms: Millis) {
+    let load = "assets=2,traders=20000,rate=6000,fills=2400,seconds=28,resting=10000,surge,window-at=3,window=6";
+    let (sent, failed) = unserved(load, (link_ms, 0), 5..11, 21);
+    assert!(sent > 10_000);
+    assert!(failed == 0, "{failed} of {sent} takers failed");
+}
+
 #[test]
 fn takers_are_served_again_within_ten_seconds_of_a_surge() {
-    let load = "assets=2,traders=20000,rate=6000,fills=2400,seconds=28,resting=10000,surge,window-at=3,window=6";
-    let (sent, failed) = unserved(load, (230, 0), 5..11, 21);
-    assert!(sent > 10_000 && failed == 0, "{failed} of {sent} takers failed");
+    assert_recovers_from_a_surge(230);
+}
+
+#[test]
+#[should_panic(expected = "takers failed")]
+fn known_issue_on_slower_links_a_surges_cross_takes_over_ten_seconds_to_clear() {
+    assert_recovers_from_a_surge(350);
 }
 
 #[test]

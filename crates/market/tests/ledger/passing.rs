@@ -233,7 +233,9 @@ impl<'a> Story<'a> {
                 false => self.time(offer.receipt) < self.time(it.opened),
             };
             let is_unanswered = offer.answer.is_none_or(|at| self.time(at) >= self.time(it.opened));
+            // An order that claims again keeps its age (C5, M2).
             is_older
+                && self.time(offer.receipt) <= it.leg.escrowed_at
                 && offer.party != it.leg.claimant
                 && !offer.gives_way(settled)
                 && firm().any(|trade| side.accepts(offer.limit.price, trade.price))

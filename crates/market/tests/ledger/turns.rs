@@ -189,12 +189,13 @@ fn a_gtc_takes_an_offer_that_gives_way_as_an_ioc_would() {
 fn no_end_takes_an_offer_from_an_order_that_has_come_to_rest_across_it() {
     for (way, ending) in (0..5).flat_map(|way| [(way, 0), (way, 1)]) {
         let mut s = Script::delaying((2, 2), FENCED);
-        let orders = [(0, sell(100, 1)), (1, buy(100, 1))].map(|(by, it)| s.place(by, it, Gtc));
-        // Each group hears of the other's order only with its question or its answer.
+        let limits = [sell(100, 1), buy(100, 1)];
+        // The ending order's group hears of the other only with its fence's answer.
+        s.place(1 - ending as u64, limits[1 - ending], Gtc);
         s.conditions.delay_ms = (400, 400);
         s.run_for(10);
         s.conditions.delay_ms = (1, 1);
-        let order = orders[ending];
+        let order = s.rest(ending as u64, limits[ending]);
         let action = match crate::fences::ways_back(order)[way].clone() {
             Action::Place(new) if ending == 1 => Action::Place(Order { limit: buy(50, 1), ..new }),
             other => other,

@@ -91,6 +91,28 @@ fn so_do_those_that_race_through_a_short_partition() {
     judge_races(Mix::Cuts, "0..600");
 }
 
+#[test]
+fn a_reduction_leaves_its_size_of_an_offer_that_a_match_gives_back() {
+    assert_eq!(issues_in(Mix::Edits, 101_697), []);
+}
+
+#[test]
+fn no_claim_passes_a_tied_offer_for_a_newer_one_at_its_price() {
+    assert_eq!(issues_in(Mix::Cuts, 121_544), []);
+}
+
+#[test]
+fn no_line_is_refused_because_a_claim_in_a_kept_place_waits_for_a_later_order() {
+    [103_142, 106_288, 111_339]
+        .into_iter()
+        .for_each(|seed| assert_eq!(issues_in(Mix::Cuts, seed), []));
+}
+
+#[test]
+fn no_claim_is_refused_for_an_offer_that_a_match_has_left_to_it() {
+    assert_eq!(issues_in(Mix::Orders, 231_675), []);
+}
+
 fn assert_never(known: Known, mix: Mix, seeds: std::ops::Range<u64>) {
     for seed in seeds {
         assert!(!issues_in(mix, seed).contains(&known), "seed {seed} needs {known:?}");
@@ -113,6 +135,13 @@ fn known_issue_an_order_falls_between_an_offer_and_its_replacement() {
 #[should_panic(expected = "needs RestsAcross")]
 fn known_issue_a_claim_takes_an_order_that_has_rested_across_an_unheard_one() {
     assert_never(RestsAcross, Mix::Orders, 5_200..12_000);
+}
+
+/// Its match pairs by escrow, where the judge's allowance pairs by price.
+#[test]
+#[should_panic(expected = "nothing explains")]
+fn known_issue_an_order_that_awaits_its_match_has_a_post_only_order_refused() {
+    issues_in(Mix::Cuts, 207_093);
 }
 
 fn assert_no_stall(seed: u64) {
