@@ -115,6 +115,11 @@ impl Exchange {
     ) -> Verdict {
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
+        // A switch that was due before now cannot be called off, so this waits for its firing.
+        let known = self.accounts.find(&party.owner);
+        if known.is_some_and(|it| self.endings.is_late(it, self.cx.now.saturating_sub(1))) {
+            return Err(Reason::Stopped);
+        }
 
         let account = self.enter_for_setting(party, false, out)?;
         due.map_or(Ok(()), |_| self.room_for_firing(account))?;

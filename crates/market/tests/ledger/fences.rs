@@ -116,3 +116,18 @@ fn a_group_that_does_not_answer_holds_up_a_switch_in_no_other_market() {
         s.finish();
     }
 }
+
+#[test]
+fn a_late_renewal_calls_off_no_firing_that_a_silent_group_holds_up() {
+    for after_ms in [Some(60_000), None] {
+        let (mut s, offer) = fenced(5);
+        s.cut.insert(QUOTE);
+        s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(200) });
+        s.run_for(500);
+        let late = s.act(0, BASE, Action::CancelAllAfter { after_ms });
+        assert_eq!(s.outcome(late), Ok(0));
+        let next = s.rest(0, sell(101, 1));
+        s.finish();
+        assert_eq!([offer, next].map(|it| s.closed(it).is_some()), [true, false]);
+    }
+}
