@@ -1,4 +1,4 @@
-# Five passes that break no promise
+# Five passes that were argued to break no promise
 
 **Found by** an independent reading of the rules.
 
@@ -11,3 +11,5 @@ Three promises could be at stake. Claims on an offer resolve in the order that i
 | [An ioc passes a better order that has no answer yet](ioc-passes-offer-that-claims.md) | The two are concurrent, and the judge explains such races with no exception. The order that was passed stays fillable. | [603](../603-waits-that-cost-too-much.md) has a narrower wait, which failed. |
 | A marked quote that crosses is jumped | Its trader asked for it to go unsealed (J8), and no client does so unasked. A post-only order costs as little, and cannot be jumped. | To make it post-only would refuse orders that trade today. |
 | A member that has seen an order open lets its own offer lapse, or trades elsewhere | The order's place is fixed by then. The brief lets an offer expire, and promises no order between groups. | An offer would trade after the time that its owner signed. |
+
+**A second reader agreed only about the marked quote.** The first three stay open: earlier forms of the promises covered the first two, and an offer is fillable from its receipt. The last has had no second reading.

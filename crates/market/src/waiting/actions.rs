@@ -5,7 +5,6 @@ use crate::accounts::AccountNo;
 use crate::actions::Stage;
 use crate::bounds::{MAX_OWN_WAITING_ACTIONS, MAX_WAITING_ACTIONS};
 use crate::exchange::Exchange;
-use crate::money;
 use crate::tables::Mark;
 use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
@@ -13,7 +12,6 @@ use crate::waiting::room::load_of;
 use crate::waits::{Arrival, ForOwner, Since, Ticket, WaitingRequest};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Height, Order, Output, Party, Reason, Request, SignedRequest,
-    TimeInForce,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -106,51 +104,12 @@ impl Exchange {
         let mut own =
             self.cx.waits.line(line).rev().take_while(|it| Arc::ptr_eq(&it.1.signed, signed));
         if !set_the_same(action, action) {
-            let last =
-                (spends(action) && !self.may_pass(line, signed, action)).then(|| own.next())?;
+            let last = spends(action).then(|| own.next())?;
             return last.map(|(ticket, it)| (ticket, it.actions.len()));
         }
         let is_rival = |at: usize| set_the_same(&signed.request.actions[at].1, action);
         own.find_map(|(ticket, it)| {
             Some((ticket, it.actions.iter().rposition(|(_, at)| is_rival(*at))? + 1))
-        })
-    }
-
-    /// Whether an order that may take has only post-only orders ahead of it in its request, and needs none of
-    /// their funds. Behind those it would wait for a price, opened and with no place (S3, J9).
-    fn may_pass(&self, line: ForOwner, signed: &Arc<SignedRequest>, action: &Action) -> bool {
-        let is_post_only =
-            |it: &Action| matches!(it, Action::Place(it) if it.tif == TimeInForce::PostOnly);
-        let own = self.cx.waits.line(line).rev().take_while(|it| Arc::ptr_eq(&it.1.signed, signed));
-        let mut ahead = own
-            .flat_map(|(_, it)| &it.actions)
-            .map(|(_, at)| &signed.request.actions[*at].1)
-            .peekable();
-        if ahead.peek().is_none() || !is_order(action) || is_post_only(action) {
-            return false;
-        }
-        let spend = |free: Atoms, it: &Action| free.checked_sub(self.cost_of(it)?);
-        let free = self.accounts.balance(&line.0).free.saturating_sub(self.promised_by(&line.0));
-        let left = ahead.try_fold(free, |free, it| spend(free, it).filter(|_| is_post_only(it)));
-        left.is_some_and(|left| spend(left, action).is_some())
-    }
-
-    /// What an order would escrow here, unless it is malformed.
-    fn cost_of(&self, action: &Action) -> Option<Atoms> {
-        let (Action::Place(Order { fee, .. })
-        | Action::Take { fee, .. }
-        | Action::Sweep { fee, .. }) = action
-        else {
-            return None;
-        };
-        action.limits().try_fold(0, |sum: Atoms, limit| {
-            money::check(&self.cx.genesis, limit, fee.as_ref()).ok()?;
-            let is_paid_here = self.cx.payer_of(limit) == self.cx.group;
-            sum.checked_add(if is_paid_here {
-                money::escrow(&self.cx.genesis, limit, fee.as_ref())
-            } else {
-                0
-            })
         })
     }
 

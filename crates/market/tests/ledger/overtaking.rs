@@ -55,8 +55,8 @@ fn no_order_passes_a_replacement_that_meets_its_owners_other_quote() {
 
 /// Each group is sent an ioc and then a large gtc, which takes one lot on arrival. So each ioc would wait
 /// for a gtc that stands behind the other ioc. Gives how many of the two pay the far price.
-fn pass_in_a_ring(replaces: bool) -> usize {
-    let mut s = Script::delaying((2, 4), FENCED);
+fn pass_in_a_ring(replaces: bool, delay: Millis) -> usize {
+    let mut s = Script::delaying((2, 4), delay);
     let old = BOTH_WAYS.map(|it| {
         s.rest(0, it.offer(50, 10));
         s.rest(1, it.offer(1, 1));
@@ -73,7 +73,7 @@ fn pass_in_a_ring(replaces: bool) -> usize {
 /// In any one order of the four, an ioc comes before both gtcs.
 #[test]
 fn of_two_iocs_in_a_ring_only_one_goes_before_the_gtc_that_it_waits_for() {
-    assert_eq!(pass_in_a_ring(false), 1);
+    assert_eq!([0, FENCED].map(|delay| pass_in_a_ring(false, delay)), [1; 2]);
 }
 
 /// Both lines wait, but each for an order that is older than its first claim. The last order stands
@@ -162,7 +162,7 @@ fn a_match_goes_on_past_an_own_offer_that_an_earlier_leg_has_traded_with() {
 /// Each old offer's fence comes back behind the other side's ioc.
 #[test]
 fn no_ioc_passes_one_of_two_replacements_that_wait_for_each_other() {
-    assert_eq!(pass_in_a_ring(true), 0, "an ioc fell between an offer and its replacement");
+    assert_eq!(pass_in_a_ring(true, FENCED), 0, "an ioc fell between an offer and its replacement");
 }
 
 /// Two keys make such a ring on purpose, just after another's ioc has been opened.
@@ -396,4 +396,16 @@ fn in_a_busy_market_between_sites_few_claims_wait_and_none_passes_an_older_order
         let (waited, claims) = (player.net.waits.len() as u64, player.net.claims);
         assert!(waited * 50 < claims, "{waited} of {claims} claims waited");
     });
+}
+
+#[test]
+#[should_panic(expected = "fell between an offer and its replacement")]
+fn known_issue_with_no_fence_an_ioc_passes_one_of_two_replacements_that_wait_for_each_other() {
+    assert_eq!(pass_in_a_ring(true, 0), 0, "an ioc fell between an offer and its replacement");
+}
+
+#[test]
+#[should_panic(expected = "a later order had the offer")]
+fn known_issue_with_no_fence_a_replacement_is_matched_before_a_claim_that_has_waited_a_second() {
+    wait_beside_a_match(2, 600, 0);
 }

@@ -97,8 +97,9 @@ fn behind_a_post_only_order(lots: Lots, is_gone: bool) -> [Result<Lots, Reason>;
 }
 
 #[test]
-fn no_order_passes_one_that_follows_a_post_only_order_in_its_request() {
-    assert_eq!(behind_a_post_only_order(1, false)[1], Ok(1));
+#[should_panic(expected = "a later order had the offer")]
+fn known_issue_an_order_passes_one_that_follows_a_post_only_order_in_its_request() {
+    assert_eq!(behind_a_post_only_order(1, false)[1], Ok(1), "a later order had the offer");
 }
 
 #[test]
@@ -232,4 +233,39 @@ fn a_match_heeds_a_sweep_that_one_group_grants() {
 #[should_panic(expected = "a later order had the offer")]
 fn known_issue_a_replacement_is_matched_before_a_sweep_of_several_groups() {
     assert!(sweep_fills_after_a_cut(2), "a later order had the offer");
+}
+
+#[test]
+fn a_gtc_rests_behind_a_post_only_order_of_its_request_that_had_to_wait() {
+    let mut s = Script::new(2, 2);
+    let gone = s.rest(0, sell(100, 1));
+    s.cancel(0, gone);
+    s.run_for(10);
+    let request = s.request(
+        1,
+        QUOTE,
+        [PostOnly, Gtc].map(|tif| Action::Place(Order::new(buy(100, 1), tif))).into(),
+    );
+    let first = s.submit(1, &request);
+    s.run_for(100);
+    s.place(0, sell(100, 1), Ioc);
+    s.finish();
+    assert_eq!(prices(&s, first), [100]);
+}
+
+#[test]
+#[should_panic(expected = "it passed an offer that had its receipt")]
+fn known_issue_an_ioc_passes_a_slightly_better_order_that_is_still_claiming() {
+    let paid = |worse| {
+        let mut s = Script::delaying((2, 4), FENCED);
+        s.rest(0, sell(worse, 1));
+        s.rest(1, buy(10_000, 1));
+        s.place(2, sell(10_000, 2), Gtc);
+        s.run_for(2);
+        let ioc = s.place(3, buy(worse, 1), Ioc);
+        s.finish();
+        prices(&s, ioc)
+    };
+    assert_eq!(paid(10_100), [10_000]);
+    assert_eq!(paid(10_001), [10_000], "it passed an offer that had its receipt");
 }
