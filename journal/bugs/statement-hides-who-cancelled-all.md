@@ -10,6 +10,6 @@
 
 **Fix.** Each action that ends orders, and has no other row, gets a `request` row. Under `--since` the statement starts with the certificates of the earlier requests behind its rows, but with no earlier amounts, which a back office would count twice. [Journal 660](../660-files-that-stand-alone.md) says how the new rows are kept from being deleted.
 
-**What history lacks.** A refusal is in no account's history, so a `request` row does not say that it ran. A setting of a dead man's switch is not there either, since makers renew it every few seconds. It has a row only if the switch fires in the same commit.
+**What history lacks.** A refusal is in no account's history, so a `request` row does not say that it ran. A key could also end all orders unseen by setting the dead man's switch. So the ledger now notes a setting that arms or shortens that. A renewal makes nothing fire sooner, and comes every few seconds, so it is left out.
 
 **Test.** `test_a_statement_shows_who_cancelled_all_wherever_it_starts` in Python's test_files.py.

@@ -100,6 +100,21 @@ async def test_a_statement_shows_who_cancelled_all_wherever_it_starts(dev: Dev) 
         assert not objection(dev, "day.csv", text)
 
 
+async def test_a_statement_shows_who_armed_or_shortened_the_switch(
+    dev: Dev, trader: NewTrader
+) -> None:
+    owner, key = await trader(), hl.Key.generate()
+    await owner.grant_key(key.public, ["BTC", "EUR", "GOLD"])
+    for _ in range(2):
+        await owner.cancel_all_orders_after(900_000)
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as app:
+        await app.cancel_all_orders_after(600_000)
+    text = statement(dev, "bob", "--account", owner.account)
+    rows = [row for row in csv.DictReader(text.splitlines()) if row["entry"] == "switch set"]
+    assert [row["signed_by"] for row in rows] == [owner.account, key.public]
+    assert not objection(dev, "day.csv", text)
+
+
 async def buy(dev: Dev, buyer: hl.Client, market: str) -> hl.Trade:
     async with hl.Client(dev.network, dev.urls[8:], hl.Key.load(dev.key("carol"))) as issuer:
         await issuer.create_order(market, "limit", "sell", 1, 10)

@@ -1,7 +1,7 @@
 //! `harbourline audit`.
 
 use crate::{
-    DiskHistory, GroupReport, Network, Report, Scope, Totals, audit,
+    DiskHistory, GroupReport, Network, Report, Scope, Totals, Violation, audit,
     disk::load_genesis,
     remote::{Broker, audit_url},
 };
@@ -145,10 +145,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "warning: part of peer {peer}'s history is damaged, or in an archive that is not there"
         );
     }
-    if !report.violations.is_empty() {
-        let lines: Vec<_> = report.violations.iter().map(ToString::to_string).collect();
-        let verdict = if report.may_be_unfinished { UNFINISHED } else { "the audit failed" };
-        anyhow::bail!("{verdict}:\n{}", lines.join("\n"));
+    let lines = |line: fn(&Violation) -> String| {
+        Vec::from_iter(report.violations.iter().map(line)).join("\n")
+    };
+    if report.may_be_unfinished {
+        anyhow::bail!("{UNFINISHED}:\n{}", lines(Violation::finding));
+    } else if !report.violations.is_empty() {
+        anyhow::bail!("the audit failed:\n{}", lines(Violation::to_string));
     }
     println!("audit ok");
     Ok(())

@@ -61,14 +61,18 @@ pub struct Violation {
     pub detail: String,
 }
 
+impl Violation {
+    /// What was seen and where, with no verdict.
+    pub(crate) fn finding(&self) -> String {
+        let Violation { group, height, index, detail, .. } = self;
+        let record = index.map(|it| format!(", record {it}")).unwrap_or_default();
+        format!("in group {group} at height {height}{record}: {detail}")
+    }
+}
+
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Violation { promise, group, height, index, detail } = self;
-        write!(f, "\"{promise}\" is broken in group {group} at height {height}")?;
-        if let Some(index) = index {
-            write!(f, ", record {index}")?;
-        }
-        write!(f, ": {detail}")
+        write!(f, "\"{}\" is broken {}", self.promise, self.finding())
     }
 }
 

@@ -139,8 +139,8 @@ pub enum Record {
         amount: Atoms,
         until: crate::Millis,
     },
-    /// Puts an action that moved nothing in its owner's history: a grant, a revocation, or a cancel
-    /// that found nothing. It follows the action's answer.
+    /// Puts an action that moved nothing in its owner's history: a grant, a revocation, a cancel that
+    /// found nothing, or a setting that arms or shortens the switch. It follows the action's answer.
     Noted {
         id: ActionId,
         owner: Account,

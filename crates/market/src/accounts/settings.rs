@@ -85,6 +85,12 @@ impl super::Accounts {
         !std::mem::replace(&mut self.settings_mut(account).is_closed, true)
     }
 
+    /// Whether the owner's switch is armed, and was set for no longer than `after_ms`.
+    pub fn only_renews(&self, owner: &PublicKey, after_ms: Millis) -> bool {
+        let armed = self.settings_of(owner).filter(|it| it.switch.is_some());
+        armed.and_then(|it| it.switch_set.after_ms).is_some_and(|before| before <= after_ms)
+    }
+
     pub fn is_closed(&self, reserve: &PublicKey) -> bool {
         self.settings_of(reserve).is_some_and(|it| it.is_closed)
     }

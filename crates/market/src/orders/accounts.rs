@@ -126,9 +126,13 @@ impl Exchange {
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
         let (guard, latest) = due.and_then(|due| self.hold_on_switch(account, due)).unzip();
         let (soon, armed) = (due.zip(guard), latest.or(due));
+        let is_news = after_ms.is_some_and(|it| !self.accounts.only_renews(&party.owner, it));
         self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
         self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);
+        if is_news {
+            self.accounts.note(party, Action::CancelAllAfter { after_ms }, false, out);
+        }
         if self.accounts.is_overdue(&self.cx, account) {
             self.fire(account, out);
         }

@@ -122,13 +122,14 @@ fn a_switch_lists_the_fills_that_hold_its_offers_however_many_it_has() {
 }
 
 #[test]
-fn a_switch_that_finds_no_fill_adds_nothing_to_its_owners_history() {
+fn a_switch_that_finds_no_fill_adds_only_its_arming_to_its_owners_history() {
     let mut s = Script::new(2, 1);
     s.rest(0, sell(100, 1));
     s.act(0, BASE, switch(0));
     s.finish();
     let own = s.records(BASE).filter(|it| it.concerns(&account(0)));
-    assert_eq!(own.filter(|it| !matches!(it, Record::Account(_))).count(), 2);
+    let own = Vec::from_iter(own.filter(|it| !matches!(it, Record::Account(_))));
+    assert!(matches!(own[..], [Record::Escrowed(_), Record::Noted { .. }, Record::Closed(_)]));
 }
 
 /// Drops what history need not keep, and counts the records of `owner`'s switch that are left.

@@ -383,6 +383,9 @@ impl Sheet<'_> {
                         vec![of_key("passes withdrawn", key)]
                     }
                     Action::RevokeKey { key } => vec![of_key("key revoked", key)],
+                    Action::CancelAllAfter { after_ms: Some(ms) } if self.shown.is_some() => {
+                        vec![about("switch set", id, format!("for {ms} ms"))]
+                    }
                     Action::Cancel { order } => {
                         vec![about("cancel", order, "found nothing open".into())]
                     }
