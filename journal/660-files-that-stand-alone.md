@@ -26,3 +26,5 @@ A statement now has `request` rows, and older ones must still verify.
 | A new column, or a mark in the closing note | It can be deleted too. |
 | Go by the ledger's rules | Older programs still write statements on an upgraded network. |
 | **A mark in the closing read's nonce** | Built. The group certifies it. 80 random bits remain, and an old file has the mark by a chance of 1 in 2^48. |
+
+That does not cover the requests from before a statement's start, as an independent test showed. The nonce is chosen before they are found, and anyone may make a statement start later in any case. `verify` lists a request that is missing there under `not shown`.

@@ -13,3 +13,5 @@
 **Cost.** While a broker of a short list is down, a follower whose place has been pruned waits, and does not skip ahead.
 
 **Test.** `test_a_liar_in_each_group_cannot_have_history_called_pruned` in test_brokers.py. Three tests there had expected `NotKept` of just this case, and now expect `HistoryAway` within the same time.
+
+**A bug of this fix.** An independent test stopped one honest broker of four. A paid transfer's repeat was then `OutcomeUnknown`, and `fetch_last_trade` raised. Neither skips anything for good, so both again go by the word of most brokers. The test is `test_a_broker_that_is_down_does_not_fail_a_call_for_the_last_trade`.

@@ -8,7 +8,7 @@
 
 **Cause.** An account is its key, and an asset's reserve is fixed when the asset is founded. The issuer had no way to tell the ledger.
 
-**Fix.** `key close-reserve` has every later transfer to the reserve refused, so customers keep their money. Nothing reopens it, since the thief can sign whatever the issuer can. It needs no funds, and the audit checks it.
+**Fix.** `key close-reserve` has every later transfer to the reserve refused, so customers keep their money. So is a new order with a fee for it, which an independent test found that the first fix had missed. Open orders still pay the fees that they signed. Nothing reopens it, since the thief can sign whatever the issuer can. It needs no funds, and the audit checks it.
 
 | Option | Verdict |
 |---|---|

@@ -77,7 +77,9 @@ def test_a_statement_may_have_its_times_as_gnumeric_writes_them(dev: Dev, paid: 
     assert not objection(dev, "day.csv", paid.replace(time, saved))
 
 
-async def test_a_statement_shows_who_cancelled_all_wherever_it_starts(dev: Dev) -> None:
+async def test_a_statement_shows_who_cancelled_all_wherever_it_starts(
+    dev: Dev, tmp_path: Path
+) -> None:
     key = hl.Key.generate()
     async with hl.Client(dev.network, dev.urls, hl.Key.load(dev.key("bob"))) as owner:
         await owner.grant_key(key.public, ["BTC", "EUR"])
@@ -98,6 +100,10 @@ async def test_a_statement_shows_who_cancelled_all_wherever_it_starts(dev: Dev) 
         signed = [(row["note"], row["signed_by"]) for row in csv.DictReader(text.splitlines())]
         assert (note, key.public) in signed
         assert not objection(dev, "day.csv", text)
+    lines = statement(dev, "bob", "--since", stopped["time"]).splitlines()
+    start = max(n for n, it in enumerate(lines) if n == 0 or ",earlier requests," in it)
+    (cut := tmp_path / "cut.csv").write_text("\n".join([lines[0], *lines[start + 1 :]]))
+    assert ("not shown" in run("verify", cut, "--genesis", dev.genesis)) == (start > 0)
 
 
 async def test_a_statement_shows_who_armed_or_shortened_the_switch(

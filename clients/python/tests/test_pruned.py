@@ -8,6 +8,7 @@ from dataclasses import replace
 from decimal import Decimal as D
 from functools import partial
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 from aiohttp import web
@@ -19,6 +20,7 @@ import harbourline.ccxt.pro
 from harbourline import wire
 from harbourline.answers import Answer, forgotten
 from harbourline.clock import Instant
+from harbourline.faults import Faults
 from harbourline.paging import Cursor
 from harbourline.streams import follow
 from harbourline.submitting import Submission
@@ -358,6 +360,25 @@ async def test_a_retry_whose_fill_the_other_group_has_pruned_is_told_that_it_ran
     with pytest.raises(hl.AlreadyRan) as ran:
         await sell()
     assert ran.value.first == first.id
+    with as_with_a_broker_down(), pytest.raises(hl.AlreadyRan):
+        await sell()
+
+
+def as_with_a_broker_down() -> Any:
+    return patch.object(Faults, "mean_not_kept", return_value=False)
+
+
+async def test_a_broker_that_is_down_does_not_fail_a_call_for_the_last_trade(
+    trader: NewTrader, liar: Liar
+) -> None:
+    async def pruned(_: web.Request) -> web.Response:
+        return web.json_response({"error": {"code": "pruned"}})
+
+    maker, reader = await trader(), await trader([liar.url], timeout=600)
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    liar.instead["/trades"] = pruned
+    with as_with_a_broker_down():
+        assert await reader.fetch_last_trade(MARKET) is None
 
 
 @pytest.mark.parametrize("call", ["watch_trades", "watch_my_trades"])

@@ -248,7 +248,8 @@ async def test_a_trading_key_and_the_dead_mans_switch(dev: Dev, trader: NewTrade
         async with aclosing(owner.watch_balance("EUR")) as balances:
             assert (await anext(balances)).used == 100
             await bot.cancel_all_orders_after(50, ["EUR"])
-            assert (await anext(balances)).used == 0
+            armed, fired = await anext(balances), await anext(balances)
+            assert (armed.used, fired.used) == (100, 0)
         await owner.revoke_key(key.public)
         with pytest.raises(hl.Refused, match="not_authorised"):
             await bot.create_order(MARKET, "limit", "buy", 1, 100)

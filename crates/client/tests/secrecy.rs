@@ -62,7 +62,11 @@ fn a_sealed_cancel_goes_plain_only_if_an_honest_broker_says_that_a_disk_is_full(
         world.run(100);
         refusers.iter().for_each(|it| world.set(*it, Manner::Reject(Reason::DiskFull)));
         let (cancel, options) = (Action::Cancel { order: rival().order }, Options::default());
-        let id = world.send(&world.trader.clone(), cancel, Options { seal: true, ..options });
+        // The first refusal is tested at a mate in any case.
+        let [_, id] = [(); 2].map(|()| {
+            world.run(2);
+            world.send(&world.trader.clone(), cancel.clone(), Options { seal: true, ..options })
+        });
         world.run(1_000);
         assert_eq!(world.brokers.plain == 0, stays_sealed);
         assert_eq!(ids(&world).contains(&vec![id]), stays_sealed);

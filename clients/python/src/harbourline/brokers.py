@@ -28,7 +28,7 @@ from .decoding import Decoding
 from .early_copies import EarlyCopies
 from .errors import BadRequest, Forged, HistoryAway, NotKept, Private, Unavailable, UnknownGroup
 from .evidence import Evidence, Verifier
-from .faults import Faults
+from .faults import Faults, SeemsPruned
 from .follow_ups import FollowUps
 from .keys import Key
 from .network import Network
@@ -318,10 +318,10 @@ class Brokers:
                 raise Private(f"this key may not read that ({fault})")
             if faults.mean_not_kept(len(self.network.assets)):
                 raise NotKept(f"no broker has that part of the history ({fault})")
+            if faults.suggest_not_kept():
+                raise SeemsPruned(f"not all brokers have said that it is pruned ({fault})")
             if faults.mean_history_ends():
-                raise HistoryAway(
-                    f"only a member or broker that is away may have that history ({fault})"
-                )
+                raise HistoryAway(f"only a member that is away may keep that history ({fault})")
             raise Unavailable(f"no verified answer in {self.timeout:g} s ({fault})")
         finally:
             has_run_out = time.monotonic() - called >= _WAITED_OUT_AFTER * self._whole_timeout

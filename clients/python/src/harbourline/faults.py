@@ -5,10 +5,18 @@ from collections.abc import Collection
 
 import aiohttp
 
+from .errors import HistoryAway
 from .transport import BrokerError
 
 _NOT_KEPT, _AWAY = ("not_found", "pruned"), "history_away"
 _AGREE_ON_NOT_KEPT, _AGREE_ON_PRIVATE = 3, 2
+
+
+class SeemsPruned(HistoryAway):
+    """Most brokers say that it is pruned, but they may all be liars.
+
+    A call that only gives less for it goes on. Nothing is skipped for good.
+    """
 
 
 class Faults:
@@ -78,7 +86,10 @@ class Faults:
     def mean_not_kept(self, groups: int) -> bool:
         """Callers skip such history for good, so an honest broker must have said so."""
         has_honest = len(self._sure) > groups or self._sure.issuperset(self._urls)
-        return has_honest and self._suffice(self._sure)
+        return has_honest and self.suggest_not_kept()
+
+    def suggest_not_kept(self) -> bool:
+        return self._suffice(self._sure)
 
     def _suffice(self, deniers: Collection[str]) -> bool:
         """A broker that is silent may have the history, so most must deny it.

@@ -37,6 +37,7 @@ from .errors import (
 )
 from .evidence import Evidence
 from .facts import legs_of
+from .faults import SeemsPruned
 from .fills import lacks_proof
 from .follow_ups import FollowUps
 from .kept import back_to
@@ -313,7 +314,7 @@ class Submission:
         assert isinstance(fate, r.Answered)
         try:
             await self._fetch_answer(retry, fate.answer, evidence)
-        except NotKept:
+        except (NotKept, SeemsPruned):
             self._found[retry] = AlreadyRan(str(used.first), fate.filled)
 
     async def _fetch_answer(self, id: Id, at: Ref, evidence: Evidence | None = None) -> None:

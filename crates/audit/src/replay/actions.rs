@@ -369,6 +369,8 @@ impl Replay {
 
     pub(super) fn noted(&self, id: ActionId, owner: Account, action: &Action) -> Check {
         let is_true = match action.changed_key() {
+            // That ends only passes, and leaves a closed reserve closed.
+            _ if *action == Action::RevokeKey { key: owner } => true,
             Some(key) => {
                 self.actions.keys.rights(owner, *key) == action.granted_rights().map(|it| it.1)
             }

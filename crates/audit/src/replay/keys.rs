@@ -38,7 +38,7 @@ impl Keys {
     pub fn revoke(&mut self, owner: Account, key: PublicKey, (rules, height): (Rules, Height)) {
         if !rules.has(Rule::LastingRevocations) {
             self.0.remove(&(owner, key));
-        } else if let Some(held) = self.0.get_mut(&(owner, key)) {
+        } else if let Some(held) = self.0.get_mut(&(owner, key)).filter(|_| key != owner) {
             (held.rights, held.revoked_at) = (None, height);
         }
     }

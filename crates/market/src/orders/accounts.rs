@@ -58,6 +58,10 @@ impl Exchange {
         self.accounts.note(party, Action::grant(party.owner, Rights::none()), is_new, out);
     }
 
+    pub(super) fn is_closed_reserve(&self, account: &Account) -> bool {
+        self.cx.reserve() == Some(*account) && self.accounts.is_closed(account)
+    }
+
     fn check_rights(&mut self, rights: &Rights) -> Verdict {
         if rights.have_expired(self.cx.now) {
             return Err(Reason::Expired);
@@ -158,7 +162,7 @@ impl Exchange {
             return Err(Reason::ZeroAmount);
         } else if !memo.is_none_or(Memo::is_plain) {
             return Err(Reason::HiddenCharacter);
-        } else if self.cx.reserve() == Some(*to) && self.accounts.is_closed(to) {
+        } else if self.is_closed_reserve(to) {
             return Err(Reason::UnusableAccount);
         }
         self.accounts.check_usable(Some(to))?;

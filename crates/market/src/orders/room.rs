@@ -117,6 +117,9 @@ impl Exchange {
     /// must have been paid for by a transfer.
     pub(super) fn check_fee_payee(&mut self, fee: Option<&Fee>) -> Verdict {
         self.accounts.check_usable(fee.map(|fee| &fee.to))?;
+        if fee.is_some_and(|fee| fee.ppm > 0 && self.is_closed_reserve(&fee.to)) {
+            return Err(Reason::UnusableAccount);
+        }
         let lacks_room = |fee: &Fee| fee.ppm > 0 && !self.has_room_for(&fee.to);
         if fee.is_some_and(lacks_room) {
             return Err(Reason::BondNeeded);

@@ -447,6 +447,9 @@ fn a_leaked_reserve_key_gets_no_withdrawal_once_the_issuer_has_closed_the_reserv
     assert_eq!(close(&mut s, ISSUER, Rights::default()), Err(Reason::Malformed));
     assert_eq!(as_issuer(&mut s, Action::RevokeKey { key: account(ISSUER) }), Ok(0));
     assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Err(Reason::UnusableAccount));
+    let fee = Some(Fee { to: account(ISSUER), ppm: 1 });
+    let id = s.act(OWNER, QUOTE, Action::Place(Order { fee, ..Order::new(buy(1, 1), Gtc) }));
+    assert_eq!(s.outcome(id), Err(Reason::UnusableAccount));
     upgrade(&mut s);
     assert_eq!(by_key(&mut s, pay(ISSUER, 500)), Err(Reason::UnusableAccount));
     assert_eq!(as_issuer(&mut s, pay(KEY, 500)), Err(Reason::InsufficientFunds));

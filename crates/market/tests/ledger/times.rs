@@ -121,3 +121,16 @@ fn an_open_order_keeps_the_time_of_its_receipt_though_the_other_clock_is_ahead()
     }
     s.finish();
 }
+
+#[test]
+#[should_panic(expected = "it settles behind the watermark")]
+fn known_issue_a_poll_skips_a_trade_if_two_groups_times_are_over_ten_minutes_apart() {
+    let (mut s, ahead) = (Script::new(2, 2), 700_000);
+    s.rest(0, sell(100, 1));
+    s.groups[QUOTE.index()].ahead = ahead;
+    let Reading::Watermark(mark) = s.read(QUOTE, Query::Watermark(None)) else { panic!() };
+    let request = s.request(1, QUOTE, vec![Action::Place(Order::new(buy(100, 1), Ioc))]);
+    let ioc = s.submit(1, &Request { admit_by: s.now + ahead + 5_000, ..request });
+    assert_eq!(s.outcome(ioc), Ok(1));
+    assert!(s.settled(QUOTE)[0].time >= Some(mark.before), "it settles behind the watermark");
+}

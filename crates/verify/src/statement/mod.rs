@@ -43,7 +43,8 @@ impl AssetStatement {
     pub fn unsigned(&self) -> usize {
         let mut named = crate::named_in(&self.commits);
         named.extend(self.earlier.iter().flat_map(|it| requests::actions_in(it)).map(|it| it.id));
-        self.commits.iter().map(|commit| commit.unsigned(&named)).sum()
+        let stop = usize::from(requests::lack_a_stop(self));
+        stop + self.commits.iter().map(|commit| commit.unsigned(&named)).sum::<usize>()
     }
 
     /// How many of the account's changes came before the first one here.

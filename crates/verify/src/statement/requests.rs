@@ -39,6 +39,18 @@ pub(super) fn ends_orders(action: &Action) -> bool {
     }
 }
 
+/// Whether a cancel-all closes an order in `part` before that holds the request of any.
+pub(super) fn lack_a_stop(part: &super::AssetStatement) -> bool {
+    let has_stop = |proven: &Proven| {
+        actions_in(proven).any(|it| matches!(it.action, Action::CancelAll { .. }))
+    };
+    let before = part.commits.iter().take_while(|it| !has_stop(&it.proven));
+    !part.earlier.iter().any(|it| has_stop(it))
+        && before.flat_map(AccountCommit::records).any(|(_, record)| {
+            matches!(record, Record::Closed(Closed { cause: CloseCause::CancelAll, .. }))
+        })
+}
+
 /// Whether `record` ends an order on a request that it does not name.
 fn is_unnamed_end(record: &Record) -> bool {
     matches!(
