@@ -15,3 +15,5 @@ That is a measure, and no proof. Whoever chooses each message's delay could keep
 That group can also [hold up sound groups' legs](kb5-retired-keys-forge-an-appeal.md), or [fill their storage](panel-handovers-fill-the-panel.md). Those are bugs, and are open.
 
 **In an overload a refusal takes over a second.** The promise is 2 s, and the simulated surges take 1.95 s at the p99. An order waits that long so that [a failover refuses nobody](../372-a-window-that-answers-earn.md).
+
+**[A second reader](../725-a-second-reading-of-proofs-and-changed-checks.md) agreed only about the refusal.** The other two stay open.

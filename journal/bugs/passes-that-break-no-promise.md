@@ -12,4 +12,4 @@ Three promises could be at stake. Claims on an offer resolve in the order that i
 | A marked quote that crosses is jumped | Its trader asked for it to go unsealed (J8), and no client does so unasked. A post-only order costs as little, and cannot be jumped. | To make it post-only would refuse orders that trade today. |
 | A member that has seen an order open lets its own offer lapse, or trades elsewhere | The order's place is fixed by then. The brief lets an offer expire, and promises no order between groups. | An offer would trade after the time that its owner signed. |
 
-**A second reader agreed only about the marked quote.** The first three stay open: earlier forms of the promises covered the first two, and an offer is fillable from its receipt. The last has had no second reading.
+**[A second reader](../725-a-second-reading-of-proofs-and-changed-checks.md) agreed only about the last two.** The first three stay open: earlier forms of the promises covered the first two, and an offer is fillable from its receipt.
