@@ -326,3 +326,21 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 571 [What a key with no right is told](571-what-a-key-with-no-right-is-told.md)
 - 580 [A current ledger for the gate](580-a-current-ledger-for-the-gate.md)
 - 590 [What format 6's fixes cost](590-what-format-6s-fixes-cost.md)
+- 591 [Giving up a group number](591-giving-up-a-group-number.md)
+- 592 [Finding tests that race](592-finding-tests-that-race.md)
+- 600 [Every market is fenced](600-every-market-is-fenced.md)
+- 601 [A match pairs in order of escrow, and the audit can tell](601-pairing-by-escrow.md)
+- 602 [Places have prices, and those who hold them are refused first](602-places-have-prices.md)
+- 603 [Waits that would mend priority, and what they cost](603-waits-that-cost-too-much.md)
+- 620 [Ends that come before their order](620-ends-that-come-before-their-order.md)
+- 621 [A switch, and the orders around its time](621-a-switch-and-the-orders-around-its-time.md)
+- 640 [No guesses](640-no-guesses.md)
+- 660 [Files that stand alone](660-files-that-stand-alone.md)
+- 680 [What is left of an overload](680-what-is-left-of-an-overload.md)
+- 681 [The simulator excuses a group only during its outage](681-the-simulator-excuses-only-outages.md)
+- 700 [One symbol for two markets](700-one-symbol-for-two-markets.md)
+- 701 [A network that has lived](701-a-network-that-has-lived.md)
+- 720 [Where the manual contradicted itself](720-where-the-manual-contradicted-itself.md)
+- 721 [A second reading of format 6's tests](721-a-second-reading-of-format-6s-tests.md)
+- 722 [History that was once public](722-history-that-was-once-public.md)
+- 725 [A second reading of proofs and changed checks](725-a-second-reading-of-proofs-and-changed-checks.md)

@@ -17,3 +17,5 @@ That group can also [hold up sound groups' legs](kb5-retired-keys-forge-an-appea
 **In an overload a refusal takes over a second.** The promise is 2 s, and the simulated surges take 1.95 s at the p99. An order waits that long so that [a failover refuses nobody](../372-a-window-that-answers-earn.md).
 
 **[A second reader](../725-a-second-reading-of-proofs-and-changed-checks.md) agreed only about the refusal.** The other two stay open.
+
+**A [second reading](../725-a-second-reading-of-proofs-and-changed-checks.md) disagreed** on the overtaking appeals and on all-or-none beside an over-faulted group. Both stay open, with no test.

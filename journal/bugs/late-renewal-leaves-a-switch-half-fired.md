@@ -13,3 +13,5 @@
 **Cost.** Such a setting is answered up to 4.5 s later.
 
 **Test.** `market` `fences::a_late_renewal_calls_off_no_firing_that_a_silent_group_holds_up`.
+
+**Open for a session's switch.** By the code, a late renewal can still call off the rest of its firing. That has no test, and no fix has been tried.

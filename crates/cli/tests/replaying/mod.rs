@@ -70,7 +70,12 @@ impl Run {
     #[track_caller]
     /// With the cancels that took their order back before it had been sent.
     pub fn actions(&self) -> u64 {
-        self.count("/actions") + self.count("/left_out")
+        let (sent, unsent) = (self.count("/actions"), self.count("/unsent"));
+        assert!(
+            unsent * 100 <= sent && self.count("/left_out") <= unsent,
+            "{unsent} were not sent"
+        );
+        sent + self.count("/left_out")
     }
 
     pub fn assert_clean(&self) {
