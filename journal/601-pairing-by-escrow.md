@@ -30,3 +30,7 @@ Before, it was 17 of 2,000. The second row compares two groups' clocks, so a fas
 A quiet order is answered at once, before it has heard of the other half's newest (M9). So two answered orders can cross. A claim that is on its way then takes one of them, or the home opens a match with only the offers that it knows to cross. To end that, every quote would have to wait for a round trip. The judge names it `RestsAcross`, and allows it only of an order that made no claim.
 
 A match has only the home's best 64 offers, so that one lot cannot have a book reserved. The 65th is passed even if it was first. Choosing the oldest 64 fails the other way: a taker then misses the best. The home would need the other half's times.
+
+## Races that stay unexplained
+
+Of 100,000 fresh races, 762 needed a gtc that acts in parts, 597 a replacement that does, and 65 an order that rests across. Seed 309540 was unexplained, with edits and with cuts. An earlier 100,000 left seeds 207093, which is an expected failure, and 213491. Each has a post-only replacement that rests across the book, and none is fully traced.

@@ -1,6 +1,6 @@
 # Two sweeps of one owner wait for each other
 
-**Open.** They deadlock for a second, and hold their offers meanwhile. Then one fills, and both answers are true.
+**[Since fixed](own-sweeps-deadlock.md).** They deadlock for a second, and hold their offers meanwhile. Then one fills, and both answers are true.
 
 **Found by** the simulator, at seed 7209697, with no fault. On `cdc15e2d` a racer waits 1,065 ms. It was not tried on real peers.
 
