@@ -37,6 +37,15 @@ In each run 4 to 34 takers found too little on offer, and none was refused for a
 
 The slowest taker between sites waited 859 to 1,542 ms, against 568 to 723. The runs took 7% more CPU. In each, 4 to 42 takers found too little on offer, and none was refused for another reason.
 
+## After the fixes to turns, switches and reductions
+
+| | Format 5 | `e34124a7` |
+|---|---|---|
+| One room | 29 / 57, 29 / 57, 30 / 57 | 29 / 57, 30 / 59, 28 / 57 |
+| Three sites | 332 / 456, 337 / 460, 338 / 462 | 437 / 569, 442 / 578, 433 / 566 |
+
+In each run 5 to 37 takers found too little on offer, and none was refused for another reason.
+
 ## Reads by granted keys and auditors
 
 An independent test timed [the gate](580-a-current-ledger-for-the-gate.md), once each on shared cores, with 25 ms between members.

@@ -25,6 +25,6 @@ To repeat it, give `DelayLine` a delay to all other groups in `Driver::open`.
 
 | Test | Cause | Change |
 |---|---|---|
-| Four hosts share a trace | One action too few was sent. By the code, a cancel took its order back before that had left, and is counted apart. | It counts both kinds. |
+| Four hosts share a trace | One action too few was sent. By the code, a cancel took its order back before that had left, and is counted apart. | It and the test of a fragile host count both kinds. That is looser: up to 1% may be left out, where none could. |
 | A forged refusal as out of reach | A breach was found in a time that the forgery excuses. By the code, the real run had such a refusal too. | It looks for the forged action's id. |
 | A large batch of retries | Python's only broker took so long that the call ended as `CutOff`. | None. |
