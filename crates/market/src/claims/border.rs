@@ -73,9 +73,10 @@ impl Desk<'_> {
     /// only one under way, a cross is unlikely and would hold up few.
     pub fn must_ask(&mut self, limit: &Limit, out: &Output) -> bool {
         let claims = self.claims.wanted(limit.market).claims;
+        let is_busy = claims > 0 || self.claims.first_place(limit.market).is_some();
         let border = self.border(limit.market);
         let is_first = std::mem::replace(&mut border.last_order_at, out.height()) < out.height();
-        border.theirs <= reach(limit) && (claims > 0 || !is_first) && claims < MAX_CLAIMS
+        border.theirs <= reach(limit) && (is_busy || !is_first) && claims < MAX_CLAIMS
     }
 
     pub fn note_unserved(&mut self, market: MarketId) {

@@ -59,6 +59,11 @@ impl Desk<'_> {
         self.on_offer(market).take(most).take_while(crosses)
     }
 
+    /// Whether this half's offers cross the other's, or are in a match.
+    pub fn awaits_a_match(&self, market: MarketId) -> bool {
+        self.is_crossed(market) || self.claims.wanted(market).matches > 0
+    }
+
     /// Opens a match if the book is crossed, or sets a timer if the last one failed too recently.
     pub fn match_if_due(&mut self, market: MarketId, out: &mut Output) {
         // Else one match after another could keep an offer from a claim that waits for it.

@@ -46,7 +46,7 @@ use crate::steps::step;
 use crate::tables::{Key, Mark};
 use crate::takers::Takers;
 use harbourline_types::{
-    FillId, Filled, GroupId, Limit, Lots, MarketId, Note, Open, Output, Party, limits,
+    FillId, FillKind, Filled, GroupId, Limit, Lots, MarketId, Note, Open, Output, Party, limits,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -80,6 +80,7 @@ pub struct Claims {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Wanted {
     claims: u32,
+    matches: u32,
     all: u128,
     /// Those of gtcs that claim again, since they have missed another (M9).
     again: u128,
@@ -135,6 +136,7 @@ impl Claims {
             let lots = limit.lots.min(Lots::MAX - own.limit.lots);
             let wanted = self.wanted.entry(limit.market).or_default();
             wanted.claims += u32::from(own.limit.lots == 0);
+            wanted.matches += u32::from(own.limit.lots == 0 && open.kind == FillKind::Match);
             own.limit.lots += lots;
             wanted.all += u128::from(lots);
             wanted.again += u128::from(if bearing.misses > 0 { lots } else { 0 });
@@ -174,6 +176,7 @@ impl Claims {
         for at in hold.open.legs.iter().map(|leg| (leg.limit.market, fill)) {
             if let Some((own, wanted)) = self.own.remove(&at).zip(self.wanted.get_mut(&at.0)) {
                 wanted.claims -= 1;
+                wanted.matches -= u32::from(hold.open.kind == FillKind::Match);
                 wanted.all -= u128::from(own.limit.lots);
                 wanted.again -= u128::from(if own.bearing.misses > 0 { own.limit.lots } else { 0 });
                 self.barriers.remove(&at);

@@ -99,7 +99,7 @@ impl Desk<'_> {
                 && last.is_none_or(|last| offer.priority() < last)
                 && (own.bearing.wait != Some(Wait::Arrival)
                     || is_far(offer) && !self.is_crossed(offer.market))
-                && self.is_older((own, offer), hold, leg)
+                && (own.bearing.wait == Some(Wait::Match) || self.is_older((own, offer), hold, leg))
                 && *self.accounts.key(offer.owner) != leg.claimant.owner
                 && self.is_live(offer)
         };

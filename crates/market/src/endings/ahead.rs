@@ -92,7 +92,14 @@ impl Exchange {
         first(in_line).filter(|_| !is_later()).into_iter().chain(first(elsewhere)).min()
     }
 
-    /// When the first claim came that may yet take the offer `order`.
+    /// The rank of the order that `ending` puts in its offer's stead, or one after all.
+    fn rank_of_successor(&self, ending: &Ending, market: MarketId) -> u64 {
+        let End::Replacement(id) = ending.end else { return u64::MAX };
+        let new = self.endings.successors.get(ending.owner, id).map(|it| it.order.limit);
+        new.filter(|it| it.market == market).map_or(u64::MAX, |it| rank(it.side, it.price))
+    }
+
+    /// When the first claim came that may yet take the offer `order`, or meet its replacement.
     pub(super) fn first_claim_on(
         &self,
         order: &Key,
@@ -101,7 +108,8 @@ impl Exchange {
     ) -> Option<Millis> {
         let offer = &self.offers[self.offers.find(order)?];
         let queued = offer.activity().queue.iter().find_map(|fill| self.waits_since(*fill));
-        let waiting = self.first_claim_in((offer.market, offer.priority().0), ending, ahead);
+        let best = self.rank_of_successor(ending, offer.market).min(offer.priority().0);
+        let waiting = self.first_claim_in((offer.market, best), ending, ahead);
         queued.into_iter().chain(waiting).min()
     }
 

@@ -138,8 +138,8 @@ impl Exchange {
         // M2: it is newer than all that has been heard from the other group, even if that clock is
         // ahead. It may cross an offer there that is reserved, and so in no best price.
         let escrowed_at = self.cx.clocks.date_offer(self.cx.half(market).1, out);
-        let crosses = order.tif == TimeInForce::Gtc
-            && (self.tops.will_cross(&order.limit) || self.tops.reaches_giving_way(&order.limit));
+        let crosses = self.tops.will_cross(&order.limit)
+            || order.tif == TimeInForce::Gtc && self.tops.reaches_giving_way(&order.limit);
         // Claims would wait for a replacement that asked (M7).
         let may_cross = crosses || old.is_none() && self.desk().must_ask(&order.limit, out);
         let takes = may_cross && self.cx.can_claim(&order.limit).is_ok();

@@ -235,6 +235,12 @@ impl Exchange {
             return Ruling::Wait;
         } else if self.is_ending_offers(&party.owner, arrival.height) {
             return Ruling::Wait;
+        } else if self.desk().awaits_a_match(market) && self.cx.can_claim(&order.limit).is_ok() {
+            // Older orders may take all that it crosses, so the price is asked for after their match.
+            since.asked = None;
+            let until = arrival.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
+            self.cx.waits.wake_by(until);
+            return if now < until { Ruling::Wait } else { Ruling::Refuse(Reason::Contended) };
         }
         let (other, asked) =
             (self.cx.half(market).1, *since.asked.get_or_insert(self::arrival(out)));

@@ -137,11 +137,21 @@ fn known_issue_a_claim_takes_an_order_that_has_rested_across_an_unheard_one() {
     assert_never(RestsAcross, Mix::Orders, 5_200..12_000);
 }
 
-/// Its match pairs by escrow, where the judge's allowance pairs by price.
 #[test]
-#[should_panic(expected = "nothing explains")]
-fn known_issue_an_order_that_awaits_its_match_has_a_post_only_order_refused() {
-    issues_in(Mix::Cuts, 207_093);
+fn no_post_only_order_is_refused_for_an_offer_that_older_orders_will_take() {
+    assert_eq!(issues_in(Mix::Cuts, 207_093), []);
+}
+
+#[test]
+fn no_gtc_rests_across_a_later_offer_that_a_match_held_when_it_was_served() {
+    [309_540, 213_491].into_iter().for_each(|seed| assert_eq!(issues_in(Mix::Edits, seed), []));
+}
+
+#[test]
+fn no_replacement_is_placed_ahead_of_an_earlier_one_that_it_would_meet() {
+    [31, 58, 211, 270, 400]
+        .into_iter()
+        .for_each(|seed| assert_eq!(issues_in(Mix::Edits, seed), []));
 }
 
 fn assert_no_stall(seed: u64) {
