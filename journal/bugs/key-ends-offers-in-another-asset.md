@@ -4,14 +4,8 @@
 
 **How it showed.** A key granted only in BTC closed five bids in EUR, by selling one lot to a lower bid.
 
-**Cause,** from reading the code. Own offers give way by owner (O6), whichever key signed.
+**Cause.** Own offers gave way by owner (O6), whichever key signed. The order's group does not know the key's rights in the other, and a claim did not name its signer.
 
-**Open.** No fix has been built. The order's group does not know the key's rights in the other, and a claim does not name its signer.
+**Fix.** Each order keeps its signer, and its home announces that ahead of a claim. The order stops at an own offer that its key could not cancel. See [entry 730](../730-who-may-end-an-own-offer.md).
 
-| Option, on paper | Why not |
-|---|---|
-| A key's order is refused unless it is granted in both assets | Its group cannot know that, and it ends every bot that only sells. |
-| An own offer is passed over, and stays | A gtc's rest would leave the book crossed, and it changes O6 for all. |
-| A claim names its signer, and stops at an own offer that this key may not end | It would work. But a group of format 5 cannot decode such a claim, and a match needs each resting offer to keep its signer too. |
-
-**Test.** `known_issue_a_key_ends_its_owners_offers_in_another_asset` is expected to fail.
+**Tests.** `market` `signers::*`, and `a_key_ends_no_offer_in_an_asset_where_it_has_no_grant` on real peers.

@@ -9,8 +9,8 @@ use crate::steps::step;
 use crate::tables::{Key, Mark};
 use harbourline_types::limits::MAX_OWN_OFFERS;
 use harbourline_types::{
-    ActionId, Atoms, Effects, Fee, FillId, GroupId, Limit, Lots, MarketId, Open, Output, Party,
-    Record, RecordRef, Replaced, Side, Totals, Trade, limits,
+    ActionId, Atoms, Effects, Fee, FillId, GroupId, KeyMark, Limit, Lots, MarketId, Open, Output,
+    Party, Record, RecordRef, Replaced, Side, Totals, Trade, limits,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
@@ -33,6 +33,8 @@ pub struct Taker {
     /// A sweep of three or more groups is answered by its certificate, before it settles (F7).
     pub answered: bool,
     pub serial: Serial,
+    /// A sweep has its signer in its request instead.
+    pub signer: KeyMark,
 }
 
 /// What an arriving order has done so far to its owner's other orders (O10).

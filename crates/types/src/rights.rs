@@ -23,6 +23,26 @@ pub struct Rights {
     pub expires_at: Option<Millis>,
 }
 
+/// The start of the granted key that signed an order, or zeros for the owner's own. It tells an
+/// account's few keys apart, and every offer has room for it (O6).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyMark([u8; 10]);
+
+impl KeyMark {
+    pub const OWNER: KeyMark = KeyMark([0; 10]);
+
+    /// One bit is set, so that no key passes for the owner's.
+    pub fn of(granted: &PublicKey) -> KeyMark {
+        let mut start: [u8; 10] = *granted.0.first_chunk().expect("a key is longer");
+        start[0] |= 1;
+        KeyMark(start)
+    }
+
+    pub fn of_signer(owner: &PublicKey, signer: Option<PublicKey>) -> KeyMark {
+        signer.filter(|key| key != owner).map_or(KeyMark::OWNER, |key| KeyMark::of(&key))
+    }
+}
+
 impl Default for Rights {
     /// Those of [`Action::GrantKey`]: it trades through the book, for good.
     fn default() -> Rights {

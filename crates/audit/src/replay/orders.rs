@@ -64,6 +64,8 @@ pub(super) struct Order {
     closing: bool,
     /// Whether its answer has said that it was taken back, and no record yet by what.
     owes_cause: bool,
+    /// Whether a granted key signed it, under rules by which it may then end at an own offer (O6).
+    stops_at_own: bool,
     pub claims: Claims,
 }
 
@@ -135,6 +137,7 @@ impl Order {
             claiming: false,
             closing: false,
             owes_cause: false,
+            stops_at_own: false,
             claims: Claims::default(),
         })
     }
@@ -330,6 +333,7 @@ impl Replay {
             (Origin { id, stamp: signed.stamp, height }, (signed.form, signed.seen));
         let order = Order::new((owner, origin), signed.action, &self.genesis, self.group);
         let mut order = order.ok_or_else(|| fault!(Signed, "{id} is no order for this group"))?;
+        order.stops_at_own = signed.delegate.is_some() && self.rules.has(Rule::SignedClaims);
         let is_placed = replaced.is_none() || order.parts[0].limit.lots > 0;
         let is_barred =
             is_placed && (self.is_barred(&order, cited) || self.switch_is_overdue(&owner));
@@ -385,7 +389,12 @@ impl Replay {
             // A dead offer whose fill ends before it is closed has no Closing. Its Closed must follow.
             let would_take =
                 order.tif == TimeInForce::PostOnly && completed.reason == Some(Reason::WouldTake);
-            if (is_dead || would_take || is_taken_back) && order.open && resting == 0 && left > 0 {
+            let is_held_off = order.stops_at_own && completed.reason == Some(Reason::SelfTrade);
+            if (is_dead || would_take || is_held_off || is_taken_back)
+                && order.open
+                && resting == 0
+                && left > 0
+            {
                 (order.open, order.closing) = (false, true);
                 order.owes_cause = is_taken_back;
             }

@@ -41,6 +41,8 @@ pub(super) enum Rule {
     PairingByEscrow,
     /// An order can be taken back just before a claim of its own (O3, O17).
     ReducedClaims,
+    /// A granted key's order ends at an own offer that the key could not cancel (O6).
+    SignedClaims,
     /// A switch that one market holds up past its time stops the others (O8).
     LapsesByMarket,
 }
@@ -57,7 +59,8 @@ impl Has for Rules {
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
             AbridgedIds | PayersIds => 5,
-            LastingRevocations | ReducedClaims | LapsesByMarket | PairingByEscrow => 6,
+            SignedClaims | LastingRevocations | ReducedClaims | LapsesByMarket
+            | PairingByEscrow => 6,
         };
         self >= Rules(since)
     }

@@ -275,3 +275,24 @@ async fn a_stop_that_must_look_its_market_up_spares_a_later_order() {
     assert!(stop.await.unwrap().iter().all(|(_, result)| result.is_ok()));
     assert!(client.open_order(later.id).await.unwrap().is_some());
 }
+
+#[test]
+fn a_key_ends_no_offer_in_an_asset_where_it_has_no_grant() {
+    let mut network = Network::found(17831);
+    network.start_all();
+    let [seller, buyer] = network.accounts();
+    network.ok(&format!("transfer EUR 100 {seller} --key buyer"));
+    network.ok(&format!("key grant {buyer} --asset BTC --key seller"));
+    network.ok("buy BTC/EUR 1 20 --key seller");
+    let sale = format!("sell BTC/EUR 0.1 10 --key buyer --account {seller}");
+    network.fails(&format!("{sale} --tif ioc"), "its owner's own");
+    network.ok(&sale);
+    let sides = || {
+        let open = network.json("orders --key seller --json");
+        Vec::from_iter(open.as_array().unwrap().iter().map(|it| it["side"].clone()))
+    };
+    assert_eq!(sides(), ["buy"]);
+    network.ok(&format!("key grant {buyer} --asset EUR --key seller"));
+    network.ok(&sale);
+    assert_eq!(sides(), ["sell"]);
+}

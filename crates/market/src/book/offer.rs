@@ -7,8 +7,8 @@ use crate::money;
 use crate::purges::Placed;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
-    Atoms, CloseCause, Fee, FillId, Genesis, GroupId, Limit, Lots, MarketId, Millis, OpenOrder,
-    RecordRef, Side, Ticks,
+    Atoms, CloseCause, Fee, FillId, Genesis, GroupId, KeyMark, Limit, Lots, MarketId, Millis,
+    OpenOrder, RecordRef, Side, Ticks,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -47,10 +47,11 @@ pub struct Offer {
     pub expires_at: Millis,
     pub activity: Option<Box<Activity>>,
     pub serial: Serial,
+    pub signer: KeyMark,
 }
 
 // A group holds millions.
-const _: () = assert!(size_of::<Offer>() <= 104);
+const _: () = assert!(size_of::<Offer>() <= 112);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Flags(u8);

@@ -2,7 +2,7 @@
 
 use crate::book::offer::Slot;
 use crate::tables::{Key, Mark};
-use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open};
+use harbourline_types::{ActionId, FillKind, Leg, LegSigner, Lots, Millis, Note, Open};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -41,6 +41,8 @@ pub struct Hold {
     pub ahead_ms: Vec<u32>,
     /// If it is a gtc's, its weight against one that it misses (M9).
     pub weight: Lots,
+    /// What its home has said of granted keys (O6).
+    pub signers: Vec<LegSigner>,
 }
 
 /// A moment, by the order of claims, by the time, and by this group's records.

@@ -2,6 +2,7 @@
 //! claim (M6, C11).
 
 use crate::book::offer::rank;
+use crate::bounds::MAX_KEYS;
 use crate::claims::Desk;
 use crate::claims::line::{CutShort, Holder};
 use crate::feeds::tops::{GIVING_WAY, NEXT_PLACE};
@@ -68,6 +69,11 @@ impl Desk<'_> {
                 ahead_ms.truncate(limits::MAX_TRADES);
                 self.tops.cross_mut(market).announced = (ahead_ms, weight);
                 self.tops.unheard(market).add(Rest { fill, rank: rank(price), after: 0 });
+            }
+            (ClaimNews::Signers(mut signers), _) => {
+                signers.truncate(limits::MAX_TRADES);
+                signers.iter_mut().for_each(|it| it.may_cancel.truncate(MAX_KEYS));
+                self.tops.cross_mut(market).signers = Some((fill, signers));
             }
             (ClaimNews::Ended, hold) => {
                 hold.into_iter().for_each(|hold| hold.is_of_offers = false);

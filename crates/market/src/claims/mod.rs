@@ -23,6 +23,7 @@ mod seniority;
 pub mod serving;
 mod sharing;
 pub mod shelter;
+mod signers;
 mod sizes;
 mod ties;
 pub mod yielding;

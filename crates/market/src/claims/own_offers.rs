@@ -106,7 +106,10 @@ impl Desk<'_> {
                 && *escrowed_at > offer.escrowed_at
                 && limit.side.accepts(limit.price, offer.price)
         };
-        if open.kind != FillKind::Match || open.legs.iter().any(displaces) {
+        if open.kind != FillKind::Match
+            || !offer.flags.is_post_only()
+            || open.legs.iter().any(displaces)
+        {
             CloseCause::SelfTrade
         } else {
             CloseCause::WouldTake

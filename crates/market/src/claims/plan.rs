@@ -231,11 +231,18 @@ impl<'a> Planner<'a> {
             _ if self.seen.get(&slot) == Some(&None) => return Ok(true),
             (true, _) if offer.flags.is_post_only() => Some(CloseCause::WouldTake),
             (false, _) if leg.post_only => return Err(Decision::Refuse(Reason::WouldTake)),
-            (true, true) => return Err(Decision::Refuse(Reason::SelfTrade)),
+            (true, true) if self.desk.may_end_leg(offer, self.hold, leg) => {
+                return Err(Decision::Refuse(Reason::SelfTrade));
+            }
+            (false, true) if !self.desk.may_end_offers(self.hold, leg) => {
+                // If it has traded, its next claim gets this refusal. So no rest of it crosses the book.
+                self.plan.is_cut = self.hold.open.kind == FillKind::Partial;
+                return Err(Decision::Refuse(Reason::SelfTrade));
+            }
             (false, true) if self.may_be_refused_at_home(leg, offer) => {
                 return Err(Decision::Refuse(Reason::SelfTrade));
             }
-            (false, true) => Some(CloseCause::SelfTrade),
+            (_, true) => Some(CloseCause::SelfTrade),
             (_, false) => return Ok(false),
         };
         // An earlier leg may be trading with it. Its rest can still give way in a match, but cannot be

@@ -32,6 +32,7 @@ impl Claims {
                 awaited: None,
                 ahead_ms: Vec::new(),
                 weight: 0,
+                signers: Vec::new(),
             })
         })
     }
@@ -70,8 +71,13 @@ impl Desk<'_> {
         };
         let weight = bearing.weight;
         self.tops.add_news(market, number, ClaimNews::OfOffers { price, ahead_ms, weight });
+        let keys = Vec::from_iter(slots.iter().map(|slot| self.offers[*slot].signer));
+        let is_announced = self.announce_signers(&open, &keys);
         self.tell_outlook(market, out);
         let opened = self.cx.engine.open(open.clone(), out);
+        if is_announced && opened.is_err() {
+            self.retract_signers(&open);
+        }
         let fill = opened.inspect_err(|_| self.tops.add_news(market, number, ClaimNews::Ended))?;
         self.claims.hold(fill, open).is_of_offers = true;
         self.claims.note_own(self.cx, fill, bearing, out);

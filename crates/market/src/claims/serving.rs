@@ -28,7 +28,9 @@ impl Desk<'_> {
             && !self.tops.unheard(market).take(fill.sequence).is_empty();
         let (number, time) = (self.claims.lines.next_number(), self.cx.now);
         let came = Came { number, arrival: number, time, mark: Mark::next(out) };
+        let signers = self.take_signers(fill, &open).unwrap_or_default();
         let hold = self.claims.hold(fill, open);
+        hold.signers = signers;
         (hold.owes_grant, hold.came, hold.is_of_offers) = (true, came, is_of_offers);
         if is_of_offers {
             (hold.ahead_ms, hold.weight) =
@@ -181,7 +183,9 @@ impl Desk<'_> {
             }
         }
         self.withdraw(fill, reason, out);
-        if reason != Reason::WouldTake || self.claims.holds[&fill].open.kind == FillKind::Match {
+        if !matches!(reason, Reason::WouldTake | Reason::SelfTrade)
+            || self.claims.holds[&fill].open.kind == FillKind::Match
+        {
             self.note_rests(fill, &[]);
         }
         if reason == Reason::NotEnoughOffered {

@@ -70,7 +70,7 @@ impl Planner<'_> {
                     *taken.entry(number[slot]).or_default() += lots;
                     plan.trades.push(self.trade(position, leg, *slot, lots));
                 } else if self.is_own(*slot) && self.desk.is_live(&offers[*slot]) {
-                    own.insert(*slot);
+                    self.desk.may_end_offers(self.hold, leg).then(|| own.insert(*slot))?;
                 }
             }
         }

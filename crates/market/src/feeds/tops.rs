@@ -8,7 +8,8 @@ use crate::feeds::elders::Elders;
 use crate::feeds::unheard::{ANY_PRICE, Unheard};
 use crate::waits::Timer;
 use harbourline_types::{
-    ClaimNews, FillId, Height, Limit, Lots, MarketId, Millis, Outlook, Output, Side, Ticks,
+    ClaimNews, FillId, Height, LegSigner, Limit, Lots, MarketId, Millis, Outlook, Output, Side,
+    Ticks,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,8 @@ pub struct Cross {
     pub news: Vec<(u64, ClaimNews)>,
     /// The claim that was last announced: how far its legs' times are ahead of their receipts, and its weight.
     pub announced: (Vec<u32>, Lots),
+    /// The last claim whose signers were announced, by its number (O6).
+    pub signers: Option<(u64, Vec<LegSigner>)>,
     pub next_place: Option<Ticks>,
     /// The best price of the other half's offers that give way, and what that half was told of this one's.
     pub their_giving_way: Option<Ticks>,

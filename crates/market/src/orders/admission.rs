@@ -117,7 +117,7 @@ impl Exchange {
                 self.reduce(party, (order, *market, *lots), request.signer, out)
             }
             Action::Take { limit, offer, fee } => {
-                self.take(party, (limit, offer, fee), serial, out)
+                self.take(party, (limit, offer, fee), (serial, request.signer), out)
             }
             Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, out),
             Action::Transfer { to, amount } => {

@@ -9,8 +9,8 @@ use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
-    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Height, Limit, Lots, Open,
-    Order, Output, Party, PublicKey, Reason, Record, Replaced, TimeInForce,
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Height, KeyMark, Limit, Lots,
+    Open, Order, Output, Party, PublicKey, Reason, Record, Replaced, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +58,7 @@ impl Exchange {
             TimeInForce::Gtc | TimeInForce::PostOnly => self.room_for_offer(owner, amount)?,
         };
         self.check_entry(order)?;
-        self.enter((party, owner), (order, amount, bond), None, manner.serial, out);
+        self.enter((party, owner), (order, amount, bond), None, manner, out);
         Ok(())
     }
 
@@ -87,20 +87,27 @@ impl Exchange {
         (party, owner): (Party, AccountNo),
         (order, amount, bond): (&Order, Atoms, Atoms),
         old: Option<Replaced>,
-        serial: Serial,
+        manner: Manner,
         out: &mut Output,
     ) {
+        let (serial, signer) = (manner.serial, KeyMark::of_signer(&party.owner, manner.signer));
         let kind = match order.tif {
             TimeInForce::Ioc => FillKind::Partial,
             TimeInForce::Fok => FillKind::Whole,
             TimeInForce::Gtc | TimeInForce::PostOnly => {
                 self.accounts.lock(owner, amount + bond);
-                return self.rest((party, owner), (order, amount + bond, bond), old, serial, out);
+                return self.rest(
+                    (party, owner),
+                    (order, amount + bond, bond),
+                    old,
+                    (serial, signer),
+                    out,
+                );
             }
         };
         let leg = self.cx.leg(party, order.limit, Vec::new());
         self.takers.expect_effects(party.order, old);
-        self.stake(owner, Open::new(kind, vec![leg]), order.fee, serial, out);
+        self.stake(owner, Open::new(kind, vec![leg]), order.fee, serial, out).signer = signer;
         self.attempt(party.order, out);
     }
 
@@ -108,7 +115,7 @@ impl Exchange {
         &mut self,
         party: Party,
         (limit, offer, fee): (&Limit, &ActionId, &Option<Fee>),
-        serial: Serial,
+        (serial, signer): (Serial, Option<PublicKey>),
         out: &mut Output,
     ) -> Verdict {
         let amount = self.escrow_for(limit, fee)?;
@@ -119,7 +126,8 @@ impl Exchange {
         self.cx.can_claim(limit)?;
         let legs = vec![self.cx.leg(party, *limit, vec![*offer])];
         self.takers.expect_effects(party.order, None);
-        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, serial, out);
+        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, serial, out).signer =
+            KeyMark::of_signer(&party.owner, signer);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -130,7 +138,7 @@ impl Exchange {
         (party, account): (Party, AccountNo),
         (order, amount, bond): (&Order, Atoms, Atoms),
         old: Option<Replaced>,
-        serial: Serial,
+        (serial, signer): (Serial, KeyMark),
         out: &mut Output,
     ) {
         let Limit { market, side, price, lots } = order.limit;
@@ -169,6 +177,7 @@ impl Exchange {
             expires_at: order.expires_at.unwrap_or(NEVER),
             activity: None,
             serial,
+            signer,
         };
         if order.fee.is_some() || bond > 0 {
             let activity = offer.activity_mut();
@@ -209,6 +218,8 @@ impl Exchange {
     ) {
         if aborted == Some(Reason::WouldTake) && self.offers[slot].flags.is_post_only() {
             return self.close(slot, CloseCause::WouldTake, out);
+        } else if aborted == Some(Reason::SelfTrade) && self.offers[slot].signer != KeyMark::OWNER {
+            return self.close(slot, CloseCause::SelfTrade, out);
         }
         let was_served = matches!(aborted, None | Some(Reason::NotEnoughOffered));
         if !was_served && self.is_live(&self.offers[slot]) {

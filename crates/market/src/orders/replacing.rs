@@ -333,7 +333,7 @@ impl Exchange {
         let amount = self.escrow_of(&order, 0);
         let kept = self.promised_by(&party.owner).saturating_add(bond);
         let owner = self.accounts.funded(&party.owner, amount.saturating_add(kept))?;
-        self.enter((party, owner), (&order, amount, bond), Some(old), manner.serial, out);
+        self.enter((party, owner), (&order, amount, bond), Some(old), *manner, out);
         Ok(())
     }
 

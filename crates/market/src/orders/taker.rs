@@ -10,7 +10,8 @@ use crate::takers::Taker;
 use crate::waiting::exposure::note_stake;
 use crate::waits::{ForEnd, Timer};
 use harbourline_types::{
-    ActionId, Completed, Escrowed, Fee, FillKind, Millis, Open, Output, Party, Reason, Record,
+    ActionId, Completed, Escrowed, Fee, FillKind, KeyMark, Millis, Open, Output, Party, Reason,
+    Record,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,6 +49,7 @@ impl Exchange {
                 filled: 0,
                 answered: false,
                 serial,
+                signer: KeyMark::OWNER,
             },
         );
         self.exposures.iter_mut().for_each(|all| note_stake(&self.cx, all, taker));
@@ -69,6 +71,8 @@ impl Exchange {
         } else if !self.desk().has_turn(order, &open) {
             return;
         }
+        let signer = self.takers[&order].signer;
+        let is_announced = self.desk().announce_signers(&open, &[signer]);
         self.desk().go_ahead_of(&open, out);
         match self.cx.engine.open(open.clone(), out) {
             Ok(fill) => {
@@ -77,7 +81,12 @@ impl Exchange {
                 taker.fill = Some(fill);
                 taker.attempts += 1;
             }
-            Err(reason) => self.finish(&order, Some(reason), out),
+            Err(reason) => {
+                if is_announced {
+                    self.desk().retract_signers(&open);
+                }
+                self.finish(&order, Some(reason), out)
+            }
         }
     }
 

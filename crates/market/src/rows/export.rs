@@ -10,7 +10,7 @@ use crate::purges::Purge;
 use crate::tables::Key;
 use crate::takers::{SideEffects, Taker};
 use crate::waits::ForEnd;
-use harbourline_types::{ActionId, Bytes, FillId, Finished, GroupId, codec};
+use harbourline_types::{ActionId, Bytes, FillId, Finished, GroupId, KeyMark, codec};
 
 impl Exchange {
     /// Freezes the state as [`harbourline_types::Machine::snapshot`] does. A row may span chunks.
@@ -31,9 +31,13 @@ impl Exchange {
     /// Accounts come before all that names one, and offers before the holds on them.
     pub fn rows_to_export(&self) -> impl Iterator<Item = Row> + Send + use<> {
         let group = self.cx.group;
-        let offers = self.offers.frozen().map(move |offer| match offer.ahead_ms {
-            0 => Row::Offer(offer_row(group, offer)),
-            ms => Row::OfferAhead(offer_row(group, offer).into(), ms),
+        let offers = self.offers.frozen().flat_map(move |offer| {
+            let signer = signer_row(offer.key.id(group), offer.signer);
+            let row = match offer.ahead_ms {
+                0 => Row::Offer(offer_row(group, offer)),
+                ms => Row::OfferAhead(offer_row(group, offer).into(), ms),
+            };
+            std::iter::once(row).chain(signer)
         });
         let mut rest = vec![Row::Time(self.cx.now)];
         rest.extend(self.salts.0.map(Row::Salt));
@@ -55,6 +59,7 @@ impl Exchange {
         }
         rows.extend(engine.fills_to_carry().into_iter().map(|fill| Row::Fill(fill.into())));
         rows.extend(self.takers.iter().map(|(_, taker)| taker_row(group, taker)));
+        rows.extend(self.takers.iter().filter_map(|(order, it)| signer_row(*order, it.signer)));
         rows.extend(self.takers.effects().map(|(order, effects)| effects_row(*order, effects)));
         rows.extend(self.claims.holds().iter().map(|(fill, hold)| self.hold_row(*fill, hold)));
         rows.extend(
@@ -80,6 +85,10 @@ impl Exchange {
             noted: hold.noted.clone(),
         }))
     }
+}
+
+fn signer_row(order: ActionId, key: KeyMark) -> Option<Row> {
+    (key != KeyMark::OWNER).then_some(Row::Signer(order, key))
 }
 
 fn offer_row(group: GroupId, offer: Offer) -> OfferRow {

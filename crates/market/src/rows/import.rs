@@ -13,7 +13,7 @@ use crate::takers::{SideEffects, Taker};
 use crate::waits::{ForEnd, Timer};
 use harbourline_commit::carried::StreamEnds;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{ActionId, Bytes, CloseCause, Limit, Open, Party};
+use harbourline_types::{ActionId, Bytes, CloseCause, KeyMark, Limit, Open, Party};
 
 /// The error for rows that decode, and make no sense. Three members vouch for all else in them.
 fn senseless() -> DecodeError {
@@ -95,6 +95,11 @@ impl Exchange {
                 let EffectsRow { order, replaced, own_offers, fills, totals } = *row;
                 self.takers.set_effects(order, SideEffects { replaced, own_offers, fills, totals });
             }
+            Row::Signer(order, key) => match self.offers.slot_of(&order) {
+                Some(slot) => self.offers.update(slot, |offer| offer.signer = key),
+                None if self.takers.get(&order).is_none() => return None,
+                None => self.takers.get_mut(&order).signer = key,
+            },
             Row::Hold(row) => self.import_hold(*row)?,
             Row::Cancel { order, cancel } => {
                 self.cx.waits.push(ForEnd(order), cancel);
@@ -129,6 +134,7 @@ impl Exchange {
             filled: row.filled,
             answered: row.answered,
             serial: row.session.into(),
+            signer: KeyMark::OWNER,
         };
         if order.group == self.cx.group && !taker.answered {
             self.put_under_way(&order, Stage::Claiming);
@@ -210,6 +216,7 @@ fn offer(row: OfferRow) -> Offer {
         expires_at: row.expires_at.unwrap_or(NEVER),
         activity: None,
         serial: row.session.into(),
+        signer: KeyMark::OWNER,
     };
     if let Some(row) = row.activity {
         let ActivityRow { fee, bond, filled, released, counted, places, closing, .. } = *row;

@@ -11,8 +11,8 @@ pub(crate) use import::{are_rows, import};
 use harbourline_commit::carried::{CarriedFill, StreamEnds};
 use harbourline_types::{
     Account, ActionId, Atoms, Balance, CloseCause, Digest, Disclosure, Fee, FillId, Finished,
-    GroupId, Handover, Height, Limit, Lots, MarketId, Member, Message, Millis, Note, Open, Party,
-    PublicKey, RecordRef, Replaced, Replacement, Rights, SEATS, Seat, Totals,
+    GroupId, Handover, Height, KeyMark, Limit, Lots, MarketId, Member, Message, Millis, Note, Open,
+    Party, PublicKey, RecordRef, Replaced, Replacement, Rights, SEATS, Seat, Totals,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -182,6 +182,8 @@ pub enum Row {
     ClosedReserve(Holder),
     /// When a sweep of this group last traded in a market between two others (O9).
     Swept(MarketId, Millis),
+    /// The granted key that signed an order whose row came before (O6).
+    Signer(ActionId, KeyMark),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -28,22 +28,6 @@ fn ioc(s: &mut Script, trader: u64, limit: Limit) -> Lots {
 }
 
 #[test]
-#[should_panic(expected = "the key ended a bid in a group where it has no grant")]
-fn known_issue_a_key_ends_its_owners_offers_in_another_asset() {
-    let bid_stays = |others_price| {
-        let mut s = Script::new(2, 3);
-        grant(&mut s, BASE);
-        let bid = s.rest(OWNER, buy(100, 10));
-        s.rest(OTHER, buy(others_price, 1));
-        _ = sell_by_key(&mut s, sell(others_price, 1));
-        s.finish();
-        s.closed(bid).is_none()
-    };
-    assert!(bid_stays(101));
-    assert!(bid_stays(99), "the key ended a bid in a group where it has no grant");
-}
-
-#[test]
 #[should_panic(expected = "the thief has all the funds")]
 fn known_issue_a_key_that_cannot_transfer_trades_the_funds_to_its_thief() {
     let loot = |is_granted| {

@@ -49,6 +49,7 @@ mod room;
 mod script;
 mod session_switches;
 mod shelter;
+mod signers;
 mod signing;
 mod stops;
 mod sweeps;
