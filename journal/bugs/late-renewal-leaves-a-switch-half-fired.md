@@ -14,4 +14,4 @@
 
 **Test.** `market` `fences::a_late_renewal_calls_off_no_firing_that_a_silent_group_holds_up`.
 
-**Open for a session's switch.** By the code, a late renewal can still call off the rest of its firing. That has no test, and no fix has been tried.
+**A session's switch** had the same fault: one market was stopped, and the renewal kept the other's offer. Its setting now waits too, with the orders of its request behind it. The test is `fences::nor_does_a_late_renewal_of_a_sessions_switch`.

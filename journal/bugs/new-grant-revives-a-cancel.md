@@ -12,7 +12,11 @@
 
 **Why not the citation alone.** A program with no lease can learn no height, and bare HTTP programs cite none in a cancel. They could never cancel again.
 
-**Limits.** A signer whose clock is ahead by some seconds makes, in those seconds before the revocation, the very bytes of a later cancel, which runs. So does the old cancel of a key whose revocation the account no longer keeps by itself, or that was revoked before its first grant came.
+**A key that was revoked before its first grant came** kept only that revocation's height, so its old cancel still ran. Every revocation now keeps its time too. The test is `rights::a_revocation_that_came_before_a_keys_first_grant_bars_its_earlier_cancel_too`.
+
+**Open, by proof, for a fast clock.** Take a cancel that cites nothing, from a clock that is 5 s ahead, 2 s before the revocation. A right clock makes the same bytes 3 s after it, with the key granted again.
+The ledger's inputs are the same in both cases. O5 bars the first, and O8 says that the second is not refused for its citation. So one must give, and it is O5, since a cancel is refused last.
+The libraries stamp by the group's time, so they are affected only with no lease. The expected failure is `known_issue_a_new_grant_revives_a_cancel_from_a_fast_clock`.
 
 **Cost.** A cancel that cites nothing, from a clock that is behind, is refused until that clock has passed the revocation.
 

@@ -164,7 +164,7 @@ impl Exchange {
         self.follow_through(out);
         self.end_idle_takers(out);
         self.fire_timers(out);
-        self.dismiss_lapsed_reductions(self.cx.now, out);
+        self.dismiss_lapsed_reductions(self.cx.now, crate::bounds::CLOSES_PER_COMMIT, out);
         self.fire_switches(out);
         self.continue_purges(out);
         self.clear_delisted(out);

@@ -39,6 +39,8 @@ pub struct Purge {
     /// Whether a book may still list one of its offers, and the last that was looked at for that.
     pub withdrawing: bool,
     pub withdrawn_through: Option<Key>,
+    /// Whether it has looked at an offer that it does not end.
+    pub has_spared: bool,
     /// The orders that never rest and have yet to end.
     pub takers: u32,
     /// When the cancel-all was signed.
@@ -72,6 +74,7 @@ impl Purge {
             closing: Vec::new(),
             withdrawing: true,
             withdrawn_through: None,
+            has_spared: false,
             // Until they are counted.
             takers: 1,
             signed: Signing::default(),
@@ -286,8 +289,8 @@ impl Purges {
     }
 
     /// If a market's book may still list an offer that has expired or been stopped: the height from which
-    /// reads must wait for that. They wait for no later firing of a session's switch, since one may
-    /// follow another for good and end nothing.
+    /// reads must wait for that. They wait for no later firing of a session's switch, nor for a later
+    /// stop that spares offers, since one may follow another for good and end nothing.
     pub fn leave_dead_offers_in(
         &self,
         cx: &Context,
@@ -303,7 +306,8 @@ impl Purges {
             let its =
                 own.iter().filter(|it| it.withdrawing && it.market.is_none_or(|it| it == market));
             offers.owned(*owner, pick, its.clone().map(Purge::withdrawn_to).min()?).next()?;
-            its.map(|it| if it.is_of_session() { it.began.height() } else { 0 }).min()
+            its.map(|it| if it.is_of_session() || it.has_spared { it.began.height() } else { 0 })
+                .min()
         };
         self.by_owner.iter().filter_map(since).min()
     }

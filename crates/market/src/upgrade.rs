@@ -140,7 +140,7 @@ impl Exchange {
         }
         self.end_takers_in_no_fill(out);
         // No order that was signed before an upgrade can run after it (O8).
-        self.dismiss_lapsed_reductions(Millis::MAX, out);
+        self.dismiss_lapsed_reductions(Millis::MAX, usize::MAX, out);
     }
 
     /// Ends the ledger if all that is left waits for undecided fills. It comes after the markets' turn.

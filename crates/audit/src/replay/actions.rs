@@ -41,6 +41,7 @@ pub(super) struct Signed {
     /// The actions before it in its request, if it is a cancel-all.
     pub earlier: Box<[ActionId]>,
     pub full_size: bool,
+    date: Option<Millis>,
     memo: Option<Box<Memo>>,
     name: Option<Box<Name>>,
     /// For how long after its end it surely keeps that.
@@ -287,6 +288,7 @@ impl Replay {
                     seen: request.seen.of(self.group),
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
+                    date: extras.own_date(),
                     memo: extras.memo().copied().map(Box::new),
                     term: name.map(|_| client_ids::terms(self.rules, action, extras, self.time)),
                     name: name.map(|name| Box::new((request.namer(), *name))),
@@ -349,7 +351,7 @@ impl Replay {
 
     pub(super) fn acknowledged(&mut self, id: ActionId, owner: Account) -> Check {
         let actions = &mut self.actions;
-        let Signed { action, stamp, .. } = actions.run(id, &owner, self.time)?;
+        let Signed { action, stamp, date, .. } = actions.run(id, &owner, self.time)?;
         match action {
             Action::GrantKey { key } => actions.grant(owner, key, Rights::default()),
             Action::GrantRights { key, rights } => actions.grant(owner, key, *rights),
@@ -357,7 +359,7 @@ impl Replay {
             Action::RevokeKey { key } => {
                 actions.keys.revoke(owner, key, (self.rules, self.at.height))
             }
-            Action::CancelAllAfter { after_ms } => self.switch_set(owner, after_ms)?,
+            Action::CancelAllAfter { after_ms } => self.switch_set(owner, after_ms, date)?,
             Action::CancelSessionAt { at } => {
                 self.session_switch_set(owner, stamp.unwrap_or_default(), at)
             }

@@ -43,6 +43,8 @@ pub(super) enum Rule {
     ReducedClaims,
     /// A granted key's order ends at an own offer that the key could not cancel (O6).
     SignedClaims,
+    /// A dated setting of the switch counts from its date, and one of 4.5 s is on time (O8).
+    DatedSwitches,
     /// A switch that one market holds up past its time stops the others (O8).
     LapsesByMarket,
 }
@@ -59,7 +61,7 @@ impl Has for Rules {
             CitedHeights | LastingIds | OneAdmission => 3,
             PromptSwitches | EarlyBars | PassingSwitches | OwnDelays | HeardClocks => 4,
             AbridgedIds | PayersIds => 5,
-            SignedClaims | LastingRevocations | ReducedClaims | LapsesByMarket
+            SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
         };
         self >= Rules(since)

@@ -9,7 +9,7 @@ use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Millis};
+use harbourline_types::{Account, MAX_CANCEL_DELAY_MS, Millis};
 
 /// A ledger fires this many switches at the start of a commit before it leaves any for later.
 const FIRED_FIRST: u32 = 1_024;
@@ -18,6 +18,8 @@ const FIRED_FIRST: u32 = 1_024;
 struct Switch {
     /// As last set, even if it has fired since.
     due: Option<Millis>,
+    /// No earlier than `due`. It is later only if a dated setting followed one that history has dropped.
+    due_by: Millis,
     /// Until when earlier claims may put off its firing (J7).
     held_until: Millis,
     /// Whether a record must yet say that it has fired.
@@ -52,6 +54,7 @@ impl Replay {
         self.rules.has(Rule::PromptSwitches)
             && self.switch_is_due(owner)
             && self.switches.all[owner].held_until <= self.time
+            && self.switches.all[owner].due_by <= self.time
             && self.switches.all[owner].is_armed
             && !self.switch_is_unknown(owner)
     }
@@ -69,17 +72,33 @@ impl Replay {
         self.switch_is_due(owner) || through.is_some_and(|last| arrival <= last)
     }
 
-    pub(super) fn switch_set(&mut self, owner: Account, after_ms: Option<Millis>) -> Check {
+    pub(super) fn switch_set(
+        &mut self,
+        owner: Account,
+        after_ms: Option<Millis>,
+        date: Option<Millis>,
+    ) -> Check {
         let is_overdue = self.switch_is_overdue(&owner);
         require!(!is_overdue, CancelIsFinal, "{owner}'s switch was due, and never fired");
-        let was_due = self.switch_is_due(&owner);
+        let (was_due, is_unknown) = (self.switch_is_due(&owner), self.switch_is_unknown(&owner));
+        let has_dates = self.rules.has(Rule::DatedSwitches);
         let switch = self.switches.all.entry(owner).or_default();
         if was_due {
             switch.fired_through = Some(self.orders.arrivals);
         }
-        switch.due = after_ms.and_then(|after| self.time.checked_add(after));
+        let before = match switch.due.filter(|_| switch.is_armed) {
+            _ if is_unknown => [0, Millis::MAX],
+            Some(due) => [due, switch.due_by],
+            None => [0, 0],
+        };
+        let [due, due_by] = before.map(|before| {
+            let by_date = date.filter(|_| has_dates).unwrap_or(self.time).saturating_add(after_ms?);
+            Some(by_date.max(before).clamp(self.time, self.time.checked_add(after_ms?)?))
+        });
+        (switch.due, switch.due_by) = (due, due_by.unwrap_or(0));
         if self.rules >= ENDINGS {
             let delay = self.genesis.cancel_wait_in(self.group).longest();
+            let delay = if has_dates { delay.min(MAX_CANCEL_DELAY_MS) } else { delay };
             switch.held_until = self.time + delay + self.genesis.timings.longest_hold_ms();
         }
         // The first rules fired switches with no record.

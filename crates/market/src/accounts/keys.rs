@@ -79,7 +79,7 @@ impl Accounts {
     ) -> Action {
         self.settings_kept += u32::from(is_added);
         let is_unpaid = is_new && !self.has_funds(self.key(account));
-        let revoked_at = self.last_revocation(self.key(account), key);
+        let (revoked_at, revoked_by) = self.last_revocation(self.key(account), key);
         let settings = self.settings_mut(account);
         if is_unpaid {
             settings.use_free_grant(cx.now);
@@ -89,8 +89,6 @@ impl Accounts {
             if settings.trading_key(key).is_none() {
                 let before = settings.revoked.as_it_was(key).cloned();
                 let before = before.unwrap_or(TradingKey::new(*key));
-                let last = settings.revoked.of(key).filter(|it| it.height == revoked_at);
-                let revoked_by = last.map_or(cx.now, |it| it.time);
                 settings.keys.push(TradingKey { revoked_at, revoked_by, ..before });
             }
             let held = settings.keys.iter_mut().filter(|it| it.key == *key);
@@ -103,7 +101,11 @@ impl Accounts {
             held.for_each(|it| it.granted = (signed.serial, height));
             Action::GrantViewingKey { key: *key }
         };
-        self.note_change(cx, account, Change { key: *key, by: signed.serial, revoked_at: 0 });
+        self.note_change(
+            cx,
+            account,
+            Change { key: *key, by: signed.serial, revoked_at: 0, revoked_by: 0 },
+        );
         action
     }
 
@@ -145,7 +147,7 @@ impl Accounts {
         self.note_change(
             cx,
             account,
-            Change { key: *key, by: signed.serial, revoked_at: out.height() },
+            Change { key: *key, by: signed.serial, revoked_at: out.height(), revoked_by: cx.now },
         );
         Ok(was_granted)
     }

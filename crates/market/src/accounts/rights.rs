@@ -6,8 +6,7 @@ use crate::accounts::{AccountNo, Accounts};
 use crate::actions::Verdict;
 use crate::context::Context;
 use harbourline_types::{
-    Account, Action, Atoms, Fee, Grant, Height, KeyMark, Millis, PublicKey, Reason, Request,
-    Rights, Withdrawal,
+    Account, Action, Atoms, Fee, Grant, Height, KeyMark, Millis, PublicKey, Reason, Request, Rights,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +18,7 @@ pub struct TradingKey {
     pub(super) granted: (Serial, Height),
     /// Where it may last have been revoked. Whatever cites less may have been signed before that (O5).
     pub revoked_at: Height,
-    /// A time by which that was.
+    /// When that was.
     pub(super) revoked_by: Millis,
 }
 
@@ -110,20 +109,16 @@ impl Accounts {
         };
         let signed_at = request.stamp.map_or(0, |it| it.time);
         // A cancel need cite nothing (O8), so the times in its request may stand in for a citation.
-        let precedes = |revocation: Withdrawal| {
-            (seen + 1..=held.revoked_at).contains(&revocation.height)
-                && signed_at <= revocation.time
-                && request.admit_by <= revocation.time + cx.genesis.timings.admit_window_ms
-        };
+        let precedes_revocation = seen < held.revoked_at
+            && signed_at <= held.revoked_by
+            && request.admit_by <= held.revoked_by + cx.genesis.timings.admit_window_ms;
         // As in O9, the stamp chooses only the reason. A signer that trusts its time may sign again.
         let lacks_only_a_citation = || {
             (request.group, signed_at > held.revoked_by) == (cx.group, true)
                 && self.authorise_key(cx, signer, held.revoked_at, action) != verdict
         };
         match verdict {
-            Ok(()) if seen < held.revoked_at && settings.revoked.of(&key).is_some_and(precedes) => {
-                Err(refusal(cx, action, true))
-            }
+            Ok(()) if precedes_revocation => Err(refusal(cx, action, true)),
             Err(Reason::NotAuthorised) if lacks_only_a_citation() => Err(Reason::StaleCitation),
             Err(Reason::NotAuthorised) => Err(refusal(cx, action, true)),
             _ => verdict,

@@ -23,6 +23,8 @@ pub struct Settings {
     changes: Vec<Change>,
     /// A grant must cite this height, however long ago it was. It stands for the changes that were dropped.
     dropped_through: Height,
+    /// The time of that commit.
+    dropped_by: Millis,
     /// When the last change ran.
     changed_at: Millis,
     /// Keys that may only read (A2). None of them is in `keys`.
@@ -68,6 +70,7 @@ pub struct Change {
     pub by: Serial,
     /// Where this session last revoked the key; zero if it has not.
     pub revoked_at: Height,
+    pub revoked_by: Millis,
 }
 
 /// Changes of keys remembered one by one, and the same for an account that holds less than a bond.
@@ -163,10 +166,11 @@ impl Settings {
             || self.changes_of(key).any(|change| !signed.follows(change.by, change.revoked_at))
     }
 
-    /// The height of the last revocation that may have been of `key`, or zero.
-    pub fn last_revocation(&self, key: &PublicKey) -> Height {
-        let heights = self.changes_of(key).map(|change| change.revoked_at);
-        heights.chain(self.revoked.of(key).map(|it| it.height)).fold(self.dropped_through, Ord::max)
+    /// The height and time of the last revocation that may have been of `key`, or zeros.
+    pub fn last_revocation(&self, key: &PublicKey) -> (Height, Millis) {
+        let changes = self.changes_of(key).map(|it| (it.revoked_at, it.revoked_by));
+        let all = changes.chain(self.revoked.of(key).map(|it| (it.height, it.time)));
+        all.fold((self.dropped_through, self.dropped_by), Ord::max)
     }
 
     /// Takes a granted key off both lists.
@@ -184,11 +188,17 @@ impl Settings {
         let is_its = |old: &mut Change| old.key == new.key && old.by.follows(new.by).is_some();
         let old = self.changes.extract_if(.., is_its).next().unwrap_or(new);
         (new.by, new.revoked_at) = (new.by.or_later(old.by), new.revoked_at.max(old.revoked_at));
+        new.revoked_by = new.revoked_by.max(old.revoked_by);
         self.changes.push(new);
         self.changed_at = now;
         let most = if is_backed { MAX_REMEMBERED } else { MAX_REMEMBERED_UNBACKED };
-        for dropped in self.changes.drain(..self.changes.len().saturating_sub(most)) {
+        self.drop_changes(self.changes.len().saturating_sub(most));
+    }
+
+    fn drop_changes(&mut self, oldest: usize) {
+        for dropped in self.changes.drain(..oldest) {
             self.dropped_through = self.dropped_through.max(dropped.revoked_at);
+            self.dropped_by = self.dropped_by.max(dropped.revoked_by);
         }
     }
 
@@ -198,7 +208,6 @@ impl Settings {
     }
 
     pub fn forget_changes(&mut self) {
-        let revoked = std::mem::take(&mut self.changes).into_iter().map(|it| it.revoked_at);
-        self.dropped_through = revoked.fold(self.dropped_through, Height::max);
+        self.drop_changes(self.changes.len());
     }
 }

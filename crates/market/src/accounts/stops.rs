@@ -178,11 +178,12 @@ impl Accounts {
         cx.citations.note_unkept_revocation(height);
     }
 
-    /// The height of the last revocation by `owner` that may have been of `key`, or zero.
-    pub fn last_revocation(&self, owner: &Account, key: &PublicKey) -> Height {
+    /// The height and time of the last revocation by `owner` that may have been of `key`, or zeros.
+    pub fn last_revocation(&self, owner: &Account, key: &PublicKey) -> (Height, Millis) {
         let stops = self.stops.0.search(owner).into_iter().flat_map(|known| &known.stops);
-        let unkept = stops.filter(|stop| stop.market == Some(KEYS)).map(|stop| stop.height);
-        unkept.chain(self.settings_of(owner).map(|it| it.last_revocation(key))).fold(0, Ord::max)
+        let unkept = stops.filter(|it| it.market == Some(KEYS)).map(|it| (it.height, it.time));
+        let kept = self.settings_of(owner).map(|it| it.last_revocation(key));
+        unkept.chain(kept).max().unwrap_or_default()
     }
 
     /// Refuses an order that may have been signed before a stop which is remembered.

@@ -42,9 +42,11 @@ impl Tries {
 
     /// A try that was refused for missing another counts too, since its signer is told the same.
     pub fn note_refusal(&mut self, cx: &Context, named: &Named, height: Height) {
-        for name in named.names() {
-            self.0.put(cx.citations.uptime(), Refusal { name, time: cx.now, height });
-        }
+        named.names().for_each(|name| self.note_refusal_under(cx, name, height));
+    }
+
+    pub fn note_refusal_under(&mut self, cx: &Context, name: Name, height: Height) {
+        self.0.put(cx.citations.uptime(), Refusal { name, time: cx.now, height });
     }
 
     pub fn forget(&mut self, cx: &Context) {

@@ -281,7 +281,12 @@ impl Endings {
 
     /// Whether the owner's switch is due, and its offers' turn has yet to come.
     pub fn is_late(&self, owner: AccountNo, now: Millis) -> bool {
-        self.settings.get(&owner).is_some_and(|(_, due)| *due <= now)
+        self.setting_due(owner).is_some_and(|due| due <= now)
+    }
+
+    /// When the owner's switch is due, if its setting awaits its turn.
+    pub fn setting_due(&self, owner: AccountNo) -> Option<Millis> {
+        self.settings.get(&owner).map(|(_, due)| *due)
     }
 
     pub fn has_settings(&self) -> bool {

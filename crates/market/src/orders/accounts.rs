@@ -113,7 +113,7 @@ impl Exchange {
     pub(super) fn set_switch(
         &mut self,
         party: Party,
-        after_ms: Option<Millis>,
+        (after_ms, date): (Option<Millis>, Option<Millis>),
         request: &Request,
         out: &mut Output,
     ) -> Verdict {
@@ -126,6 +126,11 @@ impl Exchange {
         }
 
         let account = self.enter_for_setting(party, false, out)?;
+        // One that was held up gains no time by that, and takes none from a renewal that has passed it.
+        let by_date = date.zip(after_ms).map_or(Millis::MAX, |(date, after)| {
+            date.saturating_add(after).max(self.switch_due(account).unwrap_or(0)).max(self.cx.now)
+        });
+        let due = due.map(|due| due.min(by_date));
         due.map_or(Ok(()), |_| self.room_for_firing(account))?;
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
         let (guard, latest) = due.and_then(|due| self.hold_on_switch(account, due)).unzip();
@@ -141,6 +146,12 @@ impl Exchange {
             self.fire(account, out);
         }
         Ok(())
+    }
+
+    /// When the account's switch is due, though it may be armed for later (J7).
+    fn switch_due(&self, account: AccountNo) -> Option<Millis> {
+        let armed = self.accounts.settings_of(self.accounts.key(account))?.switch?;
+        Some(self.endings.setting_due(account).unwrap_or(armed))
     }
 
     /// Gives a switch the time that it was set for, now that its turn has come (J7).

@@ -127,7 +127,10 @@ impl Exchange {
             Action::CancelAll { market } => {
                 self.cancel_all(party, *market, (signed, position), out)
             }
-            Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, request, out),
+            Action::CancelAllAfter { after_ms } => {
+                let date = request.extras_of(position).own_date();
+                self.set_switch(party, (*after_ms, date), request, out)
+            }
             Action::CancelSessionAt { at } => {
                 self.set_session_switch(party, (serial, *at), request.signing_key(), out)
             }

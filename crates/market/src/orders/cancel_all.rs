@@ -132,6 +132,7 @@ impl Exchange {
         let Some((key, slot, _)) =
             found.filter(|f| purge.covers(self.offers[f.1].placed(), |_| true))
         else {
+            purge.has_spared |= found.is_some();
             return;
         };
         purge.closed += u32::from(self.offers[slot].activity().closing.is_none());
@@ -162,6 +163,8 @@ impl Exchange {
             if purge.covers(offer.placed(), |it| it == market) {
                 purge.closed += u32::from(offer.standing().held);
                 self.withdraw_offer(slot, purge.cause(), out);
+            } else {
+                purge.has_spared = true;
             }
         }
     }

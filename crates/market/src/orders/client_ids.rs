@@ -69,7 +69,8 @@ impl Exchange {
             (key.id(self.cx.group), over.action, fate)
         } else {
             let is_unsure = self.may_have_forgotten(term, extras.first_tried())
-                || term == Term::Day && self.may_have_abridged((&name, text), (request, position));
+                || [name, own].iter().any(|name| names.traces.has(name, self.cx.now))
+                || self.may_be_in_range(text, (request, position));
             if self.only_asks(asked) {
                 let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
                 self.refuse(party, reason, out);
@@ -103,6 +104,13 @@ impl Exchange {
         let is_first = |it: &Action| held.fits(it, Fingerprint::of(it, extras));
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
+        // A range bars only orders, so the holder may have come after this one's first try.
+        let is_question = self.only_asks(asked) || asked.limits().all(|it| it.lots == 0);
+        if !same && !is_question && self.may_be_in_range(text, (request, position)) {
+            self.actions.tries.note_refusal_under(&self.cx, name, out.height());
+            self.refuse(party, Reason::RetryTooOld, out);
+            return false;
+        }
         if same && asked.is_order() {
             self.actions.retries.note((&id).into(), (&first).into(), owner);
         }
@@ -153,12 +161,8 @@ impl Exchange {
         held.unwrap_or_else(|| self.name_for_key(request, own, text))
     }
 
-    /// Whether an order may have had this id within a day, though its answer is no longer held.
-    fn may_have_abridged(
-        &self,
-        (name, text): (&Name, &ClientId),
-        (request, position): (&Request, usize),
-    ) -> bool {
+    /// Whether the action is an order that may have run under this id, by a range.
+    fn may_be_in_range(&self, text: &ClientId, (request, position): (&Request, usize)) -> bool {
         let (names, now) = (&self.actions.names, self.cx.now);
         let is_recent = |time: Millis| {
             !self.is_ahead(time, DATED_AHEAD_MS) && now + DATED_AHEAD_MS <= time + OTHER_ID_MS
@@ -168,10 +172,10 @@ impl Exchange {
             let places = [Some(Numbered::any(&namer, text)), Numbered::counter(&namer, text)];
             places.into_iter().flatten().any(|id| names.ranges.may_have(id))
         };
-        names.traces.has(name, now)
-            || names.ranges.are_any()
-                && !request.extras_of(position).first_tried().is_some_and(is_recent)
-                && is_in_range()
+        names.ranges.are_any()
+            && request.actions[position].1.is_order()
+            && !request.extras_of(position).first_tried().is_some_and(is_recent)
+            && is_in_range()
     }
 
     /// Settles how a new client id will be kept, and has that paid for if it must be (O13).

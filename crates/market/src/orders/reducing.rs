@@ -140,9 +140,12 @@ impl Exchange {
         }
     }
 
-    /// The same for the orders that cannot be admitted at `now`.
-    pub(crate) fn dismiss_lapsed_reductions(&mut self, now: Millis, out: &mut Output) {
-        while let Some((order, owner)) = self.endings.early.pop_lapsed(now) {
+    /// The same for the orders that cannot be admitted at `now`, until about so many are answered.
+    pub(crate) fn dismiss_lapsed_reductions(&mut self, now: Millis, most: usize, out: &mut Output) {
+        let first = out.records().len();
+        while out.records().len() - first < most
+            && let Some((order, owner)) = self.endings.early.pop_lapsed(now)
+        {
             self.dismiss_reductions(Party { order: order.id(self.cx.group), owner }, out);
         }
     }

@@ -31,6 +31,9 @@ impl Exchange {
             return Err(Reason::Malformed);
         }
         let bond = self.room_for_session_switch(&party.owner, (through, signer))?;
+        if self.has_late_session(&party.owner, through) {
+            return Err(Reason::Stopped);
+        }
         self.accounts.post_bond(&self.cx, party, bond, out);
         let account = self.accounts.enter(&party.owner);
         // A setting never brings a switch forward, so settings give the same in any order.
@@ -54,6 +57,12 @@ impl Exchange {
         }
         self.acknowledge(party, 0, out);
         Ok(())
+    }
+
+    /// Whether the session's switch is due, and awaits its turn (J7). Nothing calls that off, so a new
+    /// setting waits for the firing.
+    fn has_late_session(&self, owner: &Account, session: Serial) -> bool {
+        self.accounts.session_switch(owner, session).is_some_and(|it| it.due <= self.cx.now)
     }
 
     /// The bond for a setting. One with no funds is refused, since history would not keep it (K9).

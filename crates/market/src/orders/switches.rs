@@ -9,7 +9,7 @@ use crate::endings::Guard;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::waits::ForOwner;
-use harbourline_types::{Account, Millis, Output};
+use harbourline_types::{Account, MAX_CANCEL_DELAY_MS, Millis, Output};
 
 impl Exchange {
     pub(crate) fn fire_switches(&mut self, out: &mut Output) {
@@ -28,7 +28,10 @@ impl Exchange {
     /// must wait for, and the latest that its turn can come (J7).
     pub(super) fn hold_on_switch(&self, owner: AccountNo, due: Millis) -> Option<(Guard, Millis)> {
         let guard = self.guard_of_stop(owner, None)?;
-        let latest = self.cx.now + guard.longest() + self.cx.genesis.timings.longest_hold_ms();
+        // A fence gives up a millisecond later, which would make a switch of just 4.5 s late.
+        let latest = self.cx.now
+            + guard.longest().min(MAX_CANCEL_DELAY_MS)
+            + self.cx.genesis.timings.longest_hold_ms();
         (due < latest).then_some((guard, latest))
     }
 

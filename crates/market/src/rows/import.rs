@@ -178,6 +178,7 @@ impl Exchange {
             closing: keys(&row.closing),
             withdrawing: false,
             withdrawn_through: None,
+            has_spared: false,
             takers: row.takers,
             has_listed,
             signed: Signing { serial: row.session.into(), seen: row.seen },

@@ -171,6 +171,7 @@ impl Exchange {
             }
             // The firing refuses it, so that its next try can cite that (O8).
             (Reason::Stopped, _) if self.has_late_switch(&party.owner) => Ruling::Wait,
+            (Reason::Stopped, Action::CancelSessionAt { .. }) => Ruling::Wait,
             _ => Ruling::Refuse(reason),
         };
         if let Ruling::Refuse(reason) = ruling {

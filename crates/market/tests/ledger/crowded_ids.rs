@@ -121,3 +121,54 @@ fn the_auditor_finds_an_id_that_is_used_again_with_a_new_date_in_a_group_with_ro
     let verdict = s.audit().verdict();
     assert!(verdict.contains("runs under the client id"), "{verdict}");
 }
+
+fn others() -> [Action; 2] {
+    [Action::Transfer { to: account(1), amount: 1 }, Action::CancelAll { market: None }]
+}
+
+#[test]
+fn no_other_action_runs_under_an_id_of_which_only_a_hash_is_kept() {
+    let mut s = crowded_group();
+    (0..10).for_each(|number| assert_eq!(trade(&mut s, &random(number), None), Ok(1)));
+    s.act(0, BASE, Action::grant(account(1), Rights { daily_limit: 9, ..Rights::default() }));
+    wait(&mut s, 2 * OTHER_ID_MS);
+    for action in others() {
+        let other = named(&mut s, 0, &random(9), &action);
+        assert_eq!(s.outcome(other), Err(Reason::RetryTooOld));
+    }
+    let mut by_key = s.request(0, BASE, others()[..1].to_vec());
+    by_key.signer = Some(account(1));
+    by_key.extras.push((0, Extra::ClientId(random(9).parse().unwrap())));
+    let by_key = s.submit(1, &by_key);
+    assert_eq!(s.outcome(by_key), Err(Reason::RetryTooOld));
+    s.finish();
+}
+
+#[test]
+fn a_retry_in_a_range_is_not_told_to_take_another_id_because_another_action_has_its_own() {
+    for action in others() {
+        let mut s = crowded_group();
+        (0..40).for_each(|number| assert_eq!(trade(&mut s, &counted(number), None), Ok(1)));
+        wait(&mut s, 2 * OTHER_ID_MS);
+        let now = Some(s.now);
+        let undated = named(&mut s, 0, &counted(38), &action);
+        let other = dated(&mut s, 0, (&counted(39), now), &action);
+        assert_eq!(s.outcome(other), Ok(0));
+        assert_eq!(trade(&mut s, &counted(39), None), Err(Reason::RetryTooOld));
+        assert_eq!(s.outcome(undated), Ok(0), "no range bars a stop or a payment");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a transfer ran under an order's client id")]
+fn known_issue_another_action_runs_under_an_id_for_which_a_range_stands() {
+    let runs_under = |number| {
+        let mut s = crowded_group();
+        (0..40).for_each(|number| assert_eq!(trade(&mut s, &counted(number), None), Ok(1)));
+        wait(&mut s, 2 * OTHER_ID_MS);
+        let transfer = named(&mut s, 0, &counted(number), &others()[0]);
+        s.outcome(transfer).is_ok()
+    };
+    assert!(!runs_under(9));
+    assert!(!runs_under(39), "a transfer ran under an order's client id");
+}

@@ -131,3 +131,36 @@ fn a_late_renewal_calls_off_no_firing_that_a_silent_group_holds_up() {
         assert_eq!([offer, next].map(|it| s.closed(it).is_some()), [true, false]);
     }
 }
+
+#[test]
+fn nor_does_a_late_renewal_of_a_sessions_switch() {
+    let (mut s, held_up) = fenced(5);
+    let sound = s.rest(0, on(1, sell(100, 1)));
+    s.cut.insert(QUOTE);
+    s.act(0, BASE, Action::CancelSessionAt { at: s.now + 200 });
+    s.run_for(500);
+    let renewal = Action::CancelSessionAt { at: s.now + 60_000 };
+    let late = s.request(0, BASE, vec![renewal, Action::Place(Order::new(sell(101, 1), Gtc))]);
+    s.submit(0, &late);
+    s.finish();
+    assert_eq!([0, 1].map(|at| s.outcome(late.id_at(at))), [Ok(0); 2]);
+    let closed = [sound, held_up, late.id_at(1)].map(|it| s.closed(it).is_some());
+    assert_eq!(closed, [true, true, false]);
+}
+
+#[test]
+fn a_switch_of_just_4500_ms_fires_before_the_inputs_of_its_commit() {
+    for span in [4_501, 4_500] {
+        let (mut s, offer) = fenced(5);
+        s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(span) });
+        s.place(1, buy(100, 1), Ioc);
+        // The claim comes in the setting's next commit, which is just that much later.
+        s.run_for(9);
+        s.groups[BASE.index()].ahead = span - 5;
+        s.finish();
+        let is_telling = |it: &&Record| matches!(it, Record::Stopped { .. }) || it.step().is_some();
+        let first = s.records(BASE).find(is_telling);
+        assert!(matches!(first, Some(Record::Stopped { .. })), "{span}: {first:?}");
+        assert_eq!(s.closed(offer), Some((CloseCause::DeadMansSwitch, 0, 1)));
+    }
+}

@@ -460,3 +460,23 @@ fn an_orders_answer_shows_its_early_reduction_unless_that_keys_revocation_barred
         assert_eq!((told, s.holds(0, BASE).1), (rests, 10 * rests));
     }
 }
+
+#[test]
+fn early_reductions_that_lapse_together_are_refused_over_several_commits() {
+    const OWNERS: u64 = 8;
+    let mut s = Script::with(2, OWNERS as u32, crate::harness::Conditions::CALM, 1);
+    let admit_by = s.now + 5_000;
+    for (owner, batch) in (0..OWNERS).flat_map(|owner| (0..4u64).map(move |batch| (owner, batch))) {
+        let cut = |number| {
+            let order = ActionId::new(BASE, admit_by, &account(owner), 256 * batch + number);
+            Action::Reduce { order, market: MarketId(0), lots: 1 }
+        };
+        let request = s.request(owner, BASE, (0..256).map(cut).collect());
+        s.submit(owner, &request);
+    }
+    s.finish();
+    let records = s.groups[0].records.iter().filter(|it| matches!(it.1, Record::Refused { .. }));
+    let heights = Vec::from_iter(records.map(|it| it.0.height));
+    let most = heights.chunk_by(|one, other| one == other).map(<[_]>::len).max();
+    assert_eq!((heights.len(), most), (8192, Some(1024)));
+}

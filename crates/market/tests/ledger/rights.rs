@@ -465,3 +465,31 @@ fn no_key_that_a_reserve_has_granted_can_close_it() {
     let id = s.submit(KEY, &Request { signer: Some(account(KEY)), ..request });
     assert_eq!(s.outcome(id), Err(Reason::NotAuthorised));
 }
+
+/// Whether a cancel that cites nothing, from a clock that is so far `ahead`, runs after its key's revocation and grant.
+fn cancel_outlasts_a_revocation(was_granted: bool, ahead: Millis) -> bool {
+    let (mut s, key) = (with_issuer(2), account(KEY));
+    let order = s.rest(OWNER, buy(1, 1));
+    by_owner(&mut s, vec![if was_granted { Action::GrantKey { key } } else { pay(KEY, 1) }]);
+    let mut cancel = s.request(OWNER, QUOTE, vec![Action::Cancel { order }]);
+    (cancel.signer, cancel.seen) = (Some(key), Seen::default());
+    cancel.stamp.iter_mut().for_each(|it| it.time += ahead);
+    by_owner(&mut s, vec![Action::RevokeKey { key }]);
+    by_owner(&mut s, vec![Action::GrantKey { key }]);
+    s.submit(KEY, &cancel);
+    s.finish();
+    s.closed(order).is_some()
+}
+
+#[test]
+fn a_revocation_that_came_before_a_keys_first_grant_bars_its_earlier_cancel_too() {
+    assert_eq!([true, false].map(|it| cancel_outlasts_a_revocation(it, 0)), [false; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a cancel from a fast clock ran after its key's revocation")]
+fn known_issue_a_new_grant_revives_a_cancel_from_a_fast_clock() {
+    assert!(!cancel_outlasts_a_revocation(true, 0));
+    let has_run = cancel_outlasts_a_revocation(true, 5_000);
+    assert!(!has_run, "a cancel from a fast clock ran after its key's revocation");
+}

@@ -220,3 +220,21 @@ fn a_disarming_must_have_seen_the_arming() {
     assert_eq!((run(&mut s, &held), act(&mut s, 1, DISARM)), (Err(Reason::Superseded), Ok(0)));
     s.finish();
 }
+
+#[test]
+fn cancel_alls_that_spare_every_offer_keep_nobody_from_the_book() {
+    let mut s = Script::with(2, 2, Conditions::CALM, 1);
+    let stops = Vec::from_iter((0..200).map(|_| s.request(0, BASE, vec![CANCEL_ALL])));
+    (0..4).for_each(|_| s.flood(0, Order::new(sell(100, 1), Gtc), 25_000));
+    let mut reads = Vec::new();
+    for (number, stop) in stops.iter().enumerate() {
+        s.submit(0, stop);
+        s.run_for(1);
+        if number == 10 {
+            reads.push(s.ask(BASE, Query::Book { market: MarketId(0), after: None, levels: 1 }));
+        }
+    }
+    assert!(s.answers.contains_key(&reads[0]), "the read waits for later stops");
+    let book = s.answer(reads[0]).reading().unwrap().reading.clone();
+    assert!(matches!(&book, Reading::Book { levels, .. } if levels[0].lots == 100_000), "{book:?}");
+}

@@ -227,3 +227,47 @@ fn a_switch_tells_when_the_fill_that_it_listed_has_been_aborted() {
     s.finish();
     assert_eq!(listed_and_traded(&s, QUOTE, 1), (1, 0));
 }
+
+fn dated_switch(s: &mut Script, after_ms: Millis) -> Request {
+    let mut request = s.request(0, BASE, vec![switch(after_ms)]);
+    request.extras.push((0, Extra::FirstTried(s.now)));
+    request
+}
+
+fn fires_at(s: &mut Script, offer: ActionId) -> Millis {
+    while s.closed(offer).is_none() {
+        s.run_for(1);
+    }
+    let fired = s.now;
+    s.finish();
+    fired
+}
+
+#[test]
+fn a_dated_renewal_that_is_held_back_puts_off_no_switch() {
+    for held in [0, 8_000] {
+        let mut s = Script::new(2, 1);
+        let offer = s.rest(0, sell(9, 1));
+        s.act(0, BASE, switch(10_000));
+        s.run_for(1_000);
+        let (due, renewal) = (s.now + 10_000, dated_switch(&mut s, 10_000));
+        s.run_for(held);
+        s.submit(0, &renewal);
+        assert_eq!(fires_at(&mut s, offer), due);
+    }
+}
+
+#[test]
+fn nor_does_it_undo_another_programs_later_renewal() {
+    let mut s = Script::new(2, 1);
+    let offer = s.rest(0, sell(9, 1));
+    let held = dated_switch(&mut s, 5_000);
+    s.run_for(6_000);
+    s.session = Some(2);
+    let (due, timely) = (s.now + 5_000, dated_switch(&mut s, 5_000));
+    for renewal in [timely, held] {
+        let id = s.submit(0, &renewal);
+        assert_eq!(s.outcome(id), Ok(0));
+    }
+    assert_eq!(fires_at(&mut s, offer), due);
+}

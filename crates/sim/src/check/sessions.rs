@@ -3,8 +3,8 @@
 use super::Records;
 use anyhow::{Result, ensure};
 use harbourline_types::{
-    Account, Action, ActionId, ClaimResult, Claimed, CloseCause, Closed, FENCED, Genesis, GroupId,
-    Millis, Reason, Record,
+    Account, Action, ActionId, ClaimResult, Claimed, CloseCause, Closed, Genesis, GroupId,
+    MAX_CANCEL_DELAY_MS, Millis, Reason, Record,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,7 +52,8 @@ pub fn check(genesis: &Genesis, records: &Records) -> Result<BTreeSet<ActionId>>
         match (record, action) {
             (Record::Acknowledged { .. }, Action::CancelSessionAt { at }) => {
                 let due = switch.due.max(*at);
-                let latest = due.max(time + FENCED + genesis.timings.longest_hold_ms());
+                let latest =
+                    due.max(time + MAX_CANCEL_DELAY_MS + genesis.timings.longest_hold_ms());
                 let through = switch.through.max(Some(stamp.sequence));
                 *switch = Switch { due, latest, through, ended: switch.ended_by(*time) };
             }
