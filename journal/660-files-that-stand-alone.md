@@ -27,4 +27,9 @@ A statement now has `request` rows, and older ones must still verify.
 | Go by the ledger's rules | Older programs still write statements on an upgraded network. |
 | **A mark in the closing read's nonce** | Built. The group certifies it. 80 random bits remain, and an old file has the mark by a chance of 1 in 2^48. |
 
-That does not cover the requests from before a statement's start, as an independent test showed. The nonce is chosen before they are found, and anyone may make a statement start later in any case. `verify` lists a request that is missing there under `not shown`.
+That did not cover the requests from before a statement's start, since the nonce is chosen before they are found.
+
+| Option | Verdict |
+|---|---|
+| Fail any marked statement that lacks a request | One made from pruned history would fail. Of two earlier cancel-alls, either could still be deleted. |
+| **Close such a statement again, with a hash of those requests in the nonce** | Built. That nonce is not random, so the client checks that its answer is above the first. |

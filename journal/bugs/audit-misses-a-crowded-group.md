@@ -11,3 +11,5 @@
 **Fix.** Each record that a `Passing` record lists as such a request counts as one id. That errs towards the crowded group's rule, which the audit still checks.
 
 **Test.** `requests_that_history_has_dropped_may_have_crowded_a_group` in the audit's client_ids.rs.
+
+**A second bug,** found by a reading of that fix. The count never fell, so one flood put the audit on the weaker rule for good, and for ids from before the flood too. It now counts open orders and the last 30 hours, which is as long as a ledger holds an id. It excuses only an id that began or ended in a crowd. The test is `a_crowd_excuses_no_id_from_before_it_or_from_after_it_is_forgotten`.

@@ -10,4 +10,8 @@
 
 **Tests.** In `market`: in `doctored`, `a_claim_passes_an_older_order_of_its_side`, `a_match_passes_an_offer_that_gave_way_and_came_back` and `a_match_passes_a_better_offer_that_was_there_before_its_taker`.
 
-**Left.** The audit checks which offers a home puts into a match, but not which of them the other group grants. It does not hold another home's sweep, or an order's further fills, against their own side. The outside checker cannot read `Restored`, so it still lets a match pass an offer that once gave way. These have no test.
+**Matches.** The audit still checked only which offers a home put into a match. It now holds the home's legs against what the other group granted, in order of escrow. No trade may pass a better maker or an earlier taker, each has the older order's price, and each leg has its true date. History already had all of that, but for the pairing the audit must remember every grant. It looks at the best 256 of the offers that a match left.
+
+**Other claims.** Another home's sweep and an order's further fills are now held against their own side too. That [found a bug in the ledger](further-fill-passes-an-older-order.md).
+
+The last five tests in `doctored` show these.

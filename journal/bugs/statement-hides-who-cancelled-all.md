@@ -10,6 +10,8 @@
 
 **Fix.** Each action that ends orders, and has no other row, gets a `request` row. Under `--since` the statement starts with the certificates of the earlier requests behind its rows, but with no earlier amounts, which a back office would count twice. [Journal 660](../660-files-that-stand-alone.md) says how the new rows are kept from being deleted.
 
-**What history lacks.** A refusal is in no account's history, so a `request` row does not say that it ran. A key could also end all orders unseen by setting the dead man's switch. So the ledger now notes a setting that arms or shortens that. A renewal makes nothing fire sooner, and comes every few seconds, so it is left out.
+**What history lacks.** A refusal is in no account's history, so a `request` row does not say that it ran. A key could also end all orders unseen by setting the dead man's switch. So the ledger notes each setting of the account's switch, and each arming of a session's. It leaves out only a renewal by the session that the last row names, and for the account's switch only if its length is the same. That would repeat the row every few seconds, and every list of the account's trades would have to walk past it.
 
-**Test.** `test_a_statement_shows_who_cancelled_all_wherever_it_starts` in Python's test_files.py.
+**Requests that were taken out.** An independent test then deleted the earlier requests of a `--since` statement, and it still verified. Now the closing read's nonce either says that the statement needs none, or is a hash of those that it has. The second costs one more read. Whoever may read the account can still make a statement as format 5 did, and `verify` lists what that lacks under `not shown`.
+
+**Test.** `test_a_statement_shows_who_cancelled_all_wherever_it_starts` and `test_a_statement_shows_each_setting_of_the_switch_but_a_renewal` in Python's test_files.py, and `history_has_the_arming_of_a_sessions_switch_and_not_its_renewals` in `market`.

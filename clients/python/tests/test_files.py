@@ -77,9 +77,7 @@ def test_a_statement_may_have_its_times_as_gnumeric_writes_them(dev: Dev, paid: 
     assert not objection(dev, "day.csv", paid.replace(time, saved))
 
 
-async def test_a_statement_shows_who_cancelled_all_wherever_it_starts(
-    dev: Dev, tmp_path: Path
-) -> None:
+async def test_a_statement_shows_who_cancelled_all_wherever_it_starts(dev: Dev) -> None:
     key = hl.Key.generate()
     async with hl.Client(dev.network, dev.urls, hl.Key.load(dev.key("bob"))) as owner:
         await owner.grant_key(key.public, ["BTC", "EUR"])
@@ -102,11 +100,11 @@ async def test_a_statement_shows_who_cancelled_all_wherever_it_starts(
         assert not objection(dev, "day.csv", text)
     lines = statement(dev, "bob", "--since", stopped["time"]).splitlines()
     start = max(n for n, it in enumerate(lines) if n == 0 or ",earlier requests," in it)
-    (cut := tmp_path / "cut.csv").write_text("\n".join([lines[0], *lines[start + 1 :]]))
-    assert ("not shown" in run("verify", cut, "--genesis", dev.genesis)) == (start > 0)
+    refusal = objection(dev, "cut.csv", "\n".join([lines[0], *lines[start + 1 :]]))
+    assert ("earlier requests" in (refusal or "")) == (start > 0)
 
 
-async def test_a_statement_shows_who_armed_or_shortened_the_switch(
+async def test_a_statement_shows_each_setting_of_the_switch_but_a_renewal(
     dev: Dev, trader: NewTrader
 ) -> None:
     owner, key = await trader(), hl.Key.generate()
@@ -115,9 +113,19 @@ async def test_a_statement_shows_who_armed_or_shortened_the_switch(
         await owner.cancel_all_orders_after(900_000)
     async with hl.Client(dev.network, dev.urls, key, account=owner.account) as app:
         await app.cancel_all_orders_after(600_000)
+        await app.cancel_all_orders_after(800_000)
+        await owner.cancel_all_orders_after(800_000)
+        await app.cancel_all_orders_after(0)
     text = statement(dev, "bob", "--account", owner.account)
     rows = [row for row in csv.DictReader(text.splitlines()) if row["entry"] == "switch set"]
-    assert [row["signed_by"] for row in rows] == [owner.account, key.public]
+    assert [row["signed_by"] for row in rows] == [
+        owner.account,
+        key.public,
+        key.public,
+        owner.account,
+        key.public,
+    ]
+    assert rows[-1]["note"] == "off"
     assert not objection(dev, "day.csv", text)
 
 

@@ -2,7 +2,7 @@
 
 use crate::{
     GroupSummary, Map, Report, Set, Violation, Witness,
-    summary::{Overtaking, Settlement, Settlements, record_at, short_id, shorten},
+    summary::{Overtaking, Packed, Settlement, record_at, short_id, shorten},
     violation::{Check, fault, require},
     votes::{Vote, certify},
 };
@@ -124,7 +124,7 @@ impl<'a> Group<'a> {
     }
 
     fn settlements(&self, with: GroupId) -> Option<Vec<Settlement>> {
-        self.summary.evidence.settlements.get(&with).map_or(Some(Vec::new()), Settlements::sorted)
+        self.summary.evidence.settlements.get(&with).map_or(Some(Vec::new()), Packed::sorted)
     }
 }
 
@@ -149,6 +149,7 @@ impl Whole<'_> {
             found.extend(certificates.iter().find_map(bad));
             found.extend(self.jumps(group));
             found.extend(self.overtakings(group));
+            found.extend(self.pairings(group));
             found.extend(self.acknowledgements(group));
         }
         found.extend(self.false_refusal());
@@ -230,13 +231,29 @@ impl Whole<'_> {
         group.summary.evidence.jumps.iter().find_map(|jump| {
             let home = self.groups.get(&jump.fill.home)?;
             let unseen = self.live && jump.fill.sequence >= home.summary.evidence.next_fill;
-            let dates = home.summary.evidence.matches.get(&jump.fill.sequence);
+            let legs = home.summary.evidence.matches.get(&jump.fill.sequence);
             let allowed = unseen
-                || dates.is_some_and(|dates| jump.is_in_order(dates))
+                || legs.is_some_and(|legs| jump.is_in_order(legs))
                 || home.named.contains(&(jump.fill.sequence, jump.offer.tag));
             let (fill, offer, passed) = (jump.fill, jump.offer, jump.passed);
             let fault = || fault!(Priority, "fill {fill} reserved {offer} ahead of {passed}");
             (!allowed).then(|| fault().at(jump.at))
+        })
+    }
+
+    /// M2: each match that `group` served is paired in order of escrow.
+    fn pairings(&self, group: &Group) -> Option<Violation> {
+        group.summary.evidence.grants.blocks().find_map(|block| {
+            let Some(grants) = block else {
+                return Some(
+                    fault!(NothingLost, "the summary is damaged").in_commit(group.id(), 0),
+                );
+            };
+            grants.iter().find_map(|grant| {
+                let home = &self.groups.get(&grant.fill.home)?.summary.evidence;
+                let fault = grant.check(home.matches.get(&grant.fill.sequence)?).err()?;
+                Some(fault.at(record_at(group.id(), grant.at)))
+            })
         })
     }
 

@@ -10,6 +10,7 @@ mod chain;
 mod combine;
 mod command;
 mod disk;
+mod pairing;
 mod remote;
 mod replay;
 mod report;

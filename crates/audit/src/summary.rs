@@ -1,11 +1,12 @@
 //! What one group's history leaves to be checked against the others'.
 
+use crate::pairing::{Entrant, Grant};
 use crate::{GroupReport, Violation, votes::Vote};
 use harbourline_types::{
     ActionId, Digest, FillId, Filled, GroupId, Header, Height, Millis, NetworkId, Newcomer,
     RecordRef, Tag, codec,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A header that a client verified, or a countersigned answer. The final history must hold it.
@@ -38,7 +39,7 @@ pub struct GroupSummary {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Evidence {
     /// By the other group.
-    pub settlements: BTreeMap<GroupId, Settlements>,
+    pub settlements: BTreeMap<GroupId, Packed<Settlement>>,
     pub streams: BTreeMap<GroupId, StreamEnd>,
     /// The fills that ended here unsettled: for the legs with one group, or for all.
     pub aborted: Vec<(FillId, Option<GroupId>)>,
@@ -48,8 +49,9 @@ pub(crate) struct Evidence {
     pub certificates: Vec<(RecordRef, Filled)>,
     /// The offers named by the claims of the fills that this group opened.
     pub named: Vec<(u64, Tag)>,
-    /// By the number of each of this group's matches, its legs' times.
-    pub matches: BTreeMap<u64, Vec<Millis>>,
+    /// By the number of each of this group's matches, its legs.
+    pub matches: BTreeMap<u64, Vec<Entrant>>,
+    pub grants: Packed<Grant>,
     /// By the number of a fill that this group opened, part of the digest of the answer it led to.
     pub answers: BTreeMap<u64, u64>,
     /// Above the sequence number of every fill that this group opened.
@@ -105,27 +107,40 @@ pub(crate) fn shorten(digest: &Digest) -> u128 {
     u128::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
-/// Settlements in encoded blocks, which take a third of the memory.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Settlements {
+/// A list in encoded blocks, which take a third of the memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Packed<T> {
     blocks: Vec<harbourline_types::Bytes>,
-    recent: Vec<Settlement>,
+    recent: Vec<T>,
 }
 
-impl Settlements {
-    pub fn push(&mut self, settlement: Settlement) {
-        self.recent.push(settlement);
+impl<T> Default for Packed<T> {
+    fn default() -> Self {
+        Packed { blocks: Vec::new(), recent: Vec::new() }
+    }
+}
+
+impl<T: Clone + Serialize + DeserializeOwned> Packed<T> {
+    pub fn push(&mut self, item: T) {
+        self.recent.push(item);
         if self.recent.len() == 4096 {
             self.blocks.push(codec::encode(&self.recent).into_boxed_slice().into());
             self.recent.clear();
         }
     }
 
-    /// All of them, by fill; `None` if the summary was damaged on its way.
+    /// A block is `None` if the summary was damaged on its way.
+    pub fn blocks(&self) -> impl Iterator<Item = Option<Vec<T>>> {
+        self.blocks.iter().map(|it| codec::decode(it).ok()).chain([Some(self.recent.clone())])
+    }
+}
+
+impl Packed<Settlement> {
+    /// All of them, by fill.
     pub fn sorted(&self) -> Option<Vec<Settlement>> {
-        let mut all = self.recent.clone();
-        for block in &self.blocks {
-            all.extend(codec::decode::<Vec<Settlement>>(block).ok()?);
+        let mut all = Vec::new();
+        for block in self.blocks() {
+            all.extend(block?);
         }
         all.sort_unstable_by_key(|settlement| settlement.fill);
         Some(all)
@@ -155,10 +170,11 @@ pub(crate) struct Jump {
 }
 
 impl Jump {
-    /// M2: in a match whose legs have these `dates`, each offer passed must be later than both orders of each trade.
-    pub fn is_in_order(&self, dates: &[Millis]) -> bool {
-        let is_earlier =
-            |at: &u16| dates.get(usize::from(*at)).is_some_and(|it| Some(*it) <= self.passed_from);
+    /// M2: in a match with these `legs`, each offer passed must be later than both orders of each trade.
+    pub fn is_in_order(&self, legs: &[Entrant]) -> bool {
+        let is_earlier = |at: &u16| {
+            legs.get(usize::from(*at)).is_some_and(|it| Some(it.date) <= self.passed_from)
+        };
         self.legs.as_ref().is_some_and(|legs| legs.iter().all(is_earlier))
     }
 }

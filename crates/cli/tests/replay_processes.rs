@@ -37,7 +37,7 @@ fn four_hosts_share_a_trace_its_faults_and_its_audit() {
     let first = &runs[0].1;
     first.assert_clean();
     let lines = trace.parse::<harbourline_trace::Source>().unwrap().open().unwrap().count() as u64;
-    assert_eq!((first.count("/machines"), first.actions()), (4, lines - 1));
+    assert_eq!((first.count("/machines"), first.count("/actions")), (4, lines - 1));
     assert_eq!(first.count("/tags/race-hundred/filled"), 200);
 }
 
@@ -65,7 +65,7 @@ fn a_fragile_host_that_dies_rejoins_and_its_traders_lose_no_answer() {
     }
     runs[0].assert_clean();
     let lines = trace.parse::<harbourline_trace::Source>().unwrap().open().unwrap().count() as u64;
-    assert_eq!(runs[0].actions(), lines);
+    assert_eq!(runs[0].count("/actions"), lines);
 }
 
 #[test]

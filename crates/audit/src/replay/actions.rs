@@ -376,7 +376,12 @@ impl Replay {
             Some(key) => {
                 self.actions.keys.rights(owner, *key) == action.granted_rights().map(|it| it.1)
             }
-            None => matches!(action, Action::Cancel { .. } | Action::CancelAllAfter { .. }),
+            None => matches!(
+                action,
+                Action::Cancel { .. }
+                    | Action::CancelAllAfter { .. }
+                    | Action::CancelSessionAt { .. }
+            ),
         };
         require!(is_true, TrueRecords, "{id} is noted as something that it did not do");
         Ok(())

@@ -1,21 +1,20 @@
 //! One action runs under a client id while it is open, and for its term after. None runs that
 //! was signed before a refusal under it (O9).
 
+use super::crowding::Crowding;
 use super::rule::{Has, Rule};
 use crate::{
     Map,
     violation::{Check, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Extras, Genesis, Height, Millis, Passing, Rules, fixture,
+    Account, Action, ActionId, ClientId, Extras, Genesis, Height, Millis, Passing, Rules,
 };
 
 const MINUTE_MS: Millis = 60_000;
 const DAY_MS: Millis = 86_400_000;
 /// An order that is dated within this time is no repeat of one that ended a minute ago.
 const FRESH_MS: Millis = 45_000;
-/// A group keeps all of each client id until it has had this many.
-const KEPT_WHOLE: u64 = 1_000_000;
 
 /// Times after the end of an action that has a client id.
 #[derive(Clone, Copy)]
@@ -45,58 +44,71 @@ pub(super) type Name = (Account, ClientId);
 #[derive(Default)]
 pub(super) struct ClientIds {
     holders: Map<Name, ActionId>,
-    /// Each holder's name and term, and when it ended.
-    held: Map<ActionId, (Name, Millis, Option<Millis>)>,
+    held: Map<ActionId, Held>,
     /// The height and time of the last refusal under each.
     refusals: Map<Name, (Height, Millis)>,
     forget_at: usize,
-    /// How many more ids the group can have before it may be crowded.
-    room: u64,
+    crowding: Crowding,
 }
 
-fn has_lapsed((_, term, ended): &(Name, Millis, Option<Millis>), time: Millis) -> bool {
+struct Held {
+    name: Name,
+    term: Millis,
+    ended: Option<Millis>,
+    /// Whether the group may have been crowded when it began or ended.
+    may_be_abridged: bool,
+}
+
+fn has_lapsed(Held { term, ended, .. }: &Held, time: Millis) -> bool {
     ended.is_some_and(|ended| ended.saturating_add(*term) < time)
 }
 
 impl ClientIds {
     pub fn new(genesis: &Genesis) -> ClientIds {
-        let is_cramped = genesis.test_network && genesis.name == fixture::CROWDED;
-        ClientIds { room: if is_cramped { 0 } else { KEPT_WHOLE }, ..ClientIds::default() }
+        ClientIds { crowding: Crowding::new(genesis), ..ClientIds::default() }
     }
 
     /// An action has run under `name`. It counts as ended unless it is [`ClientIds::opened`].
     pub fn take(&mut self, name: Name, id: ActionId, (time, terms): (Millis, Terms)) -> Check {
-        let heeds = if self.room > 0 { DAY_MS } else { terms.heeds };
-        self.room = self.room.saturating_sub(1);
         if let Some(first) = self.holders.insert(name, id) {
-            let is_free = self.held.remove(&first).is_none_or(|(name, term, ended)| {
-                has_lapsed(&(name, if term == DAY_MS { heeds } else { term }, ended), time)
+            let is_free = self.held.remove(&first).is_none_or(|it| {
+                let is_cut = it.term == DAY_MS && it.may_be_abridged;
+                has_lapsed(&Held { term: if is_cut { terms.heeds } else { it.term }, ..it }, time)
             });
             require!(is_free, AtMostOnce, "{id} runs under the client id that {first} holds");
         }
-        self.held.insert(id, (name, terms.keeps, Some(time)));
+        let may_be_abridged = self.crowding.may_be_crowded(time);
+        self.crowding.add_ended(1, time);
+        self.held.insert(id, Held { name, term: terms.keeps, ended: Some(time), may_be_abridged });
         Ok(())
     }
 
     /// Each record of a request that history may drop can stand for one id that this audit never sees (K9).
-    pub fn pass(&mut self, passing: &Passing) {
-        let records = passing.requests.0.iter().map(|(_, length)| u64::from(*length));
-        self.room = self.room.saturating_sub(records.sum());
+    pub fn pass(&mut self, passing: &Passing, time: Millis) {
+        let records = passing.requests.0.iter().map(|(_, length)| i64::from(*length));
+        self.crowding.add_ended(records.sum(), time);
     }
 
-    pub fn opened(&mut self, id: &ActionId) {
-        self.held.get_mut(id).into_iter().for_each(|(.., ended)| *ended = None);
+    pub fn opened(&mut self, id: &ActionId, time: Millis) {
+        if let Some(taken) = self.held.get_mut(id).and_then(|it| it.ended.take()) {
+            self.crowding.add_ended(-i64::from(taken == time), time);
+            self.crowding.open += 1;
+        }
     }
 
     pub fn ended(&mut self, id: &ActionId, time: Millis) {
-        if let Some((.., ended)) = self.held.get_mut(id) {
-            ended.get_or_insert(time);
+        if let Some(held) = self.held.get_mut(id).filter(|it| it.ended.is_none()) {
+            held.ended = Some(time);
+            held.may_be_abridged |= self.crowding.may_be_crowded(time);
+            self.crowding.open -= 1;
+            self.crowding.add_ended(1, time);
         }
     }
 
     /// `name` is its client id, if it has yet to take that.
     pub fn refused(&mut self, id: &ActionId, name: Option<Name>, at: (Height, Millis)) {
-        let held = self.held.remove(id).map(|(name, ..)| name);
+        self.ended(id, at.1);
+        let held = self.held.remove(id).map(|it| it.name);
         held.iter().for_each(|name| _ = self.holders.remove(name));
         self.refusals.extend(held.or(name).map(|name| (name, at)));
     }
@@ -125,14 +137,15 @@ impl ClientIds {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbourline_types::{Extra, GroupId, Request};
+    use harbourline_types::{Extra, GroupId, Request, fixture};
 
     #[test]
     fn in_a_crowded_group_only_an_order_with_a_fresh_date_may_have_an_id_again() {
         let (owner, order) =
             (fixture::trader_key(0).public(), Action::Sweep { legs: Vec::new(), fee: None });
         let is_allowed = |date: Option<Millis>| {
-            let mut ids = ClientIds { room: 0, ..ClientIds::default() };
+            let mut ids = ClientIds::default();
+            ids.crowding.is_cramped = true;
             [0, 2 * MINUTE_MS].into_iter().all(|now| {
                 let mut request = Request::new(owner, GroupId(0), now, Vec::new());
                 request.push(1, order.clone(), date.map(Extra::FirstTried));
@@ -143,21 +156,33 @@ mod tests {
         assert_eq!([None, Some(0), Some(2 * MINUTE_MS)].map(is_allowed), [false, false, true]);
     }
 
+    /// Whether a stop may take the id of an order that ran at `start`, two minutes later, if so many
+    /// requests are `dropped` at that time.
+    fn may_reuse(start: Millis, (dropped, at): (u32, Millis)) -> bool {
+        let (owner, stop) = (fixture::trader_key(0).public(), Action::CancelAll { market: None });
+        let (mut ids, mut passing) = (ClientIds::default(), Passing::default());
+        passing.requests.add(0, dropped);
+        let order = Action::Sweep { legs: Vec::new(), fee: None };
+        [(start, order), (start + 2 * MINUTE_MS, stop)].into_iter().all(|(now, action)| {
+            if at <= now {
+                ids.pass(&std::mem::take(&mut passing), at);
+            }
+            let request = Request::new(owner, GroupId(0), now, vec![(1, action.clone())]);
+            let terms = terms(Rules::NEWEST, &action, request.extras_of(0), now);
+            ids.take((owner, 7.into()), request.id_at(0), (now, terms)).is_ok()
+        })
+    }
+
+    const CROWD: u32 = super::super::crowding::KEPT_WHOLE as u32;
+
     #[test]
     fn requests_that_history_has_dropped_may_have_crowded_a_group() {
-        let (owner, stop) = (fixture::trader_key(0).public(), Action::CancelAll { market: None });
-        let is_allowed = |dropped| {
-            let (mut ids, mut passing) =
-                (ClientIds { room: KEPT_WHOLE, ..ClientIds::default() }, Passing::default());
-            passing.requests.add(0, dropped);
-            ids.pass(&passing);
-            let order = Action::Sweep { legs: Vec::new(), fee: None };
-            [(0, order), (2 * MINUTE_MS, stop.clone())].into_iter().all(|(now, action)| {
-                let request = Request::new(owner, GroupId(0), now, vec![(1, action.clone())]);
-                let terms = terms(Rules::NEWEST, &action, request.extras_of(0), now);
-                ids.take((owner, 7.into()), request.id_at(0), (now, terms)).is_ok()
-            })
-        };
-        assert_eq!([1_000, KEPT_WHOLE as u32].map(is_allowed), [false, true]);
+        assert_eq!([1_000, CROWD].map(|dropped| may_reuse(0, (dropped, 0))), [false, true]);
+    }
+
+    #[test]
+    fn a_crowd_excuses_no_id_from_before_it_or_from_after_it_is_forgotten() {
+        let starts = [0, DAY_MS, 32 * 60 * MINUTE_MS];
+        assert_eq!(starts.map(|start| may_reuse(start, (CROWD, MINUTE_MS))), [false, true, false]);
     }
 }

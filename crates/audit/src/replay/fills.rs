@@ -56,6 +56,8 @@ pub(super) struct Fills {
     open: Map<FillId, Fill>,
     /// A sweep of another home that has just been escrowed here.
     to_fund: Option<ActionId>,
+    /// The last match that was told to end legs, which comes just before its grant (O6).
+    pub gave_way: Option<(FillId, Vec<u16>)>,
     /// The places that this group keeps in other groups' lines, each with the count of orders by then (J9).
     places: Map<(MarketId, ActionId), u64>,
 }
@@ -111,6 +113,11 @@ impl Replay {
                 self.granted(*fill, trades);
                 Ok(())
             }
+            Message::GiveWay(fill, legs) if is_new => {
+                self.fills.gave_way =
+                    Some((*fill, [&legs.self_trades[..], &legs.would_take].concat()));
+                Ok(())
+            }
             Message::Place(place) if is_new => {
                 let key = (place.market, place.order);
                 match place.lots {
@@ -152,8 +159,7 @@ impl Replay {
         require!(fresh, AtMostOnce, "fill {fill} is not this group's next");
         self.evidence.next_fill = fill.sequence.saturating_add(1);
         if open.kind == FillKind::Match {
-            let dates = open.legs.iter().map(|leg| leg.escrowed_at).collect();
-            self.evidence.matches.insert(fill.sequence, dates);
+            self.note_match(fill, open);
         }
         for (position, leg) in open.legs.iter().enumerate() {
             let id = leg.claimant.order;
@@ -174,12 +180,12 @@ impl Replay {
                 part.ok_or_else(|| fault!(Signed, "{id} did not sign for leg {position}"))?;
             self.evidence.named.extend(leg.offers.iter().map(|offer| (fill.sequence, offer.tag)));
             if part.paid_here {
-                let elder = self.elder_of(open, position).filter(|_| open.kind != FillKind::Match);
+                let elder =
+                    self.elder_of(id, leg.limit.market).filter(|_| open.kind != FillKind::Match);
                 self.fill(fill).elders.extend(elder);
                 self.stake(fill, id, index, leg.limit)?;
             }
         }
-        self.orders.note_claim(open.legs.iter().map(|leg| leg.claimant.order));
         Ok(())
     }
 
@@ -189,6 +195,8 @@ impl Replay {
         let parts = self.orders.get(&id).into_iter().flat_map(|order| &order.parts).enumerate();
         let ours = parts.filter(|(_, part)| part.paid_here);
         for (index, limit) in ours.map(|(i, part)| (i, part.limit)).collect::<Vec<_>>() {
+            let elder = self.elder_of(id, limit.market);
+            self.fill(fill).elders.extend(elder);
             self.stake(fill, id, index, limit)?;
         }
         Ok(())

@@ -6,6 +6,7 @@ mod answers;
 mod bonds;
 mod claims;
 mod client_ids;
+mod crowding;
 mod fills;
 mod keys;
 mod listings;
@@ -213,7 +214,7 @@ impl Replay {
             | Record::SharedStep(_)
             | Record::Salt { .. } => Ok(()),
             Record::Passing(passing) => {
-                self.actions.client_ids.pass(&passing);
+                self.actions.client_ids.pass(&passing, self.time);
                 self.switches.firings += 1;
                 Ok(())
             }

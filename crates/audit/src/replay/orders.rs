@@ -1,7 +1,7 @@
 //! Open orders, their escrow and their places in the book (O2-O4).
 
 use super::rule::{Has, Rule};
-use super::{Replay, claims::Claims, replacing::Vacated, stops::Origin};
+use super::{Replay, claims::Claims, priority::Elder, replacing::Vacated, stops::Origin};
 use crate::{
     Map,
     summary::short_id,
@@ -45,7 +45,8 @@ pub(super) struct Order {
     pub date: Millis,
     /// How often it has left the book or come back.
     pub moves: u32,
-    pub has_claimed: bool,
+    /// That of its first claim, unless it is a sweep, whose attempts each have their own.
+    pub elder: Option<Option<Elder>>,
     pub origin: Origin,
     pub replaced: Option<Box<Replaced>>,
     /// Whether it replaced an order under rules by which it can then no longer be refused.
@@ -126,7 +127,7 @@ impl Order {
             number: 0,
             date: 0,
             moves: 0,
-            has_claimed: false,
+            elder: None,
             origin,
             replaced: None,
             must_complete: false,
@@ -212,8 +213,10 @@ impl Orders {
         self.open.get(id).map(Box::as_ref)
     }
 
-    pub fn note_claim(&mut self, claimants: impl Iterator<Item = ActionId>) {
-        claimants.for_each(|id| _ = self.open.entry(id).and_modify(|it| it.has_claimed = true));
+    pub fn note_elder(&mut self, id: &ActionId, elder: Option<Elder>) {
+        if let Some(order) = self.open.get_mut(id).filter(|it| !it.is_sweep) {
+            order.elder = Some(elder);
+        }
     }
 
     /// Forgets the orders that this commit has ended, and gives their ids.
@@ -258,6 +261,12 @@ impl Replay {
         let rank = self.orders.get(id).and_then(Order::rank);
         let ahead = rank.into_iter().flat_map(|rank| book.range((rank.0, 0, 0)..rank));
         ahead.map(|(_, other)| self.orders.get(other).filter(|it| !self.may_be_dead(it)))
+    }
+
+    /// The free offers of `market`, best first. A dead one is `None`.
+    pub(super) fn free_in(&self, market: MarketId) -> impl Iterator<Item = Option<&Order>> {
+        let all = self.orders.servable.range((market, 0, 0)..=(market, Ticks::MAX, u64::MAX));
+        all.map(|(_, id)| self.orders.get(id).filter(|it| !self.may_be_dead(it)))
     }
 
     /// M2: an offer comes after all that its market's other group had told by then.
@@ -344,7 +353,7 @@ impl Replay {
         require!(receipt.claiming || !order.owes_effects, TrueRecords, "{id} hides earlier fills");
         order.replaced = replaced.map(Box::new);
         order.must_complete = replaced.is_some() && self.rules.has(Rule::WholeAnswers);
-        self.actions.client_ids.opened(&id);
+        self.actions.client_ids.opened(&id, self.time);
         let rests = is_placed && matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let offer = rests.then_some(order.parts[0].limit);
         require!(receipt.offer == offer, Signed, "{id} enters the book otherwise than as signed");

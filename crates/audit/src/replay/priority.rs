@@ -1,15 +1,21 @@
 //! What one group's history shows of price and time (C2, M2, M6). The market's other group holds the
 //! rest, so each doubt goes into the evidence.
 
-use super::Replay;
 use super::rule::{Has, Rule};
-use crate::summary::{Jump, Overtaking};
-use harbourline_types::{ActionId, FillId, Limit, Millis, Open, Rules, Trade};
+use super::{Replay, orders::Order};
+use crate::pairing::{Deal, Entrant, Grant};
+use crate::summary::{Jump, Overtaking, spot};
+use crate::{Map, violation::fault};
+use harbourline_types::{
+    ActionId, FillId, Limit, MarketId, Millis, Open, Rules, TimeInForce, Trade,
+};
 
 /// The first rules under which a match leaves offers to the claims that wait in a line.
 const LINES_SINCE: Rules = Rules(5);
 /// An order may pass thousands of its owner's offers, and each of its trades is held against this many.
 const MAX_GIVING_WAY: usize = 16;
+/// A match is held against this many of the offers that it leaves.
+const MAX_LEFT: usize = 256;
 
 /// The best offer of a claim's own side when that was sent.
 #[derive(Clone, Copy)]
@@ -63,14 +69,65 @@ impl Replay {
             let own = trades.iter().filter(|it| it.offer.order == jump.offer);
             jump.legs = Some(own.map(|it| it.leg).collect());
         }
+        if let Some(grant) = self.grant_of(fill, trades) {
+            self.evidence.grants.push(grant);
+        }
     }
 
-    /// The offer that the leg at `position` may not pass. An order counts from its kept place, and its
-    /// further fills go on from its first (C11).
-    pub(super) fn elder_of(&mut self, open: &Open, position: usize) -> Option<Elder> {
-        let (id, market) = (open.legs[position].claimant.order, open.legs[position].limit.market);
-        let has_claimed = self.orders.get(&id)?.has_claimed;
-        if has_claimed || !self.rules.has(Rule::PairingByEscrow) {
+    /// `None` if an offer is from rules that did not date it.
+    fn grant_of(&mut self, fill: FillId, trades: &[Trade]) -> Option<Grant> {
+        let gave_way = self.fills.gave_way.take_if(|it| it.0 == fill).map_or(Vec::new(), |it| it.1);
+        let entrant = |it: &Order| {
+            let stays = it.open && !it.claims.gives_way;
+            let (price, lots) =
+                (it.parts[0].limit.price, it.parts[0].unreserved() * u64::from(stays));
+            let post_only = it.tif == TimeInForce::PostOnly;
+            let entrant = Entrant { date: it.date, number: it.number, price, lots, post_only };
+            (it.date != Millis::MAX).then_some(entrant)
+        };
+        let (mut offers, mut deals, mut places) = (Vec::new(), Vec::new(), Map::default());
+        for &Trade { leg, offer, price, lots, .. } in trades {
+            let order = self.orders.get(&offer.order)?;
+            let place = *places.entry(order.number).or_insert(offers.len());
+            if place == offers.len() {
+                offers.push(entrant(order)?);
+            }
+            offers[place].lots = offers[place].lots.saturating_add(lots);
+            deals.push(Deal { pair: [leg.into(), place], price, lots });
+        }
+        let &Trade { market, side, .. } = trades.first()?;
+        let taken = || trades.iter().filter(|it| it.offer_is_taker);
+        let crosses = |it: &Entrant| taken().any(|trade| side.accepts(trade.price, it.price));
+        let left = self.free_in(market).take(taken().next().map_or(0, |_| MAX_LEFT)).flatten();
+        let left = left.filter(|it| !places.contains_key(&it.number)).filter_map(entrant);
+        offers.extend(left.take_while(crosses));
+        Some(Grant { at: spot(&self.at), fill, side, offers, deals, gave_way })
+    }
+
+    /// Notes the legs of a match that this group opens.
+    pub(super) fn note_match(&mut self, fill: FillId, open: &Open) {
+        let mut legs = Vec::new();
+        for (number, leg) in (0..).zip(&open.legs) {
+            let (id, date, Limit { price, lots, .. }) =
+                (leg.claimant.order, leg.escrowed_at, leg.limit);
+            if self.orders.get(&id).is_some_and(|it| ![date, Millis::MAX].contains(&it.date)) {
+                self.irregular(fault!(Priority, "match {fill} misdates {id}"));
+            }
+            legs.push(Entrant { date, number, price, lots, post_only: leg.post_only });
+        }
+        self.evidence.matches.insert(fill.sequence, legs);
+    }
+
+    /// The offer that a claim of `id` in `market` may not pass. An order counts from its kept place,
+    /// and its further claims go on from its first (C11).
+    pub(super) fn elder_of(&mut self, id: ActionId, market: MarketId) -> Option<Elder> {
+        let elder = self.orders.get(&id)?.elder.unwrap_or_else(|| self.best_older(id, market));
+        self.orders.note_elder(&id, elder);
+        elder
+    }
+
+    fn best_older(&mut self, id: ActionId, market: MarketId) -> Option<Elder> {
+        if !self.rules.has(Rule::PairingByEscrow) {
             return None;
         }
         let number = self.orders.get(&id)?.number;

@@ -68,14 +68,6 @@ impl Run {
     }
 
     #[track_caller]
-    /// With the cancels that took their order back before it had been sent.
-    pub fn actions(&self) -> u64 {
-        let (sent, left_out) = (self.count("/actions"), self.count("/left_out"));
-        assert!(left_out <= self.count("/unsent") && left_out * 100 <= sent, "{left_out} left out");
-        sent + left_out
-    }
-
-    #[track_caller]
     pub fn assert_clean(&self) {
         assert_eq!(self.json("report")["audit"], "ok");
         assert_eq!((self.count("/unanswered"), self.count("/open_fills")), (0, 0));

@@ -5,13 +5,13 @@ use super::reads::distinct;
 use super::repair::Schedule;
 use super::{Client, Error};
 use crate::descent::Descent;
-use crate::statement::{AssetStatement, EarlierRequests, Statement, closing_tag};
+use crate::statement::{AssetStatement, EarlierRequests, Statement, closing_tag, pinning_tag};
 use crate::{
     ACCOUNT_PAGE, AccountCommit, Bookmark, Certified, Core, Options, Proven, Reply, SettledTrade,
     Unserved,
 };
 use harbourline_types::{
-    Account, Balance, Fetch, FillId, GroupId, Height, Millis, Query, Reading, Seat, Select,
+    Account, Balance, Fetch, FillId, GroupId, Height, Millis, Query, Reading, Seat, Select, Tag,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -164,10 +164,15 @@ impl Client {
         Ok(())
     }
 
-    async fn closing(&self, asset: GroupId, account: Account) -> Result<Certified<Balance>, Error> {
+    async fn closing(
+        &self,
+        asset: GroupId,
+        account: Account,
+        tag: Option<Tag>,
+    ) -> Result<Certified<Balance>, Error> {
         let read = self.request(move |core, now| {
-            let options =
-                Options { nonce: Some(closing_tag(core.random_tag())), ..Options::default() };
+            let nonce = tag.or_else(|| Some(closing_tag(core.random_tag())));
+            let options = Options { nonce, ..Options::default() };
             core.read(now, asset, Query::Balances(vec![account]), options)
         });
         let Reply::Reading(Reading::Balances(balances), proof) = read.await? else {
@@ -190,6 +195,32 @@ impl Client {
         Ok(earlier.oldest_first())
     }
 
+    /// Closes `part` anew if it rests on earlier requests or lacks any, so that none can be taken out.
+    async fn pin_start(
+        &self,
+        account: Account,
+        mut part: AssetStatement,
+    ) -> Result<AssetStatement, Error> {
+        let Some(tag) = pinning_tag(&part) else { return Ok(part) };
+        let closing = self.closing(part.asset, account, Some(tag)).await?;
+        let (last, mut since) = (part.closing.value.sequence, Vec::new());
+        // This tag is not random, so only its height shows that the answer is new.
+        if closing.proof.header().height <= part.closing.proof.header().height {
+            return Err(Error::Nonsense);
+        }
+        let keep = |commit: AccountCommit| {
+            let is_first = commit.change.sequence <= last + 1;
+            since.push(commit);
+            !is_first
+        };
+        let from = if closing.value.sequence > last { closing.value.height } else { 0 };
+        if let Some((_, why)) = self.walk_back((part.asset, account), from, keep).await? {
+            return Err(why.into());
+        }
+        part.commits.extend(since.into_iter().rev());
+        Ok(AssetStatement { closing, ..part })
+    }
+
     /// An account's history in `assets`, from the group time `since` up to the present, or from
     /// where the custodians' history starts if that is later.
     pub async fn statement(
@@ -199,7 +230,7 @@ impl Client {
         since: Millis,
     ) -> Result<Statement, Error> {
         let part = |client: Client, asset| async move {
-            let (closing, mut commits) = (client.closing(asset, account).await?, Vec::new());
+            let (closing, mut commits) = (client.closing(asset, account, None).await?, Vec::new());
             let keep = |commit: AccountCommit| {
                 let is_wanted = commit.proven.header().time >= since;
                 commits.extend(is_wanted.then_some(commit));
@@ -214,7 +245,8 @@ impl Client {
                 true => Vec::new(),
                 false => client.earlier_requests((asset, account), &commits, since).await?,
             };
-            Ok(AssetStatement { asset, earlier, commits, closing, is_pruned, is_away })
+            let part = AssetStatement { asset, earlier, commits, closing, is_pruned, is_away };
+            client.pin_start(account, part).await
         };
         let parts = self.in_each(assets, part).await.into_iter().map(|(_, part)| part);
         Ok(Statement { account, assets: parts.collect::<Result<_, Error>>()? })

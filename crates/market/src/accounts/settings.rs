@@ -88,10 +88,12 @@ impl super::Accounts {
         !std::mem::replace(&mut self.settings_mut(account).is_closed, true)
     }
 
-    /// Whether the owner's switch is armed, and was set for no longer than `after_ms`.
-    pub fn only_renews(&self, owner: &PublicKey, after_ms: Millis) -> bool {
-        let armed = self.settings_of(owner).filter(|it| it.switch.is_some());
-        armed.and_then(|it| it.switch_set.after_ms).is_some_and(|before| before <= after_ms)
+    /// Whether the session `by` has already set the owner's switch so, and it has not fired since.
+    pub fn only_renews(&self, owner: &PublicKey, by: Serial, after_ms: Option<Millis>) -> bool {
+        match self.settings_of(owner).filter(|it| it.switch.is_some()).map(|it| it.switch_set) {
+            Some(last) => last.after_ms == after_ms && by.follows(last.by).is_some(),
+            None => after_ms.is_none(),
+        }
     }
 
     pub fn is_closed(&self, reserve: &PublicKey) -> bool {

@@ -106,9 +106,9 @@ impl Desk<'_> {
     /// What a claim gets, or what it must wait for in a market's line.
     fn plan_in_turn(&mut self, fill: FillId) -> Result<(Decision, Plan), (MarketId, Wait)> {
         let hold = &self.claims.holds[&fill];
-        let is_new =
-            hold.open.kind != FillKind::Match && hold.wait_until.is_none() && !hold.goes_on;
-        if let Some(market) = is_new.then(|| self.cross_before(hold)).flatten() {
+        let chooses = hold.open.kind != FillKind::Match && hold.wait_until.is_none();
+        let is_new = chooses && !hold.goes_on;
+        if let Some(market) = chooses.then(|| self.cross_before(hold)).flatten() {
             return Err((market, Wait::Cross));
         }
         let (decision, plan) = self.plan(fill, hold);

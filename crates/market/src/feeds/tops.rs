@@ -139,7 +139,9 @@ impl Tops {
     /// The best price that the other half's offers from before the claim of `hold` can have now.
     pub fn best_before(&self, cx: &Context, market: MarketId, hold: &Hold) -> Option<Ticks> {
         let (cross, theirs) = (self.cross(market)?, cx.half(market).0.opposite());
-        let told = cross.their_rank(theirs).max(cross.elders.of(hold.came.arrival));
+        // A further fill has only the elders of its first (C11).
+        let turn = if hold.goes_on { hold.came.number } else { hold.came.arrival };
+        let told = cross.their_rank(theirs).max(cross.elders.of(turn));
         let rest = cross.unheard.best_before(hold.came.number);
         let unknown = cross.unheard.has_any_price().then_some(ANY_PRICE);
         let best = rest.into_iter().chain(unknown).fold(told, u64::min);

@@ -4,7 +4,7 @@
 //! show that it was signed after that was set (O5).
 
 use crate::accounts::AccountNo;
-use crate::accounts::stops::Signing;
+use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::{
@@ -135,7 +135,7 @@ impl Exchange {
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
         let (guard, latest) = due.and_then(|due| self.hold_on_switch(account, due)).unzip();
         let (soon, armed) = (due.zip(guard), latest.or(due));
-        let is_news = after_ms.is_some_and(|it| !self.accounts.only_renews(&party.owner, it));
+        let is_news = !self.accounts.only_renews(&party.owner, Serial::of(request.stamp), after_ms);
         self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
         self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);

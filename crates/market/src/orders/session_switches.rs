@@ -56,6 +56,9 @@ impl Exchange {
             self.accounts.set_session_switch(account, SessionSwitch { signer, through, due, held });
         }
         self.acknowledge(party, 0, out);
+        if old.is_none() {
+            self.accounts.note(party, Action::CancelSessionAt { at: due }, false, out);
+        }
         Ok(())
     }
 

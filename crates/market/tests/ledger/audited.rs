@@ -39,3 +39,35 @@ fn an_arriving_offers_fill_ends_before_a_long_stop_has_reached_it() {
     assert!(!s.records(QUOTE).any(is_closing));
     assert!(matches!(s.answer(order), Record::Completed(it) if (it.filled, it.resting) == (1, 0)));
 }
+
+/// The sweep's other group is away, so it lets go of the offer at its deadline.
+#[test]
+fn a_further_fill_leaves_an_offer_that_comes_back_to_the_older_order_that_crosses_it() {
+    for start in (0..600).step_by(40) {
+        let mut s = Script::new(3, 5);
+        s.rest(0, buy(101, 1));
+        s.flood(1, Order::new(buy(100, 1), Gtc), 6_000);
+        s.run_for(200);
+        s.cut.insert(GroupId(2));
+        s.sweep(2, &[(sell(101, 1), &[]), (on(1, sell(1, 1)), &[])]);
+        s.run_for(150);
+        let older = s.place(3, sell(101, 1), Gtc);
+        s.run_for(start);
+        let later = s.place(4, sell(100, 6_000), Ioc);
+        s.run_for(4_000);
+        s.finish();
+        let trade = s.settled(BASE).into_iter().find(|it| it.price == 101).unwrap();
+        assert_eq!((trade.claimant.order, s.outcome(later)), (older, Ok(6_000)), "{start}");
+    }
+}
+
+#[test]
+fn history_has_the_arming_of_a_sessions_switch_and_not_its_renewals() {
+    let mut s = Script::new(2, 1);
+    for wait in [100, 6_000, 100, 100] {
+        s.act(0, BASE, Action::CancelSessionAt { at: s.now + 5_000 });
+        s.run_for(wait);
+    }
+    s.finish();
+    assert_eq!(s.records(BASE).filter(|it| matches!(it, Record::Noted { .. })).count(), 2);
+}

@@ -185,3 +185,56 @@ fn a_match_passes_a_better_offer_that_was_there_before_its_taker() {
     });
     assert!(format!("{found:?}").contains("ahead of"), "{found:?}");
 }
+
+/// What an audit finds if these rest in turn, unheard of each other, and the best ask came `later` than it did.
+fn audit_if_redated(limits: &[Limit], later: i64) -> String {
+    let mut s = Script::new(2, 3);
+    s.cut.insert(BASE);
+    for (by, limit) in (0..).zip(limits) {
+        s.rest(by, *limit);
+        s.run_for(100);
+    }
+    let found = audit_of(s, |record| {
+        if let Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) = record {
+            let date = &mut std::sync::Arc::make_mut(open).legs[0].escrowed_at;
+            *date = date.saturating_add_signed(later);
+        }
+    });
+    format!("{found:?}")
+}
+
+#[test]
+fn a_match_serves_a_later_order_before_an_earlier_one_that_crosses() {
+    let found = audit_if_redated(&[buy(100, 1), sell(100, 1), sell(99, 1)], -180);
+    assert!(found.contains("ahead of an earlier order"), "{found}");
+}
+
+#[test]
+fn a_match_grants_its_homes_worse_offer() {
+    let found = audit_if_redated(&[sell(100, 1), buy(100, 1), sell(99, 1)], -180);
+    assert!(found.contains("ahead of a better offer"), "{found}");
+}
+
+#[test]
+fn a_match_has_the_later_orders_price() {
+    let found = audit_if_redated(&[sell(99, 1), buy(100, 1)], 180);
+    assert!(found.contains("the older order's price"), "{found}");
+}
+
+#[test]
+fn a_match_misdates_an_offer() {
+    let [sound, found] = [0, 1].map(|later| audit_if_redated(&[sell(99, 1), buy(100, 1)], later));
+    assert!(sound == "[]" && found.contains("misdates"), "{sound} {found}");
+}
+
+#[test]
+fn another_homes_sweep_passes_an_older_order_of_its_side() {
+    let mut s = Script::new(3, 3);
+    s.rest(0, sell(105, 1));
+    s.rest(1, buy(102, 1));
+    s.rest(1, on(2, buy(1, 1)));
+    let sweep = s.sweep(2, &[(on(2, sell(1, 1)), &[]), (sell(102, 1), &[])]);
+    assert!(sweep.group != BASE && s.outcome(sweep).is_ok());
+    let found = audit_if_undercut(s);
+    assert!(found.contains("ahead of the older"), "{found}");
+}

@@ -51,6 +51,8 @@ struct Story<'a> {
     net: &'a Net,
     offers: BTreeMap<ActionId, Offer>,
     fills: BTreeMap<FillId, Fill>,
+    /// Where each order's own group first escrowed it.
+    receipts: BTreeMap<ActionId, RecordRef>,
     /// Where each order's place was kept, and where it was given up (J9).
     places: BTreeMap<ActionId, (MarketId, Vec<RecordRef>)>,
 }
@@ -72,14 +74,19 @@ fn priority(offer: &Offer) -> (u64, RecordRef) {
 
 impl<'a> Story<'a> {
     fn of(net: &'a Net) -> Story<'a> {
-        let (offers, fills, places) = Default::default();
-        let mut story = Story { net, offers, fills, places };
+        let (offers, fills, receipts, places) = Default::default();
+        let mut story = Story { net, offers, fills, receipts, places };
         let records = net.groups.iter().flat_map(|group| &group.records);
         records.for_each(|(at, record)| story.read(*at, record));
         story
     }
 
     fn read(&mut self, at: RecordRef, record: &Record) {
+        if let Record::Escrowed(it) = record
+            && it.id.group == at.group
+        {
+            self.receipts.entry(it.id).or_insert(at);
+        }
         match record {
             &Record::Escrowed(Escrowed { id, owner, offer: Some(limit), claiming, .. }) => {
                 let (party, claims) = (Party { order: id, owner }, Vec::new());
@@ -146,6 +153,10 @@ impl<'a> Story<'a> {
 
     fn time(&self, at: RecordRef) -> Millis {
         self.net.groups[at.group.index()].history[at.height as usize - 1].header.header.time
+    }
+
+    fn received(&self, it: &Served) -> Millis {
+        self.time(self.receipts[&it.leg.claimant.order])
     }
 
     fn group_of(&self, market: MarketId, side: Side) -> GroupId {
@@ -235,7 +246,7 @@ impl<'a> Story<'a> {
             let is_unanswered = offer.answer.is_none_or(|at| self.time(at) >= self.time(it.opened));
             // An order that claims again keeps its age (C5, M2).
             is_older
-                && self.time(offer.receipt) <= it.leg.escrowed_at
+                && self.time(offer.receipt) <= self.received(it)
                 && offer.party != it.leg.claimant
                 && !offer.gives_way(settled)
                 && firm().any(|trade| side.accepts(offer.limit.price, trade.price))
@@ -272,7 +283,7 @@ impl<'a> Story<'a> {
                 && said[1..].last().is_none_or(|left| self.time(*left) >= from)
         };
         worst_price.abs_diff(price) > price / 1_000
-            && from < it.leg.escrowed_at
+            && from < self.received(it)
             && !self.places.values().any(was_kept)
             && !self.fills.values().any(was_open)
     }

@@ -3,15 +3,13 @@
 use super::{Records, answers::answer, liveness::groups_of};
 use crate::{
     MILLISECOND,
-    plan::{ALWAYS, EPOCH, Plan},
+    plan::{ALWAYS, EPOCH, Plan, Reach},
     world::World,
 };
 use anyhow::{Context, Result, ensure};
 use harbourline_audit::Report;
 use harbourline_peer::Peer;
-use harbourline_types::{
-    Action, Envelope, GroupId, Message, Micros, Millis, Record, StoredCommit, codec,
-};
+use harbourline_types::{Action, Envelope, Message, Micros, Millis, Record, StoredCommit, codec};
 use std::{collections::BTreeMap, ops::Range};
 
 pub const BOUND_MS: Millis = 10_000;
@@ -74,7 +72,7 @@ fn holds(world: &World, report: &Report, records: &Records) -> Result<()> {
         let span = truly(hold.from).zip(truly(hold.until));
         let (from, until) = span.with_context(|| format!("no member has all of fill {fill}"))?;
         let partners = parties.get(&fill).cloned().unwrap_or(vec![group]);
-        let late = in_reach_for(plan, (group, &partners), from..until)
+        let late = in_reach_for(plan, |it| it.is_cut_off(group, &partners), from..until)
             .max(until.saturating_sub(from.max(plan.healed_at)) / MILLISECOND);
         ensure!(
             late <= BOUND_MS,
@@ -84,15 +82,10 @@ fn holds(world: &World, report: &Report, records: &Records) -> Result<()> {
     Ok(())
 }
 
-/// How much of `span` is left once `group` has had its `partners` or a panel in reach for the next 10 s.
-fn in_reach_for(
-    plan: &Plan,
-    (group, partners): (GroupId, &[GroupId]),
-    span: Range<Micros>,
-) -> Millis {
+/// How much of `span` is left once `is_out` no longer holds of the next 10 s.
+fn in_reach_for(plan: &Plan, is_out: impl Fn(Reach) -> bool, span: Range<Micros>) -> Millis {
     let healings = plan.outages.iter().map(|it| it.span.end).filter(|at| span.contains(at));
-    let is_in_reach =
-        |at: &Micros| !plan.during(*at..at + BOUND_MS * MILLISECOND).is_cut_off(group, partners);
+    let is_in_reach = |at: &Micros| !is_out(plan.during(*at..at + BOUND_MS * MILLISECOND));
     let start = healings.chain([span.start]).filter(is_in_reach).min();
     start.map_or(0, |start| span.end.saturating_sub(start) / MILLISECOND)
 }
@@ -110,7 +103,7 @@ fn waits(world: &World) -> Result<()> {
         };
         // A client believes nothing until over half of the groups have told it who the members are (T3).
         let lacks_lease = world.clients[sent.act.client].leased_at.is_none_or(|at| sent.at < at);
-        let groups = match may_wait_for_any || lacks_lease {
+        let groups = match may_wait_for_any {
             true => plan.network.genesis.groups().collect(),
             false => groups_of(world, action, home),
         };
@@ -120,7 +113,9 @@ fn waits(world: &World) -> Result<()> {
         let is_out = groups.iter().any(|group| plan.during(sent.at..ended).is_disturbed(*group));
         let certified = answer(sent).filter(|answer| is_out && !answer.fills.is_empty());
         let ended = certified.and_then(|answer| world.committed_at(answer.at)).unwrap_or(ended);
-        let waited = in_reach_for(plan, (home, &groups), sent.at..ended);
+        let must_wait =
+            |it: Reach| it.is_cut_off(home, &groups) || lacks_lease && it.may_lose_half(home);
+        let waited = in_reach_for(plan, must_wait, sent.at..ended);
         ensure!(
             may_be_doomed || waited <= BOUND_MS,
             "{} waited {waited} ms for sound groups",

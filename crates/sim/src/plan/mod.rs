@@ -15,7 +15,7 @@ mod workload;
 pub use faults::members;
 pub use faults::{Cut, DiskFate, Fault, Kind, Stage};
 pub use listings::Agendum;
-pub use outages::ALWAYS;
+pub use outages::{ALWAYS, Reach};
 pub use spending::SPENDER;
 pub use workload::{Act, Call, Race, order};
 

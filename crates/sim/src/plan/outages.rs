@@ -64,6 +64,12 @@ impl Reach<'_> {
         away > Panel::full(genesis).may_be_away() && self.may_part(partners)
     }
 
+    /// Whether `group` may reach too few groups for a lease (T3).
+    pub fn may_lose_half(&self, group: GroupId) -> bool {
+        let founders = || self.plan.network.genesis.founders();
+        2 * founders().filter(|other| self.may_lose(group, *other)).count() >= founders().count()
+    }
+
     fn may_lose(&self, one: GroupId, other: GroupId) -> bool {
         let ends = [one, other];
         self.outages()

@@ -10,7 +10,7 @@ mod requests;
 mod rows;
 mod verify;
 
-pub use requests::{EarlierRequests, closing_tag};
+pub use requests::{EarlierRequests, closing_tag, pinning_tag};
 pub use verify::{StatementError, verify};
 pub(crate) use verify::{extracts, has_header, verify_vouched, voucher_texts};
 

@@ -1,24 +1,53 @@
 //! The signed requests that a statement needs, to show which key did each thing.
 
+use super::AssetStatement;
 use crate::{AccountCommit, Proven, Signed};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Closed, Completed, Genesis, Millis, Reason, Record, Tag, Verifier,
+    Action, ActionId, CloseCause, Closed, Completed, Digest, Genesis, Millis, Reason, Record, Tag,
+    Verifier, codec,
 };
 use std::collections::HashSet;
 use std::sync::Arc;
 
-/// Starts the tag of the read that closes a statement with `request` rows. The group certifies it, so
-/// nobody can delete those rows and pass the file off as one of an earlier release.
-const LISTS_REQUESTS: &[u8] = b"rows-4";
+/// These start the tag of the read that closes a statement with `request` rows. The group certifies the
+/// tag, so nobody can delete a request and pass the file off as one that never had it.
+///
+/// The first says that the statement's own commits hold every request behind its rows.
+const SELF_CONTAINED: &[u8] = b"rows-4";
+/// The rest of this one's tag is a hash of where the statement starts, and of its earlier requests.
+const PINNED: &[u8] = b"rows-5";
 
-/// The tag for a statement's closing read.
-pub fn closing_tag(mut random: Tag) -> Tag {
-    random.0[..LISTS_REQUESTS.len()].copy_from_slice(LISTS_REQUESTS);
-    random
+fn marked(mark: &[u8], mut tag: Tag) -> Tag {
+    tag.0[..mark.len()].copy_from_slice(mark);
+    tag
+}
+
+/// The tag for a statement's first closing read.
+pub fn closing_tag(random: Tag) -> Tag {
+    marked(SELF_CONTAINED, random)
+}
+
+/// The tag with which `part` must be closed anew, unless its commits hold all its requests.
+pub fn pinning_tag(part: &AssetStatement) -> Option<Tag> {
+    (!part.earlier.is_empty() || part.unsigned() > 0).then(|| pin(part))
+}
+
+fn pin(part: &AssetStatement) -> Tag {
+    let places = Vec::from_iter(part.earlier.iter().flat_map(|it| it.records()).map(|it| it.0));
+    let digest = Digest::of(&codec::encode(&(part.omitted(), places)));
+    marked(PINNED, Tag(*digest.0.first_chunk().expect("a digest is longer")))
+}
+
+/// Whether `part` has the requests that it had when the read `closing` was made.
+pub(super) fn are_as_closed(part: &AssetStatement, closing: ActionId) -> bool {
+    match closing.tag.0.starts_with(SELF_CONTAINED) {
+        true => pinning_tag(part).is_none(),
+        false => !are_listed(closing) || closing.tag == pin(part),
+    }
 }
 
 pub(super) fn are_listed(closing: ActionId) -> bool {
-    closing.tag.0.starts_with(LISTS_REQUESTS)
+    [SELF_CONTAINED, PINNED].iter().any(|mark| closing.tag.0.starts_with(mark))
 }
 
 pub(super) fn actions_in(proven: &Proven) -> impl Iterator<Item = Signed> {
@@ -40,7 +69,7 @@ pub(super) fn ends_orders(action: &Action) -> bool {
 }
 
 /// Whether a cancel-all closes an order in `part` before that holds the request of any.
-pub(super) fn lack_a_stop(part: &super::AssetStatement) -> bool {
+pub(super) fn lack_a_stop(part: &AssetStatement) -> bool {
     let has_stop = |proven: &Proven| {
         actions_in(proven).any(|it| matches!(it.action, Action::CancelAll { .. }))
     };

@@ -386,6 +386,13 @@ impl Sheet<'_> {
                     Action::CancelAllAfter { after_ms: Some(ms) } if self.shown.is_some() => {
                         vec![about("switch set", id, format!("for {ms} ms"))]
                     }
+                    Action::CancelAllAfter { after_ms: None } if self.shown.is_some() => {
+                        vec![about("switch set", id, "off".into())]
+                    }
+                    Action::CancelSessionAt { at } if self.shown.is_some() => {
+                        let note = format!("for its session, until {}", crate::time_text(*at));
+                        vec![about("switch set", id, note)]
+                    }
                     Action::Cancel { order } => {
                         vec![about("cancel", order, "found nothing open".into())]
                     }

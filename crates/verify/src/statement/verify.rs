@@ -1,7 +1,7 @@
 //! Checks a statement against the genesis file alone.
 
 use super::rows::{self, ADDED, CERTIFICATE, COLUMNS, CONTINUED, IN_DOUBT, Layout, NOTE, VOUCHER};
-use super::{AssetStatement, Statement, cells};
+use super::{AssetStatement, Statement, cells, requests};
 use crate::{AccountCommit, Certified, Proven, request_in, saved::from_text};
 use harbourline_types::{Account, Balance, Extract, Genesis, Query, Reading, Record, Verifier};
 use std::sync::Arc;
@@ -23,6 +23,8 @@ pub enum StatementError {
     Gap(u64),
     #[error("row {0}: the certificate leaves out a signed request")]
     Unsigned(u64),
+    #[error("its first rows, or the earlier requests behind them, are not those it was made with")]
+    OtherStart,
     #[error("it ends before its closing balance")]
     Unfinished,
     #[error("row {row}, column {column:?}: the certificates say {certified:?}, not {found:?}")]
@@ -228,7 +230,13 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
             commits.push(commit.ok_or(StatementError::Unsigned(row))?);
         }
     }
-    Ok(Statement { account, assets })
+    let statement = Statement { account, assets };
+    let is_as_closed = |part| {
+        let closing = statement.closing_read(part).and_then(|(_, read)| read.subject());
+        closing.is_some_and(|id| requests::are_as_closed(part, id))
+    };
+    let is_whole = statement.assets.iter().all(is_as_closed);
+    is_whole.then_some(statement).ok_or(StatementError::OtherStart)
 }
 
 /// Verifies a statement's file, and returns what it proves.
