@@ -240,6 +240,7 @@ impl Machine for Exchange {
         self.pass_deadlines(out);
         self.advance_upgrade(out);
         self.serve_waiters(out);
+        self.turn_away_placeless(out);
         self.run_ends(out);
         self.split_late_settings(out);
         self.resume_actions(out);

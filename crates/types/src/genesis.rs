@@ -127,6 +127,11 @@ impl Timings {
         self.longest_hold_ms() - self.fill_deadline_ms / 2
     }
 
+    /// How long an offer's end can take in all (J7).
+    pub fn longest_end_ms(&self) -> Millis {
+        FENCED.saturating_add(self.longest_hold_ms())
+    }
+
     /// How long earlier claims may hold up an offer's end: as long as one of them can last (J7).
     pub fn longest_hold_ms(&self) -> Millis {
         self.fill_deadline_ms.saturating_add(self.longest_wait_ms())

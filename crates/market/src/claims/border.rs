@@ -43,7 +43,7 @@ pub struct Border {
 }
 
 /// The worst rank in the other half that `limit` crosses.
-fn reach(limit: &Limit) -> u64 {
+pub(super) fn reach(limit: &Limit) -> u64 {
     rank(limit.side.opposite(), limit.price)
 }
 
@@ -73,10 +73,13 @@ impl Desk<'_> {
     /// only one under way, a cross is unlikely and would hold up few.
     pub fn must_ask(&mut self, limit: &Limit, out: &Output) -> bool {
         let claims = self.claims.wanted(limit.market).claims;
-        let is_busy = claims > 0 || self.claims.first_place(limit.market).is_some();
+        let is_busy = self.claims.has_any_waiting(limit.market)
+            || self.claims.first_place(limit.market).is_some();
+        let is_wanted = self.claims.is_wanted(limit);
         let border = self.border(limit.market);
         let is_first = std::mem::replace(&mut border.last_order_at, out.height()) < out.height();
-        border.theirs <= reach(limit) && (is_busy || !is_first) && claims < MAX_CLAIMS
+        (is_wanted || border.theirs <= reach(limit) && (is_busy || !is_first))
+            && claims < MAX_CLAIMS
     }
 
     pub fn note_unserved(&mut self, market: MarketId) {

@@ -7,7 +7,7 @@ use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::line::Wait;
 use crate::tables::{Key, Mark};
-use harbourline_types::{FillId, Leg, Limit, MarketId, Order, TimeInForce};
+use harbourline_types::{FillId, Leg, Limit, MarketId, Order};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Coming {
     pub old: Key,
     /// When the replacement was admitted.
     pub since: Mark,
+    /// If not, only orders that may rest wait for it, since it would take them.
+    pub rests: bool,
 }
 
 fn place_of(id: Key, Limit { market, side, price, .. }: Limit) -> (MarketId, u64, Key) {
@@ -25,9 +27,7 @@ fn place_of(id: Key, Limit { market, side, price, .. }: Limit) -> (MarketId, u64
 impl Desk<'_> {
     /// Notes a replacement whose old offer is closing.
     pub fn expect_replacement(&mut self, id: Key, order: &Order, coming: Coming) {
-        if order.tif != TimeInForce::Ioc {
-            self.claims.coming.insert(place_of(id, order.limit), coming);
-        }
+        self.claims.coming.insert(place_of(id, order.limit), coming);
     }
 
     /// Notes that a replacement, which was admitted at `since`, has been placed or never will be.
@@ -62,6 +62,7 @@ impl Desk<'_> {
             self.charge_look();
             let old = self.offers.find(&it.old).map(|slot| self.offers[slot].activity());
             it.since < hold.came.mark
+                && (it.rests || hold.is_of_offers)
                 && *self.accounts.key(it.owner) != leg.claimant.owner
                 && old.is_none_or(|old| {
                     let is_stuck = |fill: &FillId| {

@@ -33,6 +33,8 @@ pub struct Hold {
     pub is_of_offers: bool,
     /// Whether it goes on from a claim that was cut short (C11).
     pub goes_on: bool,
+    /// Whether it has taken a place that was kept for its order (J9).
+    pub had_place: bool,
     /// Whether its home has said that no claim of its order follows it (C11).
     pub is_last: bool,
     /// Set if its home's line waits for it: whether it goes first in a ring (M7).

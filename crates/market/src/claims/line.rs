@@ -4,6 +4,7 @@
 use crate::claims::Claims;
 use crate::claims::hold::Came;
 use crate::steps::step;
+use crate::tables::{ByReach, Mark};
 use harbourline_types::{ActionId, FillId, Height, Lots, MarketId, Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -49,6 +50,11 @@ pub struct Kept {
     pub placed_at: Millis,
     /// The worst rank of prices that it accepts.
     pub accepts: u64,
+    /// When it came, as a claim's [`Came`] has it, and when it is given up.
+    pub number: u64,
+    pub mark: Mark,
+    pub since: Millis,
+    pub until: Millis,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -72,14 +78,15 @@ pub struct Line {
     pub wait: Wait,
     /// When it needs a commit, if no input brings one.
     pub wake_at: Millis,
-    /// The number of each place that is kept for an order which has yet to claim.
-    kept: BTreeMap<ActionId, u64>,
+    /// The number of the one kept place that stands in it.
+    kept: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lines {
     /// No line is empty.
     each: BTreeMap<MarketId, Line>,
+    kept: BTreeMap<MarketId, ByReach<Kept>>,
     numbers: u64,
     /// The markets in which the first may now go on.
     #[serde(skip)]
@@ -96,15 +103,6 @@ impl Turn {
         if let Holder::Claim(fill) = self.holder { Some(fill) } else { None }
     }
 
-    fn is_kept_for(&self, order: ActionId) -> bool {
-        step();
-        matches!(self.holder, Holder::Place(it, _) | Holder::Kept(Kept { order: it, .. }) if it == order)
-    }
-
-    fn kept_for(&self) -> Option<ActionId> {
-        if let Holder::Kept(kept) = self.holder { Some(kept.order) } else { None }
-    }
-
     /// Whether it is the place for the claim after `fill`, which has yet to end.
     pub fn follows(&self, fill: FillId) -> bool {
         step();
@@ -113,6 +111,12 @@ impl Turn {
 
     pub fn is_cut_short(&self) -> bool {
         matches!(self.holder, Holder::Place(_, Some(_)))
+    }
+}
+
+impl From<Kept> for Turn {
+    fn from(kept: Kept) -> Turn {
+        Turn::new(Holder::Kept(kept), kept.number, (kept.since, kept.until))
     }
 }
 
@@ -167,7 +171,7 @@ impl Lines {
             turns: VecDeque::new(),
             wait,
             wake_at: 0,
-            kept: BTreeMap::new(),
+            kept: None,
         })
     }
 
@@ -176,7 +180,6 @@ impl Lines {
         let line = self.enter(market, wait);
         let before = line.turns.iter().rposition(|it| it.number < turn.number || it.is_cut_short());
         line.turns.insert(before.map_or(0, |at| at + 1), turn);
-        line.kept.extend(turn.kept_for().map(|order| (order, turn.number)));
         if before.is_none() {
             line.wait = wait;
         }
@@ -192,8 +195,11 @@ impl Lines {
 
     /// Takes out the place that was kept for an order, since its claim has come.
     pub fn take_place(&mut self, market: MarketId, order: ActionId) -> Option<Turn> {
-        self.take_cut_short(market, |turn| turn.is_kept_for(order))
-            .or(self.take_kept(market, order))
+        self.take_cut_short(
+            market,
+            |turn| matches!(turn.holder, Holder::Place(it, _) if it == order),
+        )
+        .or(self.take_kept(market, order).map(Turn::from))
     }
 
     /// Takes the first turn out. The line stays until [`Lines::put_back`] or [`Lines::go_on`].
@@ -216,16 +222,13 @@ impl Lines {
         }
     }
 
+    /// `keeps` must keep a [`Holder::Kept`].
     pub fn retain(&mut self, market: MarketId, mut keeps: impl FnMut(&Turn) -> bool) {
         let Some(line) = self.get_mut(market) else { return };
         let before = line.turns.len();
         line.turns.retain(|turn| {
             step();
-            let stays = keeps(turn);
-            if let Some(order) = turn.kept_for().filter(|_| !stays) {
-                line.kept.remove(&order);
-            }
-            stays
+            keeps(turn)
         });
         if line.turns.len() < before {
             self.go_on(market);
@@ -243,12 +246,60 @@ impl Lines {
         over.into_iter().rev().fold(None, |_, at| self.remove(market, at))
     }
 
-    fn take_kept(&mut self, market: MarketId, order: ActionId) -> Option<Turn> {
-        let line = self.get_mut(market)?;
-        let number = line.kept.remove(&order)?;
-        let from = line.turns.partition_point(|it| it.is_cut_short() || it.number < number);
-        let at = from + line.turns.range(from..).position(|it| it.is_kept_for(order))?;
-        self.remove(market, at)
+    pub fn keep(&mut self, market: MarketId, kept: Kept) {
+        self.kept.entry(market).or_default().push(kept.order, kept.accepts, kept);
+    }
+
+    pub fn keeps_any(&self, market: MarketId) -> bool {
+        self.kept.contains_key(&market)
+    }
+
+    /// The kept places whose orders accept a price of this `rank`, oldest first.
+    pub fn accepting(&self, market: MarketId, rank: u64) -> impl Iterator<Item = &Kept> {
+        self.kept.get(&market).into_iter().flat_map(move |all| all.accepting(rank))
+    }
+
+    /// The worst rank that any of them accepts.
+    pub fn widest_kept(&self, market: MarketId) -> Option<u64> {
+        self.kept.get(&market)?.widest()
+    }
+
+    pub fn take_kept(&mut self, market: MarketId, order: ActionId) -> Option<Kept> {
+        let all = self.kept.get_mut(&market)?;
+        let kept = all.remove(order)?;
+        if all.first().is_none() {
+            self.kept.remove(&market);
+        }
+        if self.get(market).is_some_and(|line| line.kept == Some(kept.number)) {
+            self.line_up(market, None);
+        }
+        Some(kept)
+    }
+
+    /// Has `place` stand in a market's line, in the stead of any other.
+    pub fn line_up(&mut self, market: MarketId, place: Option<Kept>) {
+        let (old, new) = (self.get(market).and_then(|it| it.kept), place.map(|it| it.number));
+        if old == new {
+            return;
+        }
+        place.into_iter().for_each(|it| self.join(market, it.into(), Wait::Claim));
+        let line = self.enter(market, Wait::Claim);
+        line.kept = new;
+        if let Some(old) = old {
+            let at = line.turns.partition_point(|it| it.is_cut_short() || it.number < old);
+            self.remove(market, at);
+        }
+    }
+
+    /// Gives up the places whose orders can wait no more, though their group has not said so.
+    pub fn drop_lapsed_places(&mut self, now: Millis) {
+        for market in Vec::from_iter(self.kept.keys().copied()) {
+            while let Some((order, kept)) = self.kept.get(&market).and_then(ByReach::first)
+                && kept.until <= now
+            {
+                self.take_kept(market, order);
+            }
+        }
     }
 
     /// Takes out a claim. It is nearly always the first.
@@ -275,7 +326,8 @@ impl Lines {
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
-        self.each.values().map(|line| line.wake_at).min()
+        let places = self.kept.values().filter_map(|all| Some(all.first()?.1.until));
+        self.each.values().map(|line| line.wake_at).chain(places).min()
     }
 }
 
@@ -285,19 +337,8 @@ impl Claims {
         let hold = self.hold_mut(fill);
         (hold.came.number, hold.came.time) = (place.number, place.since);
         hold.goes_on = place.is_cut_short();
-    }
-}
-
-impl Claims {
-    /// Keeps the last place for an order that has yet to claim.
-    pub fn keep_place(&mut self, market: MarketId, kept: Kept, (since, until): (Millis, Millis)) {
-        self.lines.take_kept(market, kept.order);
-        let number = self.lines.next_number();
-        let turn = Turn::new(Holder::Kept(kept), number, (since, until));
-        self.lines.join(market, turn, Wait::Claim);
-    }
-
-    pub fn drop_place(&mut self, market: MarketId, order: ActionId) {
-        self.lines.take_kept(market, order);
+        if let Holder::Kept(kept) = place.holder {
+            (hold.came.mark, hold.had_place) = (kept.mark, true);
+        }
     }
 }

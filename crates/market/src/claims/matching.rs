@@ -40,7 +40,7 @@ impl Desk<'_> {
     }
 
     /// The rank of the best price that a claim could get now.
-    fn best_live(&self, market: MarketId) -> Option<u64> {
+    pub(super) fn best_live(&self, market: MarketId) -> Option<u64> {
         self.on_offer(market).next().map(|slot| self.offers[slot].priority().0)
     }
 

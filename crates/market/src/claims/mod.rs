@@ -6,6 +6,7 @@ pub mod coming;
 mod fitting;
 mod harm;
 pub mod hold;
+mod kept;
 mod leftovers;
 pub mod line;
 mod matching;

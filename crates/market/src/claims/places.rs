@@ -3,13 +3,13 @@
 
 use crate::accounts::AccountNo;
 use crate::book::offer::rank;
+use crate::claims::border::reach;
 use crate::claims::line::{Holder, Kept};
 use crate::claims::{Claims, Desk};
 use crate::feeds::tops::NEXT_PLACE;
-use crate::tables::Mark;
+use crate::tables::{ByReach, Mark};
 use harbourline_types::{
-    ActionId, ClaimNews, FillId, FillKind, Height, Limit, Lots, MarketId, Millis, Open, Output,
-    Place,
+    ActionId, ClaimNews, FillId, FillKind, Height, Limit, MarketId, Millis, Output, Place,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,8 +20,6 @@ const MAX_PLACES: usize = 1024;
 const MAX_OWN_PLACES: usize = MAX_PLACES / 4;
 /// So many owners may have places however long those have stood. More would jam the line (journal 602).
 const FEW_OWNERS: usize = 2;
-/// Behind more places than this, a claim waits even if there is enough for all.
-const MAX_PASSED: usize = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OwnPlace {
@@ -35,9 +33,38 @@ pub struct OwnPlace {
     last_fill: u64,
 }
 
+/// An end for which places may wait: its own `action`'s, and those of its owner's from its `height` on.
+#[derive(Clone, Copy)]
+pub struct Needed {
+    pub owner: AccountNo,
+    pub height: Height,
+    pub action: Option<ActionId>,
+}
+
 /// The places of this group's orders, oldest first. No list is empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct OwnPlaces(BTreeMap<MarketId, Vec<OwnPlace>>);
+pub struct OwnPlaces {
+    busy: BTreeMap<MarketId, Vec<OwnPlace>>,
+    /// Those of gtcs that cross nothing so far. They hold up nobody, and count towards no limit.
+    idle: BTreeMap<MarketId, ByReach<OwnPlace>>,
+}
+
+impl OwnPlaces {
+    fn take(&mut self, market: MarketId, order: ActionId) -> Option<OwnPlace> {
+        if let Some(place) = self.idle.get_mut(&market).and_then(|it| it.remove(order)) {
+            if self.idle[&market].first().is_none() {
+                self.idle.remove(&market);
+            }
+            return Some(place);
+        }
+        let places = self.busy.get_mut(&market)?;
+        let place = places.remove(places.iter().position(|it| it.order == order)?);
+        if places.is_empty() {
+            self.busy.remove(&market);
+        }
+        Some(place)
+    }
+}
 
 impl Claims {
     /// Whether `fill` is a claim of the same group that was opened later, and stands in line.
@@ -47,31 +74,50 @@ impl Claims {
     }
 
     pub(super) fn first_place(&self, market: MarketId) -> Option<&OwnPlace> {
-        self.places.0.get(&market)?.first()
+        self.places.busy.get(&market)?.first()
     }
 
     pub(super) fn place_of(&self, market: MarketId, order: ActionId) -> Option<&OwnPlace> {
-        self.places.0.get(&market)?.iter().find(|place| place.order == order)
+        let idle = self.places.idle.get(&market).and_then(|it| it.get(order));
+        idle.or_else(|| self.places_in(market).iter().find(|place| place.order == order))
     }
 
     pub(super) fn places_in(&self, market: MarketId) -> &[OwnPlace] {
-        self.places.0.get(&market).map_or(&[], Vec::as_slice)
+        self.places.busy.get(&market).map_or(&[], Vec::as_slice)
     }
 
     pub fn own_places(&self) -> impl Iterator<Item = (MarketId, &OwnPlace)> {
-        self.places.0.iter().flat_map(|(market, all)| all.iter().map(|place| (*market, place)))
+        self.places.busy.iter().flat_map(|(market, all)| all.iter().map(|place| (*market, place)))
     }
 
-    /// Whether the market's line waits for a later order than one which needs an end that `owner`
-    /// began at `height`. The two groups' places could otherwise hold up each other's ends.
-    pub fn waits_for_later(&self, market: MarketId, owner: AccountNo, height: Height) -> bool {
-        let Some(Holder::Kept(theirs)) = self.lines.first(market).map(|it| it.holder) else {
-            return false;
-        };
-        self.places.0.get(&market).into_iter().flatten().any(|ours| {
-            (ours.owner, ours.height >= height) == (owner, true)
-                && (ours.time, ours.order.group) < (theirs.placed_at, theirs.order.group)
-        })
+    fn is_full(&self, market: MarketId, owner: AccountNo) -> bool {
+        let places = self.places_in(market);
+        places.len() >= MAX_PLACES
+            || places.iter().filter(|it| it.owner == owner).count() >= MAX_OWN_PLACES
+    }
+
+    /// Whether the market's line waits for a later order than one which needs `end`. The two groups' places
+    /// could otherwise hold up each other's ends.
+    pub fn waits_for_later(&self, market: MarketId, end: Needed) -> bool {
+        let first = self.lines.first(market).map(|it| it.holder);
+        matches!(first, Some(Holder::Kept(theirs)) if self.is_later(market, &theirs, end))
+    }
+
+    /// The same for one of the other half's places. An idle one here counts if any of those meets it.
+    pub fn is_later(&self, market: MarketId, theirs: &Kept, end: Needed) -> bool {
+        let idle = end.action.and_then(|it| self.places.idle.get(&market)?.get(it));
+        let idle = idle.filter(|ours| self.is_wanted(&ours.limit));
+        let busy = self
+            .places_in(market)
+            .iter()
+            .filter(|it| it.owner == end.owner && it.height >= end.height);
+        busy.chain(idle)
+            .any(|ours| (ours.time, ours.order.group) < (theirs.placed_at, theirs.order.group))
+    }
+
+    /// Whether an order of this half would meet one for which a place is kept here.
+    pub fn is_wanted(&self, limit: &Limit) -> bool {
+        Some(rank(limit.side, limit.price)) <= self.lines.widest_kept(limit.market)
     }
 }
 
@@ -109,96 +155,99 @@ impl Desk<'_> {
         if self.claims.place_of(market, order).is_some() {
             return false;
         }
-        let mut own = places.iter().filter(|it| it.owner == owner);
         let is_crowded =
             || BTreeSet::from_iter(places.iter().map(|it| it.owner)).len() >= FEW_OWNERS;
-        let has_one = own.next().is_some();
-        places.len() >= MAX_PLACES
-            || 1 + own.count() >= MAX_OWN_PLACES
-            || self.is_backed_up(market) && (has_one || is_crowded())
+        let has_one = places.iter().any(|it| it.owner == owner);
+        self.claims.is_full(market, owner) || self.is_backed_up(market) && (has_one || is_crowded())
     }
 
-    /// Keeps a place for an order of this group that will claim within `limit`.
+    /// Keeps a place for an order of this group that may claim within `limit`. Unless it `claims` as things
+    /// stand, the place is idle.
     pub fn keep_place(
         &mut self,
         (order, owner): (ActionId, AccountNo),
-        limit: &Limit,
+        (limit, claims): (&Limit, bool),
         out: &mut Output,
     ) {
-        let Limit { market, lots, .. } = *limit;
-        let (places, time) = (&mut self.claims.places.0, self.cx.now);
-        let own = places.get(&market).map_or(&[][..], Vec::as_slice);
-        let is_new = own.iter().all(|place| place.order != order);
-        if is_new && self.cx.can_claim(limit).is_ok() {
-            let own = OwnPlace {
-                order,
-                owner,
-                limit: *limit,
-                height: out.height(),
-                time,
-                since: Mark::next(out),
-                last_fill: self.cx.engine.last_opened(),
-            };
-            places.entry(market).or_default().push(own);
-            self.tops.add_news(market, NEXT_PLACE, ClaimNews::Elders(Some(limit.price)));
-            self.tell_outlook(market, out);
-            let place = Place { market, order, lots, placed_at: time };
-            self.cx.engine.send_place(self.cx.half(market).1, place, out);
+        let (Limit { market, lots, .. }, time) = (*limit, self.cx.now);
+        if claims && self.claims.place_of(market, order).is_some()
+            || self.cx.can_claim(limit).is_err()
+        {
+            return;
         }
+        let own = OwnPlace {
+            order,
+            owner,
+            limit: *limit,
+            height: out.height(),
+            time,
+            since: Mark::next(out),
+            last_fill: self.cx.engine.last_opened(),
+        };
+        let OwnPlaces { busy, idle } = &mut self.claims.places;
+        match claims {
+            true => busy.entry(market).or_default().push(own),
+            false => idle.entry(market).or_default().push(order, reach(limit), own),
+        }
+        self.tops.add_news(market, NEXT_PLACE, ClaimNews::Elders(Some(limit.price)));
+        self.tell_outlook(market, out);
+        let place = Place { market, order, lots, placed_at: time };
+        self.cx.engine.send_place(self.cx.half(market).1, place, out);
     }
 
     /// Gives up the place, if any, of an order that waits no more. Its claim, if it has one, has gone ahead.
     pub fn leave_place(&mut self, market: MarketId, order: ActionId, out: &mut Output) {
-        let Some(places) = self.claims.places.0.get_mut(&market) else { return };
-        let Some(at) = places.iter().position(|place| place.order == order) else { return };
-        places.remove(at);
-        if places.is_empty() {
-            self.claims.places.0.remove(&market);
-        }
-        let place = Place { market, order, lots: 0, placed_at: self.cx.now };
-        self.cx.engine.send_place(self.cx.half(market).1, place, out);
-    }
-
-    /// Takes the other group's word. A place lasts no longer than a claim may wait (C10).
-    pub fn take_place(&mut self, Place { market, order, lots, placed_at }: Place) {
-        let (now, wait) = (self.cx.now, self.cx.genesis.timings.longest_wait_ms());
-        let turns = self.claims.lines.get(market).map_or(0, |line| line.turns.len());
-        let price = self.tops.cross_mut(market).next_place.take();
-        let accepts = price.map_or(u64::MAX, |price| rank(self.cx.half(market).0, price));
-        if lots == 0 {
-            self.claims.drop_place(market, order);
-        } else if turns < 4 * MAX_PLACES {
-            self.claims.keep_place(
-                market,
-                Kept { order, lots, placed_at, accepts },
-                (now, now + wait),
-            );
+        if self.claims.places.take(market, order).is_some() {
+            let place = Place { market, order, lots: 0, placed_at: self.cx.now };
+            self.cx.engine.send_place(self.cx.half(market).1, place, out);
         }
     }
 
-    /// Whether a market's line has only kept places, and its best price has enough for them and for `open`.
-    pub fn has_enough_for_all(&self, market: MarketId, open: &Open) -> bool {
-        let Some(line) = self.claims.lines.get(market) else { return true };
-        let Some(rank) = self.on_offer(market).next().map(|it| self.offers[it].priority().0) else {
-            return false;
-        };
-        let hidden = self.offers.book(market).giving_way.but_for(None).next();
-        let best = hidden.map_or(rank, |((hidden, _), _)| rank.min(hidden));
-        let kept = |holder| match holder {
-            Holder::Kept(it) if it.accepts < best => 0,
-            Holder::Kept(it) => it.lots,
-            _ => Lots::MAX,
-        };
-        let legs = self.cx.made_here(open).filter(|leg| leg.limit.market == market);
-        let ahead = line
-            .turns
-            .iter()
-            .take(MAX_PASSED)
-            .map(|turn| kept(turn.holder))
-            .fold(0, Lots::saturating_add);
-        let wanted = legs.map(|it| it.limit.lots).fold(ahead, Lots::saturating_add);
-        let best = self.offers.book(market).open_levels(rank).next();
-        line.turns.len() <= MAX_PASSED
-            && (ahead == 0 || best.is_some_and(|(_, lots)| wanted <= lots))
+    /// Counts the idle places that have come to cross among the others. Gives those for which there is no room.
+    pub fn wake_places(&mut self) -> Vec<OwnPlace> {
+        let mut lacking = Vec::new();
+        for market in Vec::from_iter(self.claims.places.idle.keys().copied()) {
+            let Some(best) = self.tops.best_known(self.cx, market) else { continue };
+            let crossing = self.claims.places.idle[&market].accepting(best).take(MAX_PLACES);
+            for place in Vec::from_iter(crossing.copied()) {
+                if self.claims.is_full(market, place.owner) {
+                    lacking.push(place);
+                    continue;
+                }
+                self.claims.places.take(market, place.order);
+                let busy = self.claims.places.busy.entry(market).or_default();
+                busy.insert(busy.partition_point(|it| it.since < place.since), place);
+            }
+        }
+        lacking
+    }
+
+    /// The places that have held up a later claim for as long as they may. Only a few owners' first places
+    /// have the whole time, so that a crowd does not have the line refused (C10).
+    pub fn overdue_places(&self) -> Vec<OwnPlace> {
+        let (timings, mut overdue) = (&self.cx.genesis.timings, Vec::new());
+        let longest = timings.longest_wait_ms();
+        for (&market, places) in &self.claims.places.busy {
+            let long = longest.min(longest / 2 + self.cx.genesis.cancel_wait(market).delay);
+            let Some(best) = self.tops.best_known(self.cx, market) else { continue };
+            let (mut claims, mut owners) = (self.claims.own_in(market).peekable(), BTreeSet::new());
+            for place in places.iter().take_while(|it| it.time + long <= self.cx.now) {
+                let held_since = |fill| {
+                    self.cx
+                        .engine
+                        .undecided_since(fill)
+                        .filter(|_| self.claims.is_behind(fill, place))
+                };
+                while claims.next_if(|(fill, _)| held_since(*fill).is_none()).is_some() {}
+                let Some(since) = claims.peek().and_then(|(fill, _)| held_since(*fill)) else {
+                    break;
+                };
+                let is_spared = owners.len() < FEW_OWNERS && owners.insert(place.owner);
+                let due = since + if is_spared { longest } else { long };
+                overdue
+                    .extend((due <= self.cx.now && best <= reach(&place.limit)).then_some(*place));
+            }
+        }
+        overdue
     }
 }

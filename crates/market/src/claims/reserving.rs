@@ -28,6 +28,7 @@ impl Claims {
                 came: Default::default(),
                 is_of_offers: false,
                 goes_on: false,
+                had_place: false,
                 is_last: false,
                 awaited: None,
                 ahead_ms: Vec::new(),

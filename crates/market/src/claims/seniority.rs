@@ -2,7 +2,6 @@
 
 use crate::book::offer::Offer;
 use crate::claims::Desk;
-use crate::claims::line::{Holder, Turn};
 use crate::claims::yielding::OwnClaim;
 use crate::tables::Mark;
 use crate::waits::ForTies;
@@ -57,16 +56,12 @@ impl Desk<'_> {
             self.leg_for(fill, order, limit).filter(|_| self.has_just_opened(fill))?;
             Some(self.claims.holds[&fill].received_at(0))
         };
-        let of_turn = |turn: &Turn| match turn.holder {
-            Holder::Kept(place) => (self.is_recent(turn.since)
-                && offer.priority().0 <= place.accepts)
-                .then_some(place.placed_at),
-            _ => of_claim(turn.claim()?),
-        };
-        let line = self.claims.lines.get(offer.market).into_iter().flat_map(|line| &line.turns);
-        let waiters = self.cx.waits.waiters(ForTies(offer.market)).map(|it| of_claim(it.fill));
-        let mut times = waiters.chain(line.map(of_turn)).take(MAX_ELDERS).flatten();
-        times.next().is_some_and(|time| time < received)
+        let line = self.claims.lines.claims(offer.market);
+        let waiters = self.cx.waits.waiters(ForTies(offer.market)).map(|it| it.fill);
+        let claim = waiters.chain(line).take(MAX_ELDERS).find_map(of_claim);
+        let places = self.claims.lines.accepting(offer.market, offer.priority().0);
+        let place = places.take(MAX_ELDERS).find(|it| self.is_recent(it.since));
+        claim.into_iter().chain(place.map(|it| it.placed_at)).any(|time| time < received)
     }
 
     /// The number of the last turn up to which the claims in line were all `received` earlier.

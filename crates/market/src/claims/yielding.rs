@@ -98,7 +98,7 @@ impl Desk<'_> {
             leg.limit.side.accepts(leg.limit.price, offer.price)
                 && last.is_none_or(|last| offer.priority() < last)
                 && (own.bearing.wait != Some(Wait::Arrival)
-                    || is_far(offer) && !self.is_crossed(offer.market))
+                    || is_far(offer) && !hold.had_place && !self.is_crossed(offer.market))
                 && (own.bearing.wait == Some(Wait::Match) || self.is_older((own, offer), hold, leg))
                 && *self.accounts.key(offer.owner) != leg.claimant.owner
                 && self.is_live(offer)
@@ -212,8 +212,11 @@ impl Desk<'_> {
     /// Tells the other group for which of this one's claims the market's line insists on waiting.
     pub fn tell_awaited(&mut self, market: MarketId, out: &mut Output) {
         let line = self.claims.lines.get(market).filter(|line| self.insists(market, line.wait));
-        let first = line.and_then(|line| self.claims.holds.get(&line.turns.front()?.claim()?));
-        let Some(first) = first else { return };
+        // One that may go out of turn, and has not, waits as the first would.
+        let first = line
+            .and_then(|line| line.turns.front()?.claim())
+            .or_else(|| self.claim_in_ring(market));
+        let Some(first) = first.and_then(|it| self.claims.holds.get(&it)) else { return };
         // To name a later order would have the other line give way where there is no ring.
         let is_awaited = |(fill, own): &(FillId, &OwnClaim)| {
             let mut offers = self.claims.holds[fill].reserved.iter().map(|it| &self.offers[it.0]);

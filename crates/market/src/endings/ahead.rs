@@ -5,6 +5,7 @@ use crate::book::offer::Offer;
 use crate::book::offer::rank;
 use crate::book::owners::Pick;
 use crate::claims::line::Holder;
+use crate::claims::places::Needed;
 use crate::endings::{End, Ending};
 use crate::exchange::Exchange;
 use crate::tables::Key;
@@ -12,6 +13,10 @@ use crate::waits::ForTies;
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{FillId, FillKind, Limit, MarketId, Millis};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// How long a replacement waits for a place that only its new price meets. Any number of those may stand,
+/// and each would add a trip (journal 760).
+pub const MEETING_MS: Millis = 250;
 
 /// When the first claim came that accepts each worse rank of prices. Both ascend.
 type Steps = Vec<(u64, Millis)>;
@@ -34,6 +39,10 @@ fn steps(mut claims: Vec<(u64, Millis)>) -> Steps {
 }
 
 impl Exchange {
+    fn needed(&self, &Ending { owner, height, ref end, .. }: &Ending) -> Needed {
+        Needed { owner, height, action: end.action().map(|it| it.id(self.cx.group)) }
+    }
+
     /// When a claim came, unless it has had its answer.
     fn waits_since(&self, fill: FillId) -> Option<Millis> {
         self.claims.holds().get(&fill).filter(|it| it.owes_grant).map(|it| it.came.time)
@@ -79,24 +88,31 @@ impl Exchange {
         ahead.steps.get_or_insert_with(|| self.steps_of_markets())
     }
 
-    /// When the first claim came that waits, and accepts a price of this `rank` in `market`.
+    /// When the first claim or place came that waits, and accepts a price of this `rank` in `market`. The offer
+    /// that ends has the rank `offered`.
     fn first_claim_in(
         &self,
-        (market, rank): (MarketId, u64),
+        (market, rank, offered): (MarketId, u64, u64),
         ending: &Ending,
         ahead: &mut Ahead,
     ) -> Option<Millis> {
         let first = |steps: &Steps| Some(steps.get(steps.partition_point(|it| it.0 < rank))?.1);
-        let [in_line, elsewhere] = self.steps_ahead(ahead).get(&market)?;
-        let is_later = || self.claims.waits_for_later(market, ending.owner, ending.height);
-        first(in_line).filter(|_| !is_later()).into_iter().chain(first(elsewhere)).min()
+        let end = self.needed(ending);
+        let rank_of_place =
+            if self.cx.now < ending.fence.time + MEETING_MS { rank } else { offered };
+        let place = self.claims.lines.accepting(market, rank_of_place).next();
+        let place = place.filter(|it| !self.claims.is_later(market, it, end)).map(|it| it.since);
+        let Some([in_line, elsewhere]) = self.steps_ahead(ahead).get(&market) else { return place };
+        let in_line = first(in_line).filter(|_| !self.claims.waits_for_later(market, end));
+        [in_line, first(elsewhere), place].into_iter().flatten().min()
     }
 
     /// The rank of the order that `ending` puts in its offer's stead, or one after all.
     fn rank_of_successor(&self, ending: &Ending, market: MarketId) -> u64 {
         let End::Replacement(id) = ending.end else { return u64::MAX };
-        let new = self.endings.successors.get(ending.owner, id).map(|it| it.order.limit);
-        new.filter(|it| it.market == market).map_or(u64::MAX, |it| rank(it.side, it.price))
+        let new = self.endings.successors.get(ending.owner, id).map(|it| &it.order);
+        let new = new.filter(|it| it.limit.market == market);
+        new.map_or(u64::MAX, |it| rank(it.limit.side, it.limit.price))
     }
 
     /// When the first claim came that may yet take the offer `order`, or meet its replacement.
@@ -109,7 +125,7 @@ impl Exchange {
         let offer = &self.offers[self.offers.find(order)?];
         let queued = offer.activity().queue.iter().find_map(|fill| self.waits_since(*fill));
         let best = self.rank_of_successor(ending, offer.market).min(offer.priority().0);
-        let waiting = self.first_claim_in((offer.market, best), ending, ahead);
+        let waiting = self.first_claim_in((offer.market, best, offer.priority().0), ending, ahead);
         queued.into_iter().chain(waiting).min()
     }
 
@@ -128,7 +144,7 @@ impl Exchange {
         };
         let markets = Vec::from_iter(self.steps_ahead(ahead).keys().copied().filter(has_offers));
         let markets = markets.into_iter();
-        let waiting = markets.filter_map(|it| self.first_claim_in((it, 0), ending, ahead)).min();
+        let waiting = markets.filter_map(|it| self.first_claim_in((it, 0, 0), ending, ahead)).min();
         let queued = ahead.queued.get_or_insert_with(|| self.queued_claims());
         let own = queued.range((owner, MarketId(0))..=(owner, MarketId::LAST));
         own.filter(|((_, it), _)| is_meant(*it)).map(|(_, since)| *since).chain(waiting).min()
@@ -153,7 +169,7 @@ impl Exchange {
         let may_match = |market: &&MarketId| {
             self.tops.answered(**market) >= ending.began.0
                 && self.cx.check_open(**market).is_ok()
-                && !self.claims.waits_for_later(**market, ending.owner, ending.height)
+                && !self.claims.waits_for_later(**market, self.needed(ending))
         };
         ending.guard.fenced.iter().filter(may_match).any(|market| match order {
             Some(order) => self

@@ -48,7 +48,7 @@ impl Exchange {
             return self.refuse_waiting(party, Reason::Contended, out);
         }
         for limit in wanted.values() {
-            self.desk().keep_place((party.order, owner), limit, out);
+            self.desk().keep_place((party.order, owner), (limit, true), out);
         }
     }
 
@@ -60,6 +60,19 @@ impl Exchange {
         holders.any(|fill| self.claims.is_behind(*fill, place))
     }
 
+    /// An order that cannot keep its place waits no longer, since a later one would pass it.
+    pub(crate) fn turn_away_placeless(&mut self, out: &mut Output) {
+        let lacking = self.desk().wake_places();
+        for OwnPlace { order, owner, limit, .. } in
+            lacking.into_iter().chain(self.desk().overdue_places())
+        {
+            self.turn_away_successor(owner, Key::from(&order));
+            let party = Party { order, owner: *self.accounts.key(owner) };
+            self.refuse_waiting(party, Reason::Contended, out);
+            self.desk().leave_place(limit.market, order, out);
+        }
+    }
+
     /// Gives up the places of the orders that no longer wait for an end.
     pub(crate) fn leave_places(&mut self, out: &mut Output) {
         let waits = |place: &OwnPlace| match self.actions.stage(&Key::from(&place.order)) {
@@ -69,6 +82,11 @@ impl Exchange {
         let over = self.claims.own_places().filter(|(_, place)| !waits(place));
         for (market, order) in over.map(|(market, it)| (market, it.order)).collect::<Vec<_>>() {
             self.desk().leave_place(market, order, out);
+        }
+        // A place may fall overdue with no input.
+        let wait = self.cx.genesis.timings.longest_wait_ms() / 2;
+        if let Some(oldest) = self.claims.own_places().map(|(_, it)| it.time).min() {
+            self.cx.waits.wake_by((oldest + wait).max(self.cx.now + wait.div_ceil(8)));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! An end whose fence has passed still waits behind the claims that came by then (J7).
 
 use crate::bounds::ENDS_PER_COMMIT;
-use crate::endings::ahead::Ahead;
+use crate::endings::ahead::{Ahead, MEETING_MS};
 use crate::endings::{End, Ending, Endings};
 use crate::exchange::Exchange;
 use crate::tables::Key;
@@ -164,9 +164,11 @@ impl Exchange {
     pub(crate) fn next_end(&self) -> Option<Millis> {
         let (endings, hold) = (&self.endings, self.cx.genesis.timings.longest_hold_ms());
         let held = endings.due.iter().map(|it| it.fence.time + hold).filter(|at| *at > self.cx.now);
+        let edits = endings.due.iter().filter(|it| matches!(it.end, End::Replacement(_)));
         let behind = endings.is_behind.then_some(self.cx.now);
         let timers = [
             behind,
+            edits.map(|it| it.fence.time + MEETING_MS).find(|at| *at > self.cx.now),
             endings.next_fence(self.cx.now),
             endings.early.next_lapse(),
             endings.short.keys().next().map(|it| it.0),
@@ -218,7 +220,9 @@ impl Exchange {
         let successors = &self.endings.successors;
         match &ending.end {
             End::Replacement(id) => {
-                if let Some(successor) = successors.get(owner, *id).filter(|it| it.has_vacated()) {
+                if let Some(successor) =
+                    successors.get(owner, *id).filter(|it| it.has_vacated() || it.is_placeless)
+                {
                     return self.awaits_fills(successor);
                 }
             }

@@ -131,6 +131,13 @@ impl Tops {
         best.is_some_and(|best| limit.side.accepts(limit.price, best))
     }
 
+    /// The best rank that [`Tops::will_cross`] or [`Tops::reaches_giving_way`] knows of.
+    pub fn best_known(&self, cx: &Context, market: MarketId) -> Option<u64> {
+        let (cross, theirs) = (self.cross(market)?, cx.half(market).0.opposite());
+        let told = [cross.their_top, cross.their_giving_way].into_iter().flatten();
+        told.map(|price| rank(theirs, price)).chain(cross.unheard.best_before(u64::MAX)).min()
+    }
+
     /// The rank of the other half's best price, by its last word.
     pub fn their_rank(&self, cx: &Context, market: MarketId) -> u64 {
         self.cross(market).map_or(NONE, |it| it.their_rank(cx.half(market).0.opposite()))

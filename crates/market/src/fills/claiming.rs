@@ -24,6 +24,7 @@ impl Exchange {
         let mut places = Vec::new();
         for market in &markets {
             places.extend(self.claims.lines.take_place(*market, order));
+            self.desk().line_up_places(*market);
         }
         if let Some(place) = places.iter().min_by_key(|place| place.number) {
             self.claims.go_on_from(fill, place);
@@ -33,6 +34,12 @@ impl Exchange {
             self.serve(fill, out);
         } else {
             self.join_lines(fill, Wait::Claim);
+            // The answers behind it on its stream are to orders that came after its old offer had closed.
+            if self.claims.holds()[&fill].had_place
+                && self.claims.lines.first(market).and_then(Turn::claim) == Some(fill)
+            {
+                self.serve_first(market, out);
+            }
         }
     }
 
@@ -81,6 +88,7 @@ impl Exchange {
 
     /// The same for a claim that has had its wait in a sheltered market (C7).
     pub(crate) fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
+        self.markets_claimed(fill).into_iter().for_each(|it| self.desk().line_up_places(it));
         let Some(hold) = self.claims.holds().get(&fill) else { return };
         let is_behind = |market: &MarketId| {
             self.claims.lines.first(*market).is_some_and(|it| it.number < hold.came.number)

@@ -7,6 +7,7 @@ use harbourline_types::{FillId, Height, MarketId, Millis, Output, Reason};
 impl Exchange {
     /// Serves the first in a market's line, and says whether a claim has left it.
     pub(crate) fn serve_first(&mut self, market: MarketId, out: &mut Output) -> bool {
+        self.desk().line_up_places(market);
         let Some(turn) = self.claims.lines.take_first(market) else { return false };
         let wait = turn.claim().map_or(Some(Wait::Claim), |it| self.serve_in_turn(it, market, out));
         self.offers.touch(market);
@@ -21,6 +22,7 @@ impl Exchange {
     fn serve_in_turn(&mut self, fill: FillId, market: MarketId, out: &mut Output) -> Option<Wait> {
         let mut others = self.markets_claimed(fill);
         others.retain(|other| *other != market);
+        others.iter().for_each(|other| self.desk().line_up_places(*other));
         let is_behind =
             |it: &MarketId| self.claims.lines.first(*it).is_some_and(|it| it.claim() != Some(fill));
         if self.claims.holds().get(&fill)?.owes_grant && others.iter().any(is_behind) {
@@ -71,10 +73,9 @@ impl Exchange {
 
     /// Each line looks again at what this commit has changed, and is held to its deadlines.
     pub(crate) fn tend_lines(&mut self, out: &mut Output) {
+        self.claims.lines.drop_lapsed_places(self.cx.now);
         self.ask_after_ends(out);
         for market in self.claims.lines.markets() {
-            let now = self.cx.now;
-            self.claims.lines.retain(market, |turn| turn.claim().is_some() || now < turn.until);
             self.claims.lines.stir(market);
             self.follow_through(out);
             self.refuse_if_late(market, out);

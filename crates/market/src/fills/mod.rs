@@ -38,7 +38,7 @@ impl Exchange {
             Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
             Event::Top { market, price, .. } => self.desk().take_top(market, price),
             Event::Outlook(outlook) => self.desk().take_outlook(*outlook),
-            Event::Place(place) => self.desk().take_place(place),
+            Event::Place(place) => self.desk().take_place(place, out),
             Event::TopWanted { market, height } => {
                 self.tops.want(market, height);
                 self.offers.touch(market);

@@ -31,6 +31,8 @@ pub struct Successor {
     pub promised: Atoms,
     /// If so it is not placed. The old offer ends all the same.
     is_stopped: bool,
+    /// Whether it has lost its place in line (J9). If so it is not placed, and an old offer that is open stays.
+    pub is_placeless: bool,
     vacated: Option<Vacated>,
 }
 
@@ -189,15 +191,17 @@ impl Exchange {
             chain,
             promised,
             is_stopped: false,
+            is_placeless: false,
             vacated: None,
         };
         self.endings.successors.put(old.owner, id, successor, base);
         let guard = self.guard(old.market);
         self.endings.begin(old.owner, End::Replacement(id), guard, out);
         self.actions.go_on(&party.order, Stage::Ending);
-        if self.claims_at_once(order) {
-            let limit = Limit { lots: order.limit.lots - counted, ..order.limit };
-            self.desk().keep_place((party.order, old.owner), &limit, out);
+        let (limit, claims) =
+            (Limit { lots: order.limit.lots - counted, ..order.limit }, self.claims_at_once(order));
+        if order.tif != TimeInForce::PostOnly {
+            self.desk().keep_place((party.order, old.owner), (&limit, claims), out);
         }
         Ok(())
     }
@@ -223,9 +227,16 @@ impl Exchange {
         }
     }
 
+    pub(crate) fn turn_away_successor(&mut self, owner: AccountNo, id: Key) {
+        if self.endings.successors.get(owner, id).is_some_and(|it| !it.is_stopped) {
+            self.endings.successors.get_mut(owner, id).is_placeless = true;
+        }
+    }
+
     /// Whether it has yet to learn what fills will take of its old offer, and may still be placed.
     pub(crate) fn awaits_fills(&self, successor: &Successor) -> bool {
         !successor.is_stopped
+            && !successor.is_placeless
             && self.offers.find(&successor.old).is_some()
             && !self.in_doubt(&successor.old.id(self.cx.group))
     }
@@ -238,14 +249,20 @@ impl Exchange {
         let successor = self.endings.successors.get(owner, id);
         if let Some(waiting) = successor.filter(|it| it.has_vacated() && self.awaits_fills(it)) {
             let (order, old, since) = (waiting.order.clone(), waiting.old, waiting.placed.receipt);
-            self.desk().expect_replacement(id, &order, Coming { owner, old, since });
+            let rests = order.tif != TimeInForce::Ioc;
+            self.desk().expect_replacement(id, &order, Coming { owner, old, since, rests });
             self.renew_promise(owner, old);
             return false;
         }
         let successor = self.endings.successors.take(owner, id);
         let Some(vacated) = successor.vacated else {
-            let reason =
-                if successor.is_stopped { Reason::Stopped } else { Reason::NothingToReplace };
+            let reason = match successor {
+                Successor { is_stopped: true, .. } => Reason::Stopped,
+                Successor { is_placeless: true, old, .. } if self.desk().is_live_offer(old) => {
+                    Reason::Contended
+                }
+                _ => Reason::NothingToReplace,
+            };
             self.refuse(party, reason, out);
             return true;
         };
@@ -263,7 +280,8 @@ impl Exchange {
 
     /// Closes the old offer, unless something has ended it already.
     pub(crate) fn vacate(&mut self, owner: AccountNo, id: Key, out: &mut Output) {
-        let old = self.endings.successors.get(owner, id).and_then(|it| self.offers.find(&it.old));
+        let successor = self.endings.successors.get(owner, id).filter(|it| !it.is_placeless);
+        let old = successor.and_then(|it| self.offers.find(&it.old));
         let Some(slot) = old.filter(|it| self.is_live(&self.offers[*it])) else { return };
         let (offer, successor) = (&self.offers[slot], self.endings.successors.get_mut(owner, id));
         let Activity { counted, bond, .. } = *offer.activity();
@@ -311,13 +329,15 @@ impl Exchange {
     fn place_successor(
         &mut self,
         party: Party,
-        Successor { order, manner, is_stopped, .. }: &Successor,
+        Successor { order, manner, is_stopped, is_placeless, .. }: &Successor,
         (old, bond): (Replaced, Atoms),
         out: &mut Output,
     ) -> Verdict {
         let lots = order.limit.lots.saturating_sub(old.counted);
         if *is_stopped {
             return Err(Reason::Stopped);
+        } else if *is_placeless {
+            return Err(Reason::Contended);
         } else if old.reserved > 0 {
             return Err(Reason::InDoubt);
         } else if lots == 0 {

@@ -2,6 +2,7 @@
 //! and each freezes for a checkpoint in microseconds (K3).
 
 mod by_key;
+mod by_reach;
 mod expiring;
 mod index;
 mod lists;
@@ -11,6 +12,7 @@ mod short;
 mod sorted;
 
 pub use by_key::ByKey;
+pub use by_reach::ByReach;
 pub use expiring::{Expiring, Keyed};
 pub use harbourline_flow::warm;
 pub use index::Index;

@@ -78,26 +78,6 @@ fn known_issue_a_short_switch_fires_late() {
 }
 
 #[test]
-#[should_panic(expected = "a later order passed the replacement")]
-fn known_issue_a_replacement_that_comes_to_cross_has_no_place() {
-    let later_order_gets = |crosses_at_first| {
-        let mut s = Script::delaying((2, 3), DELAY);
-        let old = s.rest(0, sell(200, 1));
-        if crosses_at_first {
-            s.rest(1, buy(100, 1));
-        }
-        s.order(0, Order { replaces: Some(old), ..Order::new(sell(100, 1), Gtc) });
-        s.run_for(20);
-        if !crosses_at_first {
-            s.rest(1, buy(100, 1));
-        }
-        ioc(&mut s, 2, sell(100, 1))
-    };
-    assert_eq!(later_order_gets(true), 0);
-    assert_eq!(later_order_gets(false), 0, "a later order passed the replacement");
-}
-
-#[test]
 #[should_panic(expected = "an order that was signed before the stop traded after it")]
 fn known_issue_an_order_that_cites_a_future_height_outlives_a_stop() {
     let trades = |heights_ahead| {

@@ -1,5 +1,6 @@
 //! Orders get what they would have had in their turns, though they cross, wait or meet held offers (M2, C7, J9).
 
+use crate::priority::BOTH_WAYS;
 use crate::script::*;
 use harbourline_types::*;
 
@@ -134,22 +135,25 @@ fn a_replacement_has_a_place_or_is_refused_and_one_key_cannot_have_them_all() {
 
 /// The old offer's end waits for an order that needs a round trip for each 1,024 offers.
 #[test]
-#[should_panic(expected = "a later order passed the replacement")]
-fn known_issue_a_place_lapses_while_its_order_still_waits() {
-    let gets = |ahead| {
+fn a_place_lasts_for_as_long_as_its_order_waits() {
+    let gets = |ahead, is_cancel| {
         let mut s = Script::on(with_delay((2, 4), FENCED), crate::harness::Conditions::CALM, 1);
         s.flood(0, Order::new(sell(100, 1), Gtc), ahead);
-        s.rest(0, buy(50, 1));
+        let bid = s.rest(0, buy(50, 1));
         let old = s.rest(1, sell(100, 1));
         s.conditions.delay_ms = (200, 200);
         s.place(2, buy(100, ahead as Lots), Ioc);
         let new = s.act(1, BASE, crate::endings::replacing(old, sell(50, 1), Ioc));
         s.run_for(5);
-        s.place(3, sell(50, 1), Ioc);
+        let later = if is_cancel { s.cancel(0, bid) } else { s.place(3, sell(50, 1), Ioc) };
+        assert!(s.outcome(later).is_ok());
+        s.finish();
+        assert_eq!(s.closed(old).is_some(), s.outcome(new).is_ok());
         s.outcome(new)
     };
-    assert_eq!(gets(2_000), Ok(1));
-    assert_eq!(gets(6_000), Ok(1), "a later order passed the replacement");
+    assert_eq!(gets(2_000, false), Ok(1), "a later order passed the replacement");
+    assert_eq!(gets(6_000, true), Ok(1), "a later cancel passed the replacement");
+    assert_eq!(gets(6_000, false), Err(Reason::Contended), "it waited on with no place");
 }
 
 #[test]
@@ -268,4 +272,53 @@ fn known_issue_an_ioc_passes_a_slightly_better_order_that_is_still_claiming() {
     };
     assert_eq!(paid(10_100), [10_000]);
     assert_eq!(paid(10_001), [10_000], "it passed an offer that had its receipt");
+}
+
+#[test]
+fn a_replacement_that_comes_to_cross_has_a_place() {
+    let later_order_gets = |crosses_at_first| {
+        let mut s = Script::delaying((2, 3), 200);
+        let old = s.rest(0, sell(200, 1));
+        if crosses_at_first {
+            s.rest(1, buy(100, 1));
+        }
+        s.order(0, Order { replaces: Some(old), ..Order::new(sell(100, 1), Gtc) });
+        s.run_for(20);
+        if !crosses_at_first {
+            s.rest(1, buy(100, 1));
+        }
+        let later = s.place(2, sell(100, 1), Ioc);
+        s.outcome(later).unwrap()
+    };
+    assert_eq!(later_order_gets(true), 0);
+    assert_eq!(later_order_gets(false), 0, "a later order passed the replacement");
+}
+
+#[test]
+fn so_has_one_that_crosses_an_offer_which_its_group_has_yet_to_hear_of() {
+    for it in BOTH_WAYS {
+        let mut s = Script::delaying((2, 3), FENCED);
+        let old = s.rest(0, it.offer(9, 1));
+        s.place(1, it.bid(0, 1), Gtc);
+        let new = s.order(0, Order { replaces: Some(old), ..Order::new(it.offer(0, 1), Gtc) });
+        s.run_for(1);
+        let later = s.place(2, it.offer(0, 1), Ioc);
+        assert_eq!([new, later].map(|id| s.outcome(id)), [Ok(1), Ok(0)], "{it:?}");
+        s.finish();
+    }
+}
+
+#[test]
+fn edits_that_cross_nothing_hold_up_no_claim_and_have_no_limit() {
+    let mut s = Script::on(with_delay((2, 3), 200), crate::harness::Conditions::CALM, 1);
+    s.rest(1, buy(100, 1));
+    let olds = Vec::from_iter((0..1_500).map(|_| s.place(0, sell(500, 1), Gtc)));
+    s.run_for(40);
+    let edit = |old| s.act(0, BASE, crate::endings::replacing(old, sell(400, 1), Gtc));
+    let edits = Vec::from_iter(olds.into_iter().map(edit));
+    s.run_for(10);
+    let (began, ioc) = (s.now, s.place(2, sell(100, 2), Ioc));
+    assert!(s.outcome(ioc) == Ok(1) && s.now - began < 30);
+    assert!(edits.into_iter().all(|id| s.outcome(id) == Ok(0)));
+    s.finish();
 }

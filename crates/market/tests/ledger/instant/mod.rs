@@ -70,7 +70,7 @@ fn judge_races(mix: Mix, seeds: &str) {
         all.lock().unwrap().push(known);
     });
     let all = all.into_inner().unwrap();
-    for (known, one_in) in [(GtcInParts, 80), (ReplacementInParts, 70), (RestsAcross, 1_000)] {
+    for (known, one_in) in [(GtcInParts, 80), (ReplacementInParts, 1_000), (RestsAcross, 1_000)] {
         let excused = all.iter().filter(|it| it.contains(&known)).count();
         assert!(excused <= all.len().div_ceil(one_in), "{known:?} excuses {excused} races");
     }
@@ -126,9 +126,15 @@ fn known_issue_a_gtc_that_misses_another_takes_effect_in_parts() {
 }
 
 #[test]
+fn no_replacement_takes_an_order_that_came_after_its_old_offer_had_closed() {
+    let seeds = [963, 977, 1_018, 1_105, 1_274, 1_608, 1_877, 2_159, 2_298];
+    seeds.into_iter().for_each(|it| assert_never(ReplacementInParts, Mix::Edits, it..it + 1));
+}
+
+#[test]
 #[should_panic(expected = "needs ReplacementInParts")]
 fn known_issue_an_order_falls_between_an_offer_and_its_replacement() {
-    assert_never(ReplacementInParts, Mix::Edits, 0..2_000);
+    assert_never(ReplacementInParts, Mix::Edits, 3_600..12_000);
 }
 
 #[test]
@@ -166,9 +172,8 @@ fn no_claim_stalls_behind_a_fence_that_has_its_answer() {
     assert_no_stall(186);
 }
 
-/// A place waits for an end, that for a line, the line for a match, and the match heeds the place (M2).
+/// A place would wait for an end, that for a line, the line for a match, and the match heed the place (M2).
 #[test]
-#[should_panic(expected = "stalls until a timer ends")]
-fn known_issue_a_ring_through_a_place_and_a_match_stands_for_a_second() {
+fn no_new_order_rests_unasked_beside_a_place_and_so_closes_a_ring() {
     (0..1_000).for_each(assert_no_stall);
 }
