@@ -16,6 +16,16 @@
 
 **Cost.** A second round trip for such a cancel, and about 90 bytes for each retry of an order.
 
-**Limit.** An id is a hash, so nobody can tell what a retry that never arrived was a retry of. Its cancel bars it, and says so. CCXT's cancel by client id covers that case.
-
 **Test.** `market` `client_ids::taking_back_a_retry_leads_to_the_first_try_and_shows_nothing_of_it`; `a_retrys_id_reduces_and_cancels_the_first_try`; Python `test_a_retrys_id_takes_back_the_first_try`.
+
+## A retry that never arrived
+
+Its cancel barred it, and the first try stayed. The Rust and Python clients now remember what they sent. If such a cancel or reduction finds no order, they take back their own earlier tries, and then the open order with that client id, market and price, if it is older and no larger.
+That costs one read whenever a cancel overtakes a named order. If the read fails, so does the call. Rust remembers 16,384 such tries, and Python those that have no outcome.
+
+The tests are `a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_and_no_other_order`, and `test_the_id_of_a_retry_that_never_arrived_takes_back_the_first_try` with the next.
+
+**Open, by proof, for any other program,** such as a second run of the command line. It and the ledger have only the id, which is a hash over a random 64-bit number. So a lost retry looks just like a lost first try of another order, whose cancel must close nothing. The answer says only that this id is barred.
+The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
+
+**Not fixed:** Python and HTTP do not follow a retry that a group answered in format 5. That format keeps no table of retries. Rust fetches the retry's answer, which works for 20 s.

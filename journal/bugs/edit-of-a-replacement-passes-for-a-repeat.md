@@ -13,6 +13,14 @@
 ## Once history is pruned
 
 The old size was then unknown, so a repeat took the first try's, and any edit that left out the size passed for it. The ledger's hash of a replacement now covers whether it kept its size, and the command asks the ledger.
-The cost is that an edit which names the old size, and one which leaves it out, are two actions. Nothing marks a price as kept, so with no history an edit that leaves out a price which the first try gave still gets that try's answer.
+The cost is that an edit which names the old size, and one which leaves it out, are two actions.
 
 **Test.** `market` `client_ids::an_edit_that_keeps_its_size_is_no_repeat_of_one_that_gave_a_size`.
+
+## With no price
+
+An edit that left out the price took the first try's, and so passed for one that had changed it. The command line now says `pruned`, and Python raises `MayHaveRun`. Both name the order that holds the id.
+The cost is that a true repeat of such an edit gets the same, once its old order is pruned. A mark for a kept price would have spared it, but a group of format 5 drops a request with a new mark.
+A fee, expiry or time in force that is left out is still taken from the first try.
+
+**Tests.** `an_edit_that_leaves_out_the_price_does_not_pass_for_a_repeat_once_its_order_is_pruned`, and `test_an_edit_with_no_price_does_not_pass_for_one_that_gave_it`.

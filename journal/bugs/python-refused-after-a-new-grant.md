@@ -11,6 +11,8 @@ One that was signed before the revocation stays `not_authorised`, and is not sig
 
 **Cost.** One round trip, once.
 
-**Left.** Another group that pays for a sweep cannot judge the home's stamp, so the first such sweep is still refused. Python then reads those groups, and the next runs.
+**Sweeps.** Another group that pays for a sweep cannot judge the home's stamp, so the first such sweep was still refused, in Rust too. Both libraries now read those groups before each sweep of a granted key.
+That costs such a sweep one round trip, if several groups pay for it. Comparing the two groups' clocks would have cost nothing, but a home that is ahead could then have a sweep signed again that its revocation had barred.
+The tests are `a_keys_first_sweep_runs_after_it_was_revoked_and_granted_again_in_another_payer` and `test_a_first_sweep_runs_after_a_new_grant_in_another_payer`.
 
 **Test.** `market` `rights::a_key_that_has_not_heard_of_its_revocation_and_new_grant_is_told_to_sign_again`.

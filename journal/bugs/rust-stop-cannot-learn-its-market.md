@@ -10,6 +10,8 @@
 
 **Fix.** They go by what the group has signed, though its members are unconfirmed. See [entry 570](../570-aiming-a-cancel-with-no-lease.md).
 
-**Left.** With no lease each step first waits out its 9 s, so a stop in a successor leaves after about 21 s. `/v1/prepare` needs `id:NUMBER` for a market that its broker has never looked up.
+**A stop in a successor** then left after about 21 s, since each step waited out its 9 s for a lease. Now the market is looked up beside the first stop, and only a client's first cancel waits. It had run after 10.5 s, in `a_stop_in_a_successor_waits_for_a_lease_only_once`.
+
+**Left.** `/v1/prepare` needs `id:NUMBER` for a market that its broker has never looked up.
 
 **Test.** `every_way_of_taking_back_reaches_its_group_with_no_lease`, on real peers.

@@ -451,3 +451,17 @@ async def test_a_named_order_learns_its_fate_though_brokers_go_on_turning_it_awa
     hide_answers(liar, "overloaded")
     order = await client.create_order(MARKET, "limit", "buy", 1, 20, client_id="named")
     assert order.status == "open"
+
+
+async def test_an_edit_with_no_price_does_not_pass_for_one_that_gave_it(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
+    old = await client.create_order(MARKET, "limit", "buy", "0.01", 10)
+    await asyncio.sleep(0.05)
+    edit = partial(client.edit_order, old.id, MARKET, "limit", "buy", "0.02", client_id="edit")
+    first = await edit(20)
+    liar.prune(old.timestamp + 1)
+    assert (await edit(20)).id == first.id
+    with pytest.raises(hl.MayHaveRun, match=first.id):
+        await edit()

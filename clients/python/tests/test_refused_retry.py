@@ -297,3 +297,33 @@ async def test_an_order_that_was_not_found_after_a_restart_never_trades(
         with pytest.raises(hl.OrderNotFound):
             await restarted.fetch_order_by_client_id("b", MARKET)
     assert not await trades_late(liar, held[0], seller)
+
+
+async def lost_bid(client: hl.Client, liar: Liar, price: int = 1000) -> tuple[str, Json]:
+    await give_up(bid(client, price), held := hold_requests(liar))
+    liar.instead.clear()
+    return client._sender.unanswered("b", None)[-1], held[0]
+
+
+@pytest.mark.parametrize("is_reduced", [False, True])
+async def test_the_id_of_a_retry_that_never_arrived_takes_back_the_first_try(
+    trader: NewTrader, liar: Liar, is_reduced: bool
+) -> None:
+    client = await trader([liar.url], patience=30)
+    first = await bid(client)
+    with pytest.raises(hl.OrderNotFound):
+        await client.cancel_order((await lost_bid(client, liar, 990))[0])
+    retry, _ = await lost_bid(client, liar)
+    await (client.reduce_order(retry, MARKET, "0.5") if is_reduced else client.cancel_order(retry))
+    left = [(it.id, float(it.amount)) for it in await client.fetch_open_orders()]
+    assert left == ([(first.id, 0.5)] if is_reduced else [])
+
+
+async def test_it_also_bars_a_first_try_that_is_still_on_its_way(
+    trader: NewTrader, liar: Liar
+) -> None:
+    seller, client = await trader(), await trader([liar.url], patience=30)
+    (_, first), (retry, _) = await lost_bid(client, liar), await lost_bid(client, liar)
+    with pytest.raises(hl.OrderNotFound):
+        await client.cancel_order(retry)
+    assert not await trades_late(liar, first, seller)

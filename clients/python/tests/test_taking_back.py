@@ -11,7 +11,7 @@ import pytest
 from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config
 from liar import Liar
-from test_refused_retry import deliver
+from test_refused_retry import deliver, give_up, hold_requests
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -273,3 +273,35 @@ async def test_a_cancel_has_its_sizes_though_its_order_was_not_open_when_looked_
     desk.patch.setattr("harbourline.ccxt.calls._SEARCH_WITHIN", 60, raising=False)
     said = await desk.bot.cancel_order(None, MARKET, NAMED)
     assert [said[it] for it in ("symbol", "amount", "filled")] == [MARKET, 0.1, 0.04]
+
+
+async def test_a_renewal_that_a_broker_holds_back_puts_off_no_switch(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], patience=30)
+    await client.create_order(MARKET, "limit", "sell", 1, 1000)
+    await client.cancel_all_orders_after(10_000, ["BTC"])
+    await give_up(client.cancel_all_orders_after(10_000, ["BTC"]), held := hold_requests(liar))
+    liar.instead.clear()
+    died = (await client.fetch_balance(["BTC"]))["BTC"].timestamp
+    await asyncio.sleep(7)
+    await deliver(liar, held[0])
+    while (balance := (await client.fetch_balance(["BTC"]))["BTC"]).used:
+        assert balance.timestamp < died + 16_000, "the switch counts from the late renewal"
+        await asyncio.sleep(0.2)
+
+
+async def test_a_first_sweep_runs_after_a_new_grant_in_another_payer(
+    dev: Dev, trader: NewTrader
+) -> None:
+    owner, maker, key = await trader(), await trader(), hl.Key.generate()
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await maker.create_order(MARKET, "limit", "buy", 1, 900)
+    await owner.grant_key(key.public)
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
+        await bot.fetch_balance()
+        # The sweep's home is BTC.
+        await owner.revoke_key(key.public, ["EUR"])
+        await owner.grant_key(key.public, ["EUR"])
+        legs = [hl.Leg(MARKET, "buy", "0.1", 1000), hl.Leg(MARKET, "sell", "0.1", 900)]
+        assert len(await bot.sweep(legs)) == 2

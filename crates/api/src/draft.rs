@@ -4,16 +4,13 @@ use crate::call::{malformed, parse};
 use crate::error::{Code, Result};
 use crate::render::text;
 use base64::prelude::*;
-use harbourline_client::{Options, admitting_group};
+use harbourline_client::{Options, VALID_FOR_MS, admitting_group};
 use harbourline_types::{
     Account, Action, ActionId, Asset, ClientId, Fee, Genesis, GroupId, Memo, Millis, Order,
     PublicKey, Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-
-/// Long enough for a person to sign by hand.
-const VALID_FOR_MS: Millis = 30_000;
 
 /// The body of `/v1/prepare`.
 #[derive(Deserialize)]
@@ -382,7 +379,7 @@ mod tests {
         let limit = Limit { market: MarketId(0), side: Side::Buy, price: 25, lots: 30 };
         let order =
             Order { limit, tif: TimeInForce::Gtc, expires_at: None, replaces: None, fee: None };
-        assert_eq!((request.group, request.admit_by), (GroupId(1), 31_000));
+        assert_eq!((request.group, request.admit_by), (GroupId(1), 16_000));
         assert_eq!(request.actions[0].1, Action::Place(order));
         assert_eq!(request.extras, [(0, Extra::ClientId(7.into())), (0, Extra::FirstTried(5))]);
     }

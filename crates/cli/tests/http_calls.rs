@@ -4,6 +4,7 @@ mod answers;
 mod calling;
 mod door;
 mod doubting;
+mod taking_back;
 
 use base64::prelude::*;
 use calling::{Api, account, column, items, once, order};

@@ -253,6 +253,20 @@ fn an_export_undoes_the_trades_fees_and_pooled_payments_that_came_after_its_time
     });
 }
 
+/// Has every member of the EUR group prune all history so far.
+async fn prune_eur(api: &Api, client: &Client) {
+    let paid_by = client.health(EUR).await.unwrap().proof.header().height;
+    let has_pruned = |peer| {
+        let data = api.dir.path().join(format!("net/peers/{peer}"));
+        let status = harbourline_node::admin::status_as_json(&data).unwrap();
+        status["peer"]["history"]["first_height"].as_u64() > Some(paid_by)
+    };
+    for round in (0..).take_while(|_| !(4..8).all(has_pruned)) {
+        assert!(round < 2_000, "nothing is pruned");
+        assert_eq!(flood(client, 1, plain((0..500).map(|_| pay(2, BOND)))).await, []);
+    }
+}
+
 #[test]
 fn an_export_proves_a_pool_whose_earlier_payments_are_pruned() {
     let mut api = Api::start();
@@ -265,16 +279,7 @@ fn an_export_proves_a_pool_whose_earlier_payments_are_pruned() {
         let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
         assert_eq!(flood(&client, 0, plain([pay(9, 1_000_000)].into_iter())).await, []);
         trickle(&client, 300).await;
-        let paid_by = client.health(EUR).await.unwrap().proof.header().height;
-        let has_pruned = |peer| {
-            let data = api.dir.path().join(format!("net/peers/{peer}"));
-            let status = harbourline_node::admin::status_as_json(&data).unwrap();
-            status["peer"]["history"]["first_height"].as_u64() > Some(paid_by)
-        };
-        for round in (0..).take_while(|_| !(4..8).all(has_pruned)) {
-            assert!(round < 2_000, "nothing is pruned");
-            assert_eq!(flood(&client, 1, plain((0..500).map(|_| pay(2, BOND)))).await, []);
-        }
+        prune_eur(&api, &client).await;
         let time = moment(&client).await;
         trickle(&client, 5).await;
         let everyone = (0..10).map(|number| trader_key(number).public()).collect();
@@ -290,4 +295,24 @@ fn an_export_proves_a_pool_whose_earlier_payments_are_pruned() {
             assert!(less.and_then(|it| of_payee(&it)) <= Some(1_000_300));
         }
     });
+}
+
+#[test]
+fn an_edit_that_leaves_out_the_price_does_not_pass_for_a_repeat_once_its_order_is_pruned() {
+    let mut api = Api::start();
+    (4..8).for_each(|peer| api.restart(peer, |config| config.history_retention_mb = Some(1)));
+    let as_bob = |line: &str| {
+        let common = "--genesis net/genesis.json --key net/setup/bob.key --json";
+        let output = api.command(&Vec::from_iter(line.split(' ').chain(common.split(' '))));
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
+    };
+    let old = as_bob("buy BTC/EUR 1 100")["id"].take();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        prune_eur(&api, &Client::connect(api.genesis.clone(), Default::default()).unwrap()).await
+    });
+    let edit = format!("edit {} --size 2 --client-id a", old.as_str().unwrap());
+    let first = as_bob(&format!("{edit} --price 200"));
+    assert_eq!(as_bob(&format!("{edit} --price 200"))["repeat"], true);
+    let other = as_bob(&edit);
+    assert_eq!((other["status"].as_str(), &other["id"]), (Some("pruned"), &first["id"]), "{other}");
 }

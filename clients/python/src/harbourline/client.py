@@ -64,6 +64,7 @@ from .switch import Switch
 from .tasks import running
 from .times import Receipts
 from .trades import MOST_FEE_PPM
+from .tries import Retry
 from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
@@ -244,6 +245,9 @@ class Client(Reader):
             old.status != "open" or result.reason is wire.Reason.NOTHING_TO_REPLACE
         ):
             raise OrderNotFound(f"{id} is not an open order of this account")
+        # Its price is the holder's own, so it would fit even if that had changed the price.
+        if old.id != id and price is None and isinstance(result, Order | AlreadyRan):
+            raise MayHaveRun(old.id)
         # Without the old order's request, a repeat may sign other terms than its first try did.
         is_guess = old.status != "open" and old.time_in_force is None
         # An amount that is taken from the first try's order may have been reduced since.
@@ -480,6 +484,7 @@ class Client(Reader):
     async def _reduce(self, id: str, symbol: str, amount: Amount) -> Reduction | Cancellation:
         order, market = self._action_id(id), self.network.market(symbol)
         action = wire.Reduce(order, market.number, market.size.count(amount))
+        (retry,) = self._sender.retries([order])
         (said,) = await self.batch([(order.group, action)])
         if isinstance(said, RanAs):
             return await self._reduce(said.first, symbol, amount)
@@ -489,6 +494,9 @@ class Client(Reader):
                 return await self._reduce(id, symbol, amount)
             raise BadRequest(f"{id} is no order in {symbol}")
         if isinstance(said, Refused) and said.reason is wire.Reason.NOTHING_TO_REPLACE:
+            reduce = partial(self._reduce, symbol=symbol, amount=amount)
+            if retry and (result := await self._by_first_try(retry, reduce)):
+                return _raising(result)
             raise OrderNotFound(f"{id} is not an open order of this account")
         answer = _raising(said)
         if not isinstance(it := answer.record, r.Reduced):
@@ -509,6 +517,7 @@ class Client(Reader):
         orders = [self._action_id(id) for id in ids]
         for id in ids:
             self._resting.pop(id, None)
+        retries = {n: it for n, it in enumerate(self._sender.retries(orders)) if it}
         outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
         results = [_cancellation(each) if isinstance(each, Answer) else each for each in outcomes]
         if firsts := {n: it.first for n, it in enumerate(results) if isinstance(it, RanAs)}:
@@ -516,9 +525,44 @@ class Client(Reader):
             done = await self.cancel_orders(distinct, return_errors=True)
             by_id = dict(zip(distinct, done, strict=True))
             results = [by_id[firsts[n]] if n in firsts else it for n, it in enumerate(results)]
+        if lost := [n for n in retries if isinstance(results[n], OrderNotFound)]:
+            by_name = (self._by_first_try(retries[n], self.cancel_order, ids) for n in lost)
+            for n, result in zip(lost, await asyncio.gather(*by_name), strict=True):
+                results[n] = result or results[n]
         if not return_errors and any(isinstance(each, HarbourlineError) for each in results):
             raise CancelFailed(ids, results)
         return results
+
+    async def _by_first_try(
+        self, retry: Retry, take_back: Callable[[str], Awaitable[T]], done: Sequence[str] = ()
+    ) -> T | HarbourlineError | None:
+        """Takes back the first try of a retry that its group has not had, if that is open (O9)."""
+        asset = self.network.assets[retry.id.group]
+        try:
+            # That one goes on to those before it.
+            for earlier in retry.earlier[-1:]:
+                return None if earlier in done else await take_back(earlier)
+            which = r.Named(self._sender.signer, retry.client_id)
+            async with self._brokers.before_signing(f"the {asset.symbol} group"):
+                held = await read_orders(self._brokers, self._owner, asset, which)
+            for first in (it for it in held if self._is_first_try(it, retry)):
+                return await take_back(first.id)
+        except OrderNotFound:
+            pass
+        except HarbourlineError as error:
+            return error
+        return None
+
+    def _is_first_try(self, held: Order, retry: Retry) -> bool:
+        if not isinstance(retry.action, wire.Place):
+            return False
+        market = self.network.markets[(limit := retry.action.limit).market]
+        return (
+            self._action_id(held.id).admit_by <= retry.id.admit_by
+            and (held.symbol, held.price) == (market.symbol, market.price.show(limit.price))
+            # It may have been reduced since.
+            and held.amount <= market.size.show(limit.lots)
+        )
 
     async def cancel_all_orders(self, symbol: str | None = None) -> Stop:
         """Closes every order, in one market or all, and says how many.

@@ -49,6 +49,11 @@ class GroupClocks:
             return None
         return known.least + Instant.now().monotonic
 
+    def time_at_most(self, group: int) -> int | None:
+        """A time that the group has yet to pass. A broker can only make it later."""
+        known = self._known(group)
+        return None if known is None else max(known.least, known.most) + Instant.now().monotonic + 1
+
     def time_at(self, group: int, moment: Instant) -> int | None:
         """What the group's last answer shows of its time at an earlier `moment`."""
         known = self._known(group)

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache, partial
+from itertools import takewhile
 
 from . import _native, wire
 from . import records as r
@@ -40,7 +41,7 @@ from .room import wait_for_room
 from .sealing import Sealers
 from .submitting import Progress, Submission
 from .tasks import running
-from .tries import Name, Tries, names_in
+from .tries import Name, Retry, Tries, names_in
 from .wire import Action, Extra, SignedRequest
 from .withdrawals import Withdrawals
 
@@ -212,6 +213,18 @@ class Sender:
         name = self._tries.name_of_order(id)
         return name.text if name and name[:2] == (self._owner, self.signer) else None
 
+    def retries(self, orders: Sequence[wire.Id]) -> list[Retry | None]:
+        """An order that has no outcome may be a retry that never arrives."""
+        times = self._tries.admit_times()
+        return [self._retry(it) if it.admit_by in times else None for it in orders]
+
+    def _retry(self, id: wire.Id) -> Retry | None:
+        if not (client_id := self.client_id_of(id)):
+            return None
+        tries = dict(self._tries.orders_under(Name(self._owner, self.signer, id.group, client_id)))
+        earlier = [str(it) for it in takewhile(id.__ne__, tries) if tries[it] == tries.get(id)]
+        return Retry(id, client_id, tries[id], earlier) if id in tries else None
+
     def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
         """It is not safe to sign anew while an earlier try under `client_id` may have run."""
         meant = self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)
@@ -366,6 +379,7 @@ class Sender:
             (payer, self._overtaking.cite(payer, clocks.heights[payer], sequence, stops))
             for payer in sorted({group, *others})
         )
+        items = [self._dated(item) for item in items]
         request = wire.Request(
             self._owner,
             self.signer,
@@ -380,6 +394,13 @@ class Sender:
             return covered
         return SignedRequest(request, self._key.sign(network.message(Domain.REQUEST, request)))
 
+    def _dated(self, item: Item) -> Item:
+        """So whoever holds back an arming does not put off the switch (O8)."""
+        if isinstance(item[1], wire.CancelAllAfter) and item[1] != _DISARM and not item[2:]:
+            date = self._brokers.clocks.time_at_most(item[0])
+            return item if date is None else (item[0], item[1], wire.FirstTried(date))
+        return item
+
     def _other_payers(self, home: int, action: Action) -> set[int]:
         markets = self._brokers.network.markets
         limits = [leg.limit for leg in action.legs] if isinstance(action, wire.Sweep) else []
@@ -387,8 +408,11 @@ class Sender:
 
     async def _hear_from(self, payer: int) -> None:
         """If it is out of reach, the sweep's home will say so."""
+        asset = self._brokers.network.assets[payer]
+        # A granted key must cite its last revocation there, which may be news (O5).
+        read: Awaitable[object] = self._read_time(asset) if self.signer else self.group_time(payer)
         with suppress(TimeoutError, Unavailable):
-            await asyncio.wait_for(self.group_time(payer), _OTHER_PAYERS_WITHIN)
+            await asyncio.wait_for(read, _OTHER_PAYERS_WITHIN)
 
     async def _learn_locks(self, group: int, protects: bool) -> None:
         """A cancel goes plain if no locks can be believed (T3)."""

@@ -43,6 +43,15 @@ class Name(NamedTuple):
     text: str
 
 
+class Retry(NamedTuple):
+    """An order with no outcome, and the ids of its earlier tries that have none either."""
+
+    id: wire.Id
+    client_id: str
+    action: wire.Action
+    earlier: list[str]
+
+
 @dataclass(eq=False)
 class _Try:
     name: Name
@@ -109,6 +118,9 @@ class Tries:
                 self._held[it.name].remove(it)
                 if not self._held[it.name]:
                     del self._held[it.name]
+
+    def admit_times(self) -> set[int]:
+        return {it.signed.request.admit_by for line in self._unknown.values() for it in line}
 
     def name_of_order(self, id: wire.Id) -> Name | None:
         tries = (it for line in self._unknown.values() for it in line)

@@ -7,7 +7,7 @@ import { message, secretKey, signature } from "./keys.js";
 import { asksOnly, place, request, takeBack } from "./request.js";
 
 /** As long as `/v1/prepare` allows. */
-const VALID_FOR_MS = 30_000;
+const VALID_FOR_MS = 15_000;
 const NEW_NETWORK = "this broker now serves a new network";
 
 /**

@@ -7,7 +7,7 @@ use super::report::Report;
 use super::show;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::{Answer, Client, Edit, Effect, Error, Options, admitting_group};
+use harbourline_client::{Answer, Client, Delay, Edit, Effect, Error, Options, admitting_group};
 use harbourline_console::eprintln;
 use harbourline_types::{
     Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Memo, Order, Reason, Side, SweepLeg,
@@ -332,7 +332,17 @@ impl EditOrder {
                     error: Error::NotOpen(self.order).into(),
                 },
             };
-            self.acting.attempt(&client, intent, options).await
+            // With the holder's own price it would fit, even if that one had changed the price.
+            let is_guess = self.price.is_none() && matches!(intent, Intent::Recall { .. });
+            let mut attempt = self.acting.attempt(&client, intent, options).await?;
+            if let (true, Ok(answer)) = (is_guess, &attempt.result) {
+                let id = match answer.facts.effect {
+                    Effect::Duplicate { first, .. } => first,
+                    _ => answer.id,
+                };
+                attempt.result = Err(Error::Delayed { id, delay: Delay::Pruned });
+            }
+            anyhow::Ok(attempt)
         };
         for _ in 1..Edit::TRIES {
             let attempt = try_once().await?;

@@ -296,3 +296,28 @@ fn a_key_ends_no_offer_in_an_asset_where_it_has_no_grant() {
     network.ok(&sale);
     assert_eq!(sides(), ["sell"]);
 }
+
+#[test]
+fn a_stop_in_a_successor_waits_for_a_lease_only_once() {
+    let mut network = Network::found(17833);
+    network.start_all();
+    network.decide(&format!("market open BTC/EUR {STEPS}"), &["BTC", "EUR"]);
+    network.ok("buy BTC/EUR 3 20 --key buyer");
+    network.signal_btc("STOP");
+    let stop =
+        format!("cancel-all --market BTC/EUR --key buyer --broker EUR/0 {}", network.afresh());
+    let (started, two_waits) = (std::time::Instant::now(), Duration::from_secs(18));
+    std::thread::scope(|scope| {
+        scope.spawn(|| network.run(&stop).unwrap_err());
+        // This program has the lease that it saved before.
+        loop {
+            let asked_after = started.elapsed();
+            if network.json("orders --asset EUR --key buyer --broker EUR/0 --json") == json!([]) {
+                break;
+            }
+            assert!(asked_after < two_waits, "the stop has yet to leave");
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        println!("the stop had run after {:?}", started.elapsed());
+    });
+}

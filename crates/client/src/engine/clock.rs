@@ -19,6 +19,8 @@ const MAX_SLIP_MS: u64 = 250;
 pub struct GroupClock {
     /// The group's time less our monotonic clock, in milliseconds.
     offset: Option<i128>,
+    /// The most that it can be, by the last answer.
+    most_offset: i128,
     /// When the group last answered.
     synced: Option<Now>,
     /// The latest time in any of its headers, and when that came.
@@ -56,6 +58,7 @@ impl GroupClock {
     /// The group said `time` in answer to a question that was first sent at `asked`.
     pub fn answered(&mut self, time: Millis, asked: Micros, now: Now) {
         self.offset = self.offset.min(Some(offset(time, asked)));
+        self.most_offset = offset(time, asked);
         (self.synced, self.asked) = (Some(now), self.asked.max(asked));
         self.cited_since = self.cited_since.max(Some(asked));
     }
@@ -65,6 +68,12 @@ impl GroupClock {
             let age = now.monotonic.saturating_sub(then.monotonic) / 1000;
             age <= FRESH_FOR_MS && now.wall.abs_diff(then.wall.saturating_add(age)) <= MAX_SLIP_MS
         })
+    }
+
+    /// A time that the group has yet to pass, if it has answered lately. A broker can only make it later.
+    pub fn time_at_most(&self, now: Now) -> Option<Millis> {
+        let most = (self.most_offset + i128::from(now.monotonic.div_ceil(1000))).try_into().ok()?;
+        self.is_fresh(now).then(|| self.time(now).max(most))
     }
 
     pub fn time(&self, now: Now) -> Millis {

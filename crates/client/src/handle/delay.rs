@@ -91,14 +91,33 @@ impl Client {
         }
     }
 
+    /// Ends once another call has waited in vain for a lease, and there is still none. So only the first
+    /// cancel waits for one (T3).
+    pub(super) async fn until_still_unconfirmed(&self, group: GroupId) -> Error {
+        let look = move |hub: &mut super::Hub| {
+            hub.unconfirmed.contains(&group) && hub.driver.core().is_unconfirmed(group)
+        };
+        loop {
+            tokio::time::sleep(super::trade::POLL_GAP).await;
+            match self.call(look).await {
+                Ok(false) => {}
+                ended => return ended.err().unwrap_or(Error::Unconfirmed),
+            }
+        }
+    }
+
     /// Reads a group's time, before an action for it is signed.
     pub(super) async fn learn_time(&self, group: GroupId) -> Result<(), Error> {
         let timeout = self.read_timeout.min(self.explain_after);
-        let Err(error) = self.with_timeout(timeout).health(group).await else { return Ok(()) };
+        let Err(error) = self.with_timeout(timeout).health(group).await else {
+            self.tell(move |hub| _ = hub.unconfirmed.remove(&group));
+            return Ok(());
+        };
         let is_cut_off = match error {
             Error::Unconfirmed | Error::Timeout
                 if self.call(move |hub| hub.driver.core().is_unconfirmed(group)).await? =>
             {
+                self.tell(move |hub| _ = hub.unconfirmed.insert(group));
                 return Err(Error::Unconfirmed);
             }
             Error::Unconfirmed | Error::Unserved(Unserved::Rejected(Reason::GroupUnreachable)) => {

@@ -55,6 +55,8 @@ struct Subscriber {
 pub struct Hub {
     pub driver: Driver,
     pub tries: Tries,
+    /// The groups whose time could last not be learnt for want of a lease.
+    pub unconfirmed: std::collections::BTreeSet<harbourline_types::GroupId>,
     pub switches: Switches,
     pub crowded: watch::Sender<Vec<GroupId>>,
     actions: HashMap<ActionId, Awaited>,
@@ -67,7 +69,18 @@ pub struct Hub {
 impl Hub {
     pub fn new(driver: Driver) -> Hub {
         let (tries, switches, crowded, actions, seals, replies, wishes, feeds) = Default::default();
-        Hub { driver, tries, switches, crowded, actions, seals, replies, wishes, feeds }
+        Hub {
+            driver,
+            unconfirmed: Default::default(),
+            tries,
+            switches,
+            crowded,
+            actions,
+            seals,
+            replies,
+            wishes,
+            feeds,
+        }
     }
 
     pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Command>) {
@@ -195,7 +208,7 @@ impl Hub {
     fn route(&mut self, event: Event) {
         match event {
             Event::Outcome { id, outcome, .. } => {
-                self.tries.end(id);
+                self.tries.note_outcome(id, &outcome);
                 self.switches.note_outcome(id, &outcome);
                 for waiter in self.actions.remove(&id).into_iter().flat_map(|a| a.waiters) {
                     drop(waiter.sender.send(Ok(outcome.clone())));

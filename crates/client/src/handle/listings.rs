@@ -5,7 +5,9 @@ use crate::{Certified, Delay, Trader};
 use harbourline_types::{
     Action, GroupId, Listing, MarketId, MarketState, Query, Reading, Reason, Side, UnknownName,
 };
+use std::pin::pin;
 use std::time::Duration;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,6 +16,8 @@ const GAP: Duration = Duration::from_millis(1);
 pub(super) const LOOK_WITHIN: Duration = Duration::from_secs(3);
 /// How long a broker has to greet a new client, with its hints.
 const GREET_WITHIN: Duration = Duration::from_secs(1);
+/// How long a stop may go unanswered before its market is looked up.
+const DOUBT_AFTER: Duration = Duration::from_secs(1);
 /// How often a stream asks whether its market has a successor.
 const CONFIRM_EVERY: Duration = Duration::from_secs(2);
 
@@ -136,26 +140,43 @@ impl Client {
             let groups = [pair.base, pair.quote];
             self.act_in_turn(trader, |_| Action::CancelAll { market }, &groups, sequence).await
         };
-        if let Ok((market, _)) = self.genesis.find_market(name) {
+        let Ok((market, _)) = self.genesis.find_market(name) else {
+            return Ok(stop(self.market_to_stop(name).await?).await);
+        };
+        let (ended, end) = oneshot::channel();
+        let known = async {
             let results = stop(market).await;
-            let any = |is_it: fn(&Error) -> bool| {
-                results.iter().any(|it| it.1.as_ref().is_err_and(is_it))
-            };
-            let is_delisted =
-                any(|it| matches!(it, Error::Refused { reason: Reason::MarketDelisted, .. }));
-            if !is_delisted
-                && !any(|it| matches!(it, Error::Delayed { delay: Delay::Unconfirmed, .. }))
-            {
-                return Ok(results);
-            }
+            _ = ended.send(());
+            results
+        };
+        // A group that is silent, or cannot be believed, holds up no stop in a successor.
+        let successor = async {
+            _ = timeout(DOUBT_AFTER, end).await;
             let present = self.market_to_stop(name).await?;
-            return Ok(if is_delisted || present != market {
-                stop(present).await
-            } else {
-                results
-            });
+            Ok::<_, Error>(if present == market { None } else { Some(stop(present).await) })
+        };
+        let (mut known, mut successor) = (pin!(known), pin!(successor));
+        let (results, has_looked) = tokio::select! {
+            biased;
+            results = &mut known => (results, false),
+            found = &mut successor => match found {
+                Ok(Some(results)) => return Ok(results),
+                _ => (known.await, true),
+            },
+        };
+        let any =
+            |is_it: fn(&Error) -> bool| results.iter().any(|it| it.1.as_ref().is_err_and(is_it));
+        let is_delisted =
+            any(|it| matches!(it, Error::Refused { reason: Reason::MarketDelisted, .. }));
+        if !is_delisted && !any(|it| matches!(it, Error::Delayed { delay: Delay::Unconfirmed, .. }))
+        {
+            return Ok(results);
+        } else if !has_looked && let Some(results) = successor.await? {
+            return Ok(results);
         }
-        Ok(stop(self.market_to_stop(name).await?).await)
+        // That look may have come too soon.
+        let present = self.market_to_stop(name).await?;
+        Ok(if is_delisted || present != market { stop(present).await } else { results })
     }
 
     async fn market_to_stop(&self, name: &str) -> Result<MarketId, Error> {

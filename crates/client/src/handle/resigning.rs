@@ -19,7 +19,7 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let (mut actions, _) = self.line_up(vec![(action, options)]).await?;
+        let (mut actions, _) = self.line_up(trader, vec![(action, options)]).await?;
         let (started, mut tries) = (Instant::now(), 0);
         loop {
             let sent =
@@ -44,7 +44,7 @@ impl Client {
                 return result;
             }
             // A sweep may have lacked the height of another payer.
-            let Ok((again, _)) = self.line_up(actions).await else { return result };
+            let Ok((again, _)) = self.line_up(trader, actions).await else { return result };
             actions = again;
         }
     }

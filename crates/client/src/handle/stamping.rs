@@ -3,7 +3,7 @@
 
 use super::{Client, Error};
 use crate::engine::HEIGHTS_WITHIN;
-use crate::{Options, admitting_group};
+use crate::{Options, Trader, admitting_group};
 use harbourline_types::{Action, GroupId, Millis, Request, Seen, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -59,11 +59,20 @@ impl Client {
     }
 
     async fn read_each(&self, groups: BTreeSet<GroupId>) -> Result<(), Error> {
-        self.failures_to_read(groups).await.into_values().next().map_or(Ok(()), Err)
+        self.failures_to_read(groups, false).await.into_values().next().map_or(Ok(()), Err)
     }
 
-    async fn failures_to_read(&self, groups: BTreeSet<GroupId>) -> BTreeMap<GroupId, Error> {
-        let read = |client: Client, group| async move { client.learn_time(group).await };
+    async fn failures_to_read(
+        &self,
+        groups: BTreeSet<GroupId>,
+        for_cancels: bool,
+    ) -> BTreeMap<GroupId, Error> {
+        let read = |client: Client, group| async move {
+            tokio::select! {
+                learnt = client.learn_time(group) => learnt,
+                error = client.until_still_unconfirmed(group), if for_cancels => Err(error),
+            }
+        };
         let reads = self.in_each(&Vec::from_iter(groups), read).await;
         reads.into_iter().filter_map(|(group, read)| Some((group, read.err()?))).collect()
     }
@@ -78,8 +87,12 @@ impl Client {
     /// If that fails, it gives the cancels that can go all the same, and the positions of the rest.
     pub(super) async fn line_up(
         &self,
+        trader: &Trader,
         mut actions: Vec<(Action, Options)>,
     ) -> Result<(Vec<(Action, Options)>, Vec<usize>), Error> {
+        // It must cite its last revocation in each payer, and only a sweep's home could say that it lacks
+        // nothing else (O5).
+        let is_granted = trader.signer.is_some_and(|key| key != trader.owner);
         let lined_up = self.call(move |hub| {
             let now = hub.driver.now();
             let (core, mut needed, mut wanted) =
@@ -90,7 +103,7 @@ impl Client {
                 needed
                     .extend(home.filter(|home| action.reverses() || !core.knows_time(now, *home)));
                 let others = action.payers(core.genesis()).filter(|payer| Some(*payer) != home);
-                wanted.extend(others.filter(|payer| !core.knows_stops(now, *payer)));
+                wanted.extend(others.filter(|payer| is_granted || !core.knows_stops(now, *payer)));
             }
             (actions, needed, wanted)
         });
@@ -98,7 +111,9 @@ impl Client {
         if needed.is_empty() && wanted.is_empty() {
             return Ok((actions, Vec::new()));
         }
-        let (failures, ()) = tokio::join!(self.failures_to_read(needed), self.try_to_read(wanted));
+        let only_cancels = actions.iter().all(|(it, _)| it.is_protective() && !it.reverses());
+        let (failures, ()) =
+            tokio::join!(self.failures_to_read(needed, only_cancels), self.try_to_read(wanted));
         let Some(error) = failures.values().next() else { return Ok((actions, Vec::new())) };
         let goes = |(action, options): &(Action, Options)| {
             let home = admitting_group(&self.genesis, action, options.group);

@@ -2,7 +2,7 @@
 
 use super::past::unless_pruned;
 use super::resigning::is_arming;
-use super::tries::Earlier;
+use super::tries::{Earlier, found_no_order};
 use super::{Client, Error, Everywhere};
 use crate::{Answer, Delay, Effect, Options, Outcome, Signed, SubmitError, Trader, Unserved};
 use harbourline_types::{
@@ -237,7 +237,7 @@ impl Client {
         trader: &Trader,
         actions: Vec<(Action, Options)>,
     ) -> Result<Vec<Result<Sent, SubmitError>>, Error> {
-        let (actions, held_back) = self.line_up(actions).await?;
+        let (actions, held_back) = self.line_up(trader, actions).await?;
         let armings = Vec::from_iter(actions.iter().map(|it| is_arming(&it.0).then(|| it.clone())));
         let sent = self.dispatch(trader, actions).await?.into_iter().zip(armings);
         let follow = |(sent, arming): (Result<Sent, _>, _)| match arming {
@@ -361,7 +361,12 @@ impl Client {
         options: Options,
     ) -> Result<Answer, Error> {
         let result = self.act_in_time(trader, action.clone(), options).await;
+        let options = Options { client_id: None, first_tried: None, ..options };
         let first = match &result {
+            _ if found_no_order(&result) && !action.is_bar() => {
+                let by_name = Box::pin(self.take_back_by_name(trader, &action, options));
+                return by_name.await?.map_or(result, Ok);
+            }
             Err(Error::RanAs { first, .. }) => Some(*first),
             Ok(Answer { id, record: Record::NothingToCancel { fate, .. }, .. })
                 if !action.is_bar() =>
@@ -372,7 +377,6 @@ impl Client {
             _ => None,
         };
         let Some(first) = first else { return result };
-        let options = Options { client_id: None, first_tried: None, ..options };
         self.act_in_time(trader, action.taking_back(first), options).await
     }
 

@@ -4,14 +4,19 @@
 //! that is never admitted learns nothing of the first.
 
 use super::{Client, Error};
-use crate::{Answer, Trader};
-use harbourline_types::{Account, Action, ActionId, ClientId, Fate, GroupId, Request};
+use crate::{Answer, Options, Outcome, Trader};
+use harbourline_types::{
+    Account, Action, ActionId, ClientId, Fate, GroupId, Limit, OrderDetail, Query, Reading, Reason,
+    Record, Request, Which,
+};
 use hashbrown::HashMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// Longer than any try can be admitted for. By then the ledger itself knows of one that ran.
 const KEPT_FOR: Duration = Duration::from_secs(300);
+const MOST_UNPLACED: usize = 16_384;
 const POLL_GAP: Duration = Duration::from_millis(200);
 
 /// A client id, with what it is unique within.
@@ -25,6 +30,8 @@ type Asked = (Action, bool, Option<harbourline_types::Memo>);
 pub struct Tries {
     by_name: HashMap<Name, Vec<(ActionId, Asked)>>,
     sent: HashMap<ActionId, (Name, Instant)>,
+    /// The orders that did not run themselves, as far as is known, oldest first. Each may be a retry.
+    unplaced: VecDeque<(ActionId, Name, Asked)>,
 }
 
 /// The tries that had no outcome when a retry was signed, each with whether it is the same action.
@@ -48,22 +55,92 @@ impl Tries {
         (!earlier.is_empty()).then(|| Earlier(trader.clone(), earlier))
     }
 
-    pub fn end(&mut self, id: ActionId) {
-        let Some((name, _)) = self.sent.remove(&id) else { return };
+    fn end(&mut self, id: ActionId) -> Option<(Name, Asked)> {
+        let (name, _) = self.sent.remove(&id)?;
         let line = self.by_name.entry(name).or_default();
-        line.retain(|(other, _)| *other != id);
+        let ended = line.extract_if(.., |(other, _)| *other == id).next();
         if line.is_empty() {
             self.by_name.remove(&name);
         }
+        Some((name, ended?.1))
+    }
+
+    fn end_unplaced(&mut self, id: ActionId) {
+        if let Some((name, asked)) = self.end(id).filter(|(_, asked)| asked.0.is_order()) {
+            self.unplaced.push_back((id, name, asked));
+            self.unplaced.drain(..self.unplaced.len().saturating_sub(MOST_UNPLACED));
+        }
+    }
+
+    pub fn note_outcome(&mut self, id: ActionId, outcome: &Outcome) {
+        match outcome {
+            Outcome::Answered(it) if !matches!(it.record, Record::Duplicate(_)) => _ = self.end(id),
+            _ => self.end_unplaced(id),
+        }
+    }
+
+    /// If the order `id` may be a retry: its client id, its action, and its earlier tries with no outcome.
+    fn before(&self, id: ActionId) -> Option<(ClientId, Action, Vec<ActionId>)> {
+        let line = |name: &Name| self.by_name.get(name).into_iter().flatten();
+        let (name, asked) = match self.sent.get(&id) {
+            Some((name, _)) => (name, &line(name).find(|it| it.0 == id)?.1),
+            None => self.unplaced.iter().rfind(|it| it.0 == id).map(|it| (&it.1, &it.2))?,
+        };
+        let earlier = line(name).take_while(|it| it.0 != id && it.0.admit_by <= id.admit_by);
+        let earlier = earlier.filter(|it| it.1 == *asked).map(|it| it.0).collect();
+        asked.0.is_order().then(|| (name.2, asked.0.clone(), earlier))
     }
 
     pub fn forget_old(&mut self) {
         let old = self.sent.iter().filter(|(_, (_, at))| at.elapsed() > KEPT_FOR);
-        Vec::from_iter(old.map(|(id, _)| *id)).into_iter().for_each(|id| self.end(id));
+        Vec::from_iter(old.map(|(id, _)| *id)).into_iter().for_each(|id| self.end_unplaced(id));
     }
 }
 
 impl Client {
+    /// Takes back the first try of the order that `action` names, if this client sent that as a retry which
+    /// its group has not had. `None` if no first try is open.
+    pub(super) async fn take_back_by_name(
+        &self,
+        trader: &Trader,
+        action: &Action,
+        options: Options,
+    ) -> Result<Option<Answer>, Error> {
+        let Some(retry) = action.taken_back() else { return Ok(None) };
+        let Some((client_id, order, earlier)) =
+            self.call(move |hub| hub.tries.before(retry)).await?
+        else {
+            return Ok(None);
+        };
+        for first in earlier {
+            match self.act_in_time(trader, action.taking_back(first), options).await {
+                Err(Error::RanAs { first, .. }) => {
+                    return self
+                        .act_in_time(trader, action.taking_back(first), options)
+                        .await
+                        .map(Some);
+                }
+                result if found_no_order(&result) => {}
+                result => return result.map(Some),
+            }
+        }
+        let Action::Place(order) = order else { return Ok(None) };
+        let which = Which::Named { signer: trader.signer, client_id: client_id.into() };
+        let query = Query::Orders { owner: trader.account(), which };
+        let Reading::Orders(open) = self.reading_as(trader).read(retry.group, query).await?.value
+        else {
+            return Err(Error::Nonsense);
+        };
+        // It may have been reduced since.
+        let is_first = |OrderDetail { open, .. }: &&OrderDetail| {
+            open.id.admit_by <= retry.admit_by
+                && open.limit
+                    == Limit { lots: open.limit.lots.min(order.limit.lots), ..order.limit }
+        };
+        let Some(first) = open.iter().find(is_first) else { return Ok(None) };
+        self.act_in_time(trader, action.taking_back(first.open.id), options).await.map(Some)
+    }
+
     /// What the ledger would have answered, had the retry that ended in `failure` come last.
     pub(super) async fn in_view_of(
         &self,
@@ -100,5 +177,15 @@ impl Client {
             }
         }
         None
+    }
+}
+
+/// Whether a cancel or reduction may have named an order that never reached its group.
+pub(super) fn found_no_order(result: &Result<Answer, Error>) -> bool {
+    match result {
+        Ok(Answer { record: Record::NothingToCancel { fate, .. }, .. }) => {
+            !matches!(fate, Fate::Answered { .. })
+        }
+        other => matches!(other, Err(Error::Refused { reason: Reason::NothingToReplace, .. })),
     }
 }

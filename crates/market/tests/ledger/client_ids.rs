@@ -476,3 +476,18 @@ fn known_issue_a_crowded_group_soon_forgets_a_retrys_answer() {
     let crowded = Room { order_answers: 2, ..Room::STANDARD };
     assert!(is_answered(crowded), "a retry after three minutes gets no answer");
 }
+
+#[test]
+#[should_panic(expected = "the first try stays open")]
+fn known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived() {
+    let is_followed = |arrives: bool| {
+        let mut s = Script::new(2, 1);
+        named(&mut s, 0, "a", &quote(9));
+        let retry = new_try(&mut s, quote(9));
+        arrives.then(|| outcome_of(&mut s, &retry));
+        let cancel = s.cancel(0, retry.id_at(0));
+        duplicate(&mut s, cancel).is_some()
+    };
+    assert!(is_followed(true));
+    assert!(is_followed(false), "the first try stays open");
+}

@@ -1,0 +1,72 @@
+//! The Rust client's retries, switches and granted keys, on real peers.
+
+use crate::calling::Api;
+use harbourline_client::{Client, Options, Trader};
+use harbourline_types::{fixture::trader_key, *};
+
+const BTC: GroupId = GroupId(0);
+const EUR: GroupId = GroupId(1);
+
+fn with_client(test: impl AsyncFnOnce(Client)) {
+    let api = Api::start();
+    let connect = || Client::connect(api.genesis.clone(), Default::default()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async { test(connect()).await });
+}
+
+fn limit(client: &Client, side: Side, price: &str) -> Limit {
+    client.genesis().parse_limit("BTC/EUR", side, "0.1", price).unwrap()
+}
+
+#[test]
+fn a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_and_no_other_order() {
+    with_client(async |client| {
+        let trader = Trader::new(trader_key(1));
+        let bid =
+            |price| Action::Place(Order::new(limit(&client, Side::Buy, price), TimeInForce::Gtc));
+        let named = Options { client_id: Some(7.into()), ..Options::default() };
+        let first = client.act(&trader, bid("100"), named).await.unwrap().id;
+        // It is not admitted for a minute and a half (O1).
+        let held_up = Options { admit_by: Some(first.admit_by + 200_000), ..named };
+        for (price, stays) in [("101", true), ("100", false)] {
+            let sent = client.send(&trader, vec![(bid(price), held_up)]).await.unwrap();
+            client.cancel(&trader, sent[0].as_ref().unwrap().id).await.unwrap();
+            assert_eq!(client.open_order(first).await.unwrap().is_some(), stays);
+        }
+    });
+}
+
+#[test]
+fn an_arming_is_dated_no_earlier_than_its_call() {
+    with_client(async |client| {
+        let before = client.health(EUR).await.unwrap().proof.header().time;
+        let mut each =
+            client.cancel_all_after(&Trader::new(trader_key(1)), &[EUR], Some(60_000)).await;
+        let at = each.remove(0).1.unwrap().at;
+        let commits = client.commits(EUR, at.height, 1).await.unwrap();
+        let request = &commits[0].records().iter().find_map(|it| it.1.request()).unwrap().request;
+        assert!(request.extras_of(0).own_date() >= Some(before), "{request:?}");
+    });
+}
+
+#[test]
+fn a_keys_first_sweep_runs_after_it_was_revoked_and_granted_again_in_another_payer() {
+    with_client(async |client| {
+        let [owner, maker] = [2, 1].map(|number| Trader::new(trader_key(number)));
+        let key = trader_key(9).public();
+        let bot = Trader::delegated(trader_key(9), owner.account());
+        let its_client = Client::connect(client.genesis().clone(), Default::default()).unwrap();
+        let mut legs = Vec::new();
+        for (side, price) in [(Side::Buy, "61000"), (Side::Sell, "50000")] {
+            let offer = Order::new(limit(&client, side.opposite(), price), TimeInForce::Gtc);
+            client.place(&maker, offer).await.unwrap();
+            legs.push(SweepLeg { limit: limit(&client, side, price), offers: Vec::new() });
+        }
+        client.grant_key(&owner, &[BTC, EUR], key).await;
+        its_client.time(BTC).await.unwrap();
+        client.revoke_key(&owner, &[BTC], key).await;
+        client.grant_key(&owner, &[BTC], key).await;
+        let swept =
+            its_client.act(&bot, Action::Sweep { legs, fee: None }, Options::in_group(EUR)).await;
+        assert_eq!(swept.map(|it| it.facts.status()).map_err(|it| it.to_string()), Ok("filled"));
+    });
+}
