@@ -3,6 +3,7 @@
 import asyncio
 import json
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -23,10 +24,10 @@ async def test_a_late_repeat_neither_runs_nor_is_called_failed(tmp_path: Path) -
                 )
             assert isinstance(last, hl.Order)
             await asyncio.sleep(61)
+            buy = partial(client.create_order, MARKET, "limit", "buy", 1, time_in_force="IOC")
+            assert (await buy(10, client_id="399")).id == last.id
             with pytest.raises(hl.MayHaveRun):
-                await client.create_order(
-                    MARKET, "limit", "buy", 1, 10, time_in_force="IOC", client_id="399"
-                )
+                await buy(20, client_id="399")
             assert (await client.fetch_order_by_client_id("399", MARKET)).id == last.id
             with pytest.raises(hl.OrderNotFound):
                 await client.fetch_order_by_client_id("400", MARKET)

@@ -317,7 +317,7 @@ class Client(Reader):
                 if it.client_id and side and market.since and market.symbol == error.market:
                     await self._unless_held(it.client_id, market, side)
             raise
-        results = await self.batch([*map(self._item, orders, places)])
+        results = await self.batch(items := [*map(self._item, orders, places)])
         times = iter(await self._receipts.times([a for a in results if isinstance(a, Answer)]))
         placed: list[Order | HarbourlineError] = []
         for order, place, result in zip(orders, places, results, strict=True):
@@ -326,6 +326,10 @@ class Client(Reader):
                 if isinstance(result, Answer)
                 else await self._if_still_open(result)
             )
+        if late := [n for n, it in enumerate(placed) if isinstance(it, RetryTooOld)]:
+            searches = (self._from_history(items[n], orders[n].client_id or "") for n in late)
+            for n, first in zip(late, await asyncio.gather(*searches), strict=True):
+                placed[n] = first or placed[n]
         if not (ending := self._note_placed(placed)):
             return placed
         own = await own_offers(self, ending)
@@ -345,6 +349,15 @@ class Client(Reader):
         while len(self._resting) > _MOST_RESTING:
             self._resting.popitem(last=False)
         return ending
+
+    async def _from_history(self, retry: Item, client_id: str) -> Order | None:
+        """The first try of an order whose answer a crowded group no longer holds (O9)."""
+        by, asset = (self._owner, self._sender.signer or self._owner), self.network.assets[retry[0]]
+        with suppress(HarbourlineError):
+            return await self.fetch_order(
+                str(await old_order(self._brokers, asset, by, client_id, retry))
+            )
+        return None
 
     async def _if_still_open(self, error: HarbourlineError) -> Order | HarbourlineError:
         """A retry whose first answer is no longer kept gets the order as it is now."""

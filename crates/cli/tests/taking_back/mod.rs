@@ -27,7 +27,7 @@ fn a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_and_no_other_
         let first = client.act(&trader, bid("100"), named).await.unwrap().id;
         // It is not admitted for a minute and a half (O1).
         let held_up = Options { admit_by: Some(first.admit_by + 200_000), ..named };
-        for (price, stays) in [("101", true), ("100", false)] {
+        for (price, stays) in [("110", true), ("100", false)] {
             let sent = client.send(&trader, vec![(bid(price), held_up)]).await.unwrap();
             client.cancel(&trader, sent[0].as_ref().unwrap().id).await.unwrap();
             assert_eq!(client.open_order(first).await.unwrap().is_some(), stays);
