@@ -73,6 +73,9 @@ impl Exchange {
         }
         let signer = self.takers[&order].signer;
         let is_announced = self.desk().announce_signers(&open, &[signer]);
+        if self.takers[&order].attempts == 1 && open.kind.sweep().is_some() {
+            self.unblock_own_sweep(&open, out);
+        }
         self.desk().go_ahead_of(&open, out);
         match self.cx.engine.open(open.clone(), out) {
             Ok(fill) => {

@@ -8,6 +8,11 @@ use crate::waits::{ForFunds, UnfundedSweep};
 use harbourline_types::{FillId, Leg, Note, Open, Output, Reason};
 use std::sync::Arc;
 
+fn share_a_half(one: &Open, other: &Open) -> bool {
+    let half = |leg: &Leg| (leg.limit.market, leg.limit.side);
+    one.legs.iter().any(|ours| other.legs.iter().any(|theirs| half(ours) == half(theirs)))
+}
+
 impl Exchange {
     /// Funds this group's legs of another home's sweep, now or after its wait.
     pub(crate) fn fund_or_wait(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
@@ -69,9 +74,22 @@ impl Exchange {
     fn may_hold_up_elder(&mut self, sweep: &UnfundedSweep) -> bool {
         let eldest = self.exposure_of_balance(&sweep.open.legs[0].claimant.owner).eldest;
         let elder = eldest.filter(|_| self.gives_way(sweep)).and_then(|it| self.takers.get(&it.1));
-        let half = |leg: &Leg| (leg.limit.market, leg.limit.side);
-        let mut legs = elder.into_iter().flat_map(|it| &it.open.legs);
-        legs.any(|theirs| sweep.open.legs.iter().any(|ours| half(ours) == half(theirs)))
+        elder.is_some_and(|it| share_a_half(&it.open, &sweep.open))
+    }
+
+    /// This home's sweep `open` has died once, and keeps its funds. An older sweep of its owner that waits
+    /// here for those may hold the offer that it died on, and would for its whole wait. So that one dies too.
+    pub(crate) fn unblock_own_sweep(&mut self, open: &Open, out: &mut Output) {
+        let age = |it: &Open| (it.legs[0].escrowed_at, it.legs[0].claimant.order);
+        let elders = self.cx.waits.all::<ForFunds>().filter(|(_, it)| {
+            it.open.legs[0].claimant.owner == open.legs[0].claimant.owner
+                && age(&it.open) < age(open)
+                && self.cx.engine.wants_funds(it.fill)
+                && share_a_half(&it.open, open)
+        });
+        for fill in Vec::from_iter(elders.map(|(_, it)| it.fill)) {
+            self.cx.engine.refuse(fill, Reason::Contended, out);
+        }
     }
 
     pub(super) fn resume_sweeps(&mut self, out: &mut Output) {
