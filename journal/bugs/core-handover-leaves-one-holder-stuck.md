@@ -12,17 +12,6 @@
 
 **Test.** `the_only_holder_of_a_checkpoint_offers_it_with_a_present_members_later_vote` in `crates/replica/src/tests/handovers.rs`.
 
-**Still open.** If seat 2 never voted on that checkpoint, only seat 0 and the retired key have signed it. A liar with a retired key could show the same, so the others must not take it.
-`known_issue_a_checkpoint_that_only_its_holder_and_a_retired_key_signed_is_not_taken` is expected to fail. There are two ways never to get there, and each is worse:
-
-- Saving a checkpoint only with three votes. While one member is away, a liar could then make the log grow without bound.
-- Signing a handover only with such a checkpoint. A chosen replacement cannot be taken back, so a member that is gone for good could then never be replaced.
-
-A third way was thought through, and not built. A member would answer the roll call only with a checkpoint that two members who stay have signed. That comes before the choice, so nothing need be taken back.
-But a member that is merely busy leaves a checkpoint out, so the roll call would also have to ask for a new one.
-
-That needs no new message, since members already choose when to answer and when to ask. It still has three costs:
-
-- A checkpoint starts only if two members ask, and one alone may lack the votes. So all would have to ask, and every handover would wait for a whole checkpoint.
-- A group whose disks have no room for one could replace nobody.
-- In the expected failure it would prevent the handover, and not complete it. A member that withholds votes and one that is away are two faults at once.
+**With a withheld vote** only seat 0 and the retired key had signed, and seat 0 had given up the log before. A liar with a retired key could show the same, so the others rightly took nothing.
+A checkpoint is now [saved only with three signatures](../745-three-votes-for-a-checkpoint.md). Without them the log stays, and the others catch up from that.
+The test is `no_log_is_given_up_for_a_checkpoint_that_only_its_holder_and_an_outgoing_key_signed`.

@@ -10,7 +10,7 @@ mod transfer;
 
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, SavedCheckpoint};
-use harbourline_types::{Height, Input, Micros, SEATS, Seat, codec};
+use harbourline_types::{Height, Input, Micros, QUORUM, SEATS, Seat, codec};
 
 use self::encoder::{Draft, Encoder};
 use self::offers::Offers;
@@ -37,6 +37,9 @@ const BYTES_PER_ACTION: u64 = 128;
 /// The least time between checkpoints that are asked for early, since a liar can feign the need.
 const EARLY_GAP: Micros = 300_000_000;
 
+/// How often the wait for a draft's votes is doubled.
+const MAX_UNSAVED: u32 = 4;
+
 /// The result of a step of encoding.
 pub struct Encoded(Box<Encoder>, Vec<Bytes>);
 
@@ -48,8 +51,10 @@ enum Progress {
     Encoding,
     /// The next step of encoding starts at this time.
     Pausing(Box<Encoder>, Micros),
-    Voting(Box<Draft>),
-    Saving(Box<Offer>),
+    /// With the other members' signatures on it.
+    Voting(Box<Draft>, Vec<(Seat, CheckpointVote)>),
+    /// With those for which its offer has no room.
+    Saving(Box<Offer>, Vec<(Seat, CheckpointVote)>),
 }
 
 #[derive(Default)]
@@ -60,10 +65,14 @@ pub struct Checkpoints {
     /// The others' latest votes, until they are checked.
     votes: [Option<CheckpointVote>; SEATS],
     pub offers: Offers,
+    /// Only tests set this, for a checkpoint such as damage to the log leaves: one with two signatures.
+    pub waived_votes: usize,
     /// The epoch of the last checkpoint that began.
     epoch: u32,
     /// Bytes of blocks ordered since the last checkpoint began.
     ordered_bytes: u64,
+    /// Drafts in a row that have got too few votes, up to [`MAX_UNSAVED`].
+    unsaved: u32,
     /// The size of the last checkpoint.
     state_bytes: u64,
     /// After which checkpoint this member last asked for the next one early, and when.
@@ -100,13 +109,17 @@ impl Checkpoints {
 
     /// Logs the votes that the saved checkpoint did not wait for. One of its signers may retire (T7).
     pub fn keep_later_votes(&mut self, cx: &mut Context) {
-        let Some(saved) = &mut self.saved else { return };
-        for (seat, vote) in Seat::ALL.into_iter().zip(&mut self.votes) {
-            if let Some(vote) = vote.take_if(|vote| vote.checkpoint == saved.number())
-                && saved.keep(cx, seat, vote)
-            {
-                cx.append(Logged::Vote, Entry::Vote(seat, vote).encode(&[]));
+        let Some(number) = self.saved.as_ref().map(Saved::number) else { return };
+        for seat in Seat::ALL {
+            if let Some(vote) = self.votes[seat.index()].take_if(|it| it.checkpoint == number) {
+                self.keep_vote(cx, seat, vote);
             }
+        }
+    }
+
+    fn keep_vote(&mut self, cx: &mut Context, seat: Seat, vote: CheckpointVote) {
+        if self.saved.as_mut().is_some_and(|saved| saved.keep(cx, seat, vote)) {
+            cx.append(Logged::Vote, Entry::Vote(seat, vote).encode(&[]));
         }
     }
 
@@ -127,8 +140,13 @@ impl Checkpoints {
     pub fn is_wanted(&self, cx: &Context, position: &Position) -> bool {
         let due = cx.settings.checkpoint_after(self.state_bytes);
         let is_early = self.early.is_some_and(|(last, _)| last == position.checkpoint);
-        matches!(self.progress, Progress::Idle | Progress::Voting(_))
-            && (is_early || self.ordered_bytes >= due || self.epoch < position.epoch())
+        let is_due = match self.progress {
+            Progress::Idle => is_early || self.ordered_bytes >= due,
+            // The third signer may be slower, and would never finish if each next one cut it short.
+            Progress::Voting(..) => self.ordered_bytes >> (1 + self.unsaved) >= due,
+            _ => return false,
+        };
+        is_due || self.epoch < position.epoch()
     }
 
     /// About as much log as is quicker to fetch and execute than a checkpoint is.
@@ -157,7 +175,9 @@ impl Checkpoints {
         freeze: impl FnOnce() -> Box<dyn Iterator<Item = Bytes> + Send>,
     ) {
         (self.ordered_bytes, self.epoch) = (0, order.position().epoch());
-        if !matches!(self.progress, Progress::Encoding | Progress::Saving(_)) {
+        let lacks_votes = matches!(self.progress, Progress::Voting(..));
+        self.unsaved = if lacks_votes { MAX_UNSAVED.min(self.unsaved + 1) } else { 0 };
+        if !matches!(self.progress, Progress::Encoding | Progress::Saving(..)) {
             let (position, committee) = (order.position().clone(), order.committee().clone());
             self.encode(cx, Encoder::new(freeze(), position, committee).into());
         }
@@ -177,7 +197,7 @@ impl Checkpoints {
         chunks.into_iter().for_each(|chunk| cx.disk(DiskOp::StageChunk { id, chunk }));
         self.progress = if encoder.is_done() {
             self.state_bytes = encoder.size;
-            Progress::Voting(encoder.draft.into())
+            Progress::Voting(encoder.draft.into(), Vec::new())
         } else {
             Progress::Pausing(encoder, cx.now.monotonic + pause)
         };
@@ -194,8 +214,8 @@ impl Checkpoints {
         }
     }
 
-    /// Signs this member's draft once the headers are `certified` that far, and saves it once another
-    /// member has signed the same. One that `is_catching_up` from a checkpoint has no use for it.
+    /// Signs this member's draft once the headers are `certified` that far, and saves it once two
+    /// others have signed the same. One that `is_catching_up` from a checkpoint has no use for it.
     pub fn vote(
         &mut self,
         cx: &mut Context,
@@ -203,7 +223,7 @@ impl Checkpoints {
         certified: Height,
         is_catching_up: bool,
     ) {
-        let Progress::Voting(draft) = &self.progress else { return };
+        let Progress::Voting(draft, _) = &self.progress else { return };
         let number = draft.manifest.number();
         if is_catching_up || self.saved.as_ref().is_some_and(|s| s.number() >= number) {
             self.progress = Progress::Idle;
@@ -220,18 +240,31 @@ impl Checkpoints {
         }
     }
 
+    /// Any one signer may retire, and two present members must then still stand behind it (T7).
     fn count_votes(&mut self, cx: &mut Context) {
-        let (Progress::Voting(draft), Some(own)) = (&self.progress, self.own_vote) else { return };
+        let (Progress::Voting(draft, agreed), Some(own)) = (&mut self.progress, self.own_vote)
+        else {
+            return;
+        };
         let agrees = |(seat, vote): (Seat, &mut Option<CheckpointVote>)| {
-            let signature = vote.take_if(|vote| vote.checkpoint == own.checkpoint)?.signature;
-            let same =
-                draft.committee.key(seat)?.verify(&draft.manifest.message(&cx.network), &signature);
+            let vote = vote.take_if(|vote| vote.checkpoint == own.checkpoint)?;
+            if agreed.iter().any(|(by, _)| *by == seat) {
+                return None;
+            }
+            let same = draft
+                .committee
+                .key(seat)?
+                .verify(&draft.manifest.message(&cx.network), &vote.signature);
             if !same {
                 tracing::warn!(%seat, checkpoint = own.checkpoint, "a member signed a different checkpoint");
             }
-            same.then_some((seat, signature))
+            same.then_some((seat, vote))
         };
-        if let Some(second) = Seat::ALL.into_iter().zip(&mut self.votes).find_map(agrees) {
+        let more = Vec::from_iter(Seat::ALL.into_iter().zip(&mut self.votes).filter_map(agrees));
+        agreed.extend(more);
+        if 1 + agreed.len() + self.waived_votes >= QUORUM {
+            let (by, second) = agreed.remove(0);
+            let second = (by, second.signature);
             let (manifest, signatures) = (draft.manifest.clone(), [(cx.me, own.signature), second]);
             let offer = Offer { manifest, signatures };
             cx.disk(DiskOp::SaveStaged {
@@ -239,20 +272,21 @@ impl Checkpoints {
                 manifest: codec::encode(&offer).into(),
                 log_from: cx.log.after(&offer.manifest.position).0,
             });
-            self.progress = Progress::Saving(Box::new(offer));
+            self.progress = Progress::Saving(Box::new(offer), std::mem::take(agreed));
         }
     }
 
     /// The checkpoint `number` is on disk. Returns whether that is this member's own.
     pub fn on_saved(&mut self, cx: &mut Context, number: u64) -> bool {
         match std::mem::take(&mut self.progress) {
-            Progress::Saving(offer) if offer.manifest.number() == number => {
+            Progress::Saving(offer, further) if offer.manifest.number() == number => {
                 cx.counters.checkpoints_saved += 1;
                 // The log goes back to the checkpoint before: for members that were away a short
                 // while, and in case this one is damaged.
                 if let Some(previous) = self.saved.replace(Saved::new(*offer)) {
                     prune_log(cx, previous.offer.manifest.position);
                 }
+                further.into_iter().for_each(|(by, vote)| self.keep_vote(cx, by, vote));
                 true
             }
             other => {

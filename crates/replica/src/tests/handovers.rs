@@ -223,6 +223,7 @@ fn with_a_quick_seat_1() -> World {
 #[test]
 fn a_member_that_returns_after_a_handover_hears_the_newcomers_offer() {
     let mut world = with_a_quick_seat_1();
+    world.saves_with_two_votes = true;
     world.processes[2].withholds_checkpoint_votes = true;
     world.crash(3);
     world.load(&SOUND, 200, 3 * SECOND);
@@ -233,6 +234,7 @@ fn a_member_that_returns_after_a_handover_hears_the_newcomers_offer() {
 #[test]
 fn a_member_that_lacks_only_certificates_hears_the_newcomers_offer_too() {
     let mut world = with_a_quick_seat_1();
+    world.saves_with_two_votes = true;
     [2, 3].into_iter().for_each(|p| world.processes[p].withholds_checkpoint_votes = true);
     while world.saved(0).is_none() {
         world.load(&SOUND, 200, 20 * MS);
@@ -256,8 +258,7 @@ fn leave_one_holder(mut world: World) {
     let new = world.replace(Seat(1), 1, 0);
     world.run_for(SECOND);
     [1, 2].into_iter().for_each(|p| world.crash(p));
-    let offer = world.saved(0).unwrap();
-    assert_eq!((offer.manifest.position.epoch(), offer.signatures[1].0), (0, Seat(1)));
+    let saved = world.saved(0).map(|it| (it.manifest.position.epoch(), it.signatures[1].0));
 
     world.flush(0);
     world.crash(0);
@@ -269,6 +270,7 @@ fn leave_one_holder(mut world: World) {
     }
     world.submit(0, Urgency::Urgent);
     world.settle(&[0, new, 3], true);
+    assert_eq!(saved, (!world.processes[2].withholds_checkpoint_votes).then_some((0, Seat(1))));
 }
 
 #[test]
@@ -276,10 +278,9 @@ fn the_only_holder_of_a_checkpoint_offers_it_with_a_present_members_later_vote()
     leave_one_holder(with_a_quick_seat_1());
 }
 
-/// To the other two, seat 0 may be a liar that holds the retired key.
+/// Nobody could take such a checkpoint, since seat 0 may be a liar that holds the retired key.
 #[test]
-#[should_panic(expected = "or a member is behind")]
-fn known_issue_a_checkpoint_that_only_its_holder_and_a_retired_key_signed_is_not_taken() {
+fn no_log_is_given_up_for_a_checkpoint_that_only_its_holder_and_an_outgoing_key_signed() {
     let mut world = with_a_quick_seat_1();
     world.processes[2].withholds_checkpoint_votes = true;
     leave_one_holder(world);
@@ -293,6 +294,7 @@ fn a_member_that_gives_blocks_backs_the_checkpoint_that_another_offers() {
     world.checks_keys = true;
     world.crash(0);
     let new = world.replace(Seat(2), 1, 1);
+    world.saves_with_two_votes = true;
     [3, new].into_iter().for_each(|p| world.processes[p].withholds_checkpoint_votes = true);
     world.run_for(SECOND);
     world.crash(2);

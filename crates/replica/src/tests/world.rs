@@ -132,6 +132,8 @@ pub struct World {
     pub messages: u64,
     /// Whether a link needs each end to have the key that the other expects, as real ones do.
     pub checks_keys: bool,
+    /// Whether a checkpoint may lack its third signature, as after damage to the log.
+    pub saves_with_two_votes: bool,
     /// Jobs that have gone to an executing thread.
     pub executions: u64,
     /// Runs before each tick of process 0, and when it has said yes.
@@ -157,6 +159,7 @@ impl World {
             submitted: Vec::new(),
             messages: 0,
             checks_keys: false,
+            saves_with_two_votes: false,
             executions: 0,
             probe: (|_| false, Vec::new()),
             links: BTreeMap::new(),
@@ -452,6 +455,7 @@ impl World {
         let now = self.clock(p);
         let replica = self.processes[p].replica.as_mut().unwrap();
         self.probe.1.extend((p == 0 && self.probe.0(replica)).then_some(self.now));
+        replica.waive_checkpoint_votes(self.saves_with_two_votes.into());
         replica.tick(now);
         while let Some(event) = self.processes[p].replica.as_mut().unwrap().poll_event() {
             match event {

@@ -87,7 +87,10 @@ fn known_issue_close_to_capacity_a_stall_costs_fills() {
 #[test]
 #[should_panic(expected = "the fault costs fills")]
 fn known_issue_close_to_capacity_a_short_cut_costs_fills() {
-    assert_carried_close_to_capacity(short_cut());
+    let (cut, lasting) = short_cut();
+    for more in [0, 100, 200, 300].map(|ms| ms * MILLISECOND) {
+        assert_carried_close_to_capacity((cut.clone(), lasting + more));
+    }
 }
 
 /// The locks that last over 10 s if the processors fall to `speed` for half a minute.
