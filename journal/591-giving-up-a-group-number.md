@@ -19,4 +19,4 @@ The word is a `Newcomer` message with no symbol. Format 5 ignores that, where a 
 
 **Costs.** It needs every founder in reach. Each split uses one of the 256 numbers. If an over-faulted founder tells two stories during a real split, a founder that gave up never admits the winner.
 
-**Still open.** Founders that approve the same symbol or key under different numbers are still stuck: each has said nothing under the other number. Having a founder abstain by itself there would let one over-faulted founder use up all the numbers, by proposing a pending symbol under each. The operators can end it by approving any other asset under one of the numbers, which splits that number.
+**Two numbers for one symbol** were [mended later](bugs/two-numbers-for-one-symbol.md).

@@ -15,6 +15,6 @@ and `peer` `on_the_small_side_fills_stop_opening_before_a_ledgers_lease_ends_and
 **After an upgrade** the ledger began a lease unasked, since rows do not say how old its pins are. It now starts with none, as after a long stop, and asks at its first commit. Groups of format 5 answer too.
 That costs a round trip, and a group that upgrades on the small side of a partition trades only once that heals. The test is `a_ledger_that_is_made_from_rows_takes_no_stream_until_half_of_the_others_agree`.
 
-**Still open.** A group's very first lease is unasked too. Such a group has no offers, and its clients have no lease to place any, but forged messages could take its streams' numbers.
-The same change would do. We did not make it: groups of a new network start at different times, and each would then refuse fills for some seconds after all are ready.
-`known_issue_a_group_that_first_starts_cut_off_takes_streams_from_founding_keys` is expected to fail.
+**A new group's first lease** was unasked too, so forged messages could take its streams' numbers. It now starts with none as well.
+In a network of four groups or more, a new group therefore opens no fill until over half of the groups run. Its clients needed those already.
+The test is `a_new_group_takes_no_stream_until_half_of_the_others_agree`.

@@ -89,7 +89,7 @@ impl Exchange {
     fn name_rules(&mut self, out: &mut Output) {
         if self.cx.rules.replace(Rules::NEWEST) != Some(Rules::NEWEST) {
             out.push(Record::Rules(Rules::NEWEST));
-            self.give_up_split_numbers(out);
+            self.resume_admissions(out);
         }
     }
 

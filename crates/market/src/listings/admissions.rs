@@ -49,12 +49,37 @@ impl Admissions {
         self.heard.get(&number)?.get(&founder)
     }
 
-    fn is_split(&self, genesis: &Genesis, number: GroupId) -> bool {
+    /// Whether nobody can get a quorum under `number`, if those that are `barred` cannot.
+    fn is_split(&self, genesis: &Genesis, number: GroupId, barred: &[Digest]) -> bool {
         let words = || self.heard.get(&number).into_iter().flat_map(BTreeMap::values);
-        let backing = words().filter(|it| **it != GIVEN_UP);
+        let backing = words().filter(|it| **it != GIVEN_UP && !barred.contains(it));
         let most = backing.map(|one| words().filter(|it| *it == one).count()).max();
         let unheard = genesis.founders().count() - words().count();
         most.unwrap_or(0) + unheard < Panel::full(genesis).quorum()
+    }
+
+    fn count_backers(&self, number: GroupId, digest: &Digest) -> usize {
+        self.heard.get(&number).map_or(0, |all| all.values().filter(|it| *it == digest).count())
+    }
+
+    /// Those of `proposed` that can get no quorum, since too many founders have approved the same symbol
+    /// or key under a lower number, which `own` has not given up.
+    fn barred(
+        &self,
+        (genesis, own): (&Genesis, GroupId),
+        proposed: &BTreeMap<Digest, Newcomer>,
+    ) -> Vec<Digest> {
+        let spare = genesis.founders().count() - Panel::full(genesis).quorum();
+        let strong = Vec::from_iter(proposed.iter().filter_map(|(digest, it)| {
+            let is_strong = self.count_backers(it.group, digest) > spare;
+            (is_strong && !self.has_given_up(own, it.group)).then_some(it)
+        }));
+        let is_barred = |it: &Newcomer| {
+            strong
+                .iter()
+                .any(|by| by.group < it.group && it.check_beside(by.group, &by.asset).is_err())
+        };
+        proposed.iter().filter(|(_, it)| is_barred(it)).map(|(digest, _)| *digest).collect()
     }
 
     /// Says why `group` cannot approve `newcomer`, or cannot again.
@@ -115,6 +140,9 @@ impl Exchange {
         }
         let word = if gives_up { GIVEN_UP } else { newcomer.digest() };
         admissions.heard.entry(number).or_default().insert(from, word);
+        let proposed = &mut self.cx.listings.proposed;
+        proposed.extend((!gives_up).then(|| (word, newcomer.clone())));
+        proposed.retain(|digest, it| admissions.count_backers(it.group, digest) > 0);
         if admissions.has_given_up(own, number) {
             if genesis.founders().all(|it| admissions.has_given_up(it, number)) {
                 admissions.approved.retain(|it| it.group != number);
@@ -124,23 +152,36 @@ impl Exchange {
         } else if admissions.backers(newcomer).len() >= Panel::full(genesis).quorum() {
             self.admit_newcomer(newcomer, out);
         } else {
-            self.give_up_if_split(number, out);
+            self.give_up_split_numbers(out);
         }
     }
 
-    /// For splits that an upgrade has carried over.
-    pub(crate) fn give_up_split_numbers(&mut self, out: &mut Output) {
-        for number in Vec::from_iter(self.cx.listings.admissions.heard.keys().copied()) {
-            self.give_up_if_split(number, out);
+    /// Rows hold only the digests of what other founders have approved, so after an upgrade each says
+    /// its own again.
+    pub(crate) fn resume_admissions(&mut self, out: &mut Output) {
+        for newcomer in self.cx.listings.admissions.approved.clone() {
+            if !self.cx.listings.admissions.has_given_up(self.cx.group, newcomer.group) {
+                self.speak_for(&newcomer, self.cx.genesis.founders(), out);
+                self.cx.listings.proposed.insert(newcomer.digest(), newcomer);
+            }
+        }
+        self.give_up_split_numbers(out);
+    }
+
+    fn give_up_split_numbers(&mut self, out: &mut Output) {
+        let super::Listings { admissions, proposed, .. } = &self.cx.listings;
+        let barred = admissions.barred((&self.cx.genesis, self.cx.group), proposed);
+        for number in Vec::from_iter(admissions.heard.keys().copied()) {
+            self.give_up_if_split(number, &barred, out);
         }
     }
 
-    fn give_up_if_split(&mut self, number: GroupId, out: &mut Output) {
+    fn give_up_if_split(&mut self, number: GroupId, barred: &[Digest], out: &mut Output) {
         let (genesis, admissions, own) =
             (&self.cx.genesis, &self.cx.listings.admissions, self.cx.group);
         if genesis.is_founder(own)
             && !admissions.has_given_up(own, number)
-            && admissions.is_split(genesis, number)
+            && admissions.is_split(genesis, number, barred)
         {
             let asset = Asset { symbol: String::new(), ..genesis[own].clone() };
             let nobody = Newcomer { group: number, asset };

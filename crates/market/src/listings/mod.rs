@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::rows::Row;
 pub use admissions::Admissions;
 use harbourline_commit::Event;
-use harbourline_types::{Listing, MarketId, MarketState, Motions, Open, Reason};
+use harbourline_types::{Digest, Listing, MarketId, MarketState, Motions, Newcomer, Open, Reason};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -20,6 +20,8 @@ pub struct Listings {
     changed: BTreeMap<MarketId, Listing>,
     motions: Motions,
     pub(crate) admissions: Admissions,
+    /// The newcomers that founders' words in `admissions` name, as far as they were heard in this format.
+    proposed: BTreeMap<Digest, Newcomer>,
     /// The next position in the table of offers that may hold one of a delisted market (L4).
     clearing_from: Option<u32>,
 }

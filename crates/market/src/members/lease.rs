@@ -26,7 +26,8 @@ const SPARES: usize = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lease {
-    /// By group, when the question was put that last confirmed its pins. Empty before the first commit.
+    /// By group, when the question was put that last confirmed its pins.
+    /// A ledger that is new, or made from rows, has none.
     confirmed: BTreeMap<GroupId, Millis>,
     /// When the present question was first put, the one before it, and the last copy.
     asked: Millis,
@@ -54,11 +55,6 @@ fn winding_down(genesis: &Genesis) -> Millis {
 }
 
 impl Lease {
-    /// For a ledger that is made from rows, which do not say how old its pins are (V3).
-    pub fn ended(me: GroupId) -> Lease {
-        Lease { confirmed: BTreeMap::from([(me, 0)]), ..Lease::default() }
-    }
-
     pub fn holds(&self, (genesis, me): (&Genesis, GroupId), group: GroupId, now: Millis) -> bool {
         let until = |at: &Millis| at.saturating_add(genesis.roster_lease());
         needed((genesis, me), group) == 0
@@ -69,7 +65,9 @@ impl Lease {
     /// ledger that has been down ever reaches it.
     pub fn unsure_from(&self, genesis: &Genesis, now: Millis) -> Option<Millis> {
         let is_awaited = now < self.asked.saturating_add(ANSWERS_WITHIN)
-            && self.confirmed.values().any(|at| *at == self.asked_before);
+            && genesis
+                .groups()
+                .any(|it| *self.confirmed.get(&it).unwrap_or(&0) == self.asked_before);
         let asked = if is_awaited { self.asked_before } else { self.asked };
         self.due.map(|_| asked.saturating_add(genesis.roster_lease() - winding_down(genesis)))
     }
@@ -102,14 +100,11 @@ impl Lease {
         if leased.clone().next().is_none() {
             return;
         }
-        if self.confirmed.is_empty() {
-            (self.confirmed, self.asked) = (genesis.founders().map(|it| (it, now)).collect(), now);
-        }
         let count = genesis.assets.len();
         let others = (1..=count)
             .map(|step| GroupId(((me.index() + step) % count) as u16))
             .filter(|it| *it != me);
-        if now >= self.asked.saturating_add(genesis.roster_renewal()) {
+        if self.asked == 0 || now >= self.asked.saturating_add(genesis.roster_renewal()) {
             (self.asked_before, self.asked, self.said_at) = (self.asked, now, now);
             self.answers.clear();
             let most = leased.clone().map(|it| needed((genesis, me), it)).max().unwrap_or(0);

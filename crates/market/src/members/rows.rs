@@ -1,6 +1,6 @@
 //! Members and pins as the rows of an upgrade (V3).
 
-use crate::members::{Election, Lease, Members, Succession};
+use crate::members::{Election, Members, Succession};
 use crate::rows::{ElectionRow, Row};
 use harbourline_types::{Candidate, Candidates, GroupId, SEATS, Seat, group_of};
 
@@ -26,9 +26,7 @@ impl Members {
                 self.succession = Succession::after(lineage);
             }
             Row::Lineage(lineage) => self.pinned.set(&lineage),
-            Row::Election(row) => {
-                (self.election, self.lease) = (Election::of(*row), Lease::ended(ours))
-            }
+            Row::Election(row) => self.election = Election::of(*row),
             Row::Disclosure(seat, word) if seat.index() < SEATS => {
                 self.disclosures.set(seat, &word);
             }

@@ -479,14 +479,14 @@ fn a_ledger_that_is_made_from_rows_takes_no_stream_until_half_of_the_others_agre
     assert!(takes_stream(&mut ledger, &signers, &[]));
 }
 
-/// journal/bugs/ledger-has-no-lease.md
 #[test]
-#[should_panic(expected = "its first lease was not asked for")]
-fn known_issue_a_group_that_first_starts_cut_off_takes_streams_from_founding_keys() {
+fn a_new_group_takes_no_stream_until_half_of_the_others_agree() {
     let mut ledger = Ledger::among(6);
     ledger.now += 2 * USUAL_HANDOVER_GAP;
-    let retired = Succession::new(&ledger.origin.genesis, OTHER);
+    let (asked, retired) = (ledger.now + 10, Succession::new(&ledger.origin.genesis, OTHER));
     assert!(!takes_stream(&mut ledger, &retired, &[]), "its first lease was not asked for");
+    [2, 3].into_iter().for_each(|by| answer(&mut ledger, (by, asked), &[]));
+    assert!(takes_stream(&mut ledger, &retired, &[]));
 }
 
 #[test]

@@ -248,13 +248,26 @@ fn a_split_frees_no_symbol_while_a_founder_might_have_admitted_it() {
 }
 
 #[test]
-#[should_panic(expected = "neither joins")]
-fn known_issue_founders_that_split_between_two_numbers_for_one_symbol_bar_it() {
+fn founders_that_split_between_two_numbers_for_one_symbol_give_the_higher_up() {
     let (mut s, files) = (network(), [TIN, LEAD].map(|number| newcomer(number, "TIN")));
     s.approve(&[0, 1], &files[0]);
     s.approve(&[2, 3], &files[1]);
     files.iter().for_each(|it| s.approve(&[0, 1, 2, 3], it));
     assert!(s.joined(0) == ["TIN"], "neither joins");
+}
+
+#[test]
+fn one_founder_that_proposes_a_pending_symbol_again_uses_up_no_number() {
+    for (pending, again) in [(TIN, LEAD), (LEAD, TIN)] {
+        let mut s = network();
+        let [tin, lead] = [newcomer(TIN, "TIN"), newcomer(LEAD, "LEAD")];
+        let (first, second) = if pending == TIN { (tin, lead) } else { (lead, tin) };
+        s.approve(&[0, 1], &first);
+        s.approve(&[3], &newcomer(again, &first.asset.symbol));
+        s.approve(&[2], &first);
+        s.approve(&[0, 1, 2], &second);
+        assert!((0..FOUNDERS).all(|group| s.joined(group).len() == 2));
+    }
 }
 
 #[test]

@@ -132,7 +132,7 @@ impl Net {
                 actions,
             }
         };
-        Net {
+        let mut net = Net {
             groups: genesis.groups().map(group).collect(),
             now: START,
             cut: BTreeSet::new(),
@@ -154,7 +154,25 @@ impl Net {
             genesis,
             opening,
             conditions,
+        };
+        if net.genesis.founders().count() > 3 {
+            net.ask_for_first_leases();
         }
+        net
+    }
+
+    /// T8. This comes before a test's time and chances begin.
+    fn ask_for_first_leases(&mut self) {
+        let (conditions, rng) = (self.conditions, self.rng.clone());
+        self.conditions = Conditions { history: conditions.history, ..Conditions::CALM };
+        for _ in ["question", "answer", "count", "next timer"] {
+            self.genesis.founders().for_each(|id| self.commit(id));
+            for (to, input) in std::mem::take(&mut self.transit).into_values().flatten() {
+                self.order_last(to, input);
+            }
+        }
+        self.groups.iter_mut().for_each(|group| group.inbox.clear());
+        (self.conditions, self.rng, self.messages, self.extracts) = (conditions, rng, 0, 0);
     }
 
     pub fn send(&mut self, to: GroupId, input: Input) {
