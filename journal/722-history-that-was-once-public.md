@@ -15,6 +15,6 @@ The same defence would have excused a revoked key that reads old history from a 
 | Leave old records out of A4 | It narrows a promise to fit the code. |
 | Refuse all public history without a fresh commit | Too much. Books, trades and claims (A1) are public under any setting. |
 | Trust the setting for some time after a commit | It leaks for that time. |
-| **Treat the setting as a right that can end** | Proposed. Only a fetch that nothing else allows waits for a certified read, as an auditor's does. |
+| **Treat the setting as a right that can end** | Chosen. A fetch waits for a certified read, as an auditor's does. |
 
 **Cost.** Where custodians have made accounts public, such a fetch waits for a commit, and gets "busy" while the group is stopped. An owner would then need its pass for one question. Test networks and private accounts are not affected.

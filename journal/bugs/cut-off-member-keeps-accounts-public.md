@@ -1,6 +1,6 @@
 # A member that is cut off treats accounts as public
 
-**Fixed in part.**
+**Fixed.**
 
 **Found by** an independent check of clients' records against the promises.
 
@@ -10,6 +10,8 @@
 
 **Fix.** When the disclosure narrows, the member judges answers and streams again, as after [a jump](returning-member-serves-a-revoked-key.md). So nothing from after the change is shown.
 
-**Open.** During the cut it still serves the history from when accounts were public. No fix has been tried. Such a fetch would have to wait for a fresh commit, and fall back on the asker's own rights if none comes.
+During the cut it still served the history from when accounts were public. Such a fetch now waits for a fresh commit, [as an auditor's does](../722-history-that-was-once-public.md). If that is late, the asker still gets public records, and what its signed request or an owner's pass for one question opens.
 
-**Test.** `a_member_that_returns_answers_no_stranger_once_accounts_have_become_private`. `known_issue_a_member_that_is_cut_off_serves_history_that_was_public` is expected to fail.
+**Cost.** Where custodians have made accounts public, a fetch waits for one commit, and a stranger's gets "busy" while the group is stopped.
+
+**Test.** `a_member_that_returns_answers_no_stranger_once_accounts_have_become_private`. `a_member_that_is_cut_off_serves_no_history_that_was_public`.

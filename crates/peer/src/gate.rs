@@ -38,12 +38,14 @@ enum Grantors {
     Any(Vec<Account>),
     /// The key is that of a custodian, or of an auditor whom they have named.
     Custodians,
+    /// None, for as long as the custodians keep accounts public.
+    Nobody,
 }
 
 /// A question that stands if `grantors` have granted the key of `leave`.
 struct Waiting {
     from: PeerId,
-    leave: Leave,
+    leave: Option<Leave>,
     grantors: Grantors,
     question: Question,
     /// Whether the ledger may lack a revocation that was answered before it came. A granted key's
@@ -58,7 +60,13 @@ fn is_named(disclosure: &Disclosure, committee: &Committee, key: Account) -> boo
 }
 
 impl Waiting {
-    fn new(from: PeerId, leave: Leave, grantors: Grantors, question: Question) -> Waiting {
+    fn new(
+        from: PeerId,
+        leave: impl Into<Option<Leave>>,
+        grantors: Grantors,
+        question: Question,
+    ) -> Waiting {
+        let leave = leave.into();
         let may_be_outdated =
             matches!(question, Question::Fetch { .. }) || matches!(grantors, Grantors::Custodians);
         Waiting { from, leave, grantors, question, may_be_outdated, was_tried_without_pass: false }
@@ -72,20 +80,25 @@ impl Waiting {
             return None;
         }
         let Sight { actions, places, shares, .. } = sight;
+        let account = sight.account.filter(|_| matches!(self.grantors, Grantors::Nobody));
         let may_do = match fetch.select {
-            Select::Records(_) => true,
+            Select::Account { account: asked, .. } => account == Some(asked),
+            Select::Records(_) | Select::Public { .. } => true,
             Select::Mentions { mention: Mention::Order(id), .. } => actions.contains(&id),
             Select::Among(_) | Select::Mentions { mention: Mention::Fill(_), .. } => {
                 !(actions.is_empty() && places.is_empty() && shares.is_empty())
             }
             _ => false,
         };
-        let sight = Sight { is_whole: false, account: None, leave: None, ..sight.clone() };
+        let sight = Sight { is_whole: false, account, leave: None, ..sight.clone() };
         may_do.then(|| ((self.from, *token), fetch.clone(), sight))
     }
 
     fn is_granted(&mut self, ledger: &Exchange, committee: &Committee, now: Millis) -> bool {
-        let has_granted = |account: &Account| ledger.honours(&self.leave, account, now);
+        let leave = self.leave.as_ref();
+        let has_granted =
+            |account: &Account| leave.is_some_and(|it| ledger.honours(it, account, now));
+        let disclosure = || ledger.members().disclosures().agreed();
         match (&self.grantors, &mut self.question) {
             (Grantors::All(accounts), _) => accounts.iter().all(has_granted),
             (Grantors::Any(owners), Question::Fetch { sight, .. }) => {
@@ -94,8 +107,9 @@ impl Waiting {
             }
             (Grantors::Any(_), Question::Read(_)) => false,
             (Grantors::Custodians, _) => {
-                is_named(&ledger.members().disclosures().agreed(), committee, self.leave.key)
+                leave.is_some_and(|it| is_named(&disclosure(), committee, it.key))
             }
+            (Grantors::Nobody, _) => disclosure().is_public,
         }
     }
 }
@@ -205,7 +219,7 @@ impl Peer {
         pass: Option<&Pass>,
         asked: Asked,
     ) -> Result<(), Reason> {
-        let Some(pass) = pass.filter(|_| !self.sees_all(None)) else { return Ok(()) };
+        let Some(pass) = pass else { return Ok(()) };
         if !pass.is_current(self.member.replica.wall_time(self.cx.now.monotonic)) {
             return Err(Reason::BadPass);
         }
@@ -223,7 +237,7 @@ impl Peer {
         let (pass, accounts) = (pass.clone(), read.query.accounts().to_vec());
         match self.check_pass(
             from,
-            pass.as_ref(),
+            pass.as_ref().filter(|_| !self.sees_all(None)),
             Asked::Read(read.id.group, &read.query, *follows),
         ) {
             Ok(()) if self.sees_all(pass.as_ref()) => {
@@ -247,8 +261,12 @@ impl Peer {
         (token, fetch): (u64, Fetch),
         credentials: Credentials,
     ) {
+        if self.cx.genesis.guards_accounts() && self.sees_all(None) {
+            return self.fetch_of_public_accounts(from, (token, fetch), &credentials);
+        }
         let pass = credentials.pass.as_ref();
-        let checked = self.check_pass(from, pass, Asked::Fetch(&fetch));
+        let checked =
+            self.check_pass(from, pass.filter(|_| !self.sees_all(None)), Asked::Fetch(&fetch));
         let sight = checked.and_then(|()| match self.sees_all(pass) {
             true => Ok(Sight::whole()),
             false => self.sight_of(from, &credentials),
@@ -280,6 +298,30 @@ impl Peer {
         let leave = pass.filter(|it| it.leave.account.is_none()).map(|it| it.leave.clone().into());
         let question = question(Sight { account: Some(account), leave, ..sight });
         self.judge(from, credentials.pass, vec![account], question);
+    }
+
+    /// The others may have made accounts private since (A4). If this member cannot find out, the asker
+    /// still gets what is its own.
+    fn fetch_of_public_accounts(
+        &mut self,
+        from: PeerId,
+        (token, fetch): (u64, Fetch),
+        credentials: &Credentials,
+    ) {
+        if matches!(fetch.select, Select::Deltas { .. }) {
+            return self.let_in(from, Question::Fetch { token, fetch, sight: Sight::default() });
+        }
+        let pass = credentials.pass.as_ref();
+        let owners = pass.filter(|it| {
+            !it.leave.is_lasting()
+                && it.leave.account.is_none_or(|only| only == it.leave.key)
+                && self.check_pass(from, Some(it), Asked::Fetch(&fetch)).is_ok()
+        });
+        let own = self.sight_of(from, credentials).unwrap_or_default();
+        let sight = Sight { is_whole: true, account: owners.map(|it| it.leave.key), ..own };
+        let sight = sight.narrowed(pass.and_then(|it| it.leave.scope.question()), &fetch.select);
+        let question = Question::Fetch { token, fetch, sight };
+        self.await_ledger(Waiting::new(from, None, Grantors::Nobody, question));
     }
 
     /// What a signed request and certified records open.
@@ -399,6 +441,8 @@ impl Peer {
         for Waiting { from, grantors, question, .. } in others {
             match grantors {
                 Grantors::All(..) => self.not_granted(from, question),
+                // Its credentials are judged when it is asked again.
+                Grantors::Nobody => self.keep_out(from, question, Reason::CatchingUp),
                 Grantors::Any(_) | Grantors::Custodians => {
                     self.keep_out(from, question, Reason::Private)
                 }

@@ -893,8 +893,7 @@ fn a_member_that_returns_answers_no_stranger_once_accounts_have_become_private()
 }
 
 #[test]
-#[should_panic(expected = "it cannot know")]
-fn known_issue_a_member_that_is_cut_off_serves_history_that_was_public() {
+fn a_member_that_is_cut_off_serves_no_history_that_was_public() {
     let word = Disclosure { is_public: true, auditors: Vec::new() };
     let mut net = Net::guarded(3, &[BROKER], (0..4).map(|it| (PeerId(it), word.clone())).collect());
     trade(&mut net);
@@ -903,6 +902,8 @@ fn known_issue_a_member_that_is_cut_off_serves_history_that_was_public() {
     cut_off(&mut net, MEMBER);
     let is_served = serves_on(&mut net, MEMBER, Credentials::default(), whole);
     assert!(!is_served, "it cannot know that the accounts are still public");
+    let public = Fetch { group: BASE, height: 1, select: Select::Public { claims_on: None } };
+    assert!(serves_on(&mut net, MEMBER, Credentials::default(), public));
 }
 
 #[test]
