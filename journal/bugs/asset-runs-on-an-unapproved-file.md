@@ -12,6 +12,8 @@
 
 At first a member skipped this if two mates had worked. An independent test started a fourth with the wrong decimals, and a payment of 5 that it prepared moved 500.
 
-**Cost.** A new asset's peers no longer run before it has joined, and a wiped one needs a founding group in reach.
+A wiped member then needed a founding group in reach, which it had not before. Each status now gives the digest of its peer's asset file. Two mates that have worked with the same file will do.
 
-**Test.** `a_new_group_starts_only_from_the_file_that_the_founders_approved`.
+**Cost.** A new asset's peers no longer run before it has joined. A wiped one still needs a founding group if its mates run format 5, which gives no digest.
+
+**Test.** `a_new_group_starts_only_from_the_file_that_the_founders_approved` and `a_wiped_member_of_an_added_asset_needs_no_founding_group`.

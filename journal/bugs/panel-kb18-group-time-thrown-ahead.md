@@ -37,4 +37,5 @@ The tests are `a_clock_does_not_yield_to_the_only_other_group` and `a_time_that_
 Going on from the old group time until a witness comes. The group would serve, but treat expired offers as live.
 
 **A test that this cost.** `a_group_whose_clocks_are_a_year_ahead_keeps_the_true_time` had one of two groups restart a year ahead and still serve. That group cannot tell its own wrong clocks from the other's lie, so it now waits. That scene is unchanged in `known_issue_one_of_two_groups_that_restarts_a_year_ahead_serves_nothing`, and the plain test has it with three groups.
-`a_start_far_ahead_goes_by_the_witnesses` has three groups for the same reason. A second reader agreed that both are as strict but for that cost. A saved boot id might tell the two cases apart after a mere restart; that is untried.
+`a_start_far_ahead_goes_by_the_witnesses` has three groups for the same reason. A second reader agreed that both are as strict but for that cost. 
+After a mere restart a member now [recalls its time](../746-what-a-peer-must-learn-at-its-start.md), so only a group whose machines have rebooted waits. That cannot be mended. Let its clocks show a year more than the other group's. Either a year has passed and the other lies, or its own are wrong. Its disks and all that it hears are the same in both. Going by the other keeps expired keys alive in the first, and going by its own ends every offer for good in the second.

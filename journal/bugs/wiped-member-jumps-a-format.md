@@ -12,6 +12,6 @@
 
 An independent test of this fix found that such a member then agreed to an upgrade at any time, as one does whose operator just starts the new program. Three wipes upgraded a group early. It now starts as one that has withdrawn.
 
-**Limit.** If no two mates answer at that start, it still takes its program's format, and must be wiped again.
+If no two mates answered at that start, it still took its program's format for good. It cannot wait for them, since a new group's members would wait for each other. So a peer with no commit now asks again every 4 s. Once two mates show an older format, it sets its empty log aside in `unused/`, and runs that format's program.
 
-**Test.** `a_wiped_member_takes_the_format_of_its_group`.
+**Test.** `a_wiped_member_takes_the_format_of_its_group` and `a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return`.

@@ -10,6 +10,7 @@ mod privacy;
 mod proxying;
 mod released;
 mod repeating;
+mod returning;
 mod sickness;
 mod upgrading;
 mod voting;

@@ -96,6 +96,28 @@ pub fn save(path: &Path, genesis: &Arc<Genesis>, roster: &Roster) -> io::Result<
     save_dated(path, genesis, (roster, None))
 }
 
+/// Makes a file with no handovers, unless there is one.
+pub fn create(path: &Path, network: NetworkId) -> io::Result<()> {
+    let (lineages, charters, confirmed_at) = Default::default();
+    let draft = draft(path, &Contents { network, lineages, charters, confirmed_at })?;
+    match draft.persist_noclobber(path) {
+        Err(it) if it.error.kind() != ErrorKind::AlreadyExists => Err(about(path, &it.error)),
+        _ => Ok(()),
+    }
+}
+
+fn directory_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// A durable file beside `path`, that is ready to take its place.
+fn draft(path: &Path, contents: &Contents) -> io::Result<tempfile::NamedTempFile> {
+    let mut draft = tempfile::NamedTempFile::new_in(directory_of(path))?;
+    writeln!(draft, "{}", serde_json::to_string_pretty(contents)?)?;
+    draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+    draft.as_file().sync_all().map(|()| draft)
+}
+
 /// As [`save`], with the time at which the roster was last confirmed.
 pub fn save_dated(
     path: &Path,
@@ -105,8 +127,7 @@ pub fn save_dated(
     // Whatever else the file has, this program has not confirmed.
     let (known, genesis) = (charters_of(genesis).len(), &Arc::new(Genesis::clone(genesis)));
     let write = || {
-        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        let directory = directory.unwrap_or(Path::new("."));
+        let directory = directory_of(path);
         fs::create_dir_all(directory)?;
         let (_turn, before) = (take_turn(path)?, fs::read(path).ok());
         let (stored, stored_at) = load_dated(path, genesis)?;
@@ -117,13 +138,8 @@ pub fn save_dated(
         let provable = merged.lineages().filter(|it| group_of(it).is_some_and(has_proof));
         let (lineages, charters) = (provable.map(<[_]>::to_vec).collect(), charters_of(genesis));
         let confirmed_at = confirmed_at.filter(|_| charters.len() == known);
-        let mut draft = tempfile::NamedTempFile::new_in(directory)?;
         let (network, confirmed_at) = (*genesis.id(), confirmed_at.or(stored_at));
-        let text =
-            serde_json::to_string_pretty(&Contents { network, lineages, charters, confirmed_at })?;
-        writeln!(draft, "{text}")?;
-        draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
-        draft.as_file().sync_all()?;
+        let draft = draft(path, &Contents { network, lineages, charters, confirmed_at })?;
         if fs::read(path).ok() != before {
             return Ok(false);
         }

@@ -4,11 +4,12 @@ use crate::admin::{Counters, Fault, Status};
 use crate::clock::{Alarm, Clock};
 use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
+use crate::kept_time::KeptTime;
 use crate::load::Load;
 use crate::net::{self, Network};
 use crate::statuses::{Asker, Statuses};
 use crate::syncs::Syncs;
-use crate::{Config, descriptors, disk, process, roster};
+use crate::{Config, descriptors, disk, process, roster, survey};
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
@@ -39,6 +40,7 @@ pub struct Driver {
     allow_faults: bool,
     set_lie: SetLie,
     clock: Clock,
+    kept_time: KeptTime,
     poll: Poll,
     alarm: Alarm,
     signals: Signals,
@@ -87,16 +89,32 @@ impl Driver {
             addresses: config.addresses.clone(),
             limits: config.limits.clone(),
             max_strangers,
+            may_be_twin: allow_faults,
         };
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);
+        let mut net = net.with_context(|| format!("listening on {listen}"))?;
         let clock = Clock::new();
         for lineage in roster::load(config, &setup.genesis)?.lineages() {
             handle.send(Message::Event(Event::Lineage(lineage.to_vec())));
         }
+        let (genesis, group) = (setup.genesis.clone(), setup.id.group());
+        net.is_held = recovered.is_empty()
+            && !config.has_roster_file()
+            && survey::needed(&genesis, group) > 0;
+        let mut peer = Peer::open(setup, recovered, clock.now())?.holding_statuses();
+        if net.is_held {
+            peer.await_members(true);
+            survey::spawn(config.clone(), genesis, group, handle.clone())?;
+        } else if !config.has_roster_file() {
+            roster::begin(config, &genesis, Default::default());
+        }
+        let kept_time = KeptTime::open(&config.data_dir);
+        kept_time.now().into_iter().for_each(|time| peer.recall_time(time, clock.now()));
         Ok(Driver {
-            net: net.with_context(|| format!("listening on {listen}"))?,
-            peer: Peer::open(setup, recovered, clock.now())?.holding_statuses(),
+            net,
+            peer,
+            kept_time,
             statuses: Statuses::new(store.inspector(), handle.clone())?,
             alarm: Alarm::new(poll.registry(), ALARM)?,
             jobs: spawn_jobs("jobs", || Background::Soon.enter(), handle.clone())?,
@@ -164,6 +182,10 @@ impl Driver {
             self.tell_status(impatient, false);
             self.peer.poll(self.clock.now(), &mut effects);
             effects.drain(..).try_for_each(|effect| self.apply(effect))?;
+            // The core has now said whom to link with.
+            if self.net.is_held && !self.peer.awaits_members() {
+                self.net.release();
+            }
             while let Some((to, frame)) = self.delayed.release(started) {
                 self.net.send(to, &frame);
             }
@@ -181,6 +203,7 @@ impl Driver {
                 self.syncs.note_load(self.load.percent);
                 self.store.set_busy(self.load.is_busy());
             }
+            self.kept_time.note(|| self.peer.confirmed_time(self.clock.now()), ended);
             let synced = self.syncs.end_turn(&mut self.store);
             if let Some(reply) = synced.context("the disk failed")? {
                 counters.inline_syncs += 1;
@@ -226,11 +249,21 @@ impl Driver {
                 Message::Stage(time) => self.peer.stage_upgrade(time),
                 Message::LeftBehind(_) if self.peer.is_exporting() => {}
                 Message::LeftBehind(export) => self.export = Some(export),
+                Message::Members(rosters) => {
+                    for lineage in rosters.iter().flat_map(|it| it.lineages()) {
+                        self.tell(Event::Lineage(lineage.to_vec()));
+                    }
+                    self.peer.await_members(false);
+                }
                 Message::Stop => self.stopping = true,
             }
         }
         let (events, now) = (self.net.receive(ready), self.clock.now());
         events.for_each(|event| self.peer.handle(now, event));
+        ensure!(
+            !self.net.has_twin(),
+            "its group works with another peer that has this key; disable one of the two services"
+        );
         Ok(())
     }
 

@@ -24,6 +24,8 @@ pub(crate) enum Message {
     Stage(Option<harbourline_types::Millis>),
     /// The group has upgraded, by this export if the mates still have it.
     LeftBehind(Vec<u8>),
+    /// What a peer that had no roster goes by, now that other groups have confirmed its own.
+    Members(Vec<harbourline_types::Roster>),
     Stop,
 }
 

@@ -13,6 +13,7 @@ mod disk;
 mod driver;
 mod handle;
 mod http;
+mod kept_time;
 mod load;
 mod logging;
 mod memory;
@@ -24,6 +25,7 @@ mod seats;
 mod settings;
 mod space;
 mod statuses;
+mod survey;
 mod syncs;
 mod twin;
 mod upgrade;
@@ -136,6 +138,7 @@ impl Node {
         memory::settle();
         process::use_spare_cores();
         onward.watch(driver.handle())?;
+        onward.watch_for_older_group(config.clone(), driver.handle())?;
         for fault in args.fault {
             driver.inject(fault).context("--fault")?;
         }
@@ -156,7 +159,7 @@ impl Node {
         self.api.inspect(harbourline_api::Serving::say_goodbye);
         let result = result.and_then(|export| match export {
             Some(export) => self.onward.leave(&export),
-            None => Ok(()),
+            None => self.onward.go_back_if_ahead(&self.config),
         });
         match &result {
             Ok(()) => tracing::info!("stopped"),

@@ -20,6 +20,10 @@ impl Config {
         [roster_file::beside(&self.genesis), self.data_dir.join("genesis.roster.json")]
     }
 
+    pub(crate) fn has_roster_file(&self) -> bool {
+        self.roster_files().iter().any(|path| path.exists())
+    }
+
     /// Beside the genesis file, or in the data directory if the peer cannot write there.
     pub(crate) fn roster_file(&self) -> PathBuf {
         let [beside, own] = self.roster_files();
@@ -46,6 +50,17 @@ pub fn load(config: &Config, genesis: &Genesis) -> Result<Roster> {
         }
     }
     Ok(all)
+}
+
+/// Makes the roster file, so that a later loss of the disk needs no other group. Gives the `confirmed`
+/// roster, and what the files hold.
+pub fn begin(config: &Config, genesis: &Arc<Genesis>, confirmed: Roster) -> Vec<Roster> {
+    let path = config.roster_file();
+    let saved = roster_file::save(&path, genesis, &confirmed);
+    if let Err(error) = saved.and_then(|()| roster_file::create(&path, *genesis.id())) {
+        tracing::warn!(%error, "the roster file is not up to date yet");
+    }
+    vec![confirmed, load(config, genesis).unwrap_or_default()]
 }
 
 pub struct Keeper {

@@ -17,8 +17,9 @@ const LIVE_AFTER: Duration = Duration::from_secs(1);
 /// So it must stay away for this long. Otherwise both would find the seat free at the same moment.
 const RESTART_TAKES: Duration = Duration::from_secs(5);
 
-/// Returns once no such peer answers, or is connected to two mates. It cannot see one that is out of
-/// everybody's reach. A peer that is to be given faults `may_be_twin` of one that only its mates see.
+/// Returns once no such peer answers, or is connected to two mates. One that it cannot see yet is left to
+/// the mates, who link with one run at a time.
+/// A peer that is to be given faults `may_be_twin` of one that only its mates see.
 pub fn wait_until_alone(
     config: &Config,
     genesis: &Genesis,
@@ -101,7 +102,7 @@ fn ask_mates(config: &Config, genesis: &Genesis, id: PeerId, key: PublicKey) -> 
 }
 
 /// Gives each item a thread, since each may take a whole wait.
-fn at_once<T: Send, R: Send>(
+pub fn at_once<T: Send, R: Send>(
     items: impl IntoIterator<Item = T>,
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {

@@ -79,20 +79,6 @@ mod tests {
         (Peer::open(setup, Recovered::default(), now).unwrap(), groups, now)
     }
 
-    /// journal/bugs/ops-damaged-roster-stops-peer.md
-    #[test]
-    #[should_panic(expected = "it keeps the forged handovers")]
-    fn known_issue_a_peer_with_no_disk_or_roster_follows_the_first_handovers_that_it_meets() {
-        let (mut peer, [mut real, _], now) = newly_started();
-        let mut forged = real.clone();
-        forged.replace(Seat(3), 9);
-        (1..3).for_each(|seat| real.replace(Seat(seat), 1));
-        for told in [&forged, &real] {
-            peer.handle(now, Event::Lineage(told.lineage().to_vec()));
-        }
-        assert!(peer.roster.lineage(GroupId(0)) == real.lineage(), "it keeps the forged handovers");
-    }
-
     #[test]
     fn an_outgoing_mate_is_kept_while_its_epoch_may_still_need_it() {
         let (mut peer, mut groups, now) = newly_started();

@@ -126,6 +126,20 @@ pub fn format_of(directory: &Path) -> Option<Rules> {
     Some(Rules(format.try_into().unwrap_or(u8::MAX)))
 }
 
+/// Gives a directory that has had no commit in this format back to the one before. Its log is set aside,
+/// since no other format reads that. It may be cut short and run again.
+pub fn unlabel(directory: &Path) -> Result<()> {
+    let aside = directory.join("unused");
+    files::make_directory(&aside)?;
+    for name in [log::REACHED, log::DIRECTORY, &format!("{FORMAT}{}", version::DISK), IDENTITY] {
+        if directory.join(name).exists() {
+            drop(fs::remove_dir_all(aside.join(name)));
+            files::rename(&directory.join(name), &aside.join(name))?;
+        }
+    }
+    files::sync_directory(directory)
+}
+
 /// For a directory whose label is damaged or gone. Format 5 was the first to keep a chronicle, and
 /// format 4's program reads all before it.
 fn format_by_contents(directory: &Path) -> Option<u16> {

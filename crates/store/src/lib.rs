@@ -36,7 +36,7 @@ mod unread;
 mod upgrade;
 mod worker;
 
-pub use directory::format_of;
+pub use directory::{format_of, unlabel};
 pub use error::StoreError;
 pub use history::{Archive, History, HistoryReader, Inspector, IsGenuine, Lookup};
 pub use index::Index;

@@ -306,6 +306,13 @@ pub struct Recovered {
     pub export: Option<Bytes>,
 }
 
+impl Recovered {
+    /// Whether it holds nothing of the ledger.
+    pub fn is_empty(&self) -> bool {
+        self.checkpoint.is_none() && self.log.iter().all(|(_, entries)| *entries == 0)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedCheckpoint {
     pub id: u64,

@@ -507,7 +507,7 @@ fn a_member_with_no_roster_file_finds_out_the_format_of_mates_that_have_moved() 
 
 impl Network {
     /// Gives a founder a copy of the genesis file that no other program uses.
-    fn give_own_folder(&self, name: &str) {
+    pub(crate) fn give_own_folder(&self, name: &str) {
         for file in ["genesis.json", "opening.bin"] {
             fs::copy(self.path(file), self.path(name).join(file)).unwrap();
         }

@@ -215,3 +215,17 @@ fn known_issue_withdrawals_that_format_4_pooled_name_no_payer() {
     assert!(named >= 256, "{named}");
     assert!(named >= 260, "a withdrawal names no payer");
 }
+
+#[test]
+fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17746);
+    let (installed, btc) = (install(&rig), members("BTC"));
+    rig.kill(&btc);
+    fs::remove_dir_all(rig.data("BTC-0")).unwrap();
+    rig.start_with(&installed, "BTC-0");
+    eventually("it to start", || harbourline_node::admin::status(&rig.data("BTC-0")).ok());
+    btc[1..].iter().for_each(|name| rig.start_old(name));
+    rig.await_ready(&rig.programs.old, [4; 4]);
+    rig.stage(&everyone(), 0);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+}

@@ -30,9 +30,12 @@ enum Greeting {
         peer: PeerId,
         run: u64,
         rules: Rules,
+        may_be_twin: bool,
     },
     /// From one who has proved this peer's own key, and wants a client's session.
     Operator,
+    /// In place of a mate's hello: it has a link to another process with this peer's key.
+    Taken,
 }
 
 /// The first frame of an operator's session, for which a peer keeps room beyond its limits.
@@ -95,9 +98,9 @@ impl Network {
 
     pub(super) fn say_hello(&mut self, id: Id, to: PeerId) {
         self.say_handovers(id, to);
-        let (peer, run) = (self.settings.id, self.run);
+        let (peer, run, may_be_twin) = (self.settings.id, self.run, self.settings.may_be_twin);
         let hello = match to.group() == peer.group() {
-            true => Greeting::Mate { peer, run, rules: Rules::NEWEST },
+            true => Greeting::Mate { peer, run, rules: Rules::NEWEST, may_be_twin },
             false => Greeting::Hello { peer, run },
         };
         self.say(id, &hello);
@@ -127,10 +130,16 @@ impl Network {
             return self.note_mismatch(peer, mismatch);
         }
         let is_accepted = open.role == Role::Accepted;
-        let (peer, run, rules) = match codec::decode(frame) {
+        let (peer, run, rules, may_be_twin) = match codec::decode(frame) {
+            Ok(Greeting::Handover(_) | Greeting::Hello { .. } | Greeting::Mate { .. })
+                if self.is_held =>
+            {
+                return self.close(id, &"this peer has yet to learn its group's members");
+            }
+            Ok(Greeting::Taken) => return self.take_refusal(id),
             Ok(Greeting::Handover(handover)) => return self.take_handover(id, &handover),
-            Ok(Greeting::Hello { peer, run }) => (peer, run, UNSTATED),
-            Ok(Greeting::Mate { peer, run, rules }) => (peer, run, rules),
+            Ok(Greeting::Hello { peer, run }) => (peer, run, UNSTATED, true),
+            Ok(Greeting::Mate { peer, run, rules, may_be_twin }) => (peer, run, rules, may_be_twin),
             Ok(Greeting::Operator)
                 if is_accepted && tls::remote_key(tls) == Some(self.settings.key.public()) =>
             {
@@ -142,6 +151,10 @@ impl Network {
         };
         let holds_seat = self.holds_seat(id, peer);
         if holds_seat && (peer.group() != self.mates.group() || rules == Rules::NEWEST) {
+            if is_accepted && !may_be_twin && self.probe_other_run(peer, run) {
+                self.say(id, &Greeting::Taken);
+                return self.end_session(id);
+            }
             return self.take_hello(id, peer, run);
         }
         if holds_seat {
@@ -153,6 +166,16 @@ impl Network {
         } else {
             self.close(id, &"its key does not hold the seat, or it runs another format");
         }
+    }
+
+    fn take_refusal(&mut self, id: Id) {
+        if let Some(Role::Dialled(peer, _)) = self.role(id)
+            && peer.group() == self.mates.group()
+            && self.holds_seat(id, peer)
+        {
+            self.note_refusal(peer);
+        }
+        self.close(id, &"it has a link to another peer with this key");
     }
 
     /// A stranger can make this peer check one bad handover, and then loses its connection.

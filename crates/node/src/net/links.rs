@@ -6,11 +6,12 @@
 
 use super::{Id, Network, Role, Stream, Timer};
 use harbourline_link::{address::subscriber, frame, rustls::ClientConnection, tls, wire::Mismatch};
-use harbourline_types::{PeerId, io::Event};
+use harbourline_types::{PeerId, Seat, io::Event};
 use mio::Waker;
 use std::fmt::Display;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -30,6 +31,8 @@ const MAX_BACKLOG: usize = 32 << 20;
 const MAX_WAITING: usize = 4 << 20;
 /// Processes with one key that are heard at once.
 const MAX_RUNS: usize = 2;
+/// A mate that still has a link to another run after this long has one that answers.
+const TWIN_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -55,9 +58,11 @@ struct Up {
 }
 
 pub struct Link {
-    /// Oldest first. There are two after the peer restarts, until the dead one is found out, or if
-    /// twins share its key. Frames go to all, so neither twin can push the other out.
+    /// Oldest first. There are two after another group's peer restarts, until the dead one is found out,
+    /// or if twins share its key on purpose. Frames go to all, so neither twin can push the other out.
     up: Vec<Up>,
+    /// From when until when this mate has said that it has a link to another run of ours.
+    refused: Option<Range<Instant>>,
     dial: Option<Dial>,
     /// Frames that wait for a connection; `None` if there were too many, so that all are lost.
     waiting: Option<Vec<u8>>,
@@ -77,6 +82,7 @@ impl Link {
         let (up, waiting) = (Vec::new(), Some(Vec::new()));
         Link {
             up,
+            refused: None,
             dial: None,
             waiting,
             last_wanted: None,
@@ -155,7 +161,7 @@ impl Network {
     /// Drops the connections to a seat that has a new holder, and dials that one without delay.
     pub(super) fn relink(&mut self, peer: PeerId) {
         let link = &mut self.links[peer.index()];
-        (link.failures, link.next_dial) = (0, self.now);
+        (link.failures, link.next_dial, link.refused) = (0, self.now, None);
         link.dial.take_if(|dial| !matches!(dial, Dial::Connection(_)));
         let wanted = link.last_wanted.is_some();
         let mut open: Vec<_> = link.up.iter().map(|up| up.id).collect();
@@ -216,7 +222,7 @@ impl Network {
     fn connect(&mut self, peer: PeerId, addresses: &[SocketAddr]) -> io::Result<()> {
         let link = &self.links[peer.index()];
         let turn = link.failures.saturating_sub(1) as usize % addresses.len().max(1);
-        let address = addresses.get(turn).filter(|_| !self.cut_off_from(peer));
+        let address = addresses.get(turn).filter(|_| !self.cut_off_from(peer) && !self.is_held);
         let address = *address.ok_or(io::ErrorKind::HostUnreachable)?;
         let socket = super::tcp::dial(address)?;
         let tls = ClientConnection::new(self.dialler.clone(), tls::server_name());
@@ -233,11 +239,57 @@ impl Network {
         self.filter.deaf_to.contains(&peer) && self.filter.mute_to.contains(&peer)
     }
 
+    /// Lets this peer link with others from now on.
+    pub fn release(&mut self) {
+        self.is_held = false;
+        (0..self.links.len() as u16).for_each(|peer| self.relink(PeerId(peer)));
+    }
+
+    /// Whether `peer` has a link from another run. If so it is sent an empty frame, so that one to a
+    /// host which has lost power ends.
+    pub(super) fn probe_other_run(&mut self, peer: PeerId, run: u64) -> bool {
+        let has_other = self.links[peer.index()].up.iter().any(|up| up.run != run);
+        if has_other {
+            self.send(peer, &[]);
+        }
+        has_other
+    }
+
+    fn own_group(&self) -> [PeerId; 4] {
+        Seat::ALL.map(|seat| PeerId::new(self.mates.group(), seat))
+    }
+
+    /// Whether two mates have refused this run for `time`. One alone may lie.
+    fn is_refused_for(&self, time: Duration) -> bool {
+        let refusals = self.own_group().map(|peer| self.links[peer.index()].refused.clone());
+        refusals.iter().flatten().filter(|it| it.start + time <= it.end).count() >= 2
+    }
+
+    /// Whether the group works with another process that has this peer's key (K7).
+    pub fn has_twin(&self) -> bool {
+        self.is_refused_for(TWIN_AFTER)
+    }
+
+    /// Each mate links with one run, so only one run has two. The other must not follow the group
+    /// through the third.
+    pub(super) fn note_refusal(&mut self, peer: PeerId) {
+        self.links[peer.index()].refused.get_or_insert(self.now..self.now).end = self.now;
+        if self.is_refused_for(Duration::ZERO) {
+            for up in self.own_group().map(|it| self.links[it.index()].up.clone()).concat() {
+                self.close(up.id, &"two mates have a link to another peer with this key");
+            }
+        }
+    }
+
     /// Brings up a connection whose other end has proved to be this `run` of `peer`.
     pub(super) fn take_hello(&mut self, id: Id, peer: PeerId, run: u64) {
         let Some(connection) = self.connections.get(&id) else { return };
         let dialled = connection.role != Role::Accepted;
         self.links[peer.index()].source = Some(subscriber(connection.source));
+        self.links[peer.index()].refused = None;
+        if peer.group() == self.mates.group() && self.is_refused_for(Duration::ZERO) {
+            return self.close(id, &"two mates have a link to another peer with this key");
+        }
         if !dialled {
             if self.cut_off_from(peer) || self.own_dial_wins(peer, run) {
                 return self.set_role(id, Role::Ignored);

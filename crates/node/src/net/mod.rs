@@ -47,6 +47,8 @@ pub struct Settings {
     pub limits: Limits,
     /// Connections that are in their handshake or on their way out.
     pub max_strangers: usize,
+    /// Whether mates are to link with it beside another run of its key, as tests of twins need.
+    pub may_be_twin: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +96,8 @@ pub struct Network {
     mates: Arc<Committee>,
     /// Tells this process from another with the same key.
     run: u64,
+    /// While this is set it links with no peer, and takes no handover from one.
+    pub is_held: bool,
     connections: HashMap<Id, Connection>,
     last_id: Id,
     links: Vec<Link>,
@@ -134,6 +138,7 @@ impl Network {
                 .ok_or(io::ErrorKind::InvalidInput)?
                 .into(),
             run: rand::random(),
+            is_held: false,
             connections: HashMap::new(),
             last_id: LISTENER.0 as Id,
             links: (0..genesis.group_span() * harbourline_types::SEATS)

@@ -52,6 +52,7 @@ impl Host {
             addresses: BTreeMap::new(),
             limits: Limits { sessions: 2, session_buffers_mb: 4, ..Limits::default() },
             max_strangers: MAX_STRANGERS,
+            may_be_twin: false,
         };
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let net = Network::new(settings, poll.registry(), waker).unwrap();
@@ -210,6 +211,7 @@ fn a_restarted_peer_is_dialled_again_unasked() {
 fn twins_are_both_heard_and_neither_pushes_the_other_out() {
     let ((mut a, mut b), mut twin) = (linked(), Host::new(1));
     twin.knows(&a);
+    twin.net.settings.may_be_twin = true;
     twin.send(0, b"twin");
     until(&mut [&mut a, &mut b, &mut twin], |hosts| hosts[0].has(1, b"twin"));
     a.send(1, b"both");
@@ -218,6 +220,26 @@ fn twins_are_both_heard_and_neither_pushes_the_other_out() {
         |h: &[&mut Host]| h[0].has(1, b"still") && h[1].has(0, b"both") && h[2].has(0, b"both");
     until(&mut [&mut a, &mut b, &mut twin], all);
     assert!([a, b, twin].iter().all(|host| host.net.counters.links_lost == 0));
+}
+
+#[test]
+fn a_second_run_that_two_mates_refuse_gives_up_and_one_refusal_does_not_stop_it() {
+    for taken in [1, 2] {
+        let [mut first, mut second, mut a, mut b, mut c] = [0, 0, 1, 2, 3].map(Host::new);
+        for mate in [&a, &b, &c] {
+            first.knows(mate);
+            second.knows(mate);
+        }
+        (1..=taken).for_each(|mate| first.send(mate, b"first"));
+        let hosts = &mut [&mut first, &mut second, &mut a, &mut b, &mut c];
+        until(hosts, |it| it[0].net.linked().len() == usize::from(taken));
+        (1..=3).for_each(|mate| hosts[1].send(mate, b"second"));
+        match taken {
+            1 => until(hosts, |it| it[1].heard.contains(&Down(1)) && it[1].net.linked().len() == 2),
+            _ => until(hosts, |it| it[1].net.has_twin() && it[1].net.linked().is_empty()),
+        }
+        assert!(!hosts[2].has(0, b"second") && hosts[0].net.counters.links_lost == 0);
+    }
 }
 
 #[test]

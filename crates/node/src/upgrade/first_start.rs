@@ -12,7 +12,7 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// The format that two mates have worked in, if there is one.
 pub fn format_of_mates(config: &Config) -> Result<Option<Rules>> {
     let mates = statuses_of_mates(config)?;
-    let worked = mates.iter().filter(|it| it["height"].as_u64() > Some(0));
+    let worked = mates.iter().filter(|it| has_worked(it));
     let format = said_by_two(worked.filter_map(|it| it["versions"]["rules"].as_u64()));
     Ok(format.and_then(|it| it.try_into().ok()).map(Rules))
 }
@@ -24,6 +24,13 @@ pub fn await_admission(config: &Config) -> Result<()> {
     let Some(own) = genesis.newcomer(setup.id.group()) else { return Ok(()) };
     let mut roster = crate::roster::load(config, genesis)?;
     loop {
+        // They have been through this themselves.
+        let mates = statuses_of(config, genesis, &mut roster, own.group);
+        let worked = mates.iter().filter(|it| has_worked(it));
+        let file = |it: &Value| serde_json::from_value(it["asset_digest"].clone()).ok();
+        if said_by_two(worked.filter_map(file)) == Some(own.digest()) {
+            return Ok(());
+        }
         let admitted_by = |status: &Value| {
             let joined = serde_json::from_value(status["admissions"]["joined"].clone());
             joined
@@ -52,6 +59,10 @@ pub fn await_admission(config: &Config) -> Result<()> {
         }
         std::thread::sleep(ASK_EVERY);
     }
+}
+
+fn has_worked(status: &Value) -> bool {
+    status["height"].as_u64() > Some(0)
 }
 
 /// Of two members of one group, one is honest.

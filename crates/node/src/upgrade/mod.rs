@@ -7,10 +7,11 @@ mod first_start;
 
 pub use ask::{ask_mates, roster_by};
 
+use crate::admin::Status;
 use crate::handle::{Handle, Message};
 use crate::{Args, Config, logging};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use harbourline_store::{Upgrade, format_of};
+use harbourline_store::{Upgrade, format_of, unlabel};
 use harbourline_types::{AT_ONCE, Millis, Rules};
 use rustix::process::Signal;
 use signal_hook::flag;
@@ -18,8 +19,8 @@ use std::convert::Infallible;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 /// How often the staged time is read.
@@ -38,6 +39,8 @@ pub struct Onward {
     /// Whether a signal has asked this process to stop, and whether the next one ends it at once.
     is_stopped: Arc<AtomicBool>,
     is_leaving: Arc<AtomicBool>,
+    /// The format of its group, once that has turned out to be older than its own empty directory's.
+    older: Arc<OnceLock<Rules>>,
 }
 
 impl Onward {
@@ -46,8 +49,8 @@ impl Onward {
         let mut args = args.clone();
         let (caller, files) =
             (args.upgrade_to.pop(), Upgrade::after(&config.data_dir, Rules::NEWEST));
-        let (is_stopped, is_leaving) = Default::default();
-        let onward = Onward { files, args, caller, is_stopped, is_leaving };
+        let (is_stopped, is_leaving, older) = Default::default();
+        let onward = Onward { files, args, caller, is_stopped, is_leaving, older };
         let found = format_of(&config.data_dir);
         let is_newer = found.is_some_and(|found| found > Rules::NEWEST);
         if onward.files.is_signed() || is_newer && onward.program().exists() {
@@ -139,6 +142,43 @@ impl Onward {
         Ok(())
     }
 
+    /// A peer whose mates did not answer at its first start took this program's format. So it goes on
+    /// asking until it has a commit, and stops if theirs is older (V5).
+    pub fn watch_for_older_group(&self, config: Config, handle: Handle) -> Result<()> {
+        if Upgrade::to_this(&config.data_dir).is_signed() {
+            return Ok(());
+        }
+        let older = self.older.clone();
+        std::thread::Builder::new().name("format".into()).spawn(move || {
+            loop {
+                std::thread::sleep(LONGEST_GAP);
+                let Ok(Status { peer, .. }) = handle.status() else { continue };
+                if peer.height > 0 {
+                    return;
+                } else if peer.phase != "replaying"
+                    && let Ok(Some(format)) = first_start::format_of_mates(&config)
+                    && format < Rules::NEWEST
+                {
+                    older.get_or_init(|| format);
+                    return handle.stop();
+                }
+            }
+        })?;
+        Ok(())
+    }
+
+    /// Starts afresh in the group's format, if that is why the peer has stopped. The store must have been closed.
+    pub fn go_back_if_ahead(&self, config: &Config) -> Result<()> {
+        let Some(format) = self.older.get() else { return Ok(()) };
+        withhold_consent(config)?;
+        unlabel(&config.data_dir)?;
+        self.is_leaving.store(true, SeqCst);
+        if !self.is_stopped.load(SeqCst) {
+            run_previous(self.all_args(), config, *format)?;
+        }
+        Ok(())
+    }
+
     fn ask_mates(&self) -> Option<Vec<u8>> {
         let mut command = Command::new(self.program());
         command.args(["node", "--ask-mates", "--config"]).arg(&self.args.config);
@@ -150,12 +190,19 @@ impl Onward {
 fn format_for_empty_disk(config: &Config) -> Result<Option<Rules>> {
     first_start::await_admission(config)?;
     let older = first_start::format_of_mates(config)?.filter(|it| *it < Rules::NEWEST);
-    let upgrade = Upgrade::to_this(&config.data_dir);
-    // Its operator's word went with the disk, so starting this program is no consent.
-    if older.is_some() && !upgrade.has_word() {
-        upgrade.withdraw()?;
+    if older.is_some() {
+        withhold_consent(config)?;
     }
     Ok(older)
+}
+
+/// Its operator's word went with the disk, so starting this program is no consent.
+fn withhold_consent(config: &Config) -> Result<()> {
+    let upgrade = Upgrade::to_this(&config.data_dir);
+    if !upgrade.has_word() {
+        upgrade.withdraw()?;
+    }
+    Ok(())
 }
 
 /// Has the program of the format before finish with a directory of the format `found`.

@@ -290,6 +290,10 @@ impl Order {
             .then(|| self.clock.wall.smoothed(now))
     }
 
+    pub fn recall_time(&mut self, time: Millis, now: Micros) {
+        self.clock.wall.recall(time, now);
+    }
+
     pub fn let_time_be_held_back(&mut self) {
         self.clock.wall.may_hold_back = true;
     }

@@ -61,6 +61,8 @@ pub struct WallClock {
     witnesses: BTreeMap<GroupId, [Option<(Lead, Micros)>; SEATS]>,
     ask_at: Micros,
     start: Start,
+    /// What its last run believed, if the machine has counted the time since.
+    recalled: Option<Lead>,
     /// Set once the time for an upgrade has passed, so that the other groups may be gone (V6).
     pub may_hold_back: bool,
     /// Whether it goes on from group time, since no clock has borne its own out.
@@ -95,10 +97,15 @@ impl WallClock {
             jury,
             witnesses: BTreeMap::new(),
             ask_at: 0,
+            recalled: None,
             may_hold_back: false,
             is_held_back: false,
             start: if jury.is_some() { Start::Unjudged } else { Start::Judged },
         }
+    }
+
+    pub fn recall(&mut self, time: Millis, now: Micros) {
+        self.recalled = Some(lead(time, now));
     }
 
     pub fn hear(&mut self, witness: PeerId, wall: Millis, now: Micros) {
@@ -144,19 +151,24 @@ impl WallClock {
 
     /// A clock that starts far ahead of group time may follow an outage, or be wrong, and only other
     /// clocks can tell. So the member waits until they bear it out, or else goes by them. A group
-    /// with no time yet has no orders to lose, and does not wait long.
+    /// with no time yet has no orders to lose, and does not wait long. Nor does a member that recalls
+    /// the time: it knows as much as if it had run on.
     pub fn judge_start(&mut self, now: Now, group_time: Millis) {
         let until = match self.start {
             Start::Unjudged => now.monotonic + FIRST_WAIT,
             Start::WaitingUntil(until) => until,
             Start::Judged => return,
         };
-        let is_near = self.believed <= lead(group_time, now.monotonic) + LONGEST_SLEW;
-        self.start = match self.witnessed(group_time == 0) {
+        let recalled = self.recalled.filter(|_| group_time > 0);
+        let known = lead(group_time, now.monotonic).max(recalled.unwrap_or(Lead::MIN));
+        let is_near = self.believed <= known + LONGEST_SLEW;
+        self.start = match self.witnessed(group_time == 0).or(recalled.and(Some(known))) {
             _ if is_near || self.is_borne_out(self.believed) => Start::Judged,
             _ if now.monotonic < until => Start::WaitingUntil(until),
             Some(lead) => {
-                tracing::warn!("this machine's clock is far ahead of other peers', and is ignored");
+                tracing::warn!(
+                    "this machine's clock is far ahead of other peers' or its own last run's, and is ignored"
+                );
                 (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
                 Start::Judged
             }
@@ -403,6 +415,22 @@ mod tests {
     #[test]
     fn a_clock_does_not_yield_to_the_only_other_group() {
         assert!(!is_held_back(2, 0..4), "an over-faulted group holds its time back");
+    }
+
+    #[test]
+    fn a_member_that_recalls_the_time_needs_no_witness_and_makes_no_leap() {
+        for (recalled, judged_at) in [(YEAR, 0), (900_000, 2)] {
+            let mut clock = among(2, at(0, YEAR));
+            clock.recall(recalled, 0);
+            // The only other group is over-faulted.
+            hear(&mut clock, 0, &[5_000; 4]);
+            let now = |second| at(second, YEAR + 1_000 * second);
+            (0..=judged_at).for_each(|second| clock.judge_start(now(second), 5_000));
+            assert!(clock.is_judged());
+            for second in judged_at..100 {
+                assert_eq!(clock.follow(now(second), 5_000), recalled + 1_000 * second);
+            }
+        }
     }
 
     #[test]

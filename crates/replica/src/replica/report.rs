@@ -58,6 +58,16 @@ impl<M: Machine> Replica<M> {
         self.order.wall_time(now)
     }
 
+    /// The same, once its clock has been judged.
+    pub fn confirmed_time(&self, now: Micros) -> Option<Millis> {
+        self.order.confirmed_time(now).map(|_| self.wall_time(now))
+    }
+
+    /// Gives it the time that its last run would believe `now` (G5).
+    pub fn recall_time(&mut self, time: Millis, now: Micros) {
+        self.order.recall_time(time, now);
+    }
+
     /// Lets the member go on from group time if no other group's clock is to be had (V6).
     pub fn let_time_be_held_back(&mut self) {
         self.order.let_time_be_held_back();

@@ -34,6 +34,7 @@ use survey::Survey;
 use tail::Tail;
 
 pub const DIRECTORY: &str = "log";
+pub const REACHED: &str = reached::NAME;
 /// A file is made for about this long of the log, so that little is written ahead and not used.
 const FILE_LASTS: Duration = Duration::from_secs(1);
 /// Or for one part in this many of the whole log, if that is more, so that a quiet log has few files.

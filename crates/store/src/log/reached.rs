@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 /// It lies beside the log's directory.
-const NAME: &str = "reached";
+pub const NAME: &str = "reached";
 
 type Contents = (Owner, [u8; 8], [u8; 8]);
 
