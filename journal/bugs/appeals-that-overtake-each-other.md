@@ -1,21 +1,24 @@
-# Three limits of appeals and refusals that break no promise
+# Two appeals could overtake each other for over 10 s
 
-**Found by** reading the manual's limits.
+**Found by** reading the manual's limits. Random delays never took over 7.7 s, so it was first called no bug. [A second reader](../725-a-second-reading-of-proofs-and-changed-checks.md) disagreed.
 
-**Two appeals can overtake each other.** That might break the 10 s for a group that reaches a quorum. To overtake, one must gain a whole trip on the other, each time, and above mark 12 they get turns (P4).
-Whole engines ran 500 such duels for each row, with every message's delay drawn anew. No run passed mark 10.
+**How it showed.** Two partners are cut apart, and want different outcomes. If even marks are up to 50 ms slower than odd ones, each is overtaken by the rival's mark just below it. Nothing decided until the turns began, at marks 16 to 20.
 
-| A hop takes up to | 100 ms | 300 ms | 600 ms |
+**Cause.** A participant whose mark was passed, but not accepted, sent its next at once. That spoilt its rival's.
+
+**Fix.** At mark 6 or 8 it first waits 1 s (P4). The rival's deciding mark follows the one that did the overtaking by a round trip. So on hops of up to 500 ms it comes first, however the delays are chosen.
+
+| A hop takes up to | 100 ms | 300 ms | 500 ms |
 |---|---|---|---|
-| The longest lock | 3.9 s | 5.6 s | 7.7 s |
+| The longest lock before | 4.5 s | 9.1 s | 11.7 s |
+| After | 4.6 s | 6.6 s | 8.6 s |
 
-That is a measure, and no proof. Whoever chooses each message's delay could keep a duel going until the turns. The test is `commit`'s `two_that_overtake_each_other_on_uneven_links_end_within_ten_seconds`.
+Waiting at mark 4 would end a duel sooner. But a pair starts there, and its rival may be gone.
 
-**A sweep through an over-faulted group can settle in part.** That might break all-or-none. But every promise is void for the asset of such a group, which can keep what it has pledged whatever the protocol says. Each leg between sound groups still settles on both sides or on neither (F7).
-That group can also [hold up sound groups' legs](kb5-retired-keys-forge-an-appeal.md), or [fill their storage](panel-handovers-fill-the-panel.md). Those are bugs, and are open.
+**Cost.** An appeal whose rival fails in mid-duel, or lies, can take 1 or 2 s more.
 
-**In an overload a refusal takes over a second.** The promise is 2 s, and the simulated surges take 1.95 s at the p99. An order waits that long so that [a failover refuses nobody](../372-a-window-that-answers-earn.md).
+**Test.** `commit`'s `two_that_overtake_each_other_at_every_chance_end_within_ten_seconds`.
 
-**[A second reader](../725-a-second-reading-of-proofs-and-changed-checks.md) agreed only about the refusal.** The other two stay open.
+## A limit that breaks no promise
 
-**A [second reading](../725-a-second-reading-of-proofs-and-changed-checks.md) disagreed** on the overtaking appeals and on all-or-none beside an over-faulted group. Both stay open, with no test.
+In an overload a refusal takes over a second. The promise is 2 s, and the simulated surges take 1.95 s at the p99. An order waits that long so that [a failover refuses nobody](../372-a-window-that-answers-earn.md). The second reader agreed.

@@ -58,10 +58,9 @@ The group would then have no `Certified` record before those legs. Makers' certi
 With [marks](../300-appeals-by-marks.md), a witness by retired keys proves nothing, and no sound sweep waits on one. Two of the expected failures above now pass, as `a_sweep_with_retired_signers_needs_only_the_panel`
 and `an_over_faulted_home_cannot_keep_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked`.
 
-**A plain trade can still wait.** A second key's retirement waits only for fills of three or more groups. So a sound group's mark may have reached few groups when its signers retire.
-If the quorum needs one of those, the partner waits until the two hear each other. Nothing splits. It is rare, since over half of the other groups must hear of the first handover, and yet not get the mark.
-For a while the model hid this, by retiring signers only after their fill had ended. The expected failures are `known_issue_a_trade_with_retired_signers_needs_more_than_a_bare_quorum` and, for whole engines,
-`known_issue_a_trade_waits_if_too_few_groups_hold_a_mark_whose_signers_have_retired`.
+**A plain trade could still wait.** A second key's retirement waited only for fills of three or more groups. So a sound group's mark might have reached few groups when its signers retired, and if the quorum needed one of those, the partner waited.
+Since format 6 it waits for every fill from before the first. The cost is that one trade in doubt holds up a second seat's new key. The test is `market`'s `a_second_key_waits_for_plain_trades_too`.
+The model shows both that this is enough and that it is needed: `a_trade_whose_signers_retire_after_its_end_needs_only_a_bare_quorum`, and `a_trade_would_need_more_than_a_bare_quorum_if_its_signers_retired_before_its_end`.
 
 The same can be done on purpose. An over-faulted participant shows its mark to one group, and replaces two members. If the quorum needs that group, its word looks like a forgery by retired keys, and the appeal waits.
 In a sweep that holds the legs between sound groups too: `known_issue_an_over_faulted_group_that_retires_its_signers_keeps_a_sweep_in_doubt`.

@@ -33,9 +33,8 @@ Also `a_panel_that_rules_3_have_filled_has_room_after_the_upgrade`.
 - **Smaller bundles.** At 16 cases a full window still only just missed, with eight times the messages.
 - Fills of three or more groups still share one 40 MiB for each proposer, which is some thousands of proposals to commit.
 
-## Still open
+## Wide sweeps
 
-Of 5,400 sweeps of 64 legs, all caught by one cut between their certificate and their pairs, 436 stayed in doubt. Each mark there carries 63 trades. `known_issue_thousands_of_wide_sweeps_in_doubt_fill_the_panel` is expected to fail.
-It takes such large pledges. 3,000 sweeps of 20 offers in 8 groups used 9 MB, and 17,500 whose absent group only made offers all ended in time.
+Of 5,400 sweeps of 64 legs, all caught by one cut between their certificate and their pairs, 436 stayed in doubt. Each mark there carries 63 trades.
 
-A group could refuse sweeps once their marks might not fit. That was not built: a mark's size is known only after the grants, so each open sweep would count for 1,024 trades, and one key could then have all others' sweeps refused.
+A group now [books room for its marks](../775-booking-room-on-the-panel.md) as their sizes become known, and refuses what might not fit (P8). The test is `thousands_of_wide_sweeps_in_doubt_do_not_fill_the_panel`, which had been an expected failure.

@@ -13,9 +13,14 @@
 **What is open.**
 
 - An upgraded group that reaches a quorum, but not its partner, keeps its locks. The old panel may have decided for the partner. Format 5 exports no case, so an upgraded panel group has forgotten what it accepted, and a new appeal could decide otherwise. A patch cannot add rows, since mates that run the release must sign the same hash.
-- A fill of three or more groups can wait until all have upgraded, if the old format no longer has a quorum. That takes mixed stances, or a home that has given some party its notice before the last Ready came. Lifting the second condition was built, and the model check showed it to split a fill.
+- A fill of three or more groups with mixed stances can wait while two of them keep the old format, if that no longer has a quorum. The upgraded ones cannot concede, since their rows do not say whether they had made a mark to commit. Nor can they urge two: one could abort while acceptances are on their way to the other.
+
+**Sweeps used to wait for their last group too.** Now the last is urged, once some party has given up and none has shown a certificate. Whoever aborts tells all. And the home certifies as soon as all are Ready.
+That had split a fill in the model, since a party that has the certificate leaves its Ready out of its notice. So a Ready party that has seen no refusal now waits for its Ready home.
+The model found two faults in the first form of this. A party urged an abort while it held a commit whose terms it lacked. And only the home told of an abort, though it may share no market with the last group.
 
 **Tests.** In the ledger, `a_fill_ends_though_only_one_of_its_two_groups_has_upgraded`, `a_home_that_has_upgraded_settles_what_the_panel_of_the_old_format_committed` and `groups_of_different_formats_refuse_each_others_fills_and_lock_nothing`.
 `a_sweep_that_crosses_an_upgrade_ends_while_the_old_format_has_a_quorum` first failed, since a refusal did not count for its group's pairs.
 The model's `upgrade` checks, and on real peers `groups_that_upgrade_early_end_their_fills_and_serve_their_traders`.
-`known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel` and `known_issue_a_sweep_that_crosses_an_upgrade_can_wait_for_all_its_groups` are expected to fail.
+`known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel` and `known_issue_a_sweep_that_crosses_an_upgrade_can_wait_while_two_of_its_groups_have_no_panel` are expected to fail.
+`a_sweep_that_crosses_an_upgrade_ends_without_waiting_for_its_last_group` was one, and now passes.

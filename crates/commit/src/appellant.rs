@@ -7,7 +7,7 @@
 use crate::{
     groups::Groups,
     leads::Hearsay,
-    limits::{FREE_MARKS, LAST_MARK},
+    limits::{FREE_MARKS, LAST_MARK, YIELDING_MARKS},
     pledges::Pledges,
     world::{Origin, World},
 };
@@ -22,6 +22,8 @@ pub(crate) type Value = Option<Digest>;
 pub(crate) enum Progress {
     /// A quorum has answered, and a few of them stand in the way. The rest get a moment more.
     Stalled,
+    /// A rival has overtaken it again, and gets the time for one more trip.
+    Yields,
     Decided(Value, Vec<RecordRef>),
 }
 
@@ -167,6 +169,7 @@ impl Appellant {
         if number != self.number || !self.poll.asked.has(from) || self.poll.answered.has(from) {
             return None;
         }
+        let had_passed = self.is_quorum(&panel, &self.poll.passed);
         let (had_quorum, poll) = (self.has_heard_enough(world, &panel), &mut self.poll);
         poll.answered.add(from);
         if passes {
@@ -177,6 +180,9 @@ impl Appellant {
             poll.lead = poll.lead.max(proven.unwrap_or(0));
         }
         match self.next(&panel, world.me()) {
+            Some(_) if YIELDING_MARKS.contains(&number) && self.poll.lead <= number => {
+                (!had_passed).then_some(Progress::Yields)
+            }
             Some(next) => self.enter(world, pledges, next),
             None if from == world.me() => self.ask(world, pledges),
             None => {

@@ -1,7 +1,8 @@
 //! A group's side of others' appeals, and of its own: the highest marks that it has seen (P2, P4, P5).
 
 use crate::{
-    limits::{FREE_MARKS, MESSAGE_BYTES, PANEL_BYTES, PANEL_SHARE_BYTES, weight},
+    limits::{FREE_MARKS, MESSAGE_BYTES, PANEL_BYTES, weight},
+    storage::{Share, Shares},
     world::{Origin, World},
 };
 use harbourline_types::{
@@ -37,16 +38,13 @@ struct Docket {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Dockets {
     dockets: BTreeMap<Case, Docket>,
-    /// The bytes stored in each share.
-    charged: BTreeMap<Share, usize>,
+    /// The bytes stored for each caller.
+    charged: BTreeMap<GroupId, Shares>,
 }
-
-/// A caller, and its partner if the case has only one.
-type Share = (GroupId, Option<GroupId>);
 
 fn share(caller: GroupId, case: &Case) -> Share {
     let partner = case.parties.iter().find(|group| **group != caller);
-    (caller, partner.copied().filter(|_| case.parties.len() == 2))
+    partner.copied().filter(|_| case.parties.len() == 2)
 }
 
 /// What `lead` counts against its author's storage, which is the same at any epoch (P7).
@@ -137,11 +135,11 @@ impl Dockets {
             if from == world.me() { 0 } else { 2 * weight(case) + lead.as_ref().map_or(0, charge) };
         let paid = docket.and_then(|it| it.callers.get(&from)).copied().unwrap_or(0);
         let (share, more) = (share(from, case), due.saturating_sub(paid));
-        if !self.has_room(share, more) {
-            return None;
-        }
         if more > 0 {
-            *self.charged.entry(share).or_default() += more;
+            if !self.charged.get(&from).unwrap_or(&Shares::default()).has_room(share, more) {
+                return None;
+            }
+            self.charged.entry(from).or_default().replace(share, 0, more);
         }
         let docket = self.dockets.entry(case.clone()).or_default();
         docket.callers.insert(from, paid + more);
@@ -152,12 +150,6 @@ impl Dockets {
         Some(docket)
     }
 
-    fn has_room(&self, share: Share, more: usize) -> bool {
-        let shares = self.charged.range((share.0, None)..=(share.0, Some(GroupId(u16::MAX))));
-        self.charged.get(&share).unwrap_or(&0) + more <= PANEL_SHARE_BYTES
-            && shares.map(|(_, bytes)| bytes).sum::<usize>() + more <= PANEL_BYTES
-    }
-
     /// A case is kept until all that called about it have said Forget (P5).
     pub fn forget(&mut self, from: GroupId, case: &Case) {
         let Some(docket) = self.dockets.get_mut(case) else { return };
@@ -165,10 +157,11 @@ impl Dockets {
         if docket.callers.is_empty() {
             self.dockets.remove(case);
         }
-        let share = share(from, case);
-        match self.charged.remove(&share).map(|charged| charged - paid) {
-            None | Some(0) => {}
-            Some(left) => drop(self.charged.insert(share, left)),
+        if let Some(shares) = self.charged.get_mut(&from) {
+            shares.replace(share(from, case), paid, 0);
+            if shares.is_empty() {
+                self.charged.remove(&from);
+            }
         }
     }
 

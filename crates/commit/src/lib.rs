@@ -25,6 +25,7 @@ mod protocol;
 mod round;
 pub mod samples;
 mod shape;
+mod storage;
 mod undecided;
 mod world;
 

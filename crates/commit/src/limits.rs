@@ -1,6 +1,9 @@
 //! Each bound and timer of this crate, and what happens at it.
 
-use harbourline_types::{Extract, Millis};
+use harbourline_types::{
+    Extract, Millis,
+    limits::{MAX_OWN_OFFERS, MAX_TRADES},
+};
 
 /// How long an acknowledgement waits for a message to ride on.
 pub const ACK_DELAY_MS: Millis = 150;
@@ -33,12 +36,25 @@ pub const WINDOW: u32 = 16_384;
 /// Bytes of one group's steps kept for one home's Opens that have yet to arrive. Past it the oldest
 /// are dropped, and their fills will be refused.
 pub const EARLY_BYTES: usize = 512 << 10;
-/// Bytes that a panel group stores for one participant (P4). Past it, its new marks are refused.
+/// Bytes that a panel group stores for one participant, beyond those that each share is sure of. Past it,
+/// its new marks are refused. So a sound participant refuses fills before that (P8).
 pub const PANEL_BYTES: usize = 128 << 20;
 /// The share of that for its cases with one partner, or for all its cases of three or more groups.
 /// So a partner that never lets its cases close cannot block appeals about other pairs. It holds
 /// a full window of small fills in each direction.
-pub const PANEL_SHARE_BYTES: usize = 40 << 20;
+pub const PANEL_SHARE_BYTES: usize = 56 << 20;
+/// What each share may take though others have used up the rest.
+pub const SURE_SHARE_BYTES: usize = 1 << 20;
+/// The most that a mark is charged for its case, its signed header and its proof, and then for each trade and
+/// each own offer in its pledge.
+pub const MARK_BYTES: usize = 1_536;
+pub const TRADE_BYTES: usize = 192;
+pub const OWN_OFFER_BYTES: usize = 32;
+/// The most for a mark between two groups.
+pub const PLEDGE_BYTES: usize =
+    MARK_BYTES + MAX_TRADES * TRADE_BYTES + MAX_OWN_OFFERS * OWN_OFFER_BYTES;
+/// A participant whose mark of one of these numbers has been overtaken lets its rival go first (P4).
+pub const YIELDING_MARKS: [u64; 2] = [6, 8];
 /// Above this mark, a participant that is over-faulted may be what keeps an appeal going (P4).
 pub const FREE_MARKS: u64 = 12;
 /// Sound participants never reach this mark, so an appeal that does ends in an abort (P4).

@@ -2,9 +2,9 @@
 
 use super::rig::{Programs, Rig, members, run};
 use crate::*;
-use harbourline_client::{Client, Config, Trader};
+use harbourline_client::{Client, Config, Error, Trader};
 use harbourline_node::admin::{Fault, Filter};
-use harbourline_types::{Order, PeerId, Side, TimeInForce};
+use harbourline_types::{Order, PeerId, Reason, Side, TimeInForce};
 
 #[test]
 fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
@@ -40,7 +40,22 @@ fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
         });
     }
 
-    running_client_buys();
+    // Two groups of four are no panel, so they open no fill, but serve all else.
+    for broker in ["GOLD/0", "EUR/0"] {
+        fs::remove_file(rig.network.path("genesis.roster.json")).unwrap();
+        let bid = rig
+            .network
+            .json(&format!("buy BTC/EUR 0.001 100 --key buyer --broker {broker} --json"));
+        rig.old(&format!("cancel {} --key buyer", bid["id"].as_str().unwrap()));
+    }
+    rig.network.fails("buy BTC/EUR 0.001 60000 --tif fok --key buyer --json", "group_unreachable");
+    rig.stage(&members("WITNESS"), 0);
+    eventually("the early groups to trade", || {
+        let answer = runtime.block_on(client.place(&trader, Order::new(limit, TimeInForce::Fok)));
+        let is_early =
+            matches!(&answer, Err(Error::Refused { reason: Reason::GroupUnreachable, .. }));
+        (!is_early).then(|| assert_eq!(answer.unwrap().facts.trades.len(), 1))
+    });
     for broker in ["GOLD/0", "EUR/0"] {
         fs::remove_file(rig.network.path("genesis.roster.json")).unwrap();
         rig.newer(&format!("buy BTC/EUR 0.001 60000 --tif fok --key buyer --broker {broker}"));
@@ -51,7 +66,7 @@ fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
         rig.network.fails(&format!("{order} --tif fok --key buyer --json"), "group_unreachable");
     }
 
-    rig.stage(&[members("GOLD"), members("WITNESS")].concat(), 0);
+    rig.stage(&members("GOLD"), 0);
     rig.await_ready(&rig.programs.new, [4; 4]);
     rig.newer("sell GOLD/EUR 1 10 --tif fok --key buyer --broker EUR/0");
     rig.newer("balances --key maker");

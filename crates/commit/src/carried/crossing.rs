@@ -12,7 +12,8 @@ use crate::{
     world::{Origin, World},
 };
 use harbourline_types::{
-    FillId, GroupId, Height, Message, Open, Reason, Rules, Step, Upgraded, participants,
+    FillId, Genesis, GroupId, Height, Message, Open, Panel, Reason, Rules, Step, Upgraded,
+    participants,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +54,13 @@ impl Crossing {
 
     pub fn fills(&self) -> &BTreeMap<FillId, CarriedFill> {
         &self.fills
+    }
+
+    /// Whether a quorum is known to run this format. Until then nobody could end a new fill whose partner
+    /// fails, since a group forgets its cases as it upgrades.
+    pub fn has_panel(&self, genesis: &Genesis) -> bool {
+        let late = self.awaited.keys().filter(|group| genesis.is_founder(**group)).count();
+        late == 0 || late <= Panel::full(genesis).may_be_away()
     }
 
     pub fn must_hail(&self) -> bool {
@@ -146,7 +154,7 @@ impl Crossing {
     /// Ends each of the fill's agreements that can end. The pairs wait for the first (F7).
     fn advance(&mut self, world: &mut impl World, id: FillId) {
         let Some(fill) = self.fills.get_mut(&id) else { return };
-        let (me, mut at) = (world.me(), 0);
+        let mut at = 0;
         while let Some(agreement) = fill.agreements.get(at) {
             let (is_first, parties) =
                 (agreement.with.is_none(), fill.parties(world, agreement.with));
@@ -158,15 +166,18 @@ impl Crossing {
             let is_promised = |group| self.promised.contains(&(id, group));
             let outcome = match unheard {
                 None => fill.outcome(world, (at, &parties), is_promised),
-                Some(_) => fill.early_outcome(world, (at, &parties), |it| self.untold.contains(it)),
+                Some(_) => fill.early_outcome(world, (at, &parties)),
             };
             if let Some(outcome) = outcome {
                 fill.conclude(world, (at, &parties), outcome);
+                parties.iter().for_each(|group| _ = self.urged.remove(&(id, *group)));
                 continue;
             }
-            if let Some(other) = unheard.filter(|it| parties.len() == 2 && self.untold.contains(it))
+            // Of two that have yet to upgrade, one could abort on being urged while the other commits by the panel.
+            let is_last = parties.iter().filter(|it| self.awaited.contains_key(it)).count() == 1;
+            if let Some(other) = unheard.filter(|it| is_last && self.untold.contains(it))
                 && !self.urged.contains_key(&(id, other))
-                && let Some(urging) = fill.urging(me, (at, other))
+                && let Some(urging) = fill.urging(world, (at, other))
                 && let Some(market) = fill.market_with(world, other)
             {
                 self.questions += 1;
@@ -186,8 +197,7 @@ impl Crossing {
             world.emit(Event::Ended { fill: id, aborted, held_ms, has_refused: false });
             self.fills.remove(&id);
             let its = (id, GroupId(0))..=(id, GroupId(u16::MAX));
-            self.promised.extract_if(its.clone(), |_| true).for_each(drop);
-            self.urged.extract_if(its, |_, _| true).for_each(drop);
+            self.promised.extract_if(its, |_| true).for_each(drop);
         }
     }
 }

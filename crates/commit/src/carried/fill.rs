@@ -17,7 +17,10 @@ use std::sync::Arc;
 /// Has a partner of the format before abort an agreement that it has yet to end. It decides nothing for
 /// its sender, and differs from a true abort by having a proof.
 fn urging(from: GroupId) -> Step {
-    let proof = vec![RecordRef { group: from, height: 0, index: 0 }];
+    abort(vec![RecordRef { group: from, height: 0, index: 0 }])
+}
+
+fn abort(proof: Vec<RecordRef>) -> Step {
     Step::Decided(Box::new(Decision { terms: None, proof, pledges: Vec::new() }))
 }
 
@@ -28,6 +31,15 @@ impl Agreement {
 
     fn word_of(&self, group: GroupId) -> Option<&Word> {
         self.words.iter().find(|(speaker, _)| *speaker == group).map(|(_, word)| word)
+    }
+
+    fn is_opposed(&self) -> bool {
+        self.words.iter().any(|(_, word)| matches!(word, Word::No | Word::Aborted))
+    }
+
+    /// This group may still lack the terms.
+    fn is_certified(&self) -> bool {
+        self.words.iter().any(|(_, word)| matches!(word, Word::Committed(..)))
     }
 
     /// Nothing takes back a certificate.
@@ -188,8 +200,14 @@ impl CarriedFill {
         let (agreement, committed) = (&self.agreements[at], self.committed(world, (at, parties)));
         let is_to_come =
             |group: &GroupId| agreement.word_of(*group).is_none() && is_promised(*group);
-        let waits = committed.is_none() && is_of_two && parties.iter().any(is_to_come);
-        (!waits).then_some(committed)
+        // A party that has the home's certificate leaves its Ready out of its notice. The home tells all.
+        let may_be_certified = self.fill.home != me
+            && !agreement.is_opposed()
+            && [me, self.fill.home]
+                .iter()
+                .all(|it| matches!(agreement.word_of(*it), Some(Word::Ready(..))));
+        let waits = if is_of_two { parties.iter().any(is_to_come) } else { may_be_certified };
+        (committed.is_some() || !waits).then_some(committed)
     }
 
     /// The terms and their proof, if a party has shown a certificate or all are Ready.
@@ -210,9 +228,8 @@ impl CarriedFill {
     /// The outcome that the format before would reach too, while some parties may still run it (F5, P3).
     pub(super) fn early_outcome(
         &self,
-        world: &mut impl World,
+        world: &impl World,
         (at, parties): (usize, &[GroupId]),
-        lacks_notice: impl Fn(&GroupId) -> bool,
     ) -> Option<Outcome> {
         let (me, agreement) = (world.me(), &self.agreements[at]);
         let words = || parties.iter().map(|group| agreement.word_of(*group));
@@ -223,28 +240,37 @@ impl CarriedFill {
                 || words().all(|it| it == Some(&Word::No));
             return (has_aborted && has_stood).then_some(None);
         };
-        let are_ready = words().all(|it| matches!(it, Some(Word::Ready(..))));
-        if are_ready && parties.len() > 2 && self.fill.home == me {
-            // A party that hears of the certificate leaves its Ready out of its own notices. So all must hear
-            // of it ahead of the home's notice.
-            let others = || parties.iter().filter(|to| **to != me);
-            if !others().all(lacks_notice) {
-                return None;
-            }
-            for to in others() {
-                world.send(*to, Message::Fill(self.fill, Step::Certified(proof[..].into())));
-            }
-        }
         Some(Some((terms, proof)))
     }
 
-    /// What makes `other` end the agreement `at` between the two, if that is safe by now. A pair's
-    /// partner could say Ready after it, unless it has taken its stance.
-    pub(super) fn urging(&self, me: GroupId, (at, other): (usize, GroupId)) -> Option<Message> {
-        let agreement = &self.agreements[at];
+    /// What makes `other` end the agreement `at`, if that is safe by now. A pair's partner could say Ready
+    /// after it, unless it has taken its stance. And among three, all could be Ready without its knowing.
+    pub(super) fn urging(
+        &self,
+        world: &impl World,
+        (at, other): (usize, GroupId),
+    ) -> Option<Message> {
+        let (me, agreement) = (world.me(), &self.agreements[at]);
         let is_due = agreement.word_of(me).is_some()
-            && (agreement.with.is_none() || agreement.word_of(other).is_some());
+            && match agreement.with {
+                Some(_) => agreement.word_of(other).is_some(),
+                None => !self.is_wide(world) || agreement.is_opposed() && !agreement.is_certified(),
+            };
         is_due.then(|| agreement.message(self.fill, urging(me)))
+    }
+
+    /// Tells all of a star's first outcome, which some could not learn by themselves.
+    fn announce(&self, world: &mut impl World, parties: &[GroupId], outcome: &Outcome) {
+        let me = world.me();
+        let step = match outcome {
+            // A longer proof is the panel's, and the party that gathered it has told all.
+            Some((_, proof)) if self.fill.home != me || proof.len() > parties.len() => return,
+            Some((_, proof)) => Step::Certified(proof[..].into()),
+            None => abort(Vec::new()),
+        };
+        for to in parties.iter().filter(|to| **to != me) {
+            world.send(*to, Message::Fill(self.fill, step.clone()));
+        }
     }
 
     pub(super) fn conclude(
@@ -264,6 +290,7 @@ impl CarriedFill {
                 }
             }
             _ => {
+                self.announce(world, parties, &outcome);
                 (0..self.agreements.len()).for_each(|at| self.stand(world, at, outcome.is_some()));
                 let Some((terms, proof)) = outcome else { return };
                 let filled = Filled::new(terms, proof, FillStage::Certified, held_ms);

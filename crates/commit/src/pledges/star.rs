@@ -25,6 +25,8 @@ pub(super) struct Summary {
     /// The home's record of it, unless this group is the home.
     word: Option<Extract>,
     came_at: Millis,
+    /// What it adds to a mark.
+    pub bytes: usize,
 }
 
 impl Summary {
@@ -116,7 +118,8 @@ impl Pledges {
             return;
         }
         let (me, came_at) = (world.me(), world.now());
-        self.summary = Some(Box::new(Summary { gathered: all.clone(), word, came_at }));
+        let bytes = word.as_ref().map_or_else(|| weight(all), weight);
+        self.summary = Some(Box::new(Summary { gathered: all.clone(), word, came_at, bytes }));
         for (at, relayed) in all.pledges.iter().enumerate() {
             let is_far =
                 relayed.group != me && !self.are_neighbours(world.genesis(), relayed.group, me);

@@ -134,10 +134,9 @@ fn fills_do_not_each_appeal_alone_after_an_even_split_has_healed() {
     assert!(alone < FILLS, "each fill appeals alone: {alone} messages");
 }
 
-/// Group 2's marks each carry its 63 trades with group 1. See journal/bugs/panel-handovers-fill-the-panel.md.
+/// Group 2's marks each carry its 63 trades with group 1.
 #[test]
-#[should_panic(expected = "sweeps stay in doubt")]
-fn known_issue_thousands_of_wide_sweeps_in_doubt_fill_the_panel() {
+fn thousands_of_wide_sweeps_in_doubt_do_not_fill_the_panel() {
     let mut network = Network::new(4, 0);
     for home in [0, 3] {
         let legs = Vec::from_iter((0..64).map(|leg| (if leg == 0 { home } else { 1 }, 2)));
@@ -148,4 +147,10 @@ fn known_issue_thousands_of_wide_sweeps_in_doubt_fill_the_panel() {
     network.cut_off(1);
     network.run(10_000);
     assert_eq!(network.ledgers[2].engine.open_fills(), 0, "sweeps stay in doubt");
+    let settled = network.tally(0).0;
+    assert!(settled > 500, "only {settled} were taken on");
+    network.sweep(&[(0, 2), (0, 3)]);
+    network.order(0, 2);
+    network.run(1_000);
+    assert_eq!(network.tally(0).0, settled + 2, "the absent group's cases leave room for others");
 }

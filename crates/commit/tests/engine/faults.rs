@@ -2,7 +2,7 @@
 
 use crate::hostile::highest_mark;
 use crate::network::{Network, TICK};
-use harbourline_types::{Envelope, Reason};
+use harbourline_types::{Envelope, PanelStep, Reason};
 use rand::Rng;
 
 const SWEEP: [(u16, u16); 4] = [(0, 1), (0, 2), (2, 3), (1, 0)];
@@ -100,6 +100,25 @@ fn two_that_overtake_each_other_on_uneven_links_end_within_ten_seconds() {
         network.cuts.insert((0, 1));
         network.jitter = longest;
         run_until_done(&mut network, &[], 10_000);
+        network.heal_and_check();
+    }
+}
+
+/// Only even marks decide, and each is overtaken by the rival's mark just below it.
+#[test]
+fn two_that_overtake_each_other_at_every_chance_end_within_ten_seconds() {
+    for (hop, start) in [100, 300, 500].into_iter().flat_map(|it| (0..8).map(move |at| (it, at))) {
+        let mut network = Network::new(5, 0);
+        (network.now, network.delay, network.cuts) = (start * 500, hop - 2 * TICK, [(1, 0)].into());
+        network.lag = |message| match message.panel_step() {
+            Some(PanelStep::Mark(mark)) if mark.number % 2 == 0 => TICK * mark.number.min(4) / 2,
+            _ => 0,
+        };
+        network.order(0, 1);
+        network.tick();
+        network.cuts.insert((0, 1));
+        run_until_done(&mut network, &[], start * 500 + 10_000);
+        assert!(highest_mark(&network) > 6, "they did not overtake each other");
         network.heal_and_check();
     }
 }

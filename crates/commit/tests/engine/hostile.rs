@@ -206,9 +206,9 @@ fn cases_with_one_partner_cannot_use_up_a_groups_storage() {
         network.ledgers[0].commit(0, &[forged(&genesis, 1, sequence, vec![message])]);
         network.ledgers[0].engine.kept_appeals()
     };
-    let kept = (1..=60).map(|sequence| propose(sequence, 2)).last().unwrap();
+    let kept = (1..=84).map(|sequence| propose(sequence, 2)).last().unwrap();
     assert_eq!(kept, PANEL_SHARE_BYTES / codec::encode(&mark).len());
-    assert_eq!(propose(61, 3), kept + 1);
+    assert_eq!(propose(85, 3), kept + 1);
 }
 
 pub fn highest_mark(network: &Network) -> u64 {

@@ -28,6 +28,8 @@ pub struct Network {
     pub loss: f64,
     pub delay: Millis,
     pub jitter: Millis,
+    /// A further delay, which goes by the message.
+    pub lag: fn(&Message) -> Millis,
     /// The directions in which nothing passes.
     pub cuts: BTreeSet<(u16, u16)>,
     pub over_faulted: Option<(GroupId, Tamper)>,
@@ -49,6 +51,7 @@ impl Network {
             loss: 0.0,
             delay: 1,
             jitter: 0,
+            lag: |_| 0,
             cuts: BTreeSet::new(),
             over_faulted: None,
             history: BTreeMap::new(),
@@ -140,9 +143,14 @@ impl Network {
                 }
                 _ => commit.extract(&indices),
             };
+            let lag = |record: &Record| match record {
+                Record::Sent(sent) if sent.to == to => (self.lag)(&sent.message),
+                _ => 0,
+            };
+            let delay = self.delay + records.iter().map(lag).max().unwrap_or(0);
             for _ in 0..1 + u8::from(self.random.random_bool(self.loss)) {
                 if !self.random.random_bool(self.loss) {
-                    let at = self.now + self.delay + self.random.random_range(0..=self.jitter);
+                    let at = self.now + delay + self.random.random_range(0..=self.jitter);
                     self.flying.push((at, to, extract.clone()));
                 }
             }

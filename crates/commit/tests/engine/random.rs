@@ -101,8 +101,7 @@ fn return_after_handovers(seed: u64) {
         for group in 0..4 {
             let count = network.random.random_range(0..2) * 2;
             // As in the ledger, a second key retires only once the group's sweeps have ended (P7).
-            let has_sweeps =
-                network.ledgers[usize::from(group)].engine.oldest_wide_opening().is_some();
+            let has_sweeps = network.ledgers[usize::from(group)].engine.has_wide_fill();
             network.hand_over(group, if has_sweeps { count.min(1) } else { count });
         }
         network.pin_all();

@@ -241,7 +241,7 @@ impl Members {
         let is_due = |next: &_| {
             let outdates = |time| gap.outdates((genesis, committee.lineage()), next, time);
             gap.ends_for(genesis, committee.lineage(), next) <= now
-                && !cx.engine.oldest_wide_opening().is_some_and(outdates)
+                && !cx.engine.oldest_witnessed_opening().is_some_and(outdates)
                 && unheard.is_none_or(|it| it.may_be_overtaken(&cx.engine, now))
         };
         if self.election.attend(committee, answer, now, is_due) {

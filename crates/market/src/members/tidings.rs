@@ -35,7 +35,7 @@ impl Tidings {
             engine.acked(group) >= sequence
                 || engine.admits(group, now) == Err(Reason::GroupUnreachable)
         };
-        self.0.iter().all(is_settled) && engine.oldest_wide_opening().is_none()
+        self.0.iter().all(is_settled) && !engine.has_wide_fill()
     }
 
     /// The next handover has been chosen though they are unheard.

@@ -237,12 +237,21 @@ fn known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel() {
 }
 
 #[test]
-#[should_panic(expected = "it still holds the taker's funds")]
-fn known_issue_a_network_that_is_half_upgraded_has_no_panel() {
-    let mut s = Script::new(4, 2);
-    s.rest(0, sell(100, 2));
-    upgrade_only(&mut s, &[BASE, QUOTE]);
+fn upgraded_groups_trade_only_once_they_have_a_panel() {
+    let mut s = Script::new(5, 3);
+    s.rest(0, sell(100, 3));
+    upgrade_only(&mut s, &[BASE, QUOTE, GroupId(2)]);
     s.run_for(3_000);
+    s.cut = [BASE].into();
+    let early = s.place(1, buy(100, 1), Ioc);
+    s.run_for(10_000);
+    assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
+    assert_eq!(s.outcome(early), Err(Reason::GroupUnreachable));
+    s.cut.clear();
+    s.rest(2, buy(100, 1));
+    upgrade_only(&mut s, &[GroupId(3)]);
+    assert_eq!(s.trades, 1, "what has crossed meanwhile is matched");
+    upgrade_only(&mut s, &[GroupId(4)]);
     let first = s.place(1, buy(100, 1), Ioc);
     assert_eq!(s.outcome(first), Ok(1));
     s.cut = [BASE].into();
@@ -251,10 +260,22 @@ fn known_issue_a_network_that_is_half_upgraded_has_no_panel() {
     assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
 }
 
+#[test]
+#[should_panic(expected = "it still holds the taker's funds")]
+fn known_issue_the_last_groups_of_the_old_format_have_no_panel() {
+    let mut s = Script::new(4, 2);
+    s.rest(0, sell(100, 2));
+    upgrade_only(&mut s, &[GroupId(2), GroupId(3)]);
+    s.cut = [BASE].into();
+    s.place(1, buy(100, 1), Ioc);
+    s.run_for(10_000);
+    assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
+}
+
 /// A sweep of three groups that are cut apart so many milliseconds into it, until the `early` have upgraded.
 /// Gives whether the fill has ended once they reach each other.
-fn sweep_ends_before_all_upgrade(early: &[GroupId], cut_after: Millis) -> bool {
-    let mut s = Script::new(3, 2);
+fn sweep_ends_before_all_upgrade(groups: u16, early: &[GroupId], cut_after: Millis) -> bool {
+    let mut s = Script::new(groups, 2);
     s.conditions.repeats = 0.0;
     [sell(100, 1), on(1, sell(100, 1))].into_iter().for_each(|limit| _ = s.rest(0, limit));
     s.sweep(1, &[(buy(100, 1), &[]), (on(1, buy(100, 1)), &[])]);
@@ -274,13 +295,25 @@ fn sweep_ends_before_all_upgrade(early: &[GroupId], cut_after: Millis) -> bool {
 #[test]
 fn a_sweep_that_crosses_an_upgrade_ends_while_the_old_format_has_a_quorum() {
     for (early, cut_after) in (0..3).flat_map(|it| (7..40).step_by(5).map(move |ms| (it, ms))) {
-        assert!(sweep_ends_before_all_upgrade(&[GroupId(early)], cut_after), "{early} {cut_after}");
+        assert!(
+            sweep_ends_before_all_upgrade(3, &[GroupId(early)], cut_after),
+            "{early} {cut_after}"
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "it waits for the last group")]
-fn known_issue_a_sweep_that_crosses_an_upgrade_can_wait_for_all_its_groups() {
-    let ends = (7..40).step_by(5).map(|ms| sweep_ends_before_all_upgrade(&[BASE, QUOTE], ms));
-    assert!(!Vec::from_iter(ends).contains(&false), "it waits for the last group");
+fn a_sweep_that_crosses_an_upgrade_ends_without_waiting_for_its_last_group() {
+    for (late, cut_after) in (0..3).flat_map(|it| (7..40).step_by(5).map(move |ms| (it, ms))) {
+        let early = Vec::from_iter((0..3).filter(|it| *it != late).map(GroupId));
+        assert!(sweep_ends_before_all_upgrade(3, &early, cut_after), "{late} {cut_after}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for a second group")]
+fn known_issue_a_sweep_that_crosses_an_upgrade_can_wait_while_two_of_its_groups_have_no_panel() {
+    let early = [QUOTE, GroupId(3)];
+    let ends = (7..40).step_by(5).map(|ms| sweep_ends_before_all_upgrade(4, &early, ms));
+    assert!(!Vec::from_iter(ends).contains(&false), "it waits for a second group");
 }
