@@ -22,3 +22,5 @@
 | `FeePaid` to a stand-in account, and `Pooled` for the payee | The payer's statement would name a payee that it never signed. |
 | Waive or refuse small fees past a daily allowance | A broker's real fees are as small, and come from any account. A stranger could use up the allowance, and take away the broker's income or its customers' orders. |
 | Only accounts that have agreed take fees | That is a new action, and every released broker's orders would be refused until it was sent. |
+
+**No new record would help either.** Three promises meet: every fee is paid as signed (O2), a statement has every fee, and an order may name any account as its payee. A stranger can place the same orders as a broker's real customers, so no rule tells them apart. Then n fills in n commits give the payee n rows, unless a fee is pooled, waived or refused, and each of those breaks one of the three for the real customers too. The bound on dust (O15) is promised only of transfers.

@@ -2,7 +2,7 @@
 
 use crate::Limits;
 use crate::error::{Code, Result};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, Version, header, uri::Authority};
 use harbourline_link::address::subscriber;
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -116,11 +116,34 @@ impl Addresses {
     }
 }
 
+/// Whether a call from this machine bears a proxy's marks. Unless told otherwise, a proxy passes on its
+/// caller's `Host`, or speaks HTTP/1.0.
+fn is_passed_on(version: Version, headers: &HeaderMap) -> bool {
+    let is_local = |host: Authority| {
+        let name = host.host().trim_matches(['[', ']']);
+        let address = name.parse().map(|it: IpAddr| it.to_canonical());
+        name.eq_ignore_ascii_case("localhost")
+            || address.is_ok_and(|it| it.is_loopback() || it.is_unspecified())
+    };
+    let host = headers.get(header::HOST).map(|it| Authority::try_from(it.as_bytes()));
+    let marks = ["forwarded", "via", "x-real-ip", "x-forwarded-host", "x-forwarded-proto"];
+    // One that names a caller on this machine is believed.
+    !headers.contains_key("x-forwarded-for")
+        && (version == Version::HTTP_10
+            || host.is_some_and(|it| !it.is_ok_and(is_local))
+            || marks.iter().any(|it| headers.contains_key(*it)))
+}
+
 impl Visitor {
     /// Who makes the call with these `headers` on this connection.
-    pub fn caller(self: Arc<Self>, headers: &HeaderMap, now: Instant) -> Result<Arc<Visitor>> {
+    pub fn caller(
+        self: Arc<Self>,
+        (version, headers): (Version, &HeaderMap),
+        now: Instant,
+    ) -> Result<Arc<Visitor>> {
         let named = self.is_trusted.then(|| self.addresses.forwarded_for(headers)).flatten();
-        match named.or(self.is_proxy.then_some(UNNAMED)) {
+        let is_for_another = self.is_proxy || self.is_trusted && is_passed_on(version, headers);
+        match named.or(is_for_another.then_some(UNNAMED)) {
             Some(address) => self.addresses.count(address, Some(self.clone()), now).map(Arc::new),
             None => Ok(self),
         }
@@ -256,7 +279,11 @@ mod tests {
             let named =
                 lines.iter().map(|l| ("x-forwarded-for".parse().unwrap(), l.parse().unwrap()));
             let connection = Arc::new(addresses.admit(ip(from), now).unwrap());
-            connection.caller(&named.collect(), now).unwrap().address.to_string()
+            connection
+                .caller((Version::HTTP_11, &named.collect()), now)
+                .unwrap()
+                .address
+                .to_string()
         };
         assert_eq!(caller("192.0.2.1", &["192.0.2.9"]), "192.0.2.1");
         assert_eq!(caller("10.0.0.1", &["127.0.0.1, 192.0.2.8", "192.0.2.9"]), "192.0.2.9");
@@ -267,13 +294,28 @@ mod tests {
         assert_eq!(caller("10.0.0.1", &["127.0.0.1"]), "0.0.0.0");
     }
 
+    fn is_limited(version: Version, headers: &[(&str, &str)]) -> bool {
+        let (addresses, now) = (addresses(), Instant::now());
+        let headers = headers.iter().map(|it| (it.0.parse().unwrap(), it.1.parse().unwrap()));
+        let proxy = Arc::new(addresses.admit(ip("127.0.0.1"), now).unwrap());
+        let caller = proxy.caller((version, &headers.collect()), now).unwrap();
+        (0..10_000).any(|_| caller.charge(now).is_err())
+    }
+
+    #[test]
+    fn a_proxy_on_this_machine_that_is_not_listed_and_names_nobody_is_limited() {
+        let hosts =
+            ["localhost:80", "127.0.0.2:80", "[::1]:80", "0.0.0.0", "btc.example", "192.0.2.1"];
+        let limited = hosts.map(|host| is_limited(Version::HTTP_11, &[("host", host)]));
+        assert_eq!(limited, [false, false, false, false, true, true]);
+        assert!(is_limited(Version::HTTP_10, &[("host", "127.0.0.1:80")]));
+        assert!(is_limited(Version::HTTP_11, &[("x-real-ip", "192.0.2.1")]));
+    }
+
     #[test]
     #[should_panic(expected = "its callers have no limit")]
-    fn a_proxy_on_this_machine_that_is_not_listed_and_names_nobody_is_limited() {
-        let (addresses, now) = (addresses(), Instant::now());
-        let proxy = Arc::new(addresses.admit(ip("127.0.0.1"), now).unwrap());
-        let caller = proxy.caller(&HeaderMap::new(), now).unwrap();
-        assert!((0..10_000).any(|_| caller.charge(now).is_err()), "its callers have no limit");
+    fn known_issue_a_proxy_that_sends_just_what_a_local_program_would_is_not_limited() {
+        assert!(is_limited(Version::HTTP_11, &[]), "its callers have no limit");
     }
 
     #[test]

@@ -38,7 +38,7 @@ pub async fn around(
 
 async fn admit(connection: Arc<Visitor>, mut request: Request, next: Next) -> Result<Response> {
     let now = Instant::now();
-    let caller = connection.caller(request.headers(), now)?;
+    let caller = connection.caller((request.version(), request.headers()), now)?;
     caller.charge(now)?;
     if head_bytes(&request) > limits::HEADER_BYTES {
         return Ok(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response());

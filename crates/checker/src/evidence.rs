@@ -61,18 +61,7 @@ impl Verifier {
     /// The records of an encoded extract, if it is valid.
     pub fn open(&self, bytes: &[u8]) -> Result<Vec<Certified>> {
         let (extract, digest) = self.verify(bytes)?;
-        let header = &extract.header;
-        let decode = |(index, bytes): &(u32, Vec<u8>)| {
-            let at = Ref { group: header.group, height: header.height, index: *index };
-            // A last field that is left out then reads as none.
-            let bytes = [bytes, &[0][..]].concat();
-            let record: Option<Record> = postcard::from_bytes(&bytes).ok();
-            let record = record
-                .filter(|record| bytes.starts_with(&encode(record)))
-                .with_context(|| format!("record {at:?} is not as documented"))?;
-            Ok(Certified { at, time: header.time, header: digest, record })
-        };
-        extract.records.iter().map(decode).collect()
+        records_of(&extract, digest).collect()
     }
 
     /// The keys of the header's epoch, by the extract's handovers.
@@ -109,6 +98,21 @@ impl Verifier {
         self.signed.lock().unwrap().insert(seen);
         Ok(())
     }
+}
+
+/// Those of an extract that has verified, and whose header has this `digest`.
+pub fn records_of(extract: &Extract, digest: Digest) -> impl Iterator<Item = Result<Certified>> {
+    let header = &extract.header;
+    extract.records.iter().map(move |(index, bytes)| {
+        let at = Ref { group: header.group, height: header.height, index: *index };
+        // A last field that is left out then reads as none.
+        let bytes = [bytes, &[0][..]].concat();
+        let record: Option<Record> = postcard::from_bytes(&bytes).ok();
+        let record = record
+            .filter(|record| bytes.starts_with(&encode(record)))
+            .with_context(|| format!("record {at:?} is not as documented"))?;
+        Ok(Certified { at, time: header.time, header: digest, record })
+    })
 }
 
 fn root(extract: &Extract) -> Result<[u8; 32]> {

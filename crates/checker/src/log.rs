@@ -184,6 +184,13 @@ pub enum Event {
         back_us: u64,
     },
     Decided(Decision),
+    /// The messages, claims, answers and fills' ends in one group's commits, oldest first, fetched at the end.
+    Steps(Vec<Certified>),
+    /// The peers' machine held up a small job of the harness's own, which needs no peer.
+    Stall {
+        from_ms: u64,
+        to_ms: u64,
+    },
 }
 
 /// A group's operators moved a change to a market, until one of them was told that it had been made.

@@ -71,7 +71,7 @@ formats! {
     pub struct Member { pub firm: String, pub key: Key, pub address: String }
     pub struct Market { pub name: String, pub base: u16, pub quote: u16, pub lot: u64, pub tick: u64 }
     pub struct Timings {
-        admit_window_ms: u64, fate_retention_ms: u64, pub fill_deadline_ms: u64, appeal_after_ms: u64,
+        admit_window_ms: u64, pub fate_retention_ms: u64, pub fill_deadline_ms: u64, appeal_after_ms: u64,
         pub claim_wait_ms: u64, pub retry_for_ms: u64, depth_interval_ms: u64,
         #[serde(default)] pub handover_gap_ms: Option<u64>,
     }
@@ -157,7 +157,7 @@ formats! {
         SwitchDone { owner: Key, stopped: Ref, closed: u32, finished: Vec<(FillId, Id, u64)> },
         Restated, Listing, Joined,
         Reduced { id: Id, owner: Key, order: Id, size: u64, counted: u64, filled: u64, released: u64 },
-        Heard, Restored,
+        Heard, Restored(Id),
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub tail: TapeTail,
@@ -209,13 +209,13 @@ formats! {
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
-        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins,
+        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Trades), Refused, Ready(Digest), GiveUp, Concede,
         Decided { terms: Option<Digest> }, Gathered, Certified,
     }
-    pub struct Open { kind: Kind, pub legs: Legs }
+    pub struct Open { pub kind: Kind, pub legs: Legs }
     pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>), Star(Box<Request>, Bytes<64>), Salted(Bytes<16>, Box<Kind>) }
     pub struct Leg { pub claimant: Party, pub limit: Limit, pub offers: Vec<Id>, escrowed_at: u64, post_only: bool }
     pub enum PanelStep { Prepare, Promise, Propose, Accepted((u64, u16), Option<Digest>), Outbid, Forget, Mark, Noted }
@@ -430,6 +430,12 @@ impl Trade {
     pub fn sides(&self) -> [(Party, Limit); 2] {
         let did = |side| Limit { market: self.market, side, price: self.price, lots: self.lots };
         [(self.claimant, did(self.side)), (self.offer, did(self.side.opposite()))]
+    }
+}
+
+impl Kind {
+    pub fn is_match(&self) -> bool {
+        if let Self::Salted(_, kind) = self { kind.is_match() } else { *self == Self::Match }
     }
 }
 

@@ -389,16 +389,13 @@ fn a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote() {
     let is_jumped = |liar: usize, query: &str| {
         let data = api.dir.path().join(format!("net/peers/{liar}"));
         act(1, order("sell", "0.01", "60000", json!({})), "");
+        // A bid would also rest if the ask's price had yet to reach its group.
+        let probe = || act(2, order("buy", "0.01", "60000", json!({ "tif": "post_only" })), "");
+        assert!((0..200).any(|_| probe().to_string().contains("would_take")), "no ask is heard of");
         admin::inject(&data, Fault::Lie(Some(Lie::Jump))).unwrap();
         let bid = act(2, order("buy", "0.01", "60000", json!({})), query);
         admin::inject(&data, Fault::Lie(None)).unwrap();
-        if bid["result"]["status"] != "resting" {
-            return false;
-        }
-        // It also rests if the ask's price has yet to reach its group, but a match then fills it.
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        let cancel = act(2, json!({ "type": "cancel", "order": bid["id"] }), "");
-        cancel["result"]["status"] != "nothing_to_cancel"
+        bid["result"]["status"] == "resting"
     };
     let on_a_route = [4, 5, 6].repeat(2);
     assert!(!on_a_route.iter().any(|liar| is_jumped(*liar, "")), "an order was jumped");

@@ -57,6 +57,11 @@ fn a_sessions_switch_ends_its_own_orders_under_faults() {
 }
 
 #[test]
+fn members_come_back_on_copies_of_their_disks() {
+    each(0..12, |seed| simulate(seed, &[Kind::Copies], false));
+}
+
+#[test]
 fn trust_in_a_group_outlives_all_its_keys() {
     each(0..12, |seed| simulate(seed, &[Kind::Succession], false));
 }

@@ -52,7 +52,8 @@ pub fn one_wins(view: &View, tally: &mut Tally) {
     let troubles = Troubles::of(view);
     for contest in all(view) {
         let (refusals, (from, to)) = (contest.refusals(), contest.span());
-        let calm = troubles.is_calm(from, to);
+        let groups = Vec::from_iter(contest.claims.iter().flat_map(|it| view.groups_of(it.1)));
+        let calm = troubles.spares(&groups, from, to);
         let in_debt = refusals.iter().all(|it| *it == Some(Reason::AbortBudget));
         let told_gone = refusals
             .iter()
@@ -67,7 +68,7 @@ pub fn one_wins(view: &View, tally: &mut Tally) {
     }
 }
 
-/// In calm times each seat wins 45 to 55% of its dead heats with another, or is within four standard
+/// With no fault each seat wins 45 to 55% of its dead heats with another, or is within four standard
 /// deviations of half while they are too few to tell that (J4).
 pub fn heats_are_even(view: &View, tally: &mut Tally) {
     let (troubles, mut wins) = (Troubles::of(view), BTreeMap::<_, [u64; 2]>::new());
@@ -78,7 +79,7 @@ pub fn heats_are_even(view: &View, tally: &mut Tally) {
         let contest = Contest { offers: &[], claims };
         let (from, to) = contest.span();
         let winner = contest.claims.iter().position(|(_, act)| act.filled() > 0);
-        if let Some(winner) = winner.filter(|_| troubles.is_calm(from, to)) {
+        if let Some(winner) = winner.filter(|_| troubles.is_faultless(from, to)) {
             wins.entry(heat.map(|(seat, _)| seat)).or_default()[winner] += 1;
         }
     }

@@ -4,6 +4,7 @@ use super::calm::Troubles;
 use super::stops::follows;
 use super::view::View;
 use super::{Tally, require};
+use crate::evidence::Certified;
 use crate::wire::{Action, Cause, Record};
 use std::collections::HashMap;
 
@@ -24,6 +25,8 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
 
 /// The longest wait for a market's other group (J7). As a stated delay it means that wait alone.
 const FENCED: u64 = 1_001;
+/// The longest wait for a member that has more to order (J7).
+const LAG_MS: u64 = 50;
 
 /// The least and the most that a cancel-all waits in `group`, by the delays of its markets.
 fn cancel_waits(view: &View, group: u16) -> (u64, u64) {
@@ -42,20 +45,21 @@ pub fn longest_wait(view: &View, group: u16) -> u64 {
     cancel_waits(view, group).1 + longest_hold(view)
 }
 
-/// In ms, of the actions that were under way between two times. In a calm time no fence may take longer.
-fn slowest_answer(view: &View, from_us: u64, to_us: u64) -> u64 {
-    let firsts = view
-        .acts
-        .iter()
-        .filter_map(|(id, act)| Some((act.sent_us(), act.answers(*id).next()?.0.back_us)));
-    let under_way = firsts.filter(|(sent, back)| *sent <= to_us && from_us <= *back);
-    under_way.map(|(sent, back)| back.saturating_sub(sent) / 1000).max().unwrap_or(0)
+/// The latest turn of a setting that was sent at `sent_ms`. In a calm time it waits only for its group's delay, and for
+/// the fences that history shows. Otherwise earlier claims may hold it up too (J7).
+pub fn latest_turn(view: &View, troubles: &Troubles, set: &Certified, sent_ms: u64) -> u64 {
+    let (delay, most) = cancel_waits(view, set.at.group);
+    if !troubles.is_calm(sent_ms, sent_ms.max(set.time) + most) {
+        return set.time + longest_wait(view, set.at.group);
+    }
+    let answered = view.steps.fences_end(set.at).map_or(0, |time| time.saturating_add(LAG_MS));
+    answered.min(set.time + most).max(set.time + delay)
 }
 
-/// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after that time.
-/// In a troubled time, claims that came before a short setting may have held it up (J7).
+/// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after
+/// that time and its setting's turn.
 pub fn switch_fires(view: &View, tally: &mut Tally) {
-    let (troubles, longest_hold) = (Troubles::of(view), longest_hold(view));
+    let troubles = Troubles::of(view);
     // For each account and group, where its switch was armed and when it was then due.
     let mut switches = HashMap::<_, Vec<_>>::new();
     for (id, act) in &view.acts {
@@ -63,14 +67,9 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
             && let Some(armed) = act.acknowledgement(*id)
         {
             let switch = switches.entry((act.request.owner, id.group)).or_default();
-            let sent_ms = act.sent_us() / 1000;
-            let (least, delay) = cancel_waits(view, id.group);
-            let due = least.max(*after_ms);
-            let held = match troubles.is_calm(sent_ms, sent_ms + due.max(delay)) {
-                true => delay.min(slowest_answer(view, act.sent_us(), act.sent_us() + due * 1000)),
-                false => delay + longest_hold,
-            };
-            switch.push((armed.at, armed.time + due, armed.time + due.max(held)));
+            let due = armed.time + cancel_waits(view, id.group).0.max(*after_ms);
+            let turn = latest_turn(view, &troubles, armed, act.sent_us() / 1000);
+            switch.push((armed.at, due, due.max(turn)));
         }
     }
     switches.values_mut().for_each(|armings| armings.sort_unstable());

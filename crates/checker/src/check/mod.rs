@@ -2,6 +2,7 @@
 
 mod answers;
 mod at_once;
+mod book;
 mod calm;
 mod claims;
 mod contests;
@@ -16,11 +17,14 @@ mod outages;
 mod priority;
 mod privacy;
 mod reads;
+mod reasons;
 mod refusals;
 mod restarts;
 mod retries;
+mod serving;
 mod sessions;
 mod shelter;
+mod steps;
 mod stops;
 mod succession;
 mod summary;
@@ -71,7 +75,7 @@ enum Arises {
 }
 
 /// Each check of a promise in docs/promises.md, under the name that a report gives it.
-const CHECKS: [(&str, Check, Arises); 49] = [
+const CHECKS: [(&str, Check, Arises); 56] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -101,6 +105,11 @@ const CHECKS: [(&str, Check, Arises); 49] = [
     ("claims in order", claims::in_order, Always),
     ("queues end", timers::queues_end, Sometimes),
     ("best offer first", priority::best_first, Alone),
+    ("no offer is passed", serving::none_passed, Alone),
+    ("no needless shortfall", serving::gets_what_is_offered, Alone),
+    ("lists are whole", serving::lists_are_whole, Sometimes),
+    ("reasons are true", reasons::are_true, Sometimes),
+    ("escrow is exact", reasons::escrow_is_exact, Always),
     ("one rival wins", contests::one_wins, Always),
     ("dead heats are even", contests::heats_are_even, Sometimes),
     ("sweeps are retried", timers::sweeps_retried, Sometimes),
@@ -112,6 +121,8 @@ const CHECKS: [(&str, Check, Arises); 49] = [
     ("no stale read", reads::current, Always),
     ("accounts are private", privacy::kept, Private),
     ("pending at most 10 s", timing::pending, Always),
+    ("every fill ends", timing::fills_end, Alone),
+    ("every action ends", timing::actions_end, Alone),
     ("no lasting doubt", timing::doubt, Always),
     ("crossed books clear", timing::crosses_clear, Always),
     ("time is not ahead", timing::not_ahead, Always),

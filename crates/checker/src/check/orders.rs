@@ -1,10 +1,11 @@
 //! An offer lasts until it is filled, cancelled or expired, and no longer.
 
-use super::sessions::{Session, session_of};
+use super::guards::longest_wait;
+use super::sessions::session_of;
 use super::view::{Act, View};
 use super::{Tally, require};
-use crate::wire::{Action, Cause, Fate, Id, Key, Order, Reason, Record, Tif};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use crate::wire::{Action, Cause, Fate, Id, Key, Order, Reason, Record, Ref, Tif};
+use std::collections::{BTreeMap, HashMap};
 
 /// Each receipt, transfer and close that a client got is in the final history, and every lot of an offer is accounted for.
 pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
@@ -80,18 +81,17 @@ fn is_bar(action: &Action) -> bool {
 struct Enders<'a> {
     by_name: HashMap<Id, Vec<(Id, &'a Act<'a>)>>,
     all: HashMap<(Key, u16), u64>,
-    armed: HashSet<(Key, u16)>,
-    sessions: HashSet<Session>,
+    settings: HashMap<(Key, u16), Vec<(Id, &'a Act<'a>)>>,
+    view: &'a View<'a>,
 }
 
 impl<'a> Enders<'a> {
     fn new(view: &'a View) -> Self {
         let (mut by_name, mut all) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
-        let (mut armed, mut sessions) = (HashSet::new(), HashSet::new());
+        let mut settings = HashMap::<_, Vec<_>>::new();
         for (id, act) in &view.acts {
             match act.action {
                 action if is_bar(action) => {}
-                Action::CancelSessionAt { .. } => _ = sessions.insert(session_of(*id, act)),
                 Action::Cancel { order }
                 | Action::Reduce { order, .. }
                 | Action::Place(Order { replaces: Some(order), .. }) => {
@@ -100,11 +100,13 @@ impl<'a> Enders<'a> {
                 Action::CancelAll { .. } => {
                     _ = all.entry((act.request.owner, id.group)).or_insert(act.sent_us())
                 }
-                Action::CancelAllAfter { .. } => _ = armed.insert((act.request.owner, id.group)),
+                Action::CancelAllAfter { .. } | Action::CancelSessionAt { .. } => {
+                    settings.entry((act.request.owner, id.group)).or_default().push((*id, act))
+                }
                 _ => {}
             }
         }
-        Self { by_name, all, armed, sessions }
+        Self { by_name, all, settings, view }
     }
 
     fn naming(&self, order: Id) -> impl Iterator<Item = &(Id, &'a Act<'a>)> {
@@ -117,6 +119,26 @@ impl<'a> Enders<'a> {
         self.naming(id).map(|(_, ender)| ender.sent_us()).chain(all).min().unwrap_or(u64::MAX)
     }
 
+    /// Whether `setting` ran, guarded `offer`, and was due by `time` (O8, O18).
+    fn was_due(&self, &(id, setting): &(Id, &'a Act), offer: &Act, time: u64) -> bool {
+        let Some((set, receipt)) = self.view.setting(id, setting).zip(offer.receipt()) else {
+            return false;
+        };
+        match *setting.action {
+            Action::CancelSessionAt { at } => {
+                at <= time
+                    && offer.signed < setting.signed
+                    && session_of(id, offer) == session_of(id, setting)
+            }
+            Action::CancelAllAfter { after_ms: Some(ms) } => {
+                let latest = set.time + ms.max(longest_wait(self.view, id.group));
+                set.time + ms <= time
+                    && receipt.at.height <= self.view.timeline.height_after(id.group, latest)
+            }
+            _ => false,
+        }
+    }
+
     fn explain(&self, id: Id, act: &Act, order: &Order, cause: Cause, time: u64) -> bool {
         match cause {
             Cause::Cancel(by) => self.naming(id).any(|(ender, _)| *ender == by),
@@ -126,8 +148,8 @@ impl<'a> Enders<'a> {
             Cause::WouldTake => order.tif == Tif::PostOnly,
             Cause::SelfTrade | Cause::Delisted => true,
             Cause::DeadMansSwitch => {
-                self.armed.contains(&(act.request.owner, id.group))
-                    || self.sessions.contains(&session_of(id, act))
+                let settings = self.settings.get(&(act.request.owner, id.group));
+                settings.into_iter().flatten().any(|it| self.was_due(it, act, time))
             }
         }
     }
@@ -163,6 +185,14 @@ pub fn stay_fillable(view: &View, tally: &mut Tally) {
     }
 }
 
+/// Whether an order had arrived by `at`, and had not closed. A bar leaves just those as they are (O17).
+fn was_live(view: &View, order: Id, at: Ref) -> bool {
+    view.acts.get(&order).is_some_and(|act| {
+        let arrived = act.admission.map(|it| it.at).or(act.receipt().map(|it| it.at));
+        arrived.is_some_and(|it| it < at) && act.close().is_none_or(|it| at < it.at)
+    })
+}
+
 /// What a close says was filled is all that ever fills. A cancel that overtakes its order bars it (O4, O5).
 pub fn nothing_after_cancel(view: &View, tally: &mut Tally) {
     let answers = view.acts.iter().flat_map(|(id, act)| act.answers(*id).map(|(_, answer)| answer));
@@ -173,9 +203,14 @@ pub fn nothing_after_cancel(view: &View, tally: &mut Tally) {
             Record::Closed { order, filled, .. } => (order, Some(filled)),
             Record::NothingToCancel {
                 id,
+                order,
                 fate: Fate::Pending { .. } | Fate::Answered { open: Some(_), .. },
                 ..
-            } if view.acts.get(&id).is_some_and(|it| is_bar(it.action)) => continue,
+            } if view.acts.get(&id).is_some_and(|it| is_bar(it.action))
+                && was_live(view, order, at) =>
+            {
+                continue;
+            }
             Record::NothingToCancel { order, .. } => (order, None),
             _ => continue,
         };

@@ -17,10 +17,8 @@ impl Outages {
         }))
     }
 
-    /// Each time in which one of `groups` was cut off or parted from another, as an outage of all.
-    /// The record names only one of two groups that are parted.
-    pub fn of_any(events: &[Event], groups: [u16; 2]) -> Self {
-        let is_hit = |group: &u16| groups.contains(group);
+    /// Each time in which such a group was cut off or parted from another, as an outage of all.
+    pub fn of_any(events: &[Event], is_hit: impl Fn(&u16) -> bool + Copy) -> Self {
         let times = events.iter().filter_map(|event| match event {
             Event::Outage(it) if it.groups.is_empty() || it.groups.iter().any(is_hit) => {
                 Some((it.from_ms, it.to_ms))

@@ -1,8 +1,10 @@
 //! Book claims take the best free offers, by price and then by receipt (O3, C2).
 //!
 //! An offer's claims show what was reserved, but not what came back. So it counts as free only if it would be with
-//! nothing given back, nobody had queued on it, and a later claim proves that it was still open.
+//! nothing given back, nobody had queued on it, and a later claim proves that it was still open. That needs only
+//! what brokers serve to traders. `serving` judges every claim, from whole commits.
 
+use super::book::rank;
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
@@ -18,11 +20,6 @@ struct Rung<'a> {
     claims: &'a [Certified],
     /// Where it stopped taking on arrival. None if it may have claimed again in a match, which no history shows.
     passive_from: Option<Ref>,
-}
-
-/// Lower is better.
-fn rank(side: Side, price: u64) -> u64 {
-    if side == Side::Sell { price } else { u64::MAX - price }
 }
 
 impl<'a> Rung<'a> {
@@ -57,14 +54,6 @@ impl<'a> Rung<'a> {
     fn gave_way_before(&self, claim: Ref) -> bool {
         let own = Claim::Refused(Reason::SelfTrade);
         self.results().any(|(at, _, result)| at < claim && result == own)
-    }
-
-    /// Whether it can count as later than the order of `act`: by their receipts' times, or since its group had heard
-    /// of that one's time.
-    fn may_follow(&self, act: &Act) -> bool {
-        let time = |act: &Act| act.receipt().map(|it| it.time);
-        time(self.act) >= time(act)
-            || self.act.answers(self.id).all(|(call, _)| call.back_us >= act.sent_us())
     }
 
     /// Whether someone else's claim could have had some of it, all the way to the end of the commit at `height`.
@@ -130,7 +119,7 @@ pub fn best_first(view: &View, tally: &mut Tally) {
                     // A match pairs two orders before an offer that came after both (M2).
                     let is_in_no_match = || {
                         rung.gave_way_before(at)
-                            || rung.receipt > taken.receipt && rung.may_follow(act)
+                            || rung.receipt > taken.receipt && rung.act.may_follow(rung.id, act)
                     };
                     rung.passive_from.is_some_and(|from| from.height < at.height)
                         && rung.is_free_for(act.request.owner, at.height)

@@ -10,9 +10,8 @@ fn is_refusal(error: &str) -> bool {
 }
 
 /// A post shows no pass. Once its action is forgotten (O1), nothing else may prove that it is the owner's.
-fn is_stale_repeat(id: Id, call: &Call) -> bool {
-    const REMEMBERED_MS: u64 = 20_000;
-    call.back_us / 1000 > id.admit_by + REMEMBERED_MS
+fn is_stale_repeat(view: &View, id: Id, call: &Call) -> bool {
+    call.back_us / 1000 > id.admit_by + view.genesis.timings.fate_retention_ms
         && matches!(&call.reply, Reply::Unknown(error) if error.contains("\"private\""))
 }
 
@@ -48,7 +47,7 @@ pub fn kept(view: &View, tally: &mut Tally) {
                     require!(tally, !refused, "{asker:?} asked for {path} at {sent_us}: {error}");
                 }
             }
-            Event::Posted { id, call, .. } if is_stale_repeat(*id, call) => {}
+            Event::Posted { id, call, .. } if is_stale_repeat(view, *id, call) => {}
             Event::Posted { call, .. } | Event::Read { call, .. } => {
                 if let Reply::Unknown(error) = &call.reply {
                     require!(tally, !is_refusal(error), "an owner was refused: {call:?}");

@@ -1,6 +1,7 @@
 //! A session's switch ends that session's orders when it is due, and no others (O18).
 
-use super::guards::longest_wait;
+use super::calm::Troubles;
+use super::guards::latest_turn;
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::wire::{Action, Cause, Id, Key, Record};
@@ -15,6 +16,7 @@ pub fn session_of(id: Id, act: &Act) -> Session {
 
 /// The clients set a session's switch once, and never that account's own.
 pub fn switch_fires(view: &View, tally: &mut Tally) {
+    let troubles = Troubles::of(view);
     let settings: HashMap<_, _> = (view.acts.iter())
         .filter_map(|(id, act)| match act.action {
             Action::CancelSessionAt { at } => Some((session_of(*id, act), (*id, act, *at))),
@@ -36,7 +38,7 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
         if let Some(set) =
             setting.acknowledgement(name).filter(|it| is_guarded && receipt.at < it.at)
         {
-            let latest = due.max(set.time + longest_wait(view, id.group));
+            let latest = due.max(latest_turn(view, &troubles, set, setting.sent_us() / 1000));
             let in_time = end.at.height <= view.timeline.height_after(id.group, latest);
             require!(
                 tally,

@@ -147,7 +147,7 @@ pub fn crosses_clear(view: &View, tally: &mut Tally) {
     }
     for (market, [bids, asks]) in &mut books {
         let groups = [Side::Buy, Side::Sell].map(|side| view.genesis.payer(*market, side));
-        let outages = Outages::of_any(view.events, groups);
+        let outages = Outages::of_any(view.events, |it| groups.contains(it));
         asks.sort_by_key(|ask| ask.price);
         for bid in bids {
             for ask in asks.iter().take_while(|ask| ask.price <= bid.price) {
@@ -193,6 +193,47 @@ fn never_falls(view: &View, tally: &mut Tally) {
             group != next.0 || time <= next.2,
             "the time of group {group} fell from {time} to {} after commit {height}",
             next.2
+        );
+    }
+}
+
+/// Each group that pledges ends the fill, also by an abort, which no account's history times.
+pub fn fills_end(view: &View, tally: &mut Tally) {
+    let outages = Outages::of(view.events);
+    for (id, fill) in &view.steps.fills {
+        for (&group, pledge) in &fill.pledges {
+            let (end, moment) = (fill.ends.get(&group), |time| view.timeline.moment(group, time));
+            let over =
+                end.map(|it| outages.real_overrun(group, moment(pledge.time), moment(it.time)));
+            require!(
+                tally,
+                over == Some(None),
+                "group {group} did not end fill {id:?} in time: {over:?}"
+            );
+            let is_aborted = end.is_some_and(|it| matches!(it.record, Record::Aborted { .. }));
+            let has_settled = fill.ends.keys().any(|it| view.settled.contains_key(&(*it, *id)));
+            require!(
+                tally,
+                !(is_aborted && has_settled),
+                "group {group} aborted the settled fill {id:?}"
+            );
+        }
+    }
+}
+
+/// Every admitted action is answered, and within 10 s while no whole group has a fault.
+pub fn actions_end(view: &View, tally: &mut Tally) {
+    let outages = Outages::of_any(view.events, |_| true);
+    for (id, act) in &view.acts {
+        let Some(admitted) = act.admission else { continue };
+        let moment = |time| view.timeline.moment(id.group, time);
+        let answer = view.steps.answers.get(id);
+        let over =
+            answer.map(|it| outages.real_overrun(id.group, moment(admitted.time), moment(it.time)));
+        require!(
+            tally,
+            over == Some(None),
+            "{id:?} was admitted, and not answered in time: {over:?}"
         );
     }
 }

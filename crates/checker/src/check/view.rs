@@ -1,5 +1,6 @@
 //! A record, indexed for the checks.
 
+use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::evidence::Certified;
 use crate::log::{Admission, Call, Event, Reply};
@@ -55,6 +56,7 @@ pub struct View<'a> {
     /// Each trade that a group settled, by group and fill.
     pub settled: HashMap<(u16, FillId), Vec<&'a Trade>>,
     pub timeline: Timeline,
+    pub steps: Steps<'a>,
 }
 
 /// The action that a record of the history is about.
@@ -133,7 +135,7 @@ impl<'a> Act<'a> {
     }
 
     /// The lots that a replacement's size counts as filled already. If no client got its answer, the receipt shows them.
-    fn counted(&self) -> u64 {
+    pub fn counted(&self) -> u64 {
         let Action::Place(Order { replaces: Some(_), limit, .. }) = self.action else { return 0 };
         let by_receipt = || match self.receipt()?.record {
             Record::Escrowed { offer: Some(offer), .. } if self.answered.is_none() => {
@@ -177,6 +179,14 @@ impl<'a> Act<'a> {
             }
             _ => None,
         }
+    }
+
+    /// Whether it can count as later than `other` in a match: by their receipts' times, or since its group had heard
+    /// of that one's time (M2).
+    pub fn may_follow(&self, id: Id, other: &Act) -> bool {
+        let time = |act: &Act| act.receipt().map(|it| it.time);
+        time(self) >= time(other)
+            || self.answers(id).all(|(call, _)| call.back_us >= other.sent_us())
     }
 
     /// Whether it is a sweep or a fok.
@@ -243,6 +253,7 @@ impl<'a> View<'a> {
             last,
             settled,
             timeline: Timeline::of(events),
+            steps: Steps::of(events),
         };
         events.iter().enumerate().for_each(|(position, event)| view.add(position, event));
         let mut listed = HashMap::new();
@@ -320,6 +331,23 @@ impl<'a> View<'a> {
                 }
             }
         }
+    }
+
+    /// Both groups of each market in which an order trades.
+    pub fn groups_of(&self, act: &Act) -> Vec<u16> {
+        let both = |it: Limit| {
+            [it.side, it.side.opposite()].map(|side| self.genesis.payer(it.market, side))
+        };
+        act.legs().into_iter().flat_map(|(limit, _)| both(limit)).collect()
+    }
+
+    /// Where a setting took effect, whether or not a client heard of that.
+    pub fn setting(&self, id: Id, act: &Act<'a>) -> Option<&'a Certified> {
+        let is_it = |it: &&Certified| matches!(it.record, Record::Acknowledged { id: of, .. } | Record::Noted { id: of, .. } if of == id);
+        let history =
+            self.histories.get(&(act.request.owner, id.group)).copied().unwrap_or_default();
+        act.acknowledgement(id)
+            .or_else(|| self.steps.answers.get(&id).copied().into_iter().chain(history).find(is_it))
     }
 
     /// Every call that the clients made.

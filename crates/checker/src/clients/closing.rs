@@ -5,7 +5,7 @@ use crate::evidence::Certified;
 use crate::http::persist;
 use crate::log::{Admission, Event, Link, Reply};
 use crate::signing::{Signer, action_id};
-use crate::wire::{Action, Extract, Id, Key, Query, Reading, Record, Ref, Request};
+use crate::wire::{Action, Digest, Extract, Id, Key, Query, Reading, Record, Ref, Request};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -43,7 +43,7 @@ pub fn close(brokers: &Brokers, cast: &Cast) {
     });
 }
 
-/// Writes each group's whole chain of commits, and the admissions in it.
+/// Writes each group's whole chain of commits, and the admissions and steps in it.
 pub fn fetch_chains(brokers: &Brokers, cast: &Cast) {
     together(&cast.groups_at_the_end(), WIDTH, |&group| {
         let problem = |error| Event::Problem(format!("the history of group {group}: {error:#}"));
@@ -54,14 +54,14 @@ pub fn fetch_chains(brokers: &Brokers, cast: &Cast) {
     });
 }
 
-fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 2]> {
+fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 3]> {
     let symbol = brokers.symbol(group);
     let head = persist(PATIENCE_S, || {
         let extracts = brokers.extracts(&format!("/v1/groups?assets={symbol}"))?;
         Ok(extracts.first().context("no reading")?.0.header.height)
     })?;
     let (mut links, mut newcomers, mut next) = (Vec::new(), Vec::new(), 1);
-    let mut admissions = Vec::new();
+    let (mut admissions, mut steps) = (Vec::new(), BTreeMap::new());
     while next <= head {
         let path = format!("/v1/commits?asset={symbol}&height={next}&limit=1000&records=false");
         let page = persist(PATIENCE_S, || {
@@ -71,6 +71,8 @@ fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 2]> {
             Ok(page)
         })?;
         admissions.extend(page.iter().flat_map(|(extract, _)| admissions_in(extract)));
+        let records = page.iter().flat_map(|(extract, digest)| steps_in(extract, *digest));
+        steps.extend(records.map(|found| (found.at, found)));
         for (Extract { header, lineage, .. }, digest) in page {
             // A large commit comes in parts.
             if header.height >= next {
@@ -80,7 +82,20 @@ fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 2]> {
             }
         }
     }
-    Ok([Event::Chain { group, links, newcomers }, Event::Admissions(admissions)])
+    Ok([
+        Event::Chain { group, links, newcomers },
+        Event::Admissions(admissions),
+        Event::Steps(steps.into_values().collect()),
+    ])
+}
+
+fn steps_in(extract: &Extract, header: Digest) -> impl Iterator<Item = Certified> {
+    use Record::*;
+    crate::evidence::records_of(extract, header).flatten().filter(|Certified { record, .. }| {
+        matches!(record, Sent { .. } | Claimed { .. } | Stopped { .. } | Restored(_))
+            || matches!(record, Filled { .. } | Aborted { .. } | PairAborted { .. })
+            || record.answers().is_some()
+    })
 }
 
 /// An account's history lacks the admission of an action that waited, since that changed nothing.

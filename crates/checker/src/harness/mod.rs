@@ -6,6 +6,7 @@ mod handovers;
 mod layout;
 mod options;
 mod peers;
+mod stalls;
 mod wiring;
 
 pub use faults::Severity;
@@ -59,7 +60,7 @@ pub fn run(
     let peers = &peers::Peers::launch(Layout::new(plan, hosts), wired, severity.delay_ms)?;
     load.newcomer = peers.layout.newcomer()?;
     let log = &Log::create(record)?;
-    let owners = clients::record(&peers.layout.url(0), &load, log, |busy_account| {
+    let harry = |busy_account| {
         if !severity.calm {
             faults::Trouble {
                 peers,
@@ -71,7 +72,9 @@ pub fn run(
             }
             .make();
         }
-    })?;
+    };
+    let trade = || clients::record(&peers.layout.url(0), &load, log, harry);
+    let owners = stalls::watch(&peers.layout.plan.dir, log, trade)?;
     disputes::prove(&peers.layout, &owners, &crate::log::read(record)?, log)?;
     let audit = peers.layout.audit().err();
     for error in audit.into_iter().chain((0..count).filter_map(|peer| peers.kill(peer).err())) {

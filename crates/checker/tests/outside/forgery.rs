@@ -5,7 +5,7 @@ use harbourline_checker::check::check;
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Call, Event, Reply};
 use harbourline_checker::signing::action_id;
-use harbourline_checker::wire::{Action, Id, Query, Reason, Record, Request};
+use harbourline_checker::wire::{Action, Id, Reason, Record, Request};
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
@@ -46,7 +46,7 @@ impl Forgery {
     /// A record that is calm throughout, even if the real run was on a slow machine.
     pub fn calm() -> Self {
         let mut forgery = Self::new();
-        forgery.0.retain(|event| !matches!(event, Event::Read { query: Query::Health, .. }));
+        forgery.0.retain(|event| !matches!(event, Event::Stall { .. }));
         forgery
     }
 

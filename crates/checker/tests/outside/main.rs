@@ -12,5 +12,6 @@ mod liveness;
 mod orders;
 mod privacy;
 mod runs;
+mod steps;
 mod succession;
 mod timing;

@@ -14,6 +14,8 @@ use std::time::Duration;
 const ACCEPTS_PER_TURN: usize = 64;
 /// A client's address is remembered until at least this many newer ones have come.
 const REGULARS: usize = 16_384;
+/// A dialler's first bytes follow its connection at once, whatever the round trip.
+const SPEAKS_WITHIN: Duration = Duration::from_millis(20);
 const BACKLOG: i32 = 4096;
 /// The wait after a failure to accept, such as running out of files.
 const RETRY: Duration = Duration::from_millis(100);
@@ -37,11 +39,12 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// The stranger that makes room: the oldest of the busiest address in the busiest range. An address
 /// comes last while it has no more of them than there are `peers` that last linked from it, and a regular
-/// client's comes just before those.
+/// client's comes just before those. Among the rest, those that hold their place in silence go first.
 fn first_to_go(
     strangers: &[(Id, IpAddr)],
     peers: impl Iterator<Item = IpAddr>,
     is_regular: impl Fn(&IpAddr) -> bool,
+    is_silent: impl Fn(&Id) -> bool,
 ) -> Option<Id> {
     fn tally(addresses: impl Iterator<Item = IpAddr>) -> HashMap<IpAddr, usize> {
         let mut counts = HashMap::new();
@@ -50,11 +53,17 @@ fn first_to_go(
     }
     let sources = || strangers.iter().map(|(_, source)| *source);
     let (peers, counts, ranges) = (tally(peers), tally(sources()), tally(sources().map(range)));
-    let rank = |from: &IpAddr| {
+    let rank = |(id, from): &&(Id, IpAddr)| {
         let is_unknown = counts[from] > 1 || !is_regular(from);
-        (Some(&counts[from]) > peers.get(from), is_unknown, ranges[&range(*from)], counts[from])
+        (
+            Some(&counts[from]) > peers.get(from),
+            is_unknown,
+            is_silent(id),
+            ranges[&range(*from)],
+            counts[from],
+        )
     };
-    strangers.iter().rev().max_by_key(|(_, from)| rank(from)).map(|(id, _)| *id)
+    strangers.iter().rev().max_by_key(rank).map(|(id, _)| *id)
 }
 
 impl Network {
@@ -90,7 +99,13 @@ impl Network {
         }
         let peers = self.links.iter().filter_map(|link| link.source);
         let is_regular = |from: &IpAddr| self.regulars.iter().any(|all| all.contains(from));
-        if let Some(id) = first_to_go(&self.strangers, peers, is_regular) {
+        let is_silent = |id: &Id| {
+            self.connections.get(id).is_some_and(|it| {
+                let is_due = it.deadline + SPEAKS_WITHIN <= self.now + HANDSHAKE_TIME;
+                is_due && !it.unread && it.stream.tls.protocol_version().is_none()
+            })
+        };
+        if let Some(id) = first_to_go(&self.strangers, peers, is_regular, is_silent) {
             self.counters.over_limit += 1;
             self.close(id, &"too many handshakes at once");
         }

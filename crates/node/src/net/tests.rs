@@ -453,17 +453,36 @@ fn a_peer_with_a_host_name_listens_on_both_kinds_of_address() {
     }
 }
 
+fn dial_from(host: &Host, from: [u8; 4]) -> socket2::Socket {
+    use socket2::{Domain, Socket, Type};
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
+    socket.connect(&host.net.listening().unwrap().into()).unwrap();
+    socket
+}
+
+#[test]
+fn a_new_clients_hello_outlasts_silent_connections_from_many_ranges() {
+    let mut host = Host::new(0);
+    host.net.settings.max_strangers = 8;
+    let name = "peer".try_into().unwrap();
+    let mut tls =
+        harbourline_link::rustls::ClientConnection::new(host.net.dialler.clone(), name).unwrap();
+    let mut sockets = vec![dial_from(&host, [127, 0, 0, 1])];
+    tls.write_tls(&mut sockets[0]).unwrap();
+    until(&mut [&mut host], |hosts| hosts[0].net.counters.bytes_written > 0);
+    sockets.extend((1..8).map(|n| dial_from(&host, [127, n, 0, 1])));
+    until(&mut [&mut host], |hosts| hosts[0].net.strangers.len() == 8);
+    std::thread::sleep(Duration::from_millis(25));
+    sockets.push(dial_from(&host, [127, 8, 0, 1]));
+    until(&mut [&mut host], |hosts| hosts[0].net.counters.over_limit > 0);
+    assert_eq!(host.net.strangers[0].1, IpAddr::from([127, 0, 0, 1]));
+}
+
 /// Whether a handshake from 127.0.0.1 outlasts one each from eight loopback addresses after it.
 fn outlasts(host: &mut Host, flood: impl Fn(u8) -> [u8; 4]) -> bool {
-    use socket2::{Domain, Socket, Type};
     host.net.settings.max_strangers = 8;
-    let first = [127, 0, 0, 1];
-    let dial = |from: [u8; 4]| {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
-        socket.connect(&host.net.listening().unwrap().into()).unwrap();
-        socket
-    };
+    let (first, dial) = ([127, 0, 0, 1], |from| dial_from(host, from));
     let _sockets: Vec<_> = [first].into_iter().chain((1..=8).map(flood)).map(dial).collect();
     until(&mut [host], |hosts| hosts[0].net.counters.over_limit > 0);
     host.net.strangers.iter().any(|(_, source)| *source == IpAddr::from(first))
@@ -491,7 +510,7 @@ fn so_does_one_of_a_client_that_has_been_here_before() {
 
 #[test]
 #[should_panic(expected = "strangers pushed it out")]
-fn a_clients_handshake_outlasts_a_flood_from_many_ranges() {
+fn known_issue_a_flood_of_like_handshakes_from_many_ranges_pushes_out_a_new_clients() {
     assert!(outlasts(&mut Host::new(0), |n| [127, n, 0, 1]), "strangers pushed it out");
 }
 

@@ -101,7 +101,7 @@ fn a_session_that_is_past_its_rate_can_still_cancel_and_renew_its_switch() {
 
 #[test]
 #[should_panic(expected = "every made-up read was ordered")]
-fn a_peer_that_makes_up_reads_within_its_rate_is_found() {
+fn known_issue_a_peer_that_makes_up_reads_within_its_rate_is_not_found() {
     let mut net = network();
     for step in 0..100u64 {
         let read =

@@ -93,6 +93,9 @@ impl Trouble<'_> {
         let (group, from_ms) = (rng.random_range(0..self.groups()), now_ms());
         let (hit, groups) = match kind.hits_all() {
             true => (self.all_but(&[]), Vec::new()),
+            false if matches!(kind, OfGroup::TwoGroupsParted) => {
+                ([members(0), members(group.max(1))].concat(), Vec::new())
+            }
             false => (members(group), vec![group as u16]),
         };
         let result = match kind.step() {

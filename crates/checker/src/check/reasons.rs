@@ -1,0 +1,87 @@
+//! The reason for a refusal or a close is true, and so is the amount of an escrow (O2 to O6).
+
+use super::book::crosses;
+use super::view::{Act, View};
+use super::{Tally, require};
+use crate::evidence::Certified;
+use crate::log::{Change, Event};
+use crate::wire::{Action, Cause, Id, Reason, Record};
+
+pub fn are_true(view: &View, tally: &mut Tally) {
+    let is_delisting = |it: &Event| matches!(it, Event::Decided(it) if it.change == Change::Delist);
+    for (id, act) in &view.acts {
+        if let Some((_, answer)) = act.answers(*id).next()
+            && let Record::Refused { reason, .. } = answer.record
+            && let Some(is_true) = explains(view, (*id, act), answer, reason)
+        {
+            require!(tally, is_true, "{id:?} was refused as {reason:?} without cause");
+        }
+        if let Some(end @ &Certified { record: Record::Closed { cause, .. }, .. }) = act.close() {
+            let is_true = match cause {
+                Cause::WouldTake => !view.alone || rivals(view, act, end).next().is_some(),
+                Cause::SelfTrade => {
+                    rivals(view, act, end).any(|it| it.request.owner == act.request.owner)
+                }
+                Cause::Delisted => !view.alone || view.events.iter().any(is_delisting),
+                _ => continue,
+            };
+            require!(tally, is_true, "{id:?} was closed by {cause:?} without cause");
+        }
+    }
+}
+
+/// `None` for a reason that this does not judge.
+fn explains(
+    view: &View,
+    (id, act): (Id, &Act),
+    answer: &Certified,
+    reason: Reason,
+) -> Option<bool> {
+    let order = if let Action::Place(order) = act.action { Some(order) } else { None };
+    let old = || view.acts.get(&order?.replaces?);
+    let takes_back = |it: &Act| matches!(it.action, Action::Cancel { order } | Action::Reduce { order, .. } if *order == id);
+    Some(match reason {
+        Reason::Expired => order?.expires_at.is_some_and(|time| time <= answer.time),
+        Reason::CancelledFirst => view.acts.values().any(takes_back),
+        Reason::WouldTake => !view.alone || rivals(view, act, answer).next().is_some(),
+        Reason::AlreadyFilled => old()?.counted() + old()?.filled() >= order?.limit.lots,
+        _ => return None,
+    })
+}
+
+/// The orders that cross that of `act`, and may have been live between its sending and `end`.
+fn rivals<'a>(view: &'a View, act: &'a Act, end: &Certified) -> impl Iterator<Item = &'a Act<'a>> {
+    let latest = |it: &Certified| view.timeline.moment(it.at.group, it.time).latest;
+    let (own, until_ms) = (act.legs(), latest(end));
+    let was_over = move |id: &Id, it: &Act| {
+        // A claim that its home has given up can still be on its way.
+        let claims = view.steps.claimed_in.get(id).into_iter().flatten();
+        let ends = claims.flat_map(|fill| view.steps.fills[fill].ends.values().copied());
+        let trades = it.trades.iter().map(|paid| view.last[&paid.at]);
+        let mut all = it.story.iter().chain(&it.releases).copied().chain(trades).chain(ends);
+        view.alone && all.all(|found| latest(found) < act.sent_us() / 1000)
+    };
+    let is_rival = move |(id, it): &(&Id, &Act)| {
+        it.legs().iter().any(|theirs| own.iter().any(|ours| crosses(ours.0, theirs.0)))
+            && it.sent_us() / 1000 <= until_ms
+            && !was_over(id, it)
+    };
+    view.acts.iter().filter(is_rival).map(|(_, it)| it)
+}
+
+/// An order escrows its cost at its limit and its fee. These networks are too small for bonds (O13).
+pub fn escrow_is_exact(view: &View, tally: &mut Tally) {
+    for (id, act) in &view.acts {
+        let Some(&Record::Escrowed { amount, .. }) = act.receipt().map(|it| &it.record) else {
+            continue;
+        };
+        let ppm = act.fee().map_or(0, |fee| i128::from(fee.ppm));
+        let own = act
+            .legs()
+            .into_iter()
+            .filter(|(it, _)| view.genesis.payer(it.market, it.side) == id.group);
+        let due: i128 =
+            own.map(|(it, _)| view.genesis.cost(it) * (1_000_000 + ppm) / 1_000_000).sum();
+        require!(tally, due == amount.into(), "{id:?} escrowed {amount}, and not {due}");
+    }
+}
