@@ -26,7 +26,7 @@ The checker already fetched every commit, and kept only the admissions. It now k
 
 The new checks are that no order comes up short of what was free, lists of orders are whole, reasons and escrows are true, and every fill and action ends. Each fails on a doctored record, in the checker's `steps` tests.
 
-RUNS
+The guess was that a member's fault would fail the stricter checks. It did not: 39 runs on real peers passed, most of them two or three at a time on four cores.
 
 ## Still excused
 

@@ -26,7 +26,7 @@ The test is `a_new_clients_hello_outlasts_silent_connections_from_many_ranges`.
 ## Fixed: a local proxy that is not listed
 
 The earlier reading, that it sends the same bytes as a local program, was wrong for proxies as they come. A call from this machine with no `X-Forwarded-For` now shares the unnamed callers' limits if it has a `Host` that is not loopback, speaks HTTP/1.0, or has another header of proxies.
-The cost is that a local program which looks so is limited too. NGINX
+The cost is that a local program which looks so is limited too. On real peers behind nginx with only a `proxy_pass`, none of 4,000 calls in a second was refused before, and 2,498 are now. Direct calls all still pass.
 The test is `a_proxy_on_this_machine_that_is_not_listed_and_names_nobody_is_limited`.
 
 ## Open
