@@ -27,7 +27,12 @@ impl Clocks {
         theirs.clamp(now, now.saturating_add(MOST_SKEW_MS))
     }
 
-    /// The same for an offer, with a record by which an audit can work out that time.
+    /// Whether `after` cannot come after all that `other` has said.
+    pub fn is_far_ahead(&self, other: GroupId, now: Millis) -> bool {
+        self.heard.get(&other).is_some_and(|time| *time >= self.after(other, now))
+    }
+
+    /// As `after`, for an offer, with a record by which an audit can work out that time.
     pub fn date_offer(&mut self, other: GroupId, out: &mut Output) -> Millis {
         let date = self.after(other, out.time());
         if let Some(&time) = self.heard.get(&other).filter(|_| date > out.time())

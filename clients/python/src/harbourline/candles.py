@@ -57,17 +57,17 @@ async def _of_one(
 ) -> tuple[Listed[Candle], bool]:
     """Those that the group does not keep are built here, from verified trades.
 
-    The flag is set if it has dropped some, so that an earlier market's might follow a gap.
+    The flag is set if older ones are left out, so that an earlier market's might follow a gap.
     """
     if interval % _UNIT_MS["m"]:
-        return await _built(brokers, market, interval, since, limit), False
+        return await _built(brokers, market, interval, since, limit)
     kept, kept_from = await _kept(brokers, market, interval, since, limit)
     if kept_from <= (since or 0) or (since is None and len(kept) == limit):
         return kept, kept_from > 0
-    built = await _built(brokers, market, interval, since, limit)
+    built, is_cut = await _built(brokers, market, interval, since, limit)
     both = [it for it in built if it.timestamp < kept_from] + kept
     wanted = both[-limit:] if since is None else both[:limit]
-    return Listed(wanted, built.in_doubt + kept.in_doubt, built.history_away), True
+    return Listed(wanted, built.in_doubt + kept.in_doubt, built.history_away), is_cut
 
 
 async def _kept(
@@ -99,12 +99,14 @@ async def _kept(
 
 async def _built(
     brokers: Brokers, market: Market, interval: int, since: int | None, limit: int
-) -> Listed[Candle]:
+) -> tuple[Listed[Candle], bool]:
     tape = Tape(brokers, market)
     trades = await tape.intervals(interval, since, limit)
     starts = sorted(trades)[-limit:] if since is None else sorted(trades)[:limit]
     candles = (views.candle(start, [it[2:] for it in sorted(trades[start])]) for start in starts)
-    return Listed(candles, tape.chain.in_doubt, tape.chain.history_away or bool(tape.away))
+    is_away = tape.chain.history_away or bool(tape.away)
+    is_cut = tape.chain.is_cut or is_away or len(trades) > limit
+    return Listed(candles, tape.chain.in_doubt, is_away), is_cut
 
 
 async def read_ticker(brokers: Brokers, market: Market) -> Ticker:

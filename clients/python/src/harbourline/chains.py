@@ -60,7 +60,7 @@ class Chain(ABC, Generic[T]):
         self.brokers, self.group, self.topic = brokers, group, topic
         # As of the last walk that began at the head.
         self.in_doubt: tuple[str, ...] = ()
-        self.history_away = False
+        self.history_away = self.is_cut = False
         self.needs_pass = "account" in topic and brokers.transport.passes is not None
 
     @abstractmethod

@@ -34,7 +34,7 @@ async def back_to(
             yield link
     except HistoryEnds as end:
         if since is None:
-            chain.history_away = isinstance(end, HistoryAway)
+            chain.is_cut, chain.history_away = True, isinstance(end, HistoryAway)
             return
         if since <= 0:
             raise

@@ -43,7 +43,8 @@ impl Desk<'_> {
         let Some(hold) = self.claims.holds.get(&fill).filter(|hold| hold.owes_grant) else {
             return Judged::Out;
         };
-        if let Err(reason) = self.cx.check_all_open(&hold.open) {
+        let is_open = self.cx.check_all_open(&hold.open);
+        if let Err(reason) = is_open.and_then(|()| self.cx.check_datable(&hold.open)) {
             self.turn_down(fill, reason, out);
             return Judged::Out;
         }

@@ -123,14 +123,22 @@ fn an_open_order_keeps_the_time_of_its_receipt_though_the_other_clock_is_ahead()
 }
 
 #[test]
-#[should_panic(expected = "it settles behind the watermark")]
-fn known_issue_a_poll_skips_a_trade_if_two_groups_times_are_over_ten_minutes_apart() {
-    let (mut s, ahead) = (Script::new(2, 2), 700_000);
-    s.rest(0, sell(100, 1));
-    s.groups[QUOTE.index()].ahead = ahead;
-    let Reading::Watermark(mark) = s.read(QUOTE, Query::Watermark(None)) else { panic!() };
-    let request = s.request(1, QUOTE, vec![Action::Place(Order::new(buy(100, 1), Ioc))]);
-    let ioc = s.submit(1, &Request { admit_by: s.now + ahead + 5_000, ..request });
-    assert_eq!(s.outcome(ioc), Ok(1));
-    assert!(s.settled(QUOTE)[0].time >= Some(mark.before), "it settles behind the watermark");
+fn a_group_whose_time_is_too_far_ahead_for_a_trades_date_takes_only_once_it_is_not() {
+    for (ahead, is_datable) in [(590_000, true), (700_000, false)] {
+        let mut s = Script::new(2, 2);
+        s.rest(0, sell(100, 1));
+        s.groups[QUOTE.index()].ahead = ahead;
+        let Reading::Watermark(mark) = s.read(QUOTE, Query::Watermark(None)) else { panic!() };
+        let take = |s: &mut Script| {
+            let request = s.request(1, QUOTE, vec![Action::Place(Order::new(buy(100, 1), Ioc))]);
+            let ioc = s.submit(1, &Request { admit_by: s.now + ahead + 5_000, ..request });
+            s.outcome(ioc)
+        };
+        if !is_datable {
+            assert_eq!(take(&mut s), Err(Reason::GroupUnreachable));
+            s.groups[BASE.index()].ahead = ahead;
+        }
+        assert_eq!(take(&mut s), Ok(1));
+        assert!(s.settled(QUOTE)[0].time >= Some(mark.before), "it settles behind the watermark");
+    }
 }
