@@ -12,4 +12,4 @@
 
 **Test.** `test_candles_by_name_have_the_trades_of_each_market_that_had_it`.
 
-**Open, and caused by this fix.** An independent test pruned a successor's first trade while its predecessor's was still served. Candles of 1 s then had a gap, with no sign of it. `_of_one` does not say that built candles end at pruned history. That has no test, and no fix has been tried.
+**A bug of this fix.** An independent test pruned a successor's first trade while its predecessor's was still served. Candles of 1 s then had a gap, with no sign of it. `_of_one` did not say that built candles end at pruned history. It does now, and the list ends there. The same test shows it.

@@ -20,7 +20,7 @@ async def test_candles_and_the_ticker_take_one_answer_each(
         await maker.create_order(MARKET, "limit", side, "0.1", price)
         await taker.create_order(MARKET, "limit", other, "0.1", price, time_in_force="IOC")
     assert len(await taker.fetch_trades(MARKET)) == 3
-    built = await candles._built(taker._brokers, taker.markets[MARKET], 60_000, None, 9)
+    built, _ = await candles._built(taker._brokers, taker.markets[MARKET], 60_000, None, 9)
     liar.seen.clear()
     assert await taker.fetch_ohlcv(MARKET) == await taker.fetch_ohlcv(MARKET, since=0) == built
     assert sum("candles" in it for it in liar.seen) == 2

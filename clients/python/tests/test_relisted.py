@@ -3,7 +3,7 @@
 import asyncio
 import copy
 import shutil
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import nullcontext
 from decimal import Decimal as D
 from itertools import product
@@ -19,6 +19,8 @@ from test_listings import BTC, EUR, configs, decide
 
 import harbourline as hl
 import harbourline.ccxt.pro
+from harbourline import records as r
+from harbourline.chains import DepthChain, Link
 
 MARKET = "BTC/EUR"
 
@@ -144,7 +146,9 @@ async def test_a_stop_follows_its_symbol_to_the_successor(
     assert await owner.fetch_open_orders() == []
 
 
-async def test_candles_by_name_have_the_trades_of_each_market_that_had_it(tmp_path: Path) -> None:
+async def test_candles_by_name_have_the_trades_of_each_market_that_had_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     with start_dev(tmp_path / "network") as dev:
         alice, bob = (
             hl.Client(dev.network, dev.urls, hl.Key.load(dev.key(it))) for it in ("alice", "bob")
@@ -163,3 +167,22 @@ async def test_candles_by_name_have_the_trades_of_each_market_that_had_it(tmp_pa
                 candles = await bob.fetch_ohlcv(MARKET, frame, since)
                 volume = sum(it.volume for it in candles)
                 assert (candles[0].open, candles[-1].close, volume) == (1000, 1004, 2)
+
+            await asyncio.sleep(0.05)
+            pruned_before = (await bob.fetch_ticker(MARKET)).timestamp
+            await alice.create_order(MARKET, "limit", "sell", 1, 1008)
+            await bob.create_order(MARKET, "limit", "buy", 1, 1008)
+            while (await bob.fetch_trades(MARKET))[-1].price != 1008:
+                pass
+            whole = DepthChain.backward
+
+            async def backward(chain: DepthChain, *given: Any) -> AsyncIterator[Link[r.Depth]]:
+                async for link in whole(chain, *given):
+                    is_successors = link.value.market == bob.network.market(MARKET).number
+                    if is_successors and link.timestamp < pruned_before:
+                        raise hl.NotKept("pruned")
+                    yield link
+
+            monkeypatch.setattr(DepthChain, "backward", backward)
+            candles = await bob.fetch_ohlcv(MARKET, "1s")
+            assert [(it.open, it.volume) for it in candles] == [(1008, 1)], "a gap is hidden"

@@ -147,8 +147,8 @@ impl Peer {
 
     fn deliver(&mut self, cache: &RecordCache, found: Found, from: PeerId) {
         let Found { source, record, .. } = found;
-        let (cx, table) = (&mut self.cx, &mut self.shared.routing.table);
-        self.broker.saw(cx, table, (source.header().group, record), from);
+        let (cx, routing) = (&mut self.cx, &mut self.shared.routing);
+        self.broker.saw(cx, routing, (source.header().group, record), from);
         self.shared.deliver(cx, cache, found, from);
     }
 }

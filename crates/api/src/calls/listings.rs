@@ -31,11 +31,11 @@ pub async fn newcomers(call: Call) -> Result<Response> {
     let known = known.split_terminator(',').map(|text| parse("known", text).map(GroupId));
     let (query, genesis) = (Query::Newcomer(known.collect::<Result<_>>()?), &call.app.genesis);
     call.app.gateway.client().await?;
-    let ask = |group| timeout(PATIENCE, call.read(group, query.clone()));
+    let ask = |group| call.read(group, query.clone());
     let mut reads = FuturesUnordered::from_iter(genesis.founders().map(ask));
     let (mut told, mut bundle) = (Vec::new(), Bundle::default());
     while let Some(read) = reads.next().await {
-        let Ok(Ok(read)) = read else { continue };
+        let Ok(read) = read else { continue };
         let Reading::Newcomer(joined) = &read.reading else { continue };
         let newcomer = joined.as_ref().map(|it| it.newcomer.clone());
         bundle.add(read.at, &read.proven);

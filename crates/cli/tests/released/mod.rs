@@ -32,6 +32,12 @@ pub fn build(script: &str) -> PathBuf {
     String::from_utf8(output.stdout).unwrap().lines().last().unwrap().into()
 }
 
+/// Starts a peer under the limits of the example unit and container, and with no /tmp either.
+fn confined(name: &str) -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/confine");
+    format!("within='unshare --map-root-user --mount {script} {name}/data'")
+}
+
 impl Stored {
     fn unpack(commit: &str, port: u16) -> Stored {
         build_previous();
@@ -57,7 +63,7 @@ impl Stored {
     /// Starts the peers whose names start so.
     fn launch(&mut self, prefix: &str) {
         let names = self.peers.iter().filter(|name| name.starts_with(prefix));
-        names.for_each(|name| self.network.start(name, "true"));
+        names.for_each(|name| self.network.start(name, &confined(name)));
     }
 
     fn await_all(&self) {

@@ -16,6 +16,7 @@ mod window;
 use crate::admission::intake::{destination, ids};
 use crate::context::Context;
 use crate::outbox::Asker;
+use crate::routing::Routing;
 use crate::routing::table::RouteTable;
 use crate::sampling::Point;
 use crate::shared::Shared;
@@ -181,7 +182,7 @@ impl Broker {
     pub fn saw(
         &mut self,
         cx: &mut Context,
-        table: &mut RouteTable,
+        routing: &mut Routing,
         (group, record): (GroupId, &Record),
         from: PeerId,
     ) {
@@ -204,11 +205,12 @@ impl Broker {
             _ => (Answer::Receipt, &mut self.stages.receipt),
         };
         let now = cx.now.monotonic;
-        let Some((sent, input)) = self.requests.answered(now, table, &id, answer, from.seat())
+        let Some((sent, input)) =
+            self.requests.answered(now, &mut routing.table, &id, answer, from.seat())
         else {
             return;
         };
-        self.room.answered(cx, group, (&input, sent), answer);
+        self.room.answered(cx, routing, group, (&input, sent), answer);
         timer.record(sent, now);
         if answer == Answer::Fill {
             cx.sampler.brokered(now, &id, Point::Answered);

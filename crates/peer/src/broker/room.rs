@@ -3,11 +3,12 @@
 
 use super::Broker;
 use super::requests::{Answer, Outgoing};
-use super::way::{Allowance, Lane, Way};
+use super::way::{Allowance, LONGEST_CALM_WAIT, Lane, Way};
 use crate::Map;
 use crate::admission::quota::weight;
 use crate::context::Context;
 use crate::outbox::Asker;
+use crate::routing::Routing;
 use crate::shared::Shared;
 use harbourline_flow::{Due, Generations};
 use harbourline_types::io::SessionId;
@@ -74,11 +75,15 @@ impl Room {
     pub fn answered(
         &mut self,
         cx: &Context,
+        routing: &mut Routing,
         group: GroupId,
         (input, sent): (&Input, Micros),
         answer: Answer,
     ) {
         let (now, way) = (cx.now.monotonic, self.ways.entry(group).or_default());
+        if now - sent > LONGEST_CALM_WAIT || way.is_far() {
+            way.set_distance(routing.distance_to(now, group));
+        }
         // A cancel's or a replacement's answer may be held back by its market's rule.
         let wait = cx.genesis.cancel_wait_in(group);
         let fence = FENCE_TAKES.0 + FENCE_TAKES.1 * self.distance / 1000;

@@ -34,8 +34,8 @@ const AFTERMATH: Micros = 2_500_000;
 /// The bounds of the gap between probes.
 const PROBE_GAPS: (Micros, Micros) = (250_000, 500_000);
 const COMMITS_IN_A_FILL: u64 = 3;
-/// No more than this is taken for the wait of a calm group.
-const LONGEST_CALM_WAIT: Micros = 400_000;
+/// No more than this is taken for the wait of a calm group, unless pings show that it is farther.
+pub const LONGEST_CALM_WAIT: Micros = 400_000;
 /// That estimate rises by one part in this many of the time for which nothing waits here.
 const CALM_RISES_BY: u64 = 500;
 /// The round trips between sites that a route and a commit take.
@@ -94,6 +94,8 @@ pub struct Way<T> {
     lanes: [(Window, Line<SessionId, T>); Lane::ALL.len()],
     /// What one commit takes when nothing queues.
     calm_wait: Option<Micros>,
+    /// The round trip to a group that is farther than any calm wait, or 0.
+    far: Micros,
     /// What it may take if the group is to show no queue, and what it may take at all.
     prompt: Micros,
     allowed: Micros,
@@ -115,6 +117,7 @@ impl<T> Default for Way<T> {
         Way {
             lanes: Lane::ALL.map(|lane| (Window::new(lane.narrowest()), Line::default())),
             calm_wait: None,
+            far: 0,
             prompt: LONGEST_CALM_WAIT,
             allowed: LONGEST_CALM_WAIT,
             line_wait: 0,
@@ -165,7 +168,8 @@ impl<T> Way<T> {
         Allowance { slack, distance }: Allowance,
     ) {
         let commits = if answer == Answer::Fill { COMMITS_IN_A_FILL } else { 1 };
-        let calm = self.learn_calm_wait(now, (now - sent) / commits).max(TRIPS * distance);
+        let calm =
+            self.learn_calm_wait(now, (now - sent) / commits).max(TRIPS * distance) + self.far;
         if now >= std::mem::replace(&mut self.heard_at, now) + SILENCE {
             self.back_at = Some(now);
         }
@@ -179,6 +183,14 @@ impl<T> Way<T> {
         let further = (commits - 1) * calm * 3 / 2;
         let allowed = allowed(lane).saturating_add(further);
         self.lanes[lane as usize].0.answered((sent, now), weight, (allowed, further));
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.far > 0
+    }
+
+    pub fn set_distance(&mut self, round_trip: Micros) {
+        self.far = if round_trip > LONGEST_CALM_WAIT { round_trip } else { 0 };
     }
 
     /// Frees the room of an input whose wait says nothing of the group's speed.

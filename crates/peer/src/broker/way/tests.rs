@@ -182,3 +182,24 @@ fn ten_times_as_much_junk_costs_another_session_under_a_tenth_of_its_orders() {
     let (answers, longest) = model.run(10_000, 4, 10);
     assert!(answers >= 36_000 && longest < 580 * MS, "{answers} within {longest}");
 }
+
+#[test]
+fn an_idle_group_that_is_far_away_has_room_for_heavy_reads() {
+    for trip in [800 * MS, 1_280 * MS] {
+        let (mut way, mut under_way) = (Way::default(), VecDeque::new());
+        for now in (1..=3_000).map(|tick| tick * 10 * MS) {
+            if now.is_multiple_of(250 * MS) {
+                way.line(Lane::Questions).push(now, 1, (254, true), ());
+            }
+            while way.admit_next(now).is_some() {
+                under_way.push_back(now);
+            }
+            while let Some(sent) = under_way.pop_front_if(|sent| *sent + trip + 50 * MS <= now) {
+                way.set_distance(trip);
+                way.answered((sent, now), (Lane::Questions, 254, Answer::Reading), ALLOWED);
+            }
+            let refused = way.expire(now).len();
+            assert!(refused == 0 || now < 6 * trip, "a read is refused at {now}, {trip} away");
+        }
+    }
+}
