@@ -29,8 +29,9 @@ pub const GATHERED_BYTES: usize = 7 << 18;
 pub const CROWDED_BYTES: usize = 16 << 20;
 /// Unacknowledged bytes of short answers to a group at which its own messages are no longer applied.
 pub const BACKLOG_BYTES: usize = 32 << 20;
-/// Bytes held from a group that arrived out of order. More are dropped, and come again.
-pub const REORDER_BYTES: usize = 8 << 20;
+/// Bytes held from a group that arrived out of order. More are dropped, and come again, which takes
+/// a busy stream many round trips.
+pub const REORDER_BYTES: usize = 32 << 20;
 /// Open fills that one home may have with one other group (F6). More are refused.
 pub const WINDOW: u32 = 16_384;
 /// Bytes of one group's steps kept for one home's Opens that have yet to arrive. Past it the oldest

@@ -265,7 +265,7 @@ impl Machine for Exchange {
     }
 
     fn awaits_commit(&self) -> bool {
-        self.endings.awaits_commit(self.cx.now)
+        self.endings.awaits_commit(&self.cx)
     }
 
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

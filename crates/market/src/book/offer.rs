@@ -111,6 +111,8 @@ pub struct Activity {
     pub completed: Option<Mark>,
     /// The fills in which it has met an order of its owner's, unless those were aborted (O6).
     pub gives_way_to: Vec<FillId>,
+    /// Whether one of those was a match, in which another owner's order crossed it too.
+    pub met_own_in_match: bool,
     /// Set once it must close as soon as no fill holds it (O4).
     pub closing: Option<CloseCause>,
     /// What the orders that it replaced took off its signed size (O3).
@@ -133,6 +135,7 @@ const UNTOUCHED: Activity = Activity {
     arriving: None,
     completed: None,
     gives_way_to: Vec::new(),
+    met_own_in_match: false,
     closing: None,
     counted: 0,
     bond: 0,

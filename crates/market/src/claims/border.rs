@@ -13,22 +13,42 @@ use crate::tables::Mark;
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{FillId, FillKind, Height, Limit, Lots, MarketId, Output, Trade};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A gtc that has missed others this often has the greatest weight, and rests whatever it misses.
 pub const MAX_MISSES: u8 = 4;
 /// With this many of its group's claims open in the market, no order asks. Takers keep the rest of the window (F6).
 const MAX_CLAIMS: u32 = 4096;
-/// Past this many, the oldest rest that a gtc may have missed is forgotten.
-const MAX_MISSED: usize = 1024;
+/// Past this many batches, the oldest rests that a gtc may have missed are forgotten.
+const MAX_BATCHES: usize = 1024;
 
-/// The rest of one of the other half's gtcs.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The rests of the other half's gtcs that were answered between two claims of this group's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Answered {
     at: Mark,
-    fill: u64,
-    rank: u64,
-    weight: Lots,
+    last_opened: u64,
+    /// The greatest weight up to each rank. Both ascend.
+    weights: BTreeMap<u64, Lots>,
+    /// The ranks and fills of those that may yet prove to claim again.
+    unbeaten: BTreeSet<(u64, u64)>,
+}
+
+impl Answered {
+    fn weight_up_to(&self, rank: u64) -> Option<Lots> {
+        self.weights.range(..=rank).next_back().map(|(_, weight)| *weight)
+    }
+
+    fn add(&mut self, fill: u64, rank: u64, weight: Lots) {
+        self.unbeaten.extend((weight < Lots::MAX).then_some((rank, fill)));
+        if self.weight_up_to(rank) < Some(weight) {
+            while let Some((&next, _)) =
+                self.weights.range(rank..).next().filter(|it| *it.1 <= weight)
+            {
+                self.weights.remove(&next);
+            }
+            self.weights.insert(rank, weight);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -117,16 +137,23 @@ impl Desk<'_> {
         let oldest = self.claims.own_in(market).find(|it| it.0.home == self.cx.group);
         let oldest = oldest.map_or(at, |(_, own)| own.since);
         self.cede(market, rank);
+        let last_opened = self.cx.engine.last_opened();
         let answered = &mut self.border(market).answered;
-        while answered.front().is_some_and(|it| it.at < oldest || answered.len() >= MAX_MISSED) {
+        while answered.front().is_some_and(|it| it.at < oldest || answered.len() >= MAX_BATCHES) {
             answered.pop_front();
         }
-        answered.push_back(Answered { at, fill: fill.sequence, rank, weight });
+        let (weights, unbeaten) = Default::default();
+        let batch = answered.pop_back_if(|it| it.last_opened == last_opened);
+        let mut batch = batch.unwrap_or(Answered { at, last_opened, weights, unbeaten });
+        batch.add(fill.sequence, rank, weight);
+        answered.push_back(batch);
     }
 
     /// A gtc whose fill is aborted rests, whatever it has missed.
     pub(super) fn forget_answer(&mut self, market: MarketId, fill: FillId) {
-        self.border(market).answered.retain(|it| it.fill != fill.sequence);
+        let Limit { side, price, .. } = self.claims.holds[&fill].first_leg().limit;
+        let own = (rank(side, price), fill.sequence);
+        _ = self.border(market).answered.iter_mut().any(|it| it.unbeaten.remove(&own));
     }
 
     /// Whether the rest of a gtc may join the book, now that its claim `own` has been answered. Two gtcs
@@ -137,13 +164,17 @@ impl Desk<'_> {
             return true;
         }
         let (market, is_home) = (own.limit.market, self.is_home(own.limit.market));
-        let answered = self.border(market).answered.iter().rev();
-        let missed = answered.take_while(|it| it.at >= own.since);
-        let missed: Vec<_> = missed.filter(|it| it.rank <= reach(&own.limit)).copied().collect();
-        let outweighs = |it: &Answered| (it.weight, !is_home) < (own.bearing.weight, is_home);
-        let rests = own.bearing.weight == Lots::MAX || missed.iter().all(outweighs);
-        for other in missed.iter().filter(|it| rests && it.weight < Lots::MAX) {
-            self.tops.unheard(market).take(other.fill);
+        let (answered, reach) =
+            (&mut self.claims.borders.entry(market).or_default().answered, reach(&own.limit));
+        let missed = answered.partition_point(|it| it.at < own.since)..;
+        let mut weights = answered.range(missed.clone()).filter_map(|it| it.weight_up_to(reach));
+        let outweighs = |weight| (weight, !is_home) < (own.bearing.weight, is_home);
+        let rests = own.bearing.weight == Lots::MAX || weights.all(outweighs);
+        for batch in answered.range_mut(missed).take_while(|_| rests) {
+            while let Some(&(_, fill)) = batch.unbeaten.first().filter(|it| it.0 <= reach) {
+                batch.unbeaten.pop_first();
+                self.tops.unheard(market).take(fill);
+            }
         }
         rests
     }

@@ -33,6 +33,8 @@ pub struct Hold {
     pub is_of_offers: bool,
     /// Whether it goes on from a claim that was cut short (C11).
     pub goes_on: bool,
+    /// Whether it is a match in which an order that gives way crosses another owner's too (M6).
+    pub others_cross: bool,
     /// Whether it has taken a place that was kept for its order (J9).
     pub had_place: bool,
     /// Whether its home has said that no claim of its order follows it (C11).

@@ -75,8 +75,15 @@ impl Desk<'_> {
                 signers.iter_mut().for_each(|it| it.may_cancel.truncate(MAX_KEYS));
                 self.tops.cross_mut(market).signers = Some((fill, signers));
             }
+            (ClaimNews::OthersCross, _) => {
+                let own =
+                    self.claims.holds.get_mut(&FillId { home: self.cx.group, sequence: fill });
+                own.into_iter()
+                    .for_each(|it| it.others_cross |= it.first_leg().limit.market == market);
+            }
             (ClaimNews::Ended, hold) => {
                 hold.into_iter().for_each(|hold| hold.is_of_offers = false);
+                self.tops.cross_mut(market).overfull.take_if(|it| *it == fill);
                 for rest in self.tops.unheard(market).take(fill) {
                     self.tops.cross_mut(market).elders.lower(rest.after, rest.rank);
                 }

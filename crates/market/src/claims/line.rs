@@ -24,6 +24,8 @@ pub enum Wait {
     Arrival,
     /// The same for a replacement, or its placing (M7).
     Replacement,
+    /// The close of an offer that has given way in a match, and that older orders of its side cross (M6).
+    Close,
 }
 
 /// How far a claim that was cut short has come. Its home opens the next one as the fill ends, so its

@@ -5,7 +5,7 @@ use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::line::{Turn, Wait};
 use crate::claims::plan::MAX_DEAD;
-use crate::feeds::tops::Cross;
+use crate::feeds::tops::{Cross, Width};
 use crate::waits::Timer;
 use harbourline_types::{
     FillId, FillKind, Leg, MarketId, Match, Millis, Open, Output, Query, Reading, Reason, Record,
@@ -20,6 +20,8 @@ const REACH_GAP_MS: Millis = 500;
 /// The offers in a match, unless the last one has used up as many. So one lot cannot have a whole
 /// book reserved.
 const FIRST_LEGS: usize = 64;
+/// The matches of a deep cross that go at a time. One commit has room for them (B2).
+const MAX_MATCHES: usize = 7;
 
 impl Desk<'_> {
     pub(super) fn is_home(&self, market: MarketId) -> bool {
@@ -52,9 +54,18 @@ impl Desk<'_> {
 
     /// M2: the offers for which this group, as the market's home, would now claim.
     fn crossing(&self, market: MarketId) -> impl Iterator<Item = Slot> {
-        let cross = self.tops.cross(market).filter(|it| self.is_home(market) && it.open.is_none());
-        let cross = cross.filter(|_| self.cx.check_open(market).is_ok());
-        let most = cross.map_or(0, |it| if it.is_wide { limits::MAX_TRADES } else { FIRST_LEGS });
+        let may_open = self.is_home(market) && self.cx.check_open(market).is_ok();
+        let most = match self
+            .tops
+            .cross(market)
+            .filter(|_| may_open)
+            .map(|it| (it.width, it.open.len()))
+        {
+            Some((Width::Narrow, 0)) => FIRST_LEGS,
+            Some((Width::Wide, 0)) => limits::MAX_TRADES,
+            Some((Width::Deep(legs), ..MAX_MATCHES)) => legs,
+            _ => 0,
+        };
         let crosses = |slot: &Slot| self.tops.will_cross(&self.offers[*slot].limit(0));
         self.on_offer(market).take(most).take_while(crosses)
     }
@@ -74,7 +85,12 @@ impl Desk<'_> {
 
     pub(super) fn match_now(&mut self, market: MarketId, out: &mut Output) {
         let first = self.claims.lines.first(market);
-        if self.crossing(market).next().is_none() || first.is_some_and(Turn::is_cut_short) {
+        // Matches that follow an overfull one are refused, so no more go until all have ended.
+        let has_open = self.tops.cross(market).is_some_and(|it| !it.open.is_empty());
+        if has_open
+            || self.crossing(market).next().is_none()
+            || first.is_some_and(Turn::is_cut_short)
+        {
             return;
         }
         let Cross { failed_at, pause, .. } = *self.tops.cross_mut(market);
@@ -86,7 +102,7 @@ impl Desk<'_> {
             let again = (self.cx.now + 1).next_multiple_of(REACH_GAP_MS);
             self.cx.waits.set_timer(again, Timer::Market(market));
         } else {
-            self.open_match(market, out);
+            while self.open_match(market, out) && self.crossing(market).next().is_some() {}
         }
     }
 
@@ -127,7 +143,7 @@ impl Desk<'_> {
     fn open_match(&mut self, market: MarketId, out: &mut Output) -> bool {
         let slots: Vec<_> = self.crossing(market).collect();
         let fill = self.claim_for(FillKind::Match, (&slots, Default::default()), out).ok();
-        self.tops.cross_mut(market).open = fill.filter(|_| slots.len() >= FIRST_LEGS);
+        self.tops.cross_mut(market).open.extend(fill.filter(|_| slots.len() >= FIRST_LEGS));
         if fill.is_none() {
             self.tops.back_off(self.cx, market);
             self.match_if_due(market, out);
@@ -147,11 +163,17 @@ impl Desk<'_> {
             let stays = |it: &Activity| it.closing.is_none() && it.gives_way_to.is_empty();
             offer.is_some_and(|it| it.remaining() > 0 && stays(it.activity()))
         };
-        let is_wide = legs.iter().filter(|leg| !is_open(leg)).count() >= FIRST_LEGS;
+        let used = legs.iter().filter(|leg| !is_open(leg)).count();
         let has_failed = aborted.is_some() && is_open(&legs[0]);
         let cross = self.tops.cross_mut(market);
-        cross.open.take_if(|open| *open == fill);
-        cross.is_wide = is_wide;
+        cross.open.retain(|open| *open != fill);
+        cross.width = match cross.width {
+            width if matches!(aborted, Some(Reason::Contended | Reason::FillAborted)) => width,
+            _ if used < FIRST_LEGS => Width::Narrow,
+            _ if hold.brimming => Width::Deep((used * 3 / 4).max(FIRST_LEGS)),
+            Width::Narrow => Width::Wide,
+            width => width,
+        };
         if has_failed {
             self.tops.back_off(self.cx, market);
         } else {
@@ -162,7 +184,8 @@ impl Desk<'_> {
     /// Whether ordering `hint` now would open a fill. The home claims for its own best offers, on
     /// the other group's word (M1).
     fn would_match(&self, hint: &Match) -> bool {
-        let is_due = |c: &Cross| c.failed_at + c.pause.min(HINT_GAP_MS) <= self.cx.now;
+        let is_due =
+            |c: &Cross| c.open.is_empty() && c.failed_at + c.pause.min(HINT_GAP_MS) <= self.cx.now;
         self.cx.serves(hint.market)
             && self.tops.cross(hint.market).is_some_and(is_due)
             && self.crossing(hint.market).next().is_some()

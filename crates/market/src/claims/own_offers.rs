@@ -63,7 +63,12 @@ impl Desk<'_> {
 
     /// Has an offer give way to the order of its owner's that it meets in `fill`.
     pub fn give_way(&mut self, fill: FillId, slot: Slot, out: &mut Output) {
-        self.offers.update(slot, |offer| offer.activity_mut().gives_way_to.push(fill));
+        let others_cross = self.claims.holds[&fill].others_cross;
+        self.offers.update(slot, |offer| {
+            let activity = offer.activity_mut();
+            activity.gives_way_to.push(fill);
+            activity.met_own_in_match |= others_cross;
+        });
         self.record_claim(fill, slot, None, ClaimResult::Refused(Reason::SelfTrade), out);
     }
 

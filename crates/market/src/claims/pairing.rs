@@ -12,6 +12,7 @@ struct Half {
     left: Vec<Lots>,
     /// Those that have had their turn, and have some left.
     resting: BTreeSet<usize>,
+    giving_way: Vec<usize>,
 }
 
 /// In a tie the home's order is the older.
@@ -32,7 +33,8 @@ enum Meeting {
 impl Planner<'_> {
     pub(super) fn pair_off(&mut self) -> Decision {
         let slots = self.crossing_offers();
-        self.take_turns(&slots);
+        let halves = self.take_turns(&slots);
+        self.plan.others_cross = self.do_others_cross(&slots, &halves);
         self.plan.searched = slots.len().saturating_sub(self.plan.work());
         self.plan.trades.sort_by_key(|trade| trade.leg);
         self.plan.offers.sort_by_key(|(slot, _)| self.desk.offers[*slot].priority());
@@ -69,7 +71,28 @@ impl Planner<'_> {
         slots
     }
 
-    fn take_turns(&mut self, slots: &[Slot]) {
+    fn do_others_cross(&self, slots: &[Slot], halves: &[Half; 2]) -> bool {
+        let order = |half, at: usize| match half {
+            LEGS => (&self.hold.open.legs[at].claimant.owner, self.hold.open.legs[at].limit),
+            _ => {
+                let offer = &self.desk.offers[slots[at]];
+                (self.desk.accounts.key(offer.owner), offer.limit(0))
+            }
+        };
+        [LEGS, OFFERS].into_iter().any(|half| {
+            let mut left = halves[1 - half].resting.iter().map(|at| order(1 - half, *at));
+            let best = left.next();
+            let rivals = [best, left.find(|it| Some(it.0) != best.map(|best| best.0))];
+            halves[half].giving_way.iter().map(|at| order(half, *at)).any(|(owner, limit)| {
+                rivals
+                    .iter()
+                    .flatten()
+                    .any(|it| it.0 != owner && limit.side.accepts(limit.price, it.1.price))
+            })
+        })
+    }
+
+    fn take_turns(&mut self, slots: &[Slot]) -> [Half; 2] {
         let (desk, legs) = (self.desk, &self.hold.open.legs);
         let offers = slots.iter().map(|slot| &desk.offers[*slot]);
         let all = (legs.iter().map(|it| (LEGS, it.escrowed_at, it.limit.lots)))
@@ -103,12 +126,19 @@ impl Planner<'_> {
                 let holds_up = rival.is_some() && Some(time) < latest;
                 match self.meet((pair[LEGS] as u16, slots[pair[OFFERS]]), lots, holds_up) {
                     Meeting::Trade(lots) => (0..2).for_each(|it| halves[it].take(pair[it], lots)),
-                    Meeting::GivesWay(half) => halves[half].take(pair[half], Lots::MAX),
+                    Meeting::GivesWay(half) => {
+                        halves[half].take(pair[half], Lots::MAX);
+                        halves[half].giving_way.push(pair[half]);
+                    }
                     Meeting::LeftToElder => break,
-                    Meeting::Full => return,
+                    Meeting::Full => {
+                        self.plan.is_overfull = true;
+                        return halves;
+                    }
                 }
             }
         }
+        halves
     }
 
     fn meet(&mut self, (position, slot): (u16, Slot), lots: Lots, holds_up: bool) -> Meeting {

@@ -40,6 +40,10 @@ pub struct Plan {
     pub is_cut: bool,
     /// Whether a match has left out offers for the sake of older claims (M2).
     pub leaves_offers: bool,
+    /// Whether an order that gives way in it crosses another owner's, which it leaves unfilled.
+    pub others_cross: bool,
+    /// Whether it has had no room for all its trades.
+    pub is_overfull: bool,
     /// Offers that were looked at besides those below.
     pub searched: usize,
     pub trades: Vec<Trade>,

@@ -29,6 +29,7 @@ impl Claims {
                 is_of_offers: false,
                 goes_on: false,
                 had_place: false,
+                others_cross: false,
                 is_last: false,
                 awaited: None,
                 ahead_ms: Vec::new(),

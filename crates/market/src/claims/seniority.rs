@@ -35,9 +35,7 @@ impl Desk<'_> {
     fn may_still_wait(&self, fill: FillId) -> bool {
         let longest = self.cx.genesis.timings.longest_hold_ms();
         let has_time = |since: Millis| self.cx.now < since.saturating_add(longest);
-        self.has_just_opened(fill)
-            || !self.cx.is_spanning(&self.claims.holds[&fill].open)
-                && self.cx.engine.undecided_since(fill).is_some_and(has_time)
+        self.cx.engine.undecided_since(fill).is_some_and(has_time)
     }
 
     /// Whether this group's claims may wait for a match of `leg`: by way of the line here, or because

@@ -8,7 +8,8 @@ use crate::claims::line::Wait;
 use crate::claims::plan::{Decision, Plan};
 use crate::tables::Mark;
 use harbourline_types::{
-    ClaimResult, Claimed, FillId, FillKind, GiveWay, MarketId, Note, Open, Output, Reason, Record,
+    ClaimNews, ClaimResult, Claimed, FillId, FillKind, GiveWay, MarketId, Note, Open, Output,
+    Reason, Record,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -82,6 +83,13 @@ impl Desk<'_> {
         } else if decision == Decision::Grant && self.passes_far(fill, &plan).is_some() {
             decision = Decision::Refuse(Reason::Contended);
         }
+        if plan.others_cross {
+            let hold = self.claims.hold_mut(fill);
+            hold.others_cross = true;
+            let market = hold.first_leg().limit.market;
+            self.tops.add_news(market, fill.sequence, ClaimNews::OthersCross);
+            self.tell_outlook(market, out);
+        }
         self.evict(fill, decision, &mut plan, out);
         Judged::Due(decision, plan)
     }
@@ -116,7 +124,9 @@ impl Desk<'_> {
         let (owner, work) = (hold.first_leg().claimant.owner, plan.work());
         let wait = match decision {
             Decision::Defer(market) => Some((market, Wait::Room)),
-            _ => is_new.then(|| self.offer_before(hold, &plan)).flatten(),
+            _ => is_new
+                .then(|| self.close_before(hold, &plan).or_else(|| self.offer_before(hold, &plan)))
+                .flatten(),
         };
         match wait {
             Some((_, Wait::Room)) | None => self.charge_claim(owner, work),
@@ -135,6 +145,10 @@ impl Desk<'_> {
         let is_queued = self.claims.holds[&fill].wait_until.is_some();
         if plan.give_way != GiveWay::default() {
             self.cx.engine.send_give_way(fill, std::mem::take(&mut plan.give_way), out);
+        }
+        if plan.is_overfull {
+            let market = self.claims.holds[&fill].first_leg().limit.market;
+            self.tops.cross_mut(market).overfull = Some(fill.sequence);
         }
         let left_in = plan.leaves_offers.then(|| self.claims.holds[&fill].first_leg().limit.market);
         match decision {

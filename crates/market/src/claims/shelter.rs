@@ -250,10 +250,20 @@ impl Desk<'_> {
             && pairs.enumerate().any(could_take)
     }
 
+    /// A claim outwaits the deadline of a tie's fill, unless that is in doubt and so may never end.
+    fn time_for_ties(&self, fill: FillId, market: MarketId) -> Millis {
+        let timings = &self.cx.genesis.timings;
+        let since = self.claims.ties(market).and_then(|ties| ties.best_since(fill));
+        let may_end = since.is_some_and(|since| self.cx.now < since + timings.appeal_after_ms);
+        let longest =
+            if may_end { timings.fill_deadline_ms + timings.claim_wait_ms / 4 } else { 0 };
+        longest.max(timings.longest_wait_ms())
+    }
+
     /// `None` if the claim has had its time to wait (C10). One is judged again if the commit that ended
     /// its wait had no room for it, and must not then go behind claims that came after it.
     fn end_of_shelter(&self, fill: FillId, market: MarketId) -> Option<Millis> {
-        let (cx, longest) = (&self.cx, self.cx.genesis.timings.longest_wait_ms());
+        let (cx, longest) = (&self.cx, self.time_for_ties(fill, market));
         let since = cx.engine.undecided_since(fill);
         let Some(since) = since else { return Some(cx.now.saturating_add(longest)) };
         let until = since.saturating_add(longest);

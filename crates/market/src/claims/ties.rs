@@ -51,6 +51,11 @@ impl Ties {
         self.by_offer.iter().inspect(|_| step()).copied().find(|(_, fill)| Some(*fill) != own)
     }
 
+    /// Since when that offer has been tied.
+    pub fn best_since(&self, own: FillId) -> Option<Millis> {
+        Some(self.each[&self.best(Some(own))?.1].since)
+    }
+
     /// Best price first.
     pub fn best_offers(&self) -> impl Iterator<Item = Key> {
         self.by_offer.iter().map(|((_, key), _)| *key)

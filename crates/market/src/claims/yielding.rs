@@ -76,6 +76,20 @@ impl Desk<'_> {
         self.cx.made_here(&hold.open).find(would_pass).map(|leg| leg.limit.market)
     }
 
+    /// The market in which `plan` has an offer that an older order of its side could not have, since it gives way.
+    pub(super) fn close_before(&self, hold: &Hold, plan: &Plan) -> Option<(MarketId, Wait)> {
+        let is_crossed = |offer: &&Offer| {
+            offer.activity().met_own_in_match
+                && !offer.standing().is_firm()
+                && self
+                    .tops
+                    .best_before(self.cx, offer.market, hold)
+                    .is_some_and(|older| offer.side.accepts(offer.price, older))
+        };
+        let mut offers = plan.offers.iter().filter(|it| it.1 > 0).map(|it| &self.offers[it.0]);
+        offers.find(is_crossed).map(|offer| (offer.market, Wait::Close))
+    }
+
     /// The market in which `plan` would pass an offer that its own claim may bring back.
     pub(super) fn offer_before(&self, hold: &Hold, plan: &Plan) -> Option<(MarketId, Wait)> {
         let legs = (0..).zip(&hold.open.legs);

@@ -4,7 +4,7 @@ use crate::accounts::AccountNo;
 use crate::book::offer::Offer;
 use crate::book::offer::rank;
 use crate::book::owners::Pick;
-use crate::claims::line::Holder;
+use crate::claims::line::{Holder, Wait};
 use crate::claims::places::Needed;
 use crate::endings::{End, Ending};
 use crate::exchange::Exchange;
@@ -126,7 +126,9 @@ impl Exchange {
         let queued = offer.activity().queue.iter().find_map(|fill| self.waits_since(*fill));
         let best = self.rank_of_successor(ending, offer.market).min(offer.priority().0);
         let waiting = self.first_claim_in((offer.market, best, offer.priority().0), ending, ahead);
-        queued.into_iter().chain(waiting).min()
+        let is_awaited = offer.activity().met_own_in_match
+            && self.claims.lines.waits_for(offer.market, Wait::Close);
+        queued.into_iter().chain(waiting.filter(|_| !is_awaited)).min()
     }
 
     /// The same for any offer of the ending's owner, in one market or in all. It may have a million,
@@ -160,10 +162,11 @@ impl Exchange {
     ) -> bool {
         let is_crossed =
             |offer: &Offer| offer.standing().is_firm() && self.tops.will_cross(&offer.limit(0));
-        // A reduction would end an offer that a match holds, though that may give it all back (O17).
+        // A reduction would end an offer that a match holds, though that may give it all back (O17). Later
+        // ends of that offer wait with it.
         let is_held = |offer: &Offer| {
             let is_match = |fill| self.claims.holds()[fill].open.kind == FillKind::Match;
-            matches!(ending.end, End::Reduction { .. })
+            self.endings.is_reducing(offer.key, ending.height)
                 && offer.activity().holders.iter().any(is_match)
         };
         let may_match = |market: &&MarketId| {

@@ -118,6 +118,18 @@ pub struct Endings {
     short: BTreeMap<(Millis, u64), ShortSetting>,
 }
 
+/// By then a silent group has given up every claim that it had opened, so none can be passed (F4).
+fn longest_fence(cx: &Context) -> Millis {
+    cx.genesis.timings.fill_deadline_ms.max(FENCED)
+}
+
+impl Ending {
+    /// From then on no claim holds it.
+    fn held_until(&self, cx: &Context) -> Millis {
+        self.fence.time.min(self.began.1 + FENCED) + cx.genesis.timings.longest_hold_ms()
+    }
+}
+
 /// Changes a sum in a table that keeps no zero.
 fn shift<K: Ord>(sums: &mut BTreeMap<K, u128>, key: K, (before, after): (u64, u64)) {
     let (before, after) = (u128::from(before), u128::from(after));
@@ -192,7 +204,7 @@ impl Endings {
         let is_free = |Ending { guard, began: (height, time), fence, .. }: &Ending| {
             let payer = guard.market.filter(|it| cx.serves(*it)).map(|it| cx.half(it).1);
             let has_one_fence = payer.is_some() && !guard.fenced.is_empty();
-            (guard.is_answered(tops, *height) || now >= time + FENCED)
+            (guard.is_answered(tops, *height) || now >= time + longest_fence(cx))
                 && (has_one_fence || !self.announced.has_any(payer, fence.commit))
         };
         self.held.retain(|_, line| {
@@ -213,16 +225,18 @@ impl Endings {
         self.fenced.retain(|_, line| !line.is_empty());
     }
 
-    fn next_fence(&self, now: Millis) -> Option<Millis> {
-        let given_up = self.held.values().filter_map(|line| Some(line.front()?.began.1 + FENCED));
+    fn next_fence(&self, cx: &Context) -> Option<Millis> {
+        let now = cx.now;
+        let given_up =
+            self.held.values().filter_map(|line| Some(line.front()?.began.1 + longest_fence(cx)));
         let announced = self.announced.next_timer().filter(|_| !self.held.is_empty());
         let held = given_up.filter(|at| *at > now).chain(announced);
         self.fenced.values().filter_map(|line| Some(line.front()?.fence.time)).chain(held).min()
     }
 
     /// Whether an end waits for no time, but only for one more commit (J7).
-    pub fn awaits_commit(&self, now: Millis) -> bool {
-        self.next_fence(now).is_some_and(|time| time <= now)
+    pub fn awaits_commit(&self, cx: &Context) -> bool {
+        self.next_fence(cx).is_some_and(|time| time <= cx.now)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Ending> {

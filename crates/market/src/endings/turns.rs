@@ -162,14 +162,15 @@ impl Exchange {
 
     /// The time at which an empty commit would next let an end go on.
     pub(crate) fn next_end(&self) -> Option<Millis> {
-        let (endings, hold) = (&self.endings, self.cx.genesis.timings.longest_hold_ms());
-        let held = endings.due.iter().map(|it| it.fence.time + hold).filter(|at| *at > self.cx.now);
+        let endings = &self.endings;
+        let held =
+            endings.due.iter().map(|it| it.held_until(&self.cx)).filter(|at| *at > self.cx.now);
         let edits = endings.due.iter().filter(|it| matches!(it.end, End::Replacement(_)));
         let behind = endings.is_behind.then_some(self.cx.now);
         let timers = [
             behind,
             edits.map(|it| it.fence.time + MEETING_MS).find(|at| *at > self.cx.now),
-            endings.next_fence(self.cx.now),
+            endings.next_fence(&self.cx),
             endings.early.next_lapse(),
             endings.short.keys().next().map(|it| it.0),
         ];
@@ -239,6 +240,6 @@ impl Exchange {
         // An order that goes on in fill after fill must not keep offers from their owners for good.
         (first_claim.is_some_and(|since| since <= due)
             || self.awaits_match(self.order_of(ending), ending, ahead))
-            && self.cx.now < due + self.cx.genesis.timings.longest_hold_ms()
+            && self.cx.now < ending.held_until(&self.cx)
     }
 }

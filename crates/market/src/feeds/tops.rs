@@ -51,12 +51,24 @@ pub struct Cross {
     pub told_giving_way: Option<Ticks>,
     /// When a worse price than `told` must go out.
     tell_by: Option<Millis>,
-    /// The open match that may have left out offers which cross. No other opens until it has ended.
-    pub open: Option<FillId>,
-    /// Whether the last match had all the offers that it could, and so may have left others.
-    pub is_wide: bool,
+    /// The open matches that may have left out offers which cross, and how many the next may have.
+    pub open: Vec<FillId>,
+    pub width: Width,
+    /// The other group's match that had no room for all its trades, until that group says that it has ended.
+    pub overfull: Option<u64>,
     pub failed_at: Millis,
     pub pause: Millis,
+}
+
+/// How deep a cross has proved to be (M2).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Width {
+    #[default]
+    Narrow,
+    /// The last match used up all the offers that it could have.
+    Wide,
+    /// So did a wide one. Several go at a time, with so many offers each.
+    Deep(usize),
 }
 
 /// Ranks a half that has no offer after every price.

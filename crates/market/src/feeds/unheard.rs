@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 /// Stands for offers whose price is not known.
 pub const ANY_PRICE: u64 = 0;
-/// A sound group has far fewer that it has yet to tell. Past this the oldest is forgotten.
-const MAX_RESTS: usize = 4096;
+/// Twice the fills that a group can have open (F6). Past this the oldest is forgotten.
+const MAX_RESTS: usize = 32_768;
 
 /// What a claim of the other group's offers leaves of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

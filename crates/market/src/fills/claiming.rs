@@ -70,10 +70,12 @@ impl Exchange {
         Turn { accepts, ..Turn::new(Holder::Claim(fill), number, (came.time, until)) }
     }
 
-    /// A match goes before the claims that must still wait, but gets nothing between two fills of one order.
+    /// A match goes before the claims that must still wait, but gets nothing between two fills of one order,
+    /// or behind a match whose better offers have more to take.
     fn serve_match(&mut self, fill: FillId, market: MarketId, out: &mut Output) {
         while !self.claims.lines.waits_for(market, Wait::Room) && self.serve_first(market, out) {}
-        if self.claims.lines.first(market).is_some_and(Turn::is_cut_short) {
+        let is_behind = self.tops.cross(market).is_some_and(|it| it.overfull.is_some());
+        if is_behind || self.claims.lines.first(market).is_some_and(Turn::is_cut_short) {
             self.desk().turn_down(fill, Reason::Contended, out);
         } else {
             self.serve(fill, out);

@@ -104,3 +104,15 @@ fn a_read_or_reduction_of_an_order_that_asks_waits_until_it_rests() {
     assert!(matches!(s.answer(reduction), Record::Reduced(it) if it.size == 2));
     s.finish();
 }
+
+/// So it cannot only ask, as a post-only order does.
+#[test]
+fn a_gtc_that_meets_an_unheard_offer_has_it_before_a_later_order() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        s.place(0, it.offer(0, 1), Gtc);
+        s.place(1, it.bid(-20, 1), Ioc);
+        let [gtc, later] = [Gtc, Ioc].map(|tif| s.place(2, it.bid(0, 1), tif));
+        assert_eq!([gtc, later].map(|id| s.outcome(id)), [Ok(1), Ok(0)], "{it:?}");
+    }
+}

@@ -61,14 +61,14 @@ fn an_end_takes_one_round_trip_between_the_groups() {
 }
 
 #[test]
-fn a_group_that_does_not_answer_holds_an_end_for_a_second() {
+fn a_group_that_does_not_answer_holds_an_end_until_its_claims_are_out_of_time() {
     for (way, cut_for) in (0..5).flat_map(|way| [(way, 0), (way, 5_000)]) {
         let (mut s, offer) = fenced(5);
         s.cut.insert(QUOTE);
         s.rest(1, sell(99, 1));
         s.run_for(cut_for);
         s.act(0, BASE, ways_back(offer)[way].clone());
-        assert!((FENCED..FENCED + 20).contains(&time_to_close(&mut s, offer)), "way {way}");
+        assert!((2_000..2_020).contains(&time_to_close(&mut s, offer)), "way {way}");
         s.finish();
     }
 }
@@ -111,7 +111,7 @@ fn a_group_that_does_not_answer_holds_up_a_switch_in_no_other_market() {
         let late = s.submit(0, &late);
         s.run_for(100);
         assert_eq!(s.closed(held_up), None, "an earlier order may be on its way");
-        assert!(time_to_close(&mut s, held_up) < FENCED);
+        assert!(time_to_close(&mut s, held_up) < 2_000 - 280);
         assert_eq!(s.outcome(late), Err(Reason::Stopped));
         s.finish();
     }
@@ -162,5 +162,25 @@ fn a_switch_of_just_4500_ms_fires_before_the_inputs_of_its_commit() {
         let first = s.records(BASE).find(is_telling);
         assert!(matches!(first, Some(Record::Stopped { .. })), "{span}: {first:?}");
         assert_eq!(s.closed(offer), Some((CloseCause::DeadMansSwitch, 0, 1)));
+    }
+}
+
+#[test]
+fn an_order_whose_group_is_silent_has_its_offer_or_fails_and_is_never_passed() {
+    for (way, silence) in (0..5).flat_map(|way| [1_200, 1_900, 2_100].map(|it| (way, it))) {
+        let (mut s, offer) = fenced(1);
+        s.rest(0, sell(101, 1));
+        let ioc = s.place(1, buy(101, 1), Ioc);
+        s.act(0, BASE, ways_back(offer)[way].clone());
+        s.conditions.delay_ms = (silence, silence);
+        s.run_for(silence - 5);
+        s.conditions.delay_ms = (1, 1);
+        let outcome = s.outcome(ioc).map(|_| crate::priority::prices_paid(&s, ioc));
+        assert_eq!(
+            outcome,
+            if silence < 2_000 { Ok(vec![100]) } else { Err(Reason::GroupUnreachable) },
+            "way {way}"
+        );
+        s.finish();
     }
 }

@@ -6,12 +6,12 @@ use harbourline_trace::generate::Generator;
 use harbourline_types::*;
 use std::ops::Range;
 
-/// Plays a load in a fenced market, whose links take 900 ms in the `slow` seconds. Gives how many takers
-/// were sent from the second `from`, other than replacements, and how many of those the market failed.
+/// Plays a load in a fenced market, whose links take 900 ms in the `slow` seconds, and one of whose groups
+/// is `deaf` for some ms. Gives how many takers were sent from the second `from`, other than replacements, and how many of those the market failed.
 fn unserved(
     load: &str,
     (link_ms, replaces_every): (Millis, u64),
-    slow: Range<u64>,
+    (slow, deaf): (Range<u64>, Range<Millis>),
     from: u64,
 ) -> (usize, usize) {
     let mut generator = Generator::new(&load.parse().unwrap()).unwrap();
@@ -23,6 +23,8 @@ fn unserved(
     for line in &mut generator {
         let second = line.at_us / 1_000_000;
         let least = if slow.contains(&second) { 900 } else { link_ms };
+        player.net.deaf =
+            deaf.contains(&(line.at_us / 1_000)).then_some(BASE).into_iter().collect();
         player.net.conditions.delay_ms = (least, least + 40);
         let counts = second >= from && line.tag.as_ref().is_some_and(|it| it.starts_with("taker"));
         takers.extend(player.play(&line).filter(|id| counts && !player.replacements.contains(id)));
@@ -45,7 +47,7 @@ fn unserved(
 
 fn assert_recovers_from_a_surge(link_ms: Millis) {
     let load = "assets=2,traders=20000,rate=6000,fills=2400,seconds=28,resting=10000,surge,window-at=3,window=6";
-    let (sent, failed) = unserved(load, (link_ms, 0), 5..11, 21);
+    let (sent, failed) = unserved(load, (link_ms, 0), (5..11, 0..0), 21);
     assert!(sent > 10_000);
     assert!(failed == 0, "{failed} of {sent} takers failed");
 }
@@ -56,15 +58,18 @@ fn takers_are_served_again_within_ten_seconds_of_a_surge() {
 }
 
 #[test]
-#[should_panic(expected = "takers failed")]
-fn known_issue_on_slower_links_a_surges_cross_takes_over_ten_seconds_to_clear() {
+fn so_they_are_on_slower_links() {
     assert_recovers_from_a_surge(350);
 }
 
 #[test]
 fn replacements_that_cross_have_no_other_takers_refused() {
-    let (sent, failed) =
-        unserved("assets=2,traders=20000,rate=8000,seconds=10,resting=10000", (100, 1), 0..0, 0);
+    let (sent, failed) = unserved(
+        "assets=2,traders=20000,rate=8000,seconds=10,resting=10000",
+        (100, 1),
+        (0..0, 0..0),
+        0,
+    );
     assert!(sent > 5_000 && failed == 0, "{failed} of {sent} takers failed");
 }
 
@@ -120,4 +125,59 @@ fn one_keys_replacements_have_no_others_refused() {
 fn known_issue_several_keys_whose_replacements_trade_have_anothers_refused() {
     assert!(!is_refused_beside(6, false));
     assert!(!is_refused_beside(6, true), "another's edit is refused");
+}
+
+/// How long a partition's cross of so many asks and bids takes to clear, on round trips of 400 ms.
+fn time_to_clear(asks: &[(Limit, usize)], bids: usize) -> Millis {
+    let mut s = Script::on(with_delay((2, 2), FENCED), Conditions::CALM, 1);
+    s.cut.insert(BASE);
+    [sell(500, 1), buy(1, 1)].into_iter().for_each(|it| _ = s.rest(0, it));
+    s.run_for(3_000);
+    asks.iter().for_each(|(ask, count)| s.flood(0, Order::new(*ask, Gtc), *count));
+    s.flood(1, Order::new(buy(100, 1), Gtc), bids);
+    (s.conditions.delay_ms, s.cut) = ((200, 200), [].into());
+    let began = s.now;
+    while s.trades < bids as u64 && s.now < began + 30_000 {
+        s.run_for(100);
+    }
+    let took = s.now - began;
+    s.finish();
+    let Reading::OpenOrders(left) =
+        s.read(BASE, Query::OpenOrders { owner: account(0), after: None, limit: 1_000 })
+    else {
+        unreachable!()
+    };
+    assert!(
+        left.iter().all(|it| it.limit.price >= asks[asks.len() - 1].0.price),
+        "a better ask was passed"
+    );
+    took
+}
+
+#[test]
+fn a_cross_of_thirty_thousand_trades_clears_within_ten_seconds() {
+    let took = time_to_clear(&[(sell(100, 1), 30_000)], 30_000);
+    assert!(took < 10_000, "it took {took} ms");
+}
+
+#[test]
+fn no_match_takes_what_an_overfull_one_ahead_of_it_has_left() {
+    time_to_clear(&[(sell(98, 1), 1_200), (sell(99, 3_000), 1), (sell(100, 1), 900)], 4_300);
+}
+
+fn assert_outlasts_a_cut(rate: u64, cut: Millis) {
+    let load = format!("assets=2,traders=20000,rate={rate},seconds=8,resting=10000");
+    let (sent, failed) = unserved(&load, (60, 0), (0..0, 4_000..4_000 + cut), 0);
+    assert!(sent > 1_000 && failed == 0, "{failed} of {sent} takers failed");
+}
+
+#[test]
+fn a_cut_of_a_second_has_no_taker_refused() {
+    assert_outlasts_a_cut(8_000, 1_100);
+}
+
+#[test]
+#[should_panic(expected = "takers failed")]
+fn known_issue_a_cut_of_a_second_and_a_half_has_takers_refused() {
+    assert_outlasts_a_cut(2_000, 1_500);
 }

@@ -55,9 +55,25 @@ fn the_first_sweep_that_fails_costs_no_other_order_its_price() {
 }
 
 #[test]
+fn nor_does_one_that_runs_out_of_time() {
+    assert_eq!(behind_a_failing_sweep(101, 5_000), [100]);
+}
+
+#[test]
 #[should_panic(expected = "it passed the tied offer")]
-fn known_issue_an_order_passes_a_tie_that_outlasts_its_wait() {
-    assert_eq!(behind_a_failing_sweep(101, 3_000), [100], "it passed the tied offer");
+fn known_issue_a_sweep_of_several_groups_passes_a_tie() {
+    let paid = |is_tied: bool| {
+        let mut s = Script::new(4, 3);
+        [100, 101].into_iter().for_each(|price| _ = s.rest(0, on(2, sell(price, 1))));
+        s.rest(0, on(4, sell(50, 1)));
+        s.sweep(1, &[(on(2, buy(99 + u64::from(is_tied), 1)), &[]), (on(4, buy(1, 1)), &[])]);
+        s.run_for(1);
+        let sweep = s.sweep(2, &[(on(2, buy(101, 1)), &[]), (on(4, buy(50, 1)), &[])]);
+        s.finish();
+        prices(&s, sweep).into_iter().max()
+    };
+    assert_eq!(paid(false), Some(100));
+    assert_eq!(paid(true), Some(100), "it passed the tied offer");
 }
 
 #[test]
@@ -234,8 +250,7 @@ fn a_match_heeds_a_sweep_that_one_group_grants() {
 }
 
 #[test]
-#[should_panic(expected = "a later order had the offer")]
-fn known_issue_a_replacement_is_matched_before_a_sweep_of_several_groups() {
+fn no_replacement_is_matched_before_a_sweep_of_several_groups() {
     assert!(sweep_fills_after_a_cut(2), "a later order had the offer");
 }
 
@@ -320,5 +335,39 @@ fn edits_that_cross_nothing_hold_up_no_claim_and_have_no_limit() {
     let (began, ioc) = (s.now, s.place(2, sell(100, 2), Ioc));
     assert!(s.outcome(ioc) == Ok(1) && s.now - began < 30);
     assert!(edits.into_iter().all(|id| s.outcome(id) == Ok(0)));
+    s.finish();
+}
+
+#[test]
+fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
+    for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| [0, 100].map(|after| (it, after))) {
+        let mut s = Script::delaying((2, 3), 300);
+        s.cut.insert(BASE);
+        s.rest(0, it.bid(5, 5));
+        s.rest(2, it.bid(-9, 5));
+        s.rest(0, it.offer(0, 1));
+        s.rest(1, it.offer(2, 5));
+        s.cut.clear();
+        while s.matches == 0 {
+            s.run_for(1);
+        }
+        s.run_for(after);
+        let (began, later) = (s.now, s.place(1, it.offer(-9, 5), Ioc));
+        assert!(s.outcome(later) == Ok(5) && s.now - began < 1_000);
+        s.finish();
+        assert_eq!(prices(&s, later), [it.price(-9)], "{it:?}, {after} ms");
+    }
+}
+
+#[test]
+fn no_edit_passes_a_reduction_that_waits_for_a_match() {
+    let mut s = Script::delaying((2, 2), FENCED);
+    s.conditions.delay_ms = (300, 300);
+    let [order, _] = [s.place(0, sell(100, 10), Gtc), s.place(1, buy(100, 1), Gtc)];
+    s.run_for(100);
+    let reduction = s.act(0, BASE, Action::Reduce { order, market: MarketId(0), lots: 5 });
+    s.run_for(80);
+    let edit = s.act(0, BASE, crate::endings::replacing(order, sell(110, 5), Gtc));
+    assert_eq!([reduction, edit].map(|id| s.outcome(id)), [Ok(0); 2]);
     s.finish();
 }
