@@ -25,7 +25,7 @@ A review of the design held that no fix is possible. That is true of what a memb
 | A mark of a clean stop, or the machine's boot id | A snapshot of a running volume looks like a power cut to both. |
 | A counter outside the volume | It needs hardware or a service that a peer is not promised. |
 
-It is not true of every protocol. A member could have two others store each block's digest before it sends the block. Any two answers would then show the loss. That adds a round trip and a sync to every block, and so about triples each round. And the group would then stop, since a member in doubt and a silent one are two faults. Today it goes on, and the commit rule takes the second signature as its one fault. No answer is wrong unless another member lies at the same time.
+A member could also have two others note each vote before it sends that. We [built this](../747-announcing-each-vote.md). It prevents the second signature while all are honest, where that does no harm but for the evidence. It fails beside a liar, which is the only case with a wrong answer, and that entry shows why every protocol must.
 
 An operator who restores a snapshot closes the case by creating the file `doubt`.
 

@@ -11,6 +11,8 @@
 Dealing the same locks again was weighed. Each comes from the key of whichever holder spoke first, which the rows do not say, and that member may be down.
 
 **What stays.** Brokers and clients of format 5 keep their locks until they restart, and those brokers hand them to those clients. What they seal for an upgraded group never runs, and its trader is told so.
+No fix for that was built. Those programs drop their locks only at a handover, and could not check the new ones' signatures. To keep the old locks, the new format would have to read them from a log or checkpoint of format 5, whose export leaves them out.
+`known_issue_what_format_5_seals_for_an_upgraded_group_may_never_run` is expected to fail.
 
 **Cost.** At most one read a second for each group, while a client's seals are slow.
 

@@ -182,3 +182,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `first-seconds-of-a-lie.patch` applies to `c30873e5`. Its test `tmp_lies` gives the tables in [422](../422-the-first-seconds-of-a-lie.md), with a variant's letters in `X`.
 
 `scheduling/` changes how peers are scheduled every 3 s of one replay, and compares the arms ([427](../427-what-a-hubs-host-waits-for.md)).
+
+`intents.patch` applies to `8d01aaad`. Two members note each vote before it is sent ([747](../747-announcing-each-vote.md)).

@@ -66,7 +66,7 @@ impl Driver {
     pub fn open(
         config: &mut Config,
         setup: Setup,
-        allow_faults: bool,
+        (allow_faults, faults): (bool, &[Fault]),
         set_lie: SetLie,
         committees: Sender<Arc<Committee>>,
     ) -> Result<Driver> {
@@ -94,7 +94,13 @@ impl Driver {
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);
         let mut net = net.with_context(|| format!("listening on {listen}"))?;
-        let clock = Clock::new();
+        let mut clock = Clock::new();
+        // A clock that is wrong from the start makes no step that the peer could see.
+        for fault in faults {
+            if let Fault::ClockOffset { ms } = fault {
+                clock.offset_ms = *ms;
+            }
+        }
         for lineage in roster::load(config, &setup.genesis)?.lineages() {
             handle.send(Message::Event(Event::Lineage(lineage.to_vec())));
         }

@@ -134,7 +134,13 @@ impl Node {
         );
         twin::wait_until_alone(&config, &genesis, (id, key), args.allow_faults)?;
         let (committees, news) = std::sync::mpsc::channel();
-        let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie, committees)?;
+        let mut driver = Driver::open(
+            &mut config,
+            setup,
+            (args.allow_faults, &args.fault),
+            set_lie,
+            committees,
+        )?;
         memory::settle();
         process::use_spare_cores();
         onward.watch(driver.handle())?;

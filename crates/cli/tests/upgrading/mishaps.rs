@@ -229,3 +229,23 @@ fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
     rig.stage(&everyone(), 0);
     rig.await_ready(&rig.programs.new, [4; 4]);
 }
+
+/// journal/bugs/upgrade-leaves-old-locks-in-use.md
+#[test]
+#[should_panic(expected = "its seal is never opened")]
+fn known_issue_what_format_5_seals_for_an_upgraded_group_may_never_run() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17748);
+    // A group may by chance deal the same locks again, but none that an absent member had proposed.
+    for asset in ["BTC", "EUR", "GOLD"] {
+        rig.kill(&members(asset)[..1]);
+        rig.stage(&members(asset)[1..], 0);
+        eventually("it to upgrade", || rig.has_upgraded(&members(asset)[1]).then_some(()));
+    }
+    let payee = rig.old("key show --key buyer");
+    for asset in ["BTC", "EUR", "GOLD"] {
+        let pay = format!("transfer {asset} 1 {} --key maker --broker WITNESS/0", payee.trim());
+        let run = |flag| super::rig::run(&rig.programs.old, rig.root(), &format!("{pay}{flag}"));
+        eventually("a plain payment to run", || run("").ok());
+        run(" --seal").expect("its seal is never opened");
+    }
+}
