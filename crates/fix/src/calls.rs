@@ -215,12 +215,14 @@ impl Line {
     /// A cancel is answered only when its order's fills have ended, which a partition can put off.
     /// So it is taken to have run once its request is admitted and any delay has passed (J7).
     async fn await_admission(self, id: ActionId) {
-        let delay = Duration::from_millis(self.client.genesis().cancel_wait_in(id.group).longest());
+        let (genesis, wait) =
+            (self.client.genesis(), self.client.genesis().cancel_wait_in(id.group));
+        let delay = Duration::from_millis(wait.in_silence(&genesis.timings) + wait.longest());
         loop {
             sleep(RETRY_GAP).await;
             let fate = self.client.fate(id).await.map(|standing| standing.fate.value);
             if let Ok(Fate::Pending { .. } | Fate::Answered { .. }) = fate {
-                sleep(2 * delay).await;
+                sleep(delay).await;
                 return self.tell(News::Admitted(id)).await;
             }
         }

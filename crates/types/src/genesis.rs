@@ -33,6 +33,11 @@ impl CancelWait {
     pub fn longest(self) -> Millis {
         if self.is_fenced { FENCED } else { self.delay }
     }
+
+    /// The same if the other group is silent. What that adds comes off the time for which claims hold an end.
+    pub fn in_silence(self, timings: &Timings) -> Millis {
+        if self.is_fenced { timings.longest_fence_ms() } else { self.delay }
+    }
 }
 
 /// What `genesis.json` says. Its hash is the network's id.
@@ -125,6 +130,11 @@ impl Timings {
     /// How long a claim may wait for older orders. That leaves its fill the time for both trips (C10).
     pub fn longest_in_line_ms(&self) -> Millis {
         self.longest_hold_ms() - self.fill_deadline_ms / 2
+    }
+
+    /// By then a silent group has given up every claim that it had opened, so none can be passed (F4, J7).
+    pub fn longest_fence_ms(&self) -> Millis {
+        self.fill_deadline_ms.max(FENCED)
     }
 
     /// How long an offer's end can take in all (J7).

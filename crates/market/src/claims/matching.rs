@@ -55,12 +55,8 @@ impl Desk<'_> {
     /// M2: the offers for which this group, as the market's home, would now claim.
     fn crossing(&self, market: MarketId) -> impl Iterator<Item = Slot> {
         let may_open = self.is_home(market) && self.cx.check_open(market).is_ok();
-        let most = match self
-            .tops
-            .cross(market)
-            .filter(|_| may_open)
-            .map(|it| (it.width, it.open.len()))
-        {
+        let cross = self.tops.cross(market).filter(|_| may_open);
+        let most = match cross.map(|it| (it.width, it.open.len())) {
             Some((Width::Narrow, 0)) => FIRST_LEGS,
             Some((Width::Wide, 0)) => limits::MAX_TRADES,
             Some((Width::Deep(legs), ..MAX_MATCHES)) => legs,

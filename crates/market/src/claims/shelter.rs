@@ -91,7 +91,7 @@ impl Claims {
 }
 
 impl Desk<'_> {
-    pub fn is_live_offer(&self, key: Key) -> bool {
+    pub(super) fn is_live_offer(&self, key: Key) -> bool {
         self.offers.find(&key).is_some_and(|it| self.is_live(&self.offers[it]))
     }
 

@@ -118,11 +118,6 @@ pub struct Endings {
     short: BTreeMap<(Millis, u64), ShortSetting>,
 }
 
-/// By then a silent group has given up every claim that it had opened, so none can be passed (F4).
-fn longest_fence(cx: &Context) -> Millis {
-    cx.genesis.timings.fill_deadline_ms.max(FENCED)
-}
-
 impl Ending {
     /// From then on no claim holds it.
     fn held_until(&self, cx: &Context) -> Millis {
@@ -204,7 +199,8 @@ impl Endings {
         let is_free = |Ending { guard, began: (height, time), fence, .. }: &Ending| {
             let payer = guard.market.filter(|it| cx.serves(*it)).map(|it| cx.half(it).1);
             let has_one_fence = payer.is_some() && !guard.fenced.is_empty();
-            (guard.is_answered(tops, *height) || now >= time + longest_fence(cx))
+            (guard.is_answered(tops, *height)
+                || now >= time + cx.genesis.timings.longest_fence_ms())
                 && (has_one_fence || !self.announced.has_any(payer, fence.commit))
         };
         self.held.retain(|_, line| {
@@ -227,8 +223,10 @@ impl Endings {
 
     fn next_fence(&self, cx: &Context) -> Option<Millis> {
         let now = cx.now;
-        let given_up =
-            self.held.values().filter_map(|line| Some(line.front()?.began.1 + longest_fence(cx)));
+        let given_up = self
+            .held
+            .values()
+            .filter_map(|line| Some(line.front()?.began.1 + cx.genesis.timings.longest_fence_ms()));
         let announced = self.announced.next_timer().filter(|_| !self.held.is_empty());
         let held = given_up.filter(|at| *at > now).chain(announced);
         self.fenced.values().filter_map(|line| Some(line.front()?.fence.time)).chain(held).min()

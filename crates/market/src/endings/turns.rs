@@ -221,9 +221,7 @@ impl Exchange {
         let successors = &self.endings.successors;
         match &ending.end {
             End::Replacement(id) => {
-                if let Some(successor) =
-                    successors.get(owner, *id).filter(|it| it.has_vacated() || it.is_placeless)
-                {
+                if let Some(successor) = successors.get(owner, *id).filter(|it| it.has_vacated()) {
                     return self.awaits_fills(successor);
                 }
             }

@@ -31,8 +31,8 @@ pub struct Successor {
     pub promised: Atoms,
     /// If so it is not placed. The old offer ends all the same.
     is_stopped: bool,
-    /// Whether it has lost its place in line (J9). If so it is not placed, and an old offer that is open stays.
-    pub is_placeless: bool,
+    /// Whether it has lost its place in line (J9). If so it is not placed either.
+    is_placeless: bool,
     vacated: Option<Vacated>,
 }
 
@@ -256,13 +256,9 @@ impl Exchange {
         }
         let successor = self.endings.successors.take(owner, id);
         let Some(vacated) = successor.vacated else {
-            let reason = match successor {
-                Successor { is_stopped: true, .. } => Reason::Stopped,
-                Successor { is_placeless: true, old, .. } if self.desk().is_live_offer(old) => {
-                    Reason::Contended
-                }
-                _ => Reason::NothingToReplace,
-            };
+            let reason =
+                if successor.is_stopped { Reason::Stopped } else { Reason::NothingToReplace };
+            self.desk().leave_place(successor.order.limit.market, party.order, out);
             self.refuse(party, reason, out);
             return true;
         };
@@ -280,8 +276,7 @@ impl Exchange {
 
     /// Closes the old offer, unless something has ended it already.
     pub(crate) fn vacate(&mut self, owner: AccountNo, id: Key, out: &mut Output) {
-        let successor = self.endings.successors.get(owner, id).filter(|it| !it.is_placeless);
-        let old = successor.and_then(|it| self.offers.find(&it.old));
+        let old = self.endings.successors.get(owner, id).and_then(|it| self.offers.find(&it.old));
         let Some(slot) = old.filter(|it| self.is_live(&self.offers[*it])) else { return };
         let (offer, successor) = (&self.offers[slot], self.endings.successors.get_mut(owner, id));
         let Activity { counted, bond, .. } = *offer.activity();

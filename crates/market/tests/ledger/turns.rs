@@ -164,8 +164,9 @@ fn a_place_lasts_for_as_long_as_its_order_waits() {
         let later = if is_cancel { s.cancel(0, bid) } else { s.place(3, sell(50, 1), Ioc) };
         assert!(s.outcome(later).is_ok());
         s.finish();
-        assert_eq!(s.closed(old).is_some(), s.outcome(new).is_ok());
-        s.outcome(new)
+        assert!(s.closed(old).is_some(), "an admitted edit was called off");
+        let Record::Completed(done) = s.answer(new) else { panic!("it was refused") };
+        done.reason.map_or(Ok(done.filled), Err)
     };
     assert_eq!(gets(2_000, false), Ok(1), "a later order passed the replacement");
     assert_eq!(gets(6_000, true), Ok(1), "a later cancel passed the replacement");
@@ -370,4 +371,26 @@ fn no_edit_passes_a_reduction_that_waits_for_a_match() {
     let edit = s.act(0, BASE, crate::endings::replacing(order, sell(110, 5), Gtc));
     assert_eq!([reduction, edit].map(|id| s.outcome(id)), [Ok(0); 2]);
     s.finish();
+}
+
+#[test]
+fn an_edit_that_is_refused_in_its_turn_leaves_no_place() {
+    let mut s = Script::delaying((2, 3), FENCED);
+    let old = s.rest(0, sell(100, 1));
+    let edits = [(); 2].map(|()| s.act(0, BASE, crate::endings::replacing(old, sell(101, 1), Gtc)));
+    assert_eq!(edits.map(|id| s.outcome(id)), [Ok(0), Err(Reason::NothingToReplace)]);
+    let is_left = |record: &Record| matches!(record, Record::Sent(Envelope { message: Message::Place(it), .. }) if (it.order, it.lots) == (edits[1], 0));
+    assert!(s.records(BASE).any(is_left));
+}
+
+#[test]
+fn an_edit_that_comes_to_cross_beyond_its_owners_share_of_places_still_ends_its_offer() {
+    let mut s = Script::on(with_delay((2, 2), 200), crate::harness::Conditions::CALM, 1);
+    let olds = Vec::from_iter((0..257).map(|_| s.place(0, sell(500, 1), Gtc)));
+    s.run_for(40);
+    olds.iter()
+        .for_each(|old| _ = s.act(0, BASE, crate::endings::replacing(*old, sell(400, 1), Gtc)));
+    s.rest(1, buy(400, 1));
+    s.finish();
+    assert!(olds.into_iter().all(|old| s.closed(old).is_some()), "an admitted edit was called off");
 }

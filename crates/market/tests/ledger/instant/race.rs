@@ -136,10 +136,17 @@ impl Race {
     fn deed(&self, id: ActionId, action: &Action) -> Deed {
         use Reason::{AlreadyFilled, NotEnoughOffered, NothingToReplace, WouldTake};
         let cut = |order, size| Deed::Cut { order: self.number(order), size };
+        let is_unplaced =
+            |it: &Record| matches!(it, Record::Escrowed(it) if (it.id, it.amount) == (id, 0));
+        let has_no_place = matches!(&self.s.answers[&id].1, Record::Completed(it) if it.reason == Some(Reason::Contended))
+            && self.s.records(id.group).any(is_unplaced);
         match (action, self.refusal(id)) {
             (Action::Place(new), Some(why @ (AlreadyFilled | NothingToReplace))) => {
                 let size = if why == AlreadyFilled { new.limit.lots } else { Lots::MAX };
                 Deed::FindSpent { order: self.number(new.replaces.unwrap()), size }
+            }
+            (&Action::Place(Order { replaces: Some(old), .. }), None) if has_no_place => {
+                cut(old, 0)
             }
             (&Action::Place(Order { limit, tif, replaces, .. }), None) => {
                 Deed::Place { limit, tif, old: replaces.map(|it| self.number(it)) }
