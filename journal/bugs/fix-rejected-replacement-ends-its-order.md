@@ -9,4 +9,4 @@ The session first gets Canceled for the order, and then a 9 with that status. So
 
 Sending Replaced and then Canceled was weighed. That reports terms which were never on offer, perhaps with an OrderQty below CumQty. It also breaks programs that wait for the 9 that the manual promises.
 
-**Test.** `a_replacement_that_is_not_placed_ends_its_order` and `a_new_size_that_fills_have_used_up_takes_the_order_off_the_book` pin the reports and their order.
+**Test.** `known_issue_a_replacement_is_rejected_with_its_old_order_gone` is expected to fail. `a_replacement_that_is_not_placed_ends_its_order` and `a_new_size_that_fills_have_used_up_takes_the_order_off_the_book` pin the reports and their order.

@@ -169,21 +169,6 @@ impl Trading {
         let wrong = checks.into_iter().find(|(_, is_right)| !is_right);
         wrong.map_or(Ok(()), |(tag, _)| Err(Cause::Other.at(tag, "it is not the order's")))
     }
-
-    /// Cancels the session's own orders, in the order in which they came. Their client has gone, so none
-    /// that is still here is placed first.
-    pub fn cancel_open_orders(&mut self, wire: &mut Wire) {
-        let is_left = |order: &&Order| order.end.is_none() && order.cancel.is_none();
-        let mut open: Vec<_> = wire.state.orders.values().filter(is_left).cloned().collect();
-        open.sort_by_key(|order| order.number);
-        for mut order in open {
-            order.cancel = Some(Cancel { name: None, is_announced: false });
-            add_step(wire, self.payer(&order.terms.limit), Task::Cancel { order: order.number });
-            wire.change(Change::Order(order.into()));
-        }
-        self.hasten_all(wire);
-        self.withhold_calls(&wire.state);
-    }
 }
 
 pub fn unknown_order() -> Refusal {

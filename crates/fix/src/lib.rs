@@ -4,6 +4,7 @@
 //! its place in the account's history in one synced write, and only then is anything sent. So a
 //! kill at any moment neither loses a fill nor reports one twice.
 
+mod abandoned;
 mod calls;
 mod catch_up;
 mod config;

@@ -302,7 +302,9 @@ impl Trading {
                 let (names, why) = ((&*name, &*order.terms.name), Cause::Other.because(error));
                 wire.report(cancel_reject(Some(&order), names, true, &why));
             }
-            None => remark!("{}: {} stays open: {error}", wire.their_id, order.terms.name),
+            None => {
+                remark!("{}: {} will be cancelled again: {error}", wire.their_id, order.terms.name)
+            }
         }
         wire.change(Change::Order(order.into()));
     }

@@ -1,5 +1,6 @@
 //! A session's side of the network: it signs each step in its turn, and takes what comes of it.
 
+use crate::abandoned::Abandoned;
 use crate::calls::{Balance, Failure, FailureKind, Line, Outcome, Prepared};
 use crate::desk::Event;
 use crate::drop_copy::{self, Names};
@@ -62,6 +63,7 @@ pub struct Trading {
     pub funds: Funds,
     /// Set if the session's orders must not outlast its client.
     pub switch: Option<Switch>,
+    pub abandoned: Abandoned,
     /// ClOrdIDs, each with the time at which it is reported as pending if it still is.
     pub to_announce: VecDeque<(Millis, String)>,
     account: Account,
@@ -113,6 +115,7 @@ impl Trading {
             role,
             funds: Default::default(),
             switch: None,
+            abandoned: Default::default(),
             to_announce: Default::default(),
             account,
             key,
@@ -207,6 +210,7 @@ impl Trading {
 
     fn tick_at(&mut self, wire: &mut Wire, now: Millis) {
         self.reject_overdue(wire, now);
+        self.retry_abandoned(wire, now);
         self.hasten_cancels(wire, now);
         self.skip_cancelled(wire, now);
         self.ask_again(wire, now);
@@ -423,7 +427,9 @@ impl Trading {
         // Only what the journal kept from before an upgrade has an old form.
         let is_outdated = is_cancel && refused == Some(Reason::Unstamped);
         let call = step.sent.and_then(|(key, _)| wire.state.calls.get(&key));
-        if is_outdated || is_lost && call.is_some_and(|call| !call.is_admitted) {
+        // One that was admitted may have been refused, and no client is there to notice.
+        let must_run = self.abandoned.is_cancelled_by(&step.task);
+        if is_outdated || is_lost && (must_run || call.is_some_and(|call| !call.is_admitted)) {
             // A cancel is as good late, so it is signed again, and keeps its turn.
             return wire.change(Change::Step(number, Some(Step { sent: None, ..step })));
         }
@@ -452,6 +458,9 @@ impl Trading {
                 self.leave_unreduced(wire, order, &failure.text)
             }
             (Task::Cancel { order }, Err(failure)) => {
+                if must_run {
+                    self.abandoned.note_refusal(wall_clock());
+                }
                 self.refuse_cancel(wire, order, &failure.text)
             }
             (Task::CancelReplaced { .. }, _) | (_, Ok(_)) => {}

@@ -217,3 +217,40 @@ async fn an_order_that_an_outage_has_kept_back_goes_only_behind_its_cancel_once_
     let ran = Vec::from_iter(served.brokers().ledger.requests.drain(..).flat_map(|it| it.actions));
     assert!(matches!(ran[0].1, Action::Cancel { .. }), "{ran:?}");
 }
+
+#[test]
+fn an_order_whose_client_has_gone_is_cancelled_until_it_has_ended() {
+    let refused = FailureKind::Refused(Reason::NotAuthorised);
+    for was_asked_for in [false, true] {
+        let (mut rig, a) = Rig::resting();
+        if was_asked_for {
+            rig.ask(&cancel("c", "a"));
+        }
+        rig.trading.cancel_open_orders(&mut rig.wire);
+        let first = rig.admit(BASE);
+        rig.fail(&first, refused).expect(if was_asked_for { &["35=9|11=c"] } else { &[] });
+        // The next client's order is spared.
+        let [b] = rig.ask(&order("b", 2, "1", 61)).sign(BASE);
+        rig.receipt(&b, 10).expect(&["150=0|11=b"]);
+        for failure in [refused, FailureKind::Lost, refused] {
+            rig.trading.tick_at(&mut rig.wire, wall_clock() + 60_000);
+            let again = rig.admit(BASE);
+            assert_eq!(again.2, Action::Cancel { order: a.1 });
+            rig.fail(&again, failure).expect(&[]);
+        }
+        rig.close(&a, CloseCause::DeadMansSwitch).expect(&["150=4|11=a"]);
+        rig.trading.tick_at(&mut rig.wire, wall_clock() + 60_000);
+        let [] = rig.sign(BASE);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a rejected replacement has ended its order")]
+fn known_issue_a_replacement_is_rejected_with_its_old_order_gone() {
+    let (mut rig, old) = Rig::resting();
+    rig.fill(&old, 5, 600).expect(&["150=F"]);
+    let [sent] = rig.ask(&replace("b", "a", "0.4", 61)).sign(BASE);
+    let state = &rig.close(&old, CloseCause::Cancel(sent.1)).wire.state;
+    let has_ended = state.unchanged_by("b").is_some_and(|order| order.end.is_some());
+    assert!(!has_ended, "a rejected replacement has ended its order");
+}
