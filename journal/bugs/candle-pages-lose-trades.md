@@ -12,6 +12,6 @@
 
 **Cost.** A page reads one more second of deltas. One that is cut short may have several partial candles.
 
-**Left.** A trade is still missed at a page's end if it is dated after its delta by over a second more than any other on that page. That takes groups whose clocks are so far apart.
+**Far clocks.** That still missed a trade that was dated after its delta by over a second more than any other on the page. A page now also reads the group's watermark, whose leads bound every such date (S5). That costs one read, so a page at a cursor needs its group to be up. Trades from before format 6 have no leads, and keep the margin of a second.
 
-**Test.** `pages_of_every_size_have_each_trade_once_and_at_its_own_time`.
+**Test.** `pages_of_every_size_have_each_trade_once_and_at_its_own_time` and `pages_have_the_trades_from_when_the_other_groups_clock_was_far_ahead`.

@@ -298,6 +298,29 @@ async fn a_retry_whose_first_try_is_forgotten_gets_its_answer_from_history() {
 }
 
 #[tokio::test]
+async fn a_retrys_answer_has_its_terms_though_the_first_request_is_pruned() {
+    let served = Served::start(Manner::Honest).await;
+    let trader = Trader::new(fixture::trader_key(0));
+    let options = Options { client_id: Some(7.into()), ..Options::default() };
+    let retry = served.client.act(&trader, order(Ioc), options).await.unwrap();
+    let (owner, group) = (trader.account(), retry.id.group);
+    let id = ActionId::new(group, START, &owner, 1);
+    let answer = {
+        let ledger = &mut served.brokers().ledger;
+        let own_offers = vec![rival().order];
+        let effects = Effects { id, owner, totals: None, replaced: None, own_offers };
+        let receipt = ledger.say(group, Record::Effects(effects.into()));
+        let fills = vec![receipt];
+        let done = Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason: None };
+        (ledger.say(group, Record::Completed(done)), ledger.commit()).0
+    };
+    let fate = Fate::Answered { answer, filled: 0, open: None };
+    let same = Duplicate { id: retry.id, owner, first: id, same: true, fate, first_action: None };
+    let facts = served.client.answer_to_retry(&retry, &same).await.unwrap().facts;
+    assert_eq!(facts.signed.map(|it| (it.id, it.client_id)), Some((id, options.client_id)));
+}
+
+#[tokio::test]
 async fn an_action_is_signed_again_only_if_it_lacked_nothing_but_a_citation() {
     let served = Served::start(Manner::Honest).await;
     let trader = Trader::new(fixture::trader_key(0));

@@ -1,22 +1,23 @@
 //! A market's candles and ticker, as its base's group keeps them (M8). Other candles are built from
 //! its trades.
 
-use super::{certified, markets::walk};
+use super::certified;
+use super::markets::{Walk, walk};
 use crate::bundle::Bundle;
 use crate::call::{Call, parse};
 use crate::error::{Error, Result};
 use crate::render::{Render, maybe};
 use axum::response::Response;
 use harbourline_types::{
-    Candle, Candles, CandlesQuery, MarketId, Millis, Print, Query, Reading, RecordRef,
+    Candle, Candles, CandlesQuery, Lead, MarketId, Millis, Print, Query, Reading, RecordRef,
 };
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
 const LATEST: Millis = (1 << 53) - 1;
 
-/// A trade may be dated by the other group's clock, and so after its delta. This much is allowed for,
-/// beyond the most that a walk has seen.
+/// A trade may be dated by the other group's clock, and so after its delta. The group's leads say
+/// by how much (S5). For trades from before it kept those, this is allowed beyond what a walk has seen.
 const MARGIN_MS: Millis = 1000;
 
 /// Builds candles from the newest delta back, with each trade at its own time. A trade is published
@@ -27,6 +28,7 @@ struct Chart {
     /// Earlier pages have the trades from this time on.
     before: Option<Millis>,
     bars: BTreeMap<Millis, Bar>,
+    leads: Vec<Lead>,
     /// How far a trade has been dated after its delta.
     ahead: Millis,
     /// No delta that is yet to be taken has a later trade.
@@ -41,8 +43,9 @@ struct Bar {
 }
 
 impl Chart {
-    fn new(interval: Millis, limit: usize, before: Option<Millis>) -> Chart {
-        Chart { interval, limit, before, bars: BTreeMap::new(), ahead: 0, reached: Millis::MAX }
+    fn new(interval: Millis, limit: usize, before: Option<Millis>, leads: Vec<Lead>) -> Chart {
+        let bars = BTreeMap::new();
+        Chart { interval, limit, before, bars, leads, ahead: 0, reached: Millis::MAX }
     }
 
     /// The start of the page's oldest candle, once all of the page's are whole.
@@ -55,7 +58,8 @@ impl Chart {
         let dated = || prints.iter().rev().map(|it| (it.time.unwrap_or(published), it));
         self.ahead =
             dated().map(|(time, _)| time.saturating_sub(published)).fold(self.ahead, Ord::max);
-        self.reached = published + self.ahead + MARGIN_MS;
+        let led = self.leads.iter().map(|lead| lead.latest.min(published.saturating_add(lead.ms)));
+        self.reached = led.fold(published + self.ahead + MARGIN_MS, Ord::max);
         if self.full_from().is_some() {
             return false;
         }
@@ -137,7 +141,10 @@ pub async fn candles(call: Call) -> Result<Response> {
 
 async fn built(call: &Call, interval: Millis, (before, from): Start) -> Result<Response> {
     let (market, limit) = (call.market()?.0, call.limit()? as usize);
-    let mut chart = Chart::new(interval, limit, before);
+    let from = Walk::start(call, from).await?;
+    let read = call.read(call.market()?.1.base, Query::Watermark(Some(market))).await?;
+    let Reading::Watermark(mark) = &read.reading else { return Err(Error::senseless()) };
+    let mut chart = Chart::new(interval, limit, before, mark.leads.to_vec());
     let (untaken, in_doubt, bundle) =
         walk(call, from, |delta| chart.take((delta.at, delta.time()), &delta.depth.trades)).await?;
     let (candles, (before, next)) = chart.page(untaken);
@@ -160,14 +167,26 @@ pub async fn ticker(call: Call) -> Result<Response> {
 
 #[test]
 fn pages_of_every_size_have_each_trade_once_and_at_its_own_time() {
+    check_pages(0);
+}
+
+#[test]
+fn pages_have_the_trades_from_when_the_other_groups_clock_was_far_ahead() {
+    check_pages(20_000);
+}
+
+/// For a while, trades are dated so much further `ahead`.
+#[cfg(test)]
+fn check_pages(ahead: Millis) {
     use harbourline_types::{FillId, GroupId, Side};
     use rand::{Rng, SeedableRng};
     let (mut rng, group) = (rand::rngs::StdRng::seed_from_u64(1), GroupId(0));
     let deltas = Vec::from_iter((0..200).map(|height| {
         let (record, published) = (RecordRef { group, height, index: 0 }, 10_000 + 150 * height);
         let (fill, taker_side) = (FillId { home: group, sequence: 1 }, Side::Buy);
+        let latest = published + 900 + if (40..50).contains(&height) { ahead } else { 0 };
         let print = |_| {
-            let time = rng.random_bool(0.9).then(|| published + 900 - rng.random_range(0..5000));
+            let time = rng.random_bool(0.9).then(|| latest - rng.random_range(0..5000));
             Print { fill, record, taker_side, price: rng.random_range(1..99), lots: 2, time }
         };
         ((record, published), Vec::from_iter((0..height % 3).map(print)))
@@ -187,10 +206,11 @@ fn pages_of_every_size_have_each_trade_once_and_at_its_own_time() {
         runs.flat_map(|it| it.iter().copied().reduce(Candle::followed_by)).map(|it| (it, false)),
     );
 
+    let lead = Lead { ms: 900 + ahead, latest: deltas[49].0.1 + 900 + ahead };
     for (limit, most_deltas) in [(1, 200), (3, 200), (99, 200), (1, 7), (3, 30)] {
         let (mut shown, mut start) = (Vec::new(), (None, deltas.last().map(|it| it.0.0)));
         while let (before, Some(from)) = start {
-            let mut chart = Chart::new(1000, limit, before);
+            let mut chart = Chart::new(1000, limit, before, vec![lead]);
             let mut back = deltas[..=from.height as usize].iter().rev().enumerate();
             let untaken =
                 back.find(|(taken, it)| *taken == most_deltas || !chart.take(it.0, &it.1));

@@ -37,29 +37,46 @@ pub async fn depth(call: Call) -> Result<Response> {
         .await
 }
 
+/// Where a [`walk`] starts.
+pub struct Walk {
+    next: Option<RecordRef>,
+    has_cursor: bool,
+    in_doubt: Value,
+    bundle: Bundle,
+}
+
+impl Walk {
+    /// At a cursor, or else at the market's newest delta.
+    pub async fn start(call: &Call, mut next: Option<RecordRef>) -> Result<Walk> {
+        let ((id, market), mut bundle) = (call.market()?, Bundle::default());
+        let (has_cursor, mut in_doubt) = (next.is_some(), json!([]));
+        match next {
+            Some(from) if from.group != market.base => {
+                return Err(malformed("from is no cursor of this market"));
+            }
+            Some(_) => {}
+            None => {
+                let topic = Topic { group: market.base, feed: Feed::Market(id) };
+                let head = Head::read(&call.app, topic, 0, call.nonce).await?;
+                (bundle, in_doubt) =
+                    (Bundle::from(&head.read), render::fills(head.read.in_doubt()));
+                if let Some(Cursor::Delta(at)) = head.last {
+                    next = Some(at);
+                }
+            }
+        }
+        Ok(Walk { next, has_cursor, in_doubt, bundle })
+    }
+}
+
 /// Shows `take` the deltas that list a market's trades, newest first, until it declines one or the
 /// page's bounds are reached. Returns the first delta not taken, and the fills in doubt.
 pub async fn walk(
     call: &Call,
-    mut next: Option<RecordRef>,
+    Walk { mut next, has_cursor, in_doubt, mut bundle }: Walk,
     mut take: impl FnMut(&Delta) -> bool,
 ) -> Result<(Option<RecordRef>, Value, Bundle)> {
-    let ((id, market), mut bundle) = (call.market()?, Bundle::default());
-    let (has_cursor, mut in_doubt) = (next.is_some(), json!([]));
-    match next {
-        Some(from) if from.group != market.base => {
-            return Err(malformed("from is no cursor of this market"));
-        }
-        Some(_) => {}
-        None => {
-            let topic = Topic { group: market.base, feed: Feed::Market(id) };
-            let head = Head::read(&call.app, topic, 0, call.nonce).await?;
-            (bundle, in_doubt) = (Bundle::from(&head.read), render::fills(head.read.in_doubt()));
-            if let Some(Cursor::Delta(at)) = head.last {
-                next = Some(at);
-            }
-        }
-    }
+    let (id, market) = call.market()?;
     let _turn = call.app.history_turn(Some(market.base)).await?;
     let started = Instant::now();
     for taken in 0..MOST_DELTAS {
@@ -79,7 +96,8 @@ pub async fn walk(
 
 pub async fn trades(call: Call) -> Result<Response> {
     let (limit, mut trades) = (call.limit()? as usize, Vec::new());
-    let (next, in_doubt, bundle) = walk(&call, call.optional("from")?, |delta| {
+    let start = Walk::start(&call, call.optional("from")?).await?;
+    let (next, in_doubt, bundle) = walk(&call, start, |delta| {
         let has_room = trades.len() < limit;
         if has_room {
             trades.extend(call.app.render.prints(&delta.depth, delta.time()).into_iter().rev());

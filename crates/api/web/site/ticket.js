@@ -182,7 +182,7 @@ async function send(outbox, [trader, action, what], until) {
  * @returns {Promise<{orders: OpenOrder[], isWhole: boolean}>}
  */
 async function readOrders(trader, asset, pages, list) {
-  const read = (after = {}) => call(`accounts/${trader.account}/orders`, { asset, limit: ORDERS_PAGE, ...after });
+  const read = (after = {}) => call(`accounts/${trader.account}/orders`, { asset, details: "true", limit: ORDERS_PAGE, ...after });
   const all = await read();
   for (let page = 1; all.next; page++) {
     const listed = list.openAfter(asset, all.next);
@@ -191,7 +191,18 @@ async function readOrders(trader, asset, pages, list) {
     const wanted = orders.filter((/** @type {OpenOrder} */ { id }) => page < pages || listed.has(id));
     Object.assign(all, { orders: all.orders.concat(wanted), next, isCut: all.isCut || wanted.length < orders.length });
   }
-  return { orders: all.orders, isWhole: !all.next && !all.isCut };
+  return { orders: all.orders.map(asSigned), isWhole: !all.next && !all.isCut };
+}
+
+/**
+ * An order with what had filled before its last edit, which a reduction's size counts too.
+ * @param {OpenOrder & {counted: string, total_size: string}} order
+ * @returns {OpenOrder}
+ */
+function asSigned({ counted, total_size, ...order }) {
+  const places = counted.split(".")[1]?.length ?? 0;
+  const digits = String(BigInt(counted.replace(".", "")) + BigInt(order.filled.replace(".", ""))).padStart(places + 1, "0");
+  return { ...order, size: total_size, filled: places > 0 ? `${digits.slice(0, -places)}.${digits.slice(-places)}` : digits };
 }
 
 /**

@@ -307,6 +307,17 @@ test("a reduced order keeps its row and its place", async (context) => {
   await page.screenshot({ path: "screenshots/reduced.png", fullPage: true });
 });
 
+test("an edited order is listed with what had filled before, as a reduction counts it", async (context) => {
+  await clearBooks();
+  const [{ id }] = await act(0, [order("buy", 1000, { size: "0.010" })]);
+  await act(1, [order("sell", 1000, { size: "0.006", tif: "ioc" })]);
+  await act(0, [order("buy", 990, { size: "0.010", replaces: id })]);
+  const page = await open(context);
+  await shows(page, "#orders", /990\s*0.010\s*0.006/);
+  await act(1, [order("sell", 990, { tif: "ioc" })]);
+  await shows(page, "#orders", /990\s*0.010\s*0.007/);
+});
+
 test("on a phone a tapped trade comes into view, and no old certificate stands under its number", async (context) => {
   const page = await open(context);
   await page.setViewportSize({ width: 390, height: 500 });

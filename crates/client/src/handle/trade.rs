@@ -192,7 +192,7 @@ impl Client {
     }
 
     /// A first try from before format 5 may differ in `full_size`, which matters only to an answer that
-    /// lists effects.
+    /// lists effects. So its own request is then preferred, unless that has been pruned.
     async fn answer_as(
         &self,
         sent @ (id, _): (ActionId, Option<Signed>),
@@ -200,9 +200,12 @@ impl Client {
     ) -> Result<Answer, Error> {
         if sent.1.is_some()
             && let Ok(answer) = Answer::assemble(&self.genesis, sent, at, self.evidence(at).await?)
-            && answer.places() == [at]
         {
-            return Ok(answer);
+            if answer.places() == [at] {
+                return Ok(answer);
+            }
+            let found = self.answer_at(id, at).await?;
+            return Ok(if found.facts.signed.is_some() { found } else { answer });
         }
         self.answer_at(id, at).await
     }
