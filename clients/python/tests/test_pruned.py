@@ -368,7 +368,7 @@ def as_with_a_broker_down() -> Any:
     return patch.object(Faults, "mean_not_kept", return_value=False)
 
 
-async def test_a_broker_that_is_down_does_not_fail_a_call_for_the_last_trade(
+async def test_brokers_that_may_all_be_liars_cannot_hide_the_last_trade(
     trader: NewTrader, liar: Liar
 ) -> None:
     async def pruned(_: web.Request) -> web.Response:
@@ -377,8 +377,9 @@ async def test_a_broker_that_is_down_does_not_fail_a_call_for_the_last_trade(
     maker, reader = await trader(), await trader([liar.url], timeout=600)
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     liar.instead["/trades"] = pruned
-    with as_with_a_broker_down():
-        assert await reader.fetch_last_trade(MARKET) is None
+    with as_with_a_broker_down(), pytest.raises(hl.HistoryAway):
+        await reader.fetch_last_trade(MARKET)
+    assert await reader.fetch_last_trade(MARKET) is None
 
 
 @pytest.mark.parametrize("call", ["watch_trades", "watch_my_trades"])
@@ -413,3 +414,52 @@ async def test_a_watch_goes_on_from_where_it_got_to_and_not_from_its_last_trade(
         reached, watch = passed[-1], asyncio.create_task(getattr(bot, call)(MARKET))
         assert await starts.get() == reached
         watch.cancel()
+
+
+async def test_a_watch_that_is_behind_tells_an_old_order_as_it_was(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader([liar.url], timeout=600), await trader()
+    old = await maker.create_order(MARKET, "limit", "buy", 3, 1000)
+    await prune_all(liar, maker)
+    async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
+        waiting = asyncio.ensure_future(anext(orders))
+        await until_both_streams_run(liar)
+        await maker.create_order(MARKET, "limit", "buy", 1, 990)
+        await waiting
+        # These keep the watch from reading ahead.
+        for price in 980, 970, 960:
+            await maker.create_order(MARKET, "limit", "buy", 1, price)
+        await sell_in_two_commits(taker, maker)
+        await maker.reduce_order(old.id, MARKET, 2)
+        told = [await anext(orders) for _ in range(4)][3:]
+        await maker.cancel_order(old.id)
+        told += [await anext(orders) for _ in range(3)]
+    assert [(o.status, o.amount, o.filled) for o in told] == [
+        ("open", 3, D("0.4")),
+        ("open", 3, D("1.1")),
+        ("open", 2, D("1.1")),
+        ("canceled", 2, D("1.1")),
+    ]
+
+
+async def test_the_last_orders_stop_where_either_side_is_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    async def in_eur_only(request: web.Request) -> web.StreamResponse:
+        is_pruned = request.query["asset"] == "EUR"
+        return await (pruner.serve if is_pruned else liar.relay)(request)
+
+    client, pruner = await trader([liar.url], timeout=600), Liar(liar.honest, liar.session)
+    place = partial(client.create_order, MARKET, "limit", time_in_force="GTC")
+    for order in await place("sell", 1, 2000), await place("buy", 1, 1000):
+        await client.cancel_order(order.id)
+    await prune_all(pruner, client)
+    liar.instead["/history"] = liar.instead["/times"] = in_eur_only
+    await asyncio.sleep(0.05)
+    await client.cancel_order((last := await place("sell", 1, 2010)).id)
+    latest = await client.fetch_orders(MARKET, limit=2)
+    assert ([it.id for it in latest], latest.pruned) == ([last.id], True)
+    with pytest.raises(hl.NotKept) as raised:
+        await client.fetch_orders(MARKET, 0)
+    assert [it.price for it in raised.value.kept] == [2000, 2010]

@@ -9,6 +9,7 @@ from .brokers import Brokers
 from .network import Asset
 from .reading import Read
 from .results import Balance
+from .transport import BrokerError
 
 _MOST_ROUNDS = 4
 Round = tuple[list[Balance], list[int]]
@@ -45,3 +46,24 @@ async def _round(brokers: Brokers, owner: bytes, assets: Sequence[Asset]) -> Rou
 
     query = {"accounts": owner.hex(), "assets": ",".join(asset.symbol for asset in assets)}
     return await brokers.read("/v1/balances", query, use)
+
+
+async def read_time(brokers: Brokers, owner: bytes | None, asset: Asset) -> None:
+    """Learns a group's time and height, by `owner`'s balance or else by a public read.
+
+    A key whose grant has expired reads no balance, and may still cancel (O7).
+    """
+
+    async def attempt(url: str) -> object:
+        if owner:
+            try:
+                query = {"accounts": owner.hex(), "assets": asset.symbol}
+                read = await brokers.ask(url + "/v1/balances", query)
+                return read.reading(asset.group, r.BalancesQuery((owner,)), r.Balances)
+            except BrokerError as error:
+                if error.code != "private":
+                    raise
+        read = await brokers.ask(url + "/v1/locks", {"asset": asset.symbol})
+        return read.reading(asset.group, r.LocksQuery(), r.LocksReading)
+
+    await brokers.race(attempt, kind=("balances" if owner else "locks",))

@@ -68,7 +68,7 @@ class Brokers:
     ) -> None:
         self.urls: list[str] = []
         self._shared_urls = self.urls
-        # When each broker last left others' denial of history unanswered for a whole call.
+        # When each broker last left others' denial unanswered for a whole call.
         self._waited_out: dict[str, float] = {}
         self.network, self.patience, self._last_fault = network, patience, "none answered"
         self.configure(urls, timeout)
@@ -241,13 +241,13 @@ class Brokers:
     ) -> Read:
         """Puts a question to one broker, under a fresh nonce."""
         nonce, asked = os.urandom(16), Instant.now()
-        answer = await self.transport.call(url, {**query, "nonce": nonce.hex()}, body)
+        answer = _if_reached(await self.transport.call(url, {**query, "nonce": nonce.hex()}, body))
         return Read(await self.verify(answer, into, group), nonce, asked, self.clocks)
 
     async def ask_unjudged(self, url: str, query: Query) -> Read:
         """As `ask`, but the caller judges who signed."""
         nonce = os.urandom(16)
-        answer = await self.transport.call(url, {**query, "nonce": nonce.hex()})
+        answer = _if_reached(await self.transport.call(url, {**query, "nonce": nonce.hex()}))
         evidence = await self._decoding.evidence(await self._decoding.extracts(answer))
         return Read(evidence, nonce, Instant.now(), self._passes.clocks if self._passes else None)
 
@@ -307,7 +307,7 @@ class Brokers:
                     if faults.has_denied(url):
                         self._waited_out.pop(url, None)
                 waiting = {each.url for each in running.values()}
-                if faults.leave_only(waiting) and self._may_end_history(faults):
+                if faults.leave_only(waiting) and self._may_believe_denial(faults):
                     deadline = min(deadline, time.monotonic() + self._last_word_within)
                 all_tried = faults.count + len(running) >= len(self.urls)
                 if done and all_tried and faults.earn_a_pause() and not faults.are_final():
@@ -325,7 +325,7 @@ class Brokers:
             raise Unavailable(f"no verified answer in {self.timeout:g} s ({fault})")
         finally:
             has_run_out = time.monotonic() - called >= _WAITED_OUT_AFTER * self._whole_timeout
-            if has_run_out and faults.mean_history_ends() and not is_served:
+            if has_run_out and faults.mean_denied() and not is_served:
                 self._waited_out |= dict.fromkeys(faults.unheard(), time.monotonic())
             for task, (url, began) in running.items():
                 if not task.cancel():
@@ -357,9 +357,9 @@ class Brokers:
         if overtaken:
             self._shared_urls.sort(key=lambda other: other != won.url)
 
-    def _may_end_history(self, faults: Faults) -> bool:
+    def _may_believe_denial(self, faults: Faults) -> bool:
         """Whether those yet to deny it need less than `timeout`, which a slow honest one gets."""
-        if not faults.mean_history_ends():
+        if not faults.mean_denied():
             return False
         lately = time.monotonic() - _WAITED_OUT_FOR * self._whole_timeout
         were_waited_for = (self._waited_out.get(url, lately) > lately for url in faults.unheard())
@@ -389,6 +389,13 @@ class Brokers:
         for urls in (self.urls, self._shared_urls):
             _shun_host(urls, url)
         log.info("%s: it has not answered", url)
+
+
+def _if_reached(answer: dict[str, Any]) -> dict[str, Any]:
+    """A broker that says that no group has answered it has forged nothing."""
+    if answer.get("unreachable") and not answer.get("evidence"):
+        raise BrokerError({"code": "group_unreachable", "assets": answer["unreachable"]})
+    return answer
 
 
 @lru_cache(1024)

@@ -68,12 +68,15 @@ class Faults:
     def mean_private(self) -> bool:
         return len(self._barring) >= min(_AGREE_ON_PRIVATE, len(self._urls))
 
+    def mean_denied(self) -> bool:
+        return self.mean_private() or self.mean_history_ends()
+
     def unheard(self) -> list[str]:
-        """The brokers that may yet serve the history that others have denied."""
-        return [url for url in self._urls if not (self._denials[url] or self._is_down(url))]
+        """The brokers that may yet serve what others have denied."""
+        return [url for url in self._urls if not (self.has_denied(url) or self._is_down(url))]
 
     def has_denied(self, url: str) -> bool:
-        return bool(self._denials[url])
+        return bool(self._denials[url]) or url in self._barring
 
     def outnumber_liars(self, groups: int) -> bool:
         """Whether an honest broker has denied the history, since each group may have one liar."""

@@ -41,7 +41,7 @@ async def back_to(
         if start is None:
             async for link in back_to(chain, since, after, await chain.head(), size):
                 yield link
-        elif not await _is_before(chain.brokers.apart(), chain.group, _height(start), since):
+        elif await kept_from(chain.brokers.apart(), chain.group, _height(start), since) >= since:
             raise
 
 
@@ -51,12 +51,12 @@ def _height(position: Position) -> int:
     return int(parts[len(parts) // 2])
 
 
-async def _is_before(brokers: Brokers, group: int, pruned: int, time: int) -> bool:
-    """Whether a kept commit above the height `pruned` is older than `time`.
+async def kept_from(brokers: Brokers, group: int, pruned: int, time: int) -> int:
+    """The time of a kept commit above the height `pruned`: one before `time`, or else the oldest.
 
-    It raises `HistoryAway` in place of saying no, if a member that is away may keep such a one.
+    It raises `HistoryAway` in place of the latter, if a member that is away may keep an older one.
     """
-    recent, away = brokers.clocks.heights[group] + 1, None
+    recent, oldest, away = brokers.clocks.heights[group] + 1, 2**64, None
     while recent - pruned > 1:
         height = recent - max(1, (recent - pruned) // _STEP)
         try:
@@ -66,12 +66,12 @@ async def _is_before(brokers: Brokers, group: int, pruned: int, time: int) -> bo
         if made is None:
             pruned = height
         elif made < time:
-            return True
+            return made
         else:
-            recent = height
+            recent, oldest = height, made
     if away:
         raise away
-    return False
+    return oldest
 
 
 async def _time_of(brokers: Brokers, group: int, height: int) -> int | None:

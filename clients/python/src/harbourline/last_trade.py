@@ -7,7 +7,6 @@ from dataclasses import replace
 from .brokers import Brokers
 from .chains import Position
 from .errors import NotKept, Unavailable
-from .faults import SeemsPruned
 from .network import Market
 from .results import PublicTrade
 from .times import Tape
@@ -31,10 +30,6 @@ class LastTrade:
                     self._unsearched.append((head, self._newest))
                     self._newest = head.sequence
                 await self._search()
-        except SeemsPruned:
-            if head.in_doubt:
-                raise
-            return None
         except TimeoutError:
             why = "the search for the last trade has not ended; the next call goes on with it"
             raise Unavailable(why) from None

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Container
+from collections.abc import AsyncGenerator, AsyncIterator, Container, Iterable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field, replace
 
@@ -14,7 +14,7 @@ from .chains import AccountChain, Commit, Link, Position
 from .clock import Instant
 from .errors import Forged, HistoryEnds, Unavailable
 from .evidence import Evidence
-from .kept import back_to
+from .kept import back_to, kept_from
 from .network import Asset, Market
 from .old_orders import OldOrders, closings
 from .orders import read_open_orders
@@ -121,6 +121,13 @@ class OrderHistory:
             return kept + found[::-1], end
         return found[::-1], None
 
+    async def whole_from(self, times: Iterable[int]) -> int:
+        """A time from which `latest` has missed nothing, as early as these `times` need."""
+        if not (doubtful := [time for time in times if time < self._walked_to]):
+            return 0
+        kept = await kept_from(self._brokers.apart(), self._asset.group, 0, min(doubtful))
+        return min(kept, self._walked_to)
+
     async def watch(
         self, market: Market | None, began: Instant
     ) -> AsyncGenerator[Order | BareOrder, None]:
@@ -139,7 +146,6 @@ class OrderHistory:
                         continue
                     if (orders := await self._changed(id, earlier, kept)) is None:
                         closed = closed or closings(link)
-                        old.note_reductions(link)
                         known = await old.at(id, link, closed.get(id), self._lives[id].trades)
                         if isinstance(known, BareOrder):
                             bare.append(known)

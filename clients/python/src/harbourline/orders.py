@@ -24,10 +24,19 @@ async def read_open_orders(brokers: Brokers, owner: bytes, asset: Asset) -> list
 async def read_orders(
     brokers: Brokers, owner: bytes, asset: Asset, which: r.Page | Id | r.Named
 ) -> list[Order]:
-    def use(read: Read) -> list[Order]:
+    return (await read_orders_with_height(brokers, owner, asset, which))[0]
+
+
+async def read_orders_with_height(
+    brokers: Brokers, owner: bytes, asset: Asset, which: r.Page | Id | r.Named
+) -> tuple[list[Order], int]:
+    """They are as the commit at that height left them."""
+
+    def use(read: Read) -> tuple[list[Order], int]:
         found = read.reading(asset.group, r.OrdersQuery(owner, which), r.Orders).orders
         time, in_doubt = read.times[asset.group], read.in_doubt[asset.group]
-        return [views.open_order(brokers.network, each, time, in_doubt) for each in found]
+        orders = [views.open_order(brokers.network, each, time, in_doubt) for each in found]
+        return orders, read.extracts[asset.group].header.height
 
     query = {"asset": asset.symbol, **_parameters(which)}
     return await brokers.read(f"/v1/accounts/{owner.hex()}/orders", query, use)

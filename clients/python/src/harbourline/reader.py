@@ -447,7 +447,7 @@ class Reader:
         raise tape.away
 
     async def fetch_last_trade(self, symbol: str) -> PublicTrade | None:
-        """`None` if there is none in the history that is kept.
+        """`None` if kept history has none, and `HistoryAway` if a broker that is down may have it.
 
         A search that outlasts `timeout` raises `Unavailable`, and the next call goes on with it.
         """

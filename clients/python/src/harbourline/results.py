@@ -186,6 +186,7 @@ class Listed(list[T]):
 
     `history_away` says that a member which is away may keep earlier rows that were asked for.
     A list of trades by time has none from `before` on, since an earlier one may yet settle.
+    `pruned` says that a list of orders has reached the start of what one side keeps.
     """
 
     def __init__(
@@ -194,10 +195,11 @@ class Listed(list[T]):
         in_doubt: Iterable[str],
         history_away: bool = False,
         before: int | None = None,
+        pruned: bool = False,
     ) -> None:
         super().__init__(rows)
         self.in_doubt, self.history_away = tuple(sorted(set(in_doubt))), history_away
-        self.before = before
+        self.before, self.pruned = before, pruned
 
 
 class Swept(list[Trade]):

@@ -10,10 +10,9 @@ from functools import cached_property, lru_cache, partial
 from itertools import takewhile
 
 from . import _native, wire
-from . import records as r
 from ._native import is_usable
 from .answers import Answer, Outcome
-from .balances import read_balances
+from .balances import read_time
 from .brokers import LONGEST_PAUSE, Brokers
 from .clock import Instant
 from .errors import (
@@ -25,7 +24,6 @@ from .errors import (
     NeverRan,
     OrderBarred,
     OutcomeUnknown,
-    Private,
     Refused,
     Unavailable,
 )
@@ -447,16 +445,7 @@ class Sender:
 
     async def _read_time(self, asset: Asset) -> None:
         """Any fresh read shows it. One that names the account would give away a hidden key."""
-        if not self.sealers.hides:
-            # A key whose grant has expired reads nothing, and may still cancel (O7).
-            with suppress(Private):
-                await read_balances(self._brokers, self._owner, [asset])
-                return
-        await self._brokers.read(
-            "/v1/locks",
-            {"asset": asset.symbol},
-            lambda read: read.reading(asset.group, r.LocksQuery(), r.LocksReading),
-        )
+        await read_time(self._brokers, None if self.sealers.hides else self._owner, asset)
 
 
 def _cannot_be_repeated(signed: SignedRequest, outcomes: Sequence[Outcome]) -> bool:

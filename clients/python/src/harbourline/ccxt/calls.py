@@ -224,7 +224,7 @@ class Calls(Connection):
         orders = await self._reader.fetch_orders(
             self._market(symbol).symbol, since, limit or _LIMIT
         )
-        return Listed(self._orders(orders), orders.in_doubt, orders.history_away)
+        return Listed(self._orders(orders), **vars(orders))
 
     async def fetch_closed_orders(
         self,
@@ -236,7 +236,7 @@ class Calls(Connection):
         accept(params)
         name = self._market(symbol).symbol
         orders = await self._reader.fetch_orders(name, since, limit or _LIMIT, ended=True)
-        return Listed(self._orders(orders), orders.in_doubt, orders.history_away)
+        return Listed(self._orders(orders), **vars(orders))
 
     async def create_order(
         self,
@@ -283,7 +283,7 @@ class Calls(Connection):
         results = await client._create(requests)
         for n, (order, request, result) in enumerate(zip(orders, requests, results, strict=True)):
             if order["type"] == "market" and isinstance(result, DuplicateId):
-                results[n] = await self._first_try(request, result)
+                results[n] = await self._first_try(request, order["amount"], result)
             elif type(result) is DuplicateId:
                 results[n] = await self._as_first_rounded(order, result)
             elif isinstance(request, Unpriced) and isinstance(result, Refused):
@@ -300,20 +300,27 @@ class Calls(Connection):
                     return result
         return used
 
-    async def _first_try(self, retry: OrderRequest, used: DuplicateId) -> Order | HarbourlineError:
-        """A market order's limit follows the book, so its retry may differ in that alone."""
+    async def _first_try(
+        self, retry: OrderRequest, amount: Any, used: DuplicateId
+    ) -> Order | HarbourlineError:
+        """A market order's limit follows the book, so its retry may differ in that alone.
+
+        Its `amount` is rounded as the first try's was, since a successor may have other steps.
+        """
         terms = ("symbol", "side", "amount", "time_in_force")
         retry = replace(retry, symbol=self._network.market(retry.symbol).symbol)
         try:
             async with asyncio.timeout(self.settings.timeout):
                 while True:
                     first = await self._signer.fetch_order(used.first)
+                    steps = self._network.market(first.market_key).size
+                    retry = replace(retry, amount=rounded(steps, amount))
                     if first.sweep or any(getattr(first, it) != getattr(retry, it) for it in terms):
                         return used
                     if first.status != "open":
                         return first
                     await asyncio.sleep(_BETWEEN_LOOKS)
-        except (OrderNotFound, OrderForgotten):
+        except (OrderNotFound, OrderForgotten, ccxt.InvalidOrder):
             return used
         except (HarbourlineError, TimeoutError):
             return used if isinstance(used, AlreadyRan) else MayHaveRun(used.first)

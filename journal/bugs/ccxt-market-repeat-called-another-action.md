@@ -1,0 +1,13 @@
+# CCXT called a market order's repeat another action
+
+**Fixed.**
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A market buy of 0.0175 had run as 0.017. After a relisting with steps of 0.0025, its repeat raised `DuplicateOrderId`, after which a bot may sign it anew.
+
+**Cause.** The first try's amount was compared with the repeat's as the successor rounds it.
+
+**Fix.** The repeat's amount is rounded by the first try's market for that comparison.
+
+**Test.** `test_a_market_orders_repeat_is_rounded_as_its_first_try_was`.
