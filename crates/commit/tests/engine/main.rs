@@ -11,4 +11,5 @@ mod ledger;
 mod network;
 mod own_offers;
 mod random;
+mod sound_legs;
 mod streams;
