@@ -23,6 +23,16 @@ Above the floor are a pair's wait of 1 s for a partner that still seems in reach
 In the simulator, with commits of 4.5 rounds, 300 ms between peers makes a hop of 600 ms or more. So that distance is safe only with quicker commits.
 With those, 36 real peers at round trips of 300 ms held no lock over 6.2 s while one group was cut off. That is one light run with four sweeps a second, on a shared machine, and not the worst case.
 
+Two later trials gained nothing. Each cell is the longest lock in seconds, over 20 seeds.
+
+| A hop | 500 ms | 600 ms | 650 ms | 700 ms | 800 ms |
+|---|---|---|---|---|---|
+| As it is | 8.6 | 10.0 | 10.4 | 11.1 | 12.4 |
+| A pair that is 5 s old does not wait for its partner | 8.7 | 10.0 | 10.5 | 11.2 | 12.4 |
+| And no appeal waits for the next half second | 8.6 | 9.9 | 10.6 | 11.1 | 12.4 |
+
+So the worst case is about 2.3 s and 12.5 hops, and timers play little part. Only fewer trips would help, and any number of them passes 10 s on links that are slow enough.
+
 ## Options
 
 | Option | Result |

@@ -36,4 +36,4 @@ Times are made-up milliseconds, with commits of 80 ms and free processors.
 A debtor can now tie up each offer once, where it could tie up none. Against quotes that change fast, that is worth about as much as a supply of new keys, which always cost little.
 The market's shelter (C7) answers both. At its home a debtor's sweep takes no place in line, so it can keep nobody waiting there.
 
-An offer stays contested for as long as it is open. So a debtor is still refused a large offer that sweeps fought over long ago.
+An offer at first stayed contested for as long as it was open. It now does [for 30 s](bugs/debtor-is-refused-an-old-contest.md).

@@ -36,5 +36,8 @@ The first version counted a wide sweep's trade twice, and so stopped following a
 The core's own `Event::LateFill` is still only what a broker passes on. The replayer counts those, since it cannot follow a million accounts, so it can still report fills as unseen.
 That event breaks no promise. The promise to miss no fill is `Client::late_fills`'s. No fill is lost, since each is in its account's history, and no event says that an order has not filled.
 
-**Still open.** In the simulator, a client heard nothing for 40 s after it had sent 5,000 takers. Each then got its true answer and certificate, but at about 500 a second, though work takes no time there.
-So a window or a page sets that pace, and not the processor. Which one was not traced. `sim` `known_issue_a_client_learns_only_hundreds_of_forgotten_fates_a_second` is expected to fail.
+**The fourth cause.** In the simulator, clients heard nothing for 40 s after they had sent 5,000 takers. Each then got its true answer, but at about 500 a second.
+Their tables showed that the fates came within 0.8 s, and the records behind them took the rest. Those lay in a few large commits. A member read and hashed the whole commit for each fetch, and it rations the bytes that it reads.
+
+**Fix.** A member keeps the large commits that it has just read for 1 s, in up to 32 MiB. All but about 100 answers of a client's 2,500 now come within 0.8 s, where that took 10 s.
+The test is `sim` `a_client_that_was_deaf_soon_learns_thousands_of_fates`, which had been an expected failure. The run with liars was not repeated.

@@ -24,4 +24,6 @@ Group 2 aborted its pair with the forger in that fill, as the [limits](../../doc
 
 **What is open.** On slow links two promises meet. With hops of 550 ms, an attempt that goes to the panel takes 3 s and three round trips, or 6.3 s. So it must start by 3.7 s. But rivals there [need attempts up to 8.5 s](../406-the-oldest-rival-gets-an-attempt-to-itself.md) for one to win, and nobody knows beforehand whether a group will fail. Each single attempt still ends within 10 s, and a cancel ends the wait between two.
 
+**Tried on slow links.** With every sweep's last attempt starting by 3.6 s, the expected failure passed in all 2,000 seeds. But rivals then all lost with no fault at all, in `one_of_many_rivals_wins_on_the_slowest_links` and `one_of_several_rivals_wins_though_timers_are_late`. That is the worse bug.
+
 **Test.** In `market`'s `contests`, `on_quick_links_a_sweeps_last_attempt_leaves_time_for_an_appeal`. `known_issue_a_sweeps_last_attempt_leaves_no_time_for_an_appeal` has slow links, and is expected to fail.

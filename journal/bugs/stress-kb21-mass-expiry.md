@@ -8,7 +8,7 @@
 
 **Fix.** `Rule::UrgentWithdrawals`. While a claim waits, a commit withdraws up to 2 million.
 
-**Cost.** Such a commit takes longer, for everyone. A group that is full, at 12 million, needs six of them, which may still pass the deadline between distant sites.
+**Cost.** Such a commit takes longer, for everyone. A group that is full, at 12 million, needs six of them. A claim that waits for room has 3.5 s (C10). In the ledger's test with 11.9 million offers and commits of 600 ms, a taker filled after 2.3 s: `so_is_one_behind_a_full_group_of_them`, which runs only when asked for. Real peers were not run at that size.
 
 **Test.** `market` `crowds::a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_slow`.
 

@@ -118,7 +118,7 @@ impl Exchange {
                 Timer::WaitOver(fill) => self.desk().turn_down(fill, Reason::Contended, out),
                 Timer::Retry(order) if self.takers.get(&order).is_none() => {}
                 Timer::Retry(order) => self.attempt(order, out),
-                Timer::Expiry => self.give_up_expired_claims(out),
+                Timer::Expiry(fill) => self.cx.engine.give_up(fill, out),
             }
             self.follow_through(out);
         }

@@ -390,5 +390,5 @@ pub enum Timer {
     /// been cancelled since.
     Retry(ActionId),
     /// An expired offer's claim has had its time (O11).
-    Expiry,
+    Expiry(FillId),
 }

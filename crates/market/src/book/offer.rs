@@ -100,8 +100,8 @@ pub struct Activity {
     pub queue: VecDeque<FillId>,
     /// The holders and queued claims that may themselves wait on another group (C5).
     pub obstacles: Vec<FillId>,
-    /// Whether a sweep has tied it while that was in another claim's way (C6).
-    pub is_contested: bool,
+    /// Until when no debtor may tie it, since a sweep that did was in another claim's way (C6).
+    pub contested_until: Millis,
     /// Places given to claims so far (C1).
     pub places: u32,
     pub last_claim: Option<Mark>,
@@ -129,7 +129,7 @@ const UNTOUCHED: Activity = Activity {
     holders: VecDeque::new(),
     queue: VecDeque::new(),
     obstacles: Vec::new(),
-    is_contested: false,
+    contested_until: 0,
     places: 0,
     last_claim: None,
     arriving: None,

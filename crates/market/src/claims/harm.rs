@@ -17,6 +17,8 @@ const COST: Millis = 10;
 /// The debt past which its sweeps are refused, and the most that it can owe.
 const LIMIT_MS: Millis = 30_000;
 const MOST_DEBT_MS: Millis = 2 * LIMIT_MS;
+/// How long an offer stays contested. A debtor can tie it up once in this time.
+const CONTESTED_FOR_MS: Millis = 30_000;
 const PRUNE_EVERY_MS: Millis = 1_000;
 
 fn is_network_failure(reason: Reason) -> bool {
@@ -69,7 +71,8 @@ impl Desk<'_> {
     /// Whether `fill` is a debtor's sweep that has a rival for these offers.
     pub(super) fn is_over_budget(&self, fill: FillId, decision: Decision, plan: &Plan) -> bool {
         let hold = &self.claims.holds[&fill];
-        let is_contested = |(slot, _): &(Slot, _)| self.offers[*slot].activity().is_contested;
+        let is_contested =
+            |(slot, _): &(Slot, _)| self.cx.now < self.offers[*slot].activity().contested_until;
         self.cx.is_spanning(&hold.open)
             && self.claims.is_in_debt(self.cx, fill.home, hold.first_leg().claimant.owner)
             && (decision == Decision::Queue || plan.offers.iter().any(is_contested))
@@ -121,7 +124,7 @@ impl Desk<'_> {
         })
     }
 
-    /// Starts a sweep's charge, if several groups grant it. No debtor can tie its offers again.
+    /// Starts a sweep's charge, if several groups grant it. For a while no debtor can tie its offers again.
     fn note_in_the_way(&mut self, fill: FillId) {
         self.claims.set_harmless(fill, false);
         let hold = self.claims.hold_mut(fill);
@@ -129,8 +132,9 @@ impl Desk<'_> {
             return;
         }
         hold.in_the_way_since = Some(self.cx.now);
+        let until = self.cx.now + CONTESTED_FOR_MS;
         for slot in hold.reserved.iter().map(|it| it.0).chain(hold.places.iter().map(|it| it.0)) {
-            self.offers.update(slot, |offer| offer.activity_mut().is_contested = true);
+            self.offers.update(slot, |offer| offer.activity_mut().contested_until = until);
         }
     }
 

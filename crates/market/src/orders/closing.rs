@@ -13,6 +13,7 @@ use crate::waits::ForEnd;
 use harbourline_types::{
     Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record,
 };
+use std::collections::BTreeSet;
 
 impl Exchange {
     pub(super) fn cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
@@ -200,16 +201,14 @@ impl Exchange {
 
     /// A commit with many `actions` may close as many more, or expiry could fall behind without end.
     pub(crate) fn expire(&mut self, actions: usize, out: &mut Output) {
-        let mut is_any_held = false;
+        let mut claims = BTreeSet::new();
         for _ in 0..CLOSES_PER_COMMIT + actions {
             let due = self.offers.next_expiry().filter(|(time, _)| *time <= out.time());
             let Some((_, slot)) = due else { break };
             self.close(slot, CloseCause::Expired, out);
-            is_any_held |= self.offers.get(slot).is_some();
+            claims.extend(self.claims_of_expired(slot));
         }
-        if is_any_held {
-            self.give_up_expired_claims(out);
-        }
+        self.give_up_expired_claims(claims, out);
         self.follow_through(out);
         self.withdraw_expired(out);
     }
@@ -223,9 +222,12 @@ impl Exchange {
 
     /// Withdraws the expired offers that this commit had no time to close.
     fn withdraw_expired(&mut self, out: &mut Output) {
+        let mut claims = BTreeSet::new();
         for slot in self.offers.take_expired(self.cx.now, self.withdrawals()) {
             self.withdraw_offer(slot, CloseCause::Expired, out);
+            claims.extend(self.claims_of_expired(slot));
         }
+        self.give_up_expired_claims(claims, out);
         self.follow_through(out);
     }
 

@@ -76,6 +76,16 @@ fn a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_
     assert_eq!(outcome, Ok(1));
 }
 
+#[test]
+#[ignore = "takes most of a minute, and gigabytes"]
+fn so_is_one_behind_a_full_group_of_them() {
+    let mut s = crowded(|now| Some(now + 60_000), 11_900_000);
+    s.run_until(crate::harness::START + 59_900);
+    s.conditions.commit_ms = 600;
+    let ioc = s.place(2, buy(10, 1), Ioc);
+    assert_eq!(s.outcome(ioc), Ok(1));
+}
+
 /// C10. A commit has room for three of the foks, so the ioc stands in line for 2.2 s.
 #[test]
 fn a_wait_for_room_in_slow_commits_does_not_use_up_a_fills_time() {

@@ -283,10 +283,29 @@ fn open_sweep(ledger: &mut Ledger) -> Vec<Record> {
 /// Its partners would take its pledge for a forgery, and could abort a leg of a certified sweep (P7).
 #[test]
 fn a_second_key_retires_only_once_the_sweeps_from_before_the_first_have_ended() {
+    second_key_waits_for(SWEEP, open_sweep);
+}
+
+/// Its partner could not tell its mark from a forgery, and would wait for it beside a bare quorum (P7).
+#[test]
+fn a_second_key_waits_for_plain_trades_too() {
+    second_key_waits_for(FillId { home: OURS, sequence: 1 }, |ledger| {
+        let genesis = ledger.origin.genesis.clone();
+        let open = harbourline_commit::samples::sweep(&genesis, &[(0, 1)], 1);
+        let mut request = open.kind.sweep().unwrap().request.clone();
+        request.admit_by = ledger.now + 10_000;
+        request.seen = [(OURS, 0)].into_iter().collect();
+        request.actions[0].1 = Action::Place(Order::new(open.legs[0].limit, TimeInForce::Ioc));
+        let request = request.sign(genesis.id(), &fixture::trader_key(0)).into();
+        ledger.commit(&[(0, Input::Request { request, broker: PeerId(0) })])
+    });
+}
+
+fn second_key_waits_for(fill: FillId, open: fn(&mut Ledger) -> Vec<Record>) {
     let mut ledger = Ledger::among(3);
     let genesis = ledger.origin.genesis.clone();
     let from = |group, sequence, message| said(&genesis, group, (sequence, u64::MAX), message);
-    let records = open_sweep(&mut ledger);
+    let records = open(&mut ledger);
     assert_eq!(ledger.exchange.counts().open_fills, 1, "{records:?}");
     ledger.approve(&[0, 1, 2], (3, 1));
     assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
@@ -296,8 +315,9 @@ fn a_second_key_retires_only_once_the_sweeps_from_before_the_first_have_ended() 
     ledger.now += USUAL_HANDOVER_GAP;
     ledger.approve(&[0, 1, 3], (2, 1));
     assert_eq!(ledger.run(&[0, 1, 3]), None);
-    let refused = || Message::Fill(SWEEP, Step::Refused(Reason::FillAborted));
-    ledger.commit(&[from(1, 2, refused()), from(2, 1, refused())]);
+    let refused = || Message::Fill(fill, Step::Refused(Reason::FillAborted));
+    let next = ledger.exchange.engine().applied(OTHER) + 1;
+    ledger.commit(&[from(1, next, refused()), from(2, 1, refused())]);
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
 }
 

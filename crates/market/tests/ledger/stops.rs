@@ -265,11 +265,16 @@ fn another_programs_change_of_a_key_does_not_hide_the_order_of_ones_own() {
 
 #[test]
 fn an_arriving_offer_does_not_take_what_is_offered_after_it_has_expired() {
-    for lifetime in [20, 400] {
+    // In the last case it is behind more than one commit can close.
+    for (lifetime, crowd) in [(20, 0), (400, 0), (400, 2_000)] {
         let mut s = Script::new(5, 2);
         let first = s.rest(0, sell(100, 1));
+        let end = s.now + lifetime;
+        if crowd > 0 {
+            s.flood(1, Order { expires_at: Some(end), ..Order::new(buy(1, 1), Gtc) }, crowd);
+        }
         s.cut.insert(BASE);
-        let bid = Order { expires_at: Some(s.now + lifetime), ..Order::new(buy(100, 1), Gtc) };
+        let bid = Order { expires_at: Some(end), ..Order::new(buy(100, 1), Gtc) };
         let bid = s.act(1, QUOTE, Action::Place(bid));
         s.run_for(700);
         s.cancel(0, first);

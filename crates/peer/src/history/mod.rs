@@ -1,5 +1,6 @@
 //! Certified records of the past: the recent ones in memory, and searches of the rest.
 
+mod lately_read;
 pub mod record_cache;
 pub mod repair;
 pub mod search;

@@ -5,6 +5,7 @@ use crate::Map;
 use crate::admission::Admission;
 use crate::admission::quota::Traffic;
 use crate::context::Context;
+use crate::history::lately_read::LatelyRead;
 use crate::history::record_cache::RecordCache;
 use crate::history::{WAIT, bytes_of, fetch_cost};
 use crate::outbox::Asker;
@@ -49,6 +50,8 @@ struct Search {
     /// How many commits to read, ending at that height. It grows while they are of use.
     span: u64,
     bytes_read: usize,
+    /// A commit that it has read, and that the next searches may want.
+    to_keep: Option<Box<CertifiedCommit>>,
 }
 
 /// A background job's result.
@@ -78,6 +81,7 @@ pub struct Searches {
     pub foreign: Vec<Foreign>,
     queue: FairQueue<PeerId, Search>,
     reading: Map<u64, Search>,
+    lately_read: LatelyRead,
     tokens: u64,
     /// Whether this member was, at its last turn.
     is_caught_up: bool,
@@ -97,6 +101,7 @@ impl Default for Searches {
             foreign: Vec::new(),
             queue: FairQueue::new(AT_ONCE),
             reading: Map::default(),
+            lately_read: LatelyRead::default(),
             tokens: 0,
             is_caught_up: false,
         }
@@ -136,12 +141,12 @@ impl Searches {
             next: Some(fetch.height),
             span: 1,
             bytes_read: 0,
+            to_keep: None,
         };
         if let Select::Records(_) | Select::Among(_) = search.select
             && let Some(commit) = cache.commit(fetch.group, fetch.height)
         {
-            let indices = search.shown_of(&commit.stored);
-            search.found.extend(pick(&commit, &indices));
+            search.take_from(&commit);
             // There a repeat is answered by a bare pointer, and this spares its client two more trips.
             if let Some(found) = search.found.pop_if(|_| cx.genesis.guards_accounts()) {
                 search.found = cache.with_references(&found);
@@ -156,7 +161,13 @@ impl Searches {
     /// Starts the searches whose turn has come.
     pub fn run(&mut self, cx: &mut Context, is_caught_up: bool) {
         self.is_caught_up = is_caught_up;
-        while let Some(search) = self.queue.start(cx.now.monotonic) {
+        self.lately_read.expire(cx.now.monotonic);
+        while let Some(mut search) = self.queue.start(cx.now.monotonic) {
+            if let Select::Records(_) | Select::Among(_) = search.select
+                && let Some(commit) = self.lately_read.get(search.height)
+            {
+                search.take_from(commit);
+            }
             self.history_searched(cx, Searched(search));
         }
     }
@@ -192,8 +203,11 @@ impl Searches {
         }
     }
 
-    pub fn history_searched(&mut self, cx: &mut Context, Searched(search): Searched) {
+    pub fn history_searched(&mut self, cx: &mut Context, Searched(mut search): Searched) {
         let now = cx.now.monotonic;
+        if let Some(commit) = search.to_keep.take() {
+            self.lately_read.keep(now, *commit);
+        }
         if let Some(height) = search.next.filter(|_| now < search.deadline) {
             return self.read_history(cx, search, height);
         }
@@ -252,8 +266,14 @@ impl Search {
                             record(index).is_none_or(|it| !StoredCommit::is_dropped(it))
                         });
                     }
-                    let indices = self.shown_of(&commit);
-                    self.found.extend(commit.select(&indices));
+                    if LatelyRead::takes(&commit) {
+                        let commit = Box::new(CertifiedCommit::from(commit));
+                        self.take_from(&commit);
+                        self.to_keep = Some(commit);
+                    } else {
+                        let indices = self.shown_of(&commit);
+                        self.found.extend(commit.select(&indices));
+                    }
                 }
                 self.next = None;
             }
@@ -289,6 +309,11 @@ impl Search {
             }
         }
         Searched(self)
+    }
+
+    fn take_from(&mut self, commit: &CertifiedCommit) {
+        let indices = self.shown_of(&commit.stored);
+        self.found.extend(pick(commit, &indices));
     }
 
     /// The indices that were asked for, as far as they are to be served; none if one is not kept.

@@ -80,10 +80,8 @@ fn known_issue_two_groups_that_reach_only_each_other_stop_when_their_leases_end(
     assert!(has_filled(2), "the small side has stopped");
 }
 
-/// See journal/bugs/fates-outlast-an-overload.md.
 #[test]
-#[should_panic(expected = "fates come late")]
-fn known_issue_a_client_learns_only_hundreds_of_forgotten_fates_a_second() {
+fn a_client_that_was_deaf_soon_learns_thousands_of_fates() {
     let mut plan = idle(HOP);
     let inside = plan.network.genesis.peers().collect();
     let deaf = Fault::Cut(Cut { inside, outside: None, blocks_in: false, blocks_out: true });
