@@ -33,4 +33,4 @@ A match has only the home's best 64 offers, so that one lot cannot have a book r
 
 ## Races that stay unexplained
 
-Of 100,000 fresh races, 762 needed a gtc that acts in parts, 597 a replacement that does, and 65 an order that rests across. Seed 309540 was unexplained, with edits and with cuts. An earlier 100,000 left seeds 207093, which is an expected failure, and 213491. Each has a post-only replacement that rests across the book, and none is fully traced.
+Of 100,000 fresh races, 762 needed a gtc that acts in parts, 597 a replacement that does, and 65 an order that rests across. Seed 309540 was unexplained, with edits and with cuts. An earlier 100,000 left seeds 207093 and 213491. [All three have since been mended](bugs/races-with-no-explanation.md).

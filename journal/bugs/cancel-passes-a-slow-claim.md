@@ -10,4 +10,6 @@
 
 **Tests.** In `market`: `fences::no_way_back_passes_an_order_that_had_opened_however_late_its_claim_is` and `words::a_market_that_was_founded_with_a_delay_depends_on_no_word`.
 
-**Left.** A fence gives up after 1 s. A group cannot tell a slow partner from a dead one, and a cancel must outlive the second. The order that it passes then has no answer yet, so an instant exchange could have had the cancel first.
+**A second form.** A fence gave up after 1 s, though a claim lasts 2 s. It now waits those 2 s, so a claim that comes later has failed already. An end's longest wait is still 4.5 s. The test is `fences::an_order_whose_group_is_silent_has_its_offer_or_fails_and_is_never_passed`.
+
+**Cost.** While a market's other group is down, a cancel or a short switch takes 2 s in place of 1.

@@ -26,3 +26,5 @@ A book that was also ordered by owner could skip them in one step, and write the
 
 **On real peers**, with the hold cut to 850 ms by the genesis file's timers, an ioc still filled behind 70,000 of its owner's offers. Behind 300,000, between sites, the cancel passed it.
 Its first call timed out as `unknown`, and a repeat said that nothing had filled. The cancel said that all was released. The balances and the audit agreed with both.
+
+**Tried.** [762](../762-waits-that-were-tried.md) has a hold with no limit.

@@ -10,4 +10,7 @@
 
 **Tests.** In `market`: `turns::the_first_sweep_that_fails_costs_no_other_order_its_price`.
 
-**Left.** A sweep of several groups does not wait, and nobody waits over 1.5 s. Expected to fail: `known_issue_an_order_passes_a_tie_that_outlasts_its_wait`.
+**A second form.** A sweep that ran out of time tied its offers for 2 s, and claims waited 1.5 s. They now wait 2.25 s (`nor_does_one_that_runs_out_of_time`).
+
+**Left.** A sweep of several groups does not wait, since it holds offers elsewhere. If it died instead, one key's failing sweeps could have it refused; that was not built. Expected to fail: `known_issue_a_sweep_of_several_groups_passes_a_tie`.
+A tie whose fill is in doubt is passed too, like [any granted size](order-passes-size-that-comes-back.md). It can last as long as a partition.

@@ -10,3 +10,5 @@
 Since [345](../345-the-border.md), a claim waits for a new gtc that has no answer yet only if that is large, and the claim would go over 0.1% past it.
 
 **Test.** `market` `priority::an_offer_that_takes_one_lot_on_arrival_is_not_passed_meanwhile`, `an_offer_that_a_match_holds_for_one_lot_is_not_passed_meanwhile` and `no_order_falls_between_an_offer_and_its_replacement`.
+
+**Tried.** [762](../762-waits-that-were-tried.md) has a wait for every such order, which has lines refused. Expected to fail: `turns::known_issue_an_ioc_passes_a_slightly_better_order_that_is_still_claiming`.

@@ -6,4 +6,6 @@
 
 **Test.** `market` `overtaking::known_issue_two_keys_hold_up_a_side_of_a_market_by_trading_small_offers`.
 
+**Tried.** [Giving up the place](../762-waits-that-were-tried.md) lets later claims pass.
+
 **Weighed, and not built.** Ending an ioc's further fills once others have waited 1 s. A one-lot order could then cut anyone's large order short, and a gtc, which must stay fillable, would hold the line as before.

@@ -13,5 +13,13 @@ A replacement that is older than all ahead of it is now served out of turn in th
 
 **With a fence**, which [every market now has](../600-every-market-is-fenced.md), the ring of [290](../290-who-may-go-before-a-claim-that-waits.md) cannot form: each old offer stays until the other side's earlier ioc has come (`no_ioc_passes_one_of_two_replacements_that_wait_for_each_other`).
 
-**Left.** In about 1% of races in which both sides replace and cross, some order still comes between an offer's end and its replacement, as between a cancel and a new order. Traces show two ways: a ring of two replacements' own claims, and an ioc replacement that takes an order which rested after its old offer had closed.
+**In races** about 1% still had such a gap. Traces showed three ways, which `instant` now tests by their seeds:
+
+| Cause | Fix |
+|---|---|
+| Two replacements closed their old offers in one order, and were served in the other. | An edit's end also waits for earlier orders that meet its new price. |
+| An order missed the old offer, came to rest, and was taken by the replacement. | A new order that meets a place claims, and waits for an ioc replacement too. |
+| A replacement's claim was served after answers that came behind it. | It is served as it comes, and waits for no new gtc. |
+
+**Left.** In about one race of 5,000, a replacement's claim stands behind another, and then takes a gtc that missed its old offer.
 The expected failure is `instant::known_issue_an_order_falls_between_an_offer_and_its_replacement`.

@@ -10,6 +10,6 @@
 | A replacement, after a cut of over a second | A match heeded a claim for only 1 s. | It does for all the claim's time, where there can be no ring (M2). | `a_match_heeds_a_claim_for_as_long_as_that_can_wait` |
 
 **Left.** In a ring the later order must go first. [415](../415-how-long-a-match-heeds-a-claim.md) has the proof, and the cases that are taken for a ring and have none.
-A new order claims behind the waiter (M9), so as a rule only a replacement gets past. With a fence, which [every market now has](../600-every-market-is-fenced.md), that ring cannot form (`no_replacement_is_matched_before_a_claim_that_its_fence_follows`). A sweep that one group grants is heeded like any claim.
-A ring through a kept place can still form, and stands for over a second: `instant::known_issue_a_ring_through_a_place_and_a_match_stands_for_a_second`. So is `known_issue_a_replacement_is_matched_before_a_sweep_of_several_groups` expected to fail. Heeding every order for 3.5 s was tried again, and had a line refused in 2 of 6,000 small races, where none is now. Without a fence,
+A new order claims behind the waiter (M9), so as a rule only a replacement gets past. With a fence, which [every market now has](../600-every-market-is-fenced.md), that ring cannot form (`no_replacement_is_matched_before_a_claim_that_its_fence_follows`). A sweep is heeded like any claim (`turns::no_replacement_is_matched_before_a_sweep_of_several_groups`).
+A ring through a kept place stood for over a second. A new order now claims behind a place, and none of 10,000 races stalls (`instant::no_new_order_rests_unasked_beside_a_place_and_so_closes_a_ring`). Heeding every order for 3.5 s was tried again, and had a line refused in 2 of 6,000 small races, where none is now. Without a fence,
 `a_ring_through_a_match_ends_with_the_trades_of_the_only_order_that_fits` holds the ledger to the proof's order.

@@ -8,7 +8,4 @@
 
 **Test.** `jams::takers_are_served_again_within_ten_seconds_of_a_surge`, in `market`. It counts `contended` as a failure.
 
-**Left.** A cross still clears at 1,024 trades a round trip, so recovery takes longer on slower links. With 350 ms each way, 2,732 of 13,353 takers fail later than 10 s after the surge. That is expected to fail: `known_issue_on_slower_links_a_surges_cross_takes_over_ten_seconds_to_clear`.
-On real peers, on a very busy machine, the first case still fails. Fills aborted for 13 s after the surge, the cross that they left took 6 s more to clear, and then nobody was refused.
-
-**Tried.** Keeping a match wide after an abort, and also counting the gtcs that rest because they cannot claim. Neither changed that figure. Several matches at a time were not built: a later one would pass what an earlier one gives back.
+**The rest.** On slower links takers still failed after 10 s. [761](../761-what-feeds-a-jam.md) has three more causes, and their fixes. The tests are `so_they_are_on_slower_links` and `a_cross_of_thirty_thousand_trades_clears_within_ten_seconds`.

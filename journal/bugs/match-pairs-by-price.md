@@ -11,3 +11,5 @@
 **Tests.** In `market`: `turns::a_match_gives_an_offer_to_the_first_order_that_crossed_it`.
 
 **Left.** Expected to fail: `turns::known_issue_a_match_has_only_the_homes_best_64_offers` and `instant::known_issue_a_claim_takes_an_order_that_has_rested_across_an_unheard_one`. 601 says why.
+
+**Tried.** [762](../762-waits-that-were-tried.md) has wider matches.

@@ -11,3 +11,5 @@
 **Tests.** In `market`: `jams::one_keys_replacements_have_no_others_refused`.
 
 **Left.** Two or more keys whose replacements do trade, or one such key while another trader has a place. Expected to fail: `known_issue_several_keys_whose_replacements_trade_have_anothers_refused`.
+
+**Tried.** [762](../762-waits-that-were-tried.md) has a place for every owner.

@@ -26,3 +26,5 @@ Late retries now cede to an older sweep ([406](../406-the-oldest-rival-gets-an-a
 | A home's line waits 3 s and not 1 s (built, and undone) | 8 of 12,000 contests had no winner, which is no better |
 | Makers keep a sweep's precedence from its first attempt on | One whose group is cut off would keep its offers from rivals past their 3 s |
 | The oldest may queue in a sheltered market | A besieger's sweeps would age by their retries, and pass the waiters |
+
+**Tried.** [762](../762-waits-that-were-tried.md) has a run of the last way.

@@ -11,3 +11,5 @@
 **Test.** Expected to fail: `market` `ending_limits::known_issue_a_crossing_replacement_that_never_trades_holds_up_later_takers`.
 
 **Narrowed.** A place whose limit reaches no offer [now holds up nobody](../602-places-have-prices.md), and a fence makes the wait one round trip. One that does cross must hold later takers, or a member could jump it.
+
+**Tried.** [762](../762-waits-that-were-tried.md) has a fix for this form, which a second key gets round. No place can be told from one that will trade until the earlier claims on its old offer have come.

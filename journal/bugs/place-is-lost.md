@@ -10,4 +10,6 @@
 
 **Tests.** In `market`: `turns::a_replacement_has_a_place_or_is_refused_and_one_key_cannot_have_them_all`.
 
-**Left.** A place still lapses after 1.5 s. Letting it last had 4,057 of 9,670 other takers refused ([602](../602-places-have-prices.md)). Expected to fail: `known_issue_a_place_lapses_while_its_order_still_waits`.
+**Two more forms.** A place lapsed after 1.5 s, and a replacement that came to cross only later had none. [760](../760-a-place-for-every-edit.md) mends both. The tests are `a_place_lasts_for_as_long_as_its_order_waits`, `a_replacement_that_comes_to_cross_has_a_place` and the one after it.
+
+**Left.** An edit that is admitted while the other group is out of reach has no place. That has no test.

@@ -21,7 +21,7 @@ More messages do not help, since some message is the last before a certificate e
 
 None is possible. A side that holds a quorum of the groups ends its fills within 10 s, and the rest show theirs as in doubt until they reach a partner or a quorum. A network of two or three assets needs witness groups.
 A gtc that claims only because it is beyond the border (M9) is in such a fill too. Its group cannot know that it crosses nothing, since the other may have just taken an offer that it does cross.
-It could first only ask, as a post-only order does, and claim afterwards. That was not built: every gtc that meets an unheard offer would lose a round trip, and its turn to any claim in between.
+It could first only ask, as a post-only order does, and claim afterwards. That [was tried](../762-waits-that-were-tried.md): a gtc that meets an unheard offer then loses it to any claim in between (`border::a_gtc_that_meets_an_unheard_offer_has_it_before_a_later_order`).
 
 ## Cost
 

@@ -1,0 +1,11 @@
+# A short cut has takers refused
+
+**Found by** the loads of [415](../415-how-long-a-match-heeds-a-claim.md). It is open.
+
+**How it shows.** A busy group hears nothing for 1.5 s, and 357 of 2,169 takers fail. With 1.1 s none does.
+
+**Cause.** The next probe and the repair take the rest of a fill's 2 s. The home also gives up the claims behind a late gtc's, since they would pass it.
+
+**Tried.** [A longer deadline](../762-waits-that-were-tried.md).
+
+**Test.** Expected to fail: `market` `jams::known_issue_a_cut_of_a_second_and_a_half_has_takers_refused`.
