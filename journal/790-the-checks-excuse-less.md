@@ -21,7 +21,7 @@ The checker already fetched every commit, and kept only the admissions. It now k
 | `private` for an old repeat | After 20 s | After that network's own retention. |
 | The simulator's first lease | A client that reached no panel | Only one that may reach no more than half of the groups. |
 | The ledger's judge of passing | It dated an order by its own claim. | By its receipt. |
-| `replay_processes` | 1% of cancels left out | None, as at the release. That form once failed at a load of 250 on 32 cores. |
+| `replay_processes` | 1% of cancels left out | None, as at the release. That form raced: on four busy cores 26 cancels of 1,618 actions were left out, which is over 1% too. A cancel that meets its order's wait for room is now sent, as a real client's is. One of a refused order still fails the test. |
 | Three times the best rate | Its check of recovery never ran. | That is an expected failure of its own, and the promised 2 s for a refusal is asserted. |
 
 The new checks are that no order comes up short of what was free, lists of orders are whole, reasons and escrows are true, and every fill and action ends. Each fails on a doctored record, in the checker's `steps` tests.
@@ -36,6 +36,7 @@ The guess was that a member's fault would fail the stricter checks. It did not: 
 | A switch that waits for a fence which really is unanswered | [Two promises conflict](621-a-switch-and-the-orders-around-its-time.md). |
 | Doubt, late switches and slow answers, while any whole group is out | They can wait for a fill with any group. |
 | An offer that another fill holds, or that has no answer yet; a claim that queued | The first two are known issues. The third chose its offers when it queued. |
+| A claim that takes an offer which gives way, ahead of an older order of its side | No match takes such an offer (O6). The audit excuses it too, though M6 has no such exception. |
 | The simulator's stalls, racers' waits, wrong clocks and certificates | Unchanged since [681](681-the-simulator-excuses-only-outages.md). |
 | Signing twice, if only an absent member heard the first | [A known issue](bugs/kb6-snapshot-signs-twice.md). |
 | The audit, on censorship and open fills | History has no inputs, and a running network always has open fills. The checker now judges needless refusals and open fills. |

@@ -19,6 +19,9 @@ fn eventually(holds: impl Fn() -> bool) {
     }
 }
 
+/// Otherwise a cancel races its order's wait for room.
+const EVERY_LINE: &str = "--send-early-cancels";
+
 #[test]
 fn four_hosts_share_a_trace_its_faults_and_its_audit() {
     let trace = "gen:assets=3,traders=400,rate=200,seconds=3,races=hundred,fault=wipe";
@@ -27,7 +30,10 @@ fn four_hosts_share_a_trace_its_faults_and_its_audit() {
     let runs = ["0", "1", "2", "3"].map(|index| {
         let hosts = "--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4";
         let run = Run::new();
-        (run.start(trace, &[hosts, "--host-index", index, "--meeting-port", &port]), run)
+        (
+            run.start(trace, &[hosts, EVERY_LINE, "--host-index", index, "--meeting-port", &port]),
+            run,
+        )
     });
     let runs = runs.map(|(child, run)| (child.wait_with_output().unwrap(), run));
     for (output, run) in &runs {
@@ -49,7 +55,8 @@ fn a_fragile_host_that_dies_rejoins_and_its_traders_lose_no_answer() {
     let runs = [(); 4].map(|()| Run::new());
     let start = |index: usize, more: &[&str]| {
         let (hosts, own) = ("--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.5", index.to_string());
-        let flags = [hosts, "--fragile=3", "--host-index", &own, "--meeting-port", &port];
+        let flags =
+            [hosts, EVERY_LINE, "--fragile=3", "--host-index", &own, "--meeting-port", &port];
         runs[index].start(trace, &[&flags, more].concat())
     };
     let mut hosts = [0, 1, 2, 3].map(|index| start(index, &[]));

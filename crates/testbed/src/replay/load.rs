@@ -37,6 +37,7 @@ pub struct Load<'a> {
     pub start: Instant,
     /// The least time between two sends, unless it follows the waits.
     pub batch: Option<Duration>,
+    pub sends_early_cancels: bool,
     /// How long to wait for answers after the trace has ended.
     pub patience: Duration,
     /// How many markets' books each client follows.
@@ -210,7 +211,9 @@ impl Sender<'_> {
             return Outcome::default();
         };
         if let Action::Cancel { order } = action {
-            if let Some(tag) = self.driver.core().withdraw(order) {
+            if !self.load.sends_early_cancels
+                && let Some(tag) = self.driver.core().withdraw(order)
+            {
                 let cause = self.driver.core().cause_of_crowd(order.group);
                 self.not_sent(order, tag, cause, now_us);
             }

@@ -87,6 +87,9 @@ pub struct Args {
     /// default it is a sixteenth of the recent mean wait, from 1 to 8 ms.
     #[arg(long, value_name = "MS")]
     pub batch_ms: Option<u16>,
+    /// Send a cancel even if its order still waits for room. By default both are then left unsent.
+    #[arg(long)]
+    pub send_early_cancels: bool,
     /// How long to wait after the trace for the last answers, and then for the network to settle.
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     pub patience: u16,
@@ -303,6 +306,7 @@ impl<'a> Replay<'a> {
             genesis,
             start: start.instant,
             batch: self.args.batch_ms.map(|ms| Duration::from_millis(ms.into())),
+            sends_early_cancels: self.args.send_early_cancels,
             patience: self.patience(),
             follow: self.args.follow,
         };
