@@ -8,6 +8,6 @@
 
 **Cause.** The first try's amount was compared with the repeat's as the successor rounds it.
 
-**Fix.** The repeat's amount is rounded by the first try's market for that comparison.
+**Fix.** The repeat's amount is rounded by the first try's market for that comparison. A repeat that is below one of the successor's steps used to raise `InvalidOrder`. It now gets `MayHaveRun` if its client id is held, as in Python.
 
 **Test.** `test_a_market_orders_repeat_is_rounded_as_its_first_try_was`.

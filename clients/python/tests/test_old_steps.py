@@ -5,6 +5,8 @@ from contextlib import aclosing
 from decimal import Decimal as D
 from typing import Any
 
+import ccxt
+import pytest
 from conftest import Dev, NewTrader, ccxt_config
 from liar import Liar
 from test_listings import BTC, EUR, configs, decide
@@ -31,6 +33,10 @@ async def test_a_market_orders_repeat_is_rounded_as_its_first_try_was(
     relist(dev, "0.0025", 20)
     again = await buy()
     assert (again["id"], again["filled"]) == (first["id"], first["filled"])
+    relist(dev, "0.1", 20)
+    with pytest.raises(ccxt.BaseError) as raised:
+        await buy()
+    assert isinstance(raised.value.__cause__, harbourline.MayHaveRun)
 
 
 async def test_a_watch_sizes_an_old_orders_reduction_by_its_own_market(

@@ -39,9 +39,18 @@ from ..results import (
     Ticker,
     Unpriced,
 )
-from ..wire import Reason
+from ..wire import Reason, Side
 from . import freqtrade
-from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
+from .arguments import (
+    ORDER_PARAMS,
+    BelowOneStep,
+    Params,
+    accept,
+    decimal,
+    meant,
+    order_options,
+    rounded,
+)
 from .connection import Connection
 from .errors import translated
 from .named_edits import NamedEdits, payer
@@ -279,7 +288,7 @@ class Calls(Connection):
 
     async def _try(self, orders: Sequence[Json]) -> list[Order | HarbourlineError]:
         client = self._signer
-        requests = [await self._request(self._market(it["symbol"]), it) for it in orders]
+        requests = [await self._present_request(it) for it in orders]
         results = await client._create(requests)
         for n, (order, request, result) in enumerate(zip(orders, requests, results, strict=True)):
             if order["type"] == "market" and isinstance(result, DuplicateId):
@@ -290,6 +299,17 @@ class Calls(Connection):
                 is_new = result.reason is Reason.ZERO_AMOUNT
                 results[n] = Refused(result.id, Reason.NOT_ENOUGH_OFFERED) if is_new else result
         return results
+
+    async def _present_request(self, order: Json) -> OrderRequest:
+        """A first try may have fitted the finer steps of an earlier market."""
+        market = self._market(order["symbol"])
+        try:
+            return await self._request(market, order)
+        except BelowOneStep:
+            name = order_options(order.get("params") or {}).get("client_id")
+            if name and market.since and order["side"] in ("buy", "sell"):
+                await self._signer._unless_held(name, market, Side(order["side"]))
+            raise
 
     async def _as_first_rounded(self, order: Json, used: DuplicateId) -> Order | HarbourlineError:
         """Its first try may have had the steps of an earlier market, where no order can now run."""
