@@ -14,6 +14,6 @@
 |---|---|
 | Bar nothing | The first version did so. After a restart, 7 of 10 orders that were not found then traded. |
 | Wait until no try can be admitted | Each answer of "not found" takes the admit window of 2 minutes, four times the default timeout. |
-| Have the live program sign again | The order runs after the other was told that it never would, and has placed it anew. |
+| Have the live program sign again | The order runs after the other was told that it never would, and has placed it anew. [Built](../732-sparing-a-barred-try.md), and run with a refused order as the bar: two orders in 5 runs of 5. |
 
 **Test.** `test_known_issue_asking_spares_an_order_that_another_program_is_sending` is expected to fail. A program's own order is spared while it is being sent.

@@ -13,3 +13,15 @@ A refusal is still an error in a founding asset, in one that the call names, and
 **Limit.** A group gives the same refusal to a revoked key as to an unknown one. A program that starts after its key was revoked in a newcomer alone therefore got the warning, and no error. For stops that is [since fixed](stop-passes-over-a-revoked-key.md).
 
 **Test.** `a_key_that_was_granted_before_an_asset_joined_goes_on_without_it`, and `clients/python/tests/test_coverage.py`.
+
+## What is left is no bug
+
+A key's balances over all assets leave out a newcomer in which it was revoked.
+
+| Promise | Why it holds |
+|---|---|
+| A call over all assets covers each or fails, but a newcomer where the key has no grant is left out, and named (L8) | It has none there, and the asset is named. No balance of it is shown, not even zero. |
+| A revoked key does nothing, and a private account is served only to its keys | To tell this key from a stranger's would serve a fact about the account to a key that may not read it. |
+| After a stop, no earlier order rests | A read stops nothing. |
+
+A stop by a key whose revocation format 5 had forgotten also leaves that asset out, and names it. The imported rows are then the same as for a key that was never granted there, whose stop must go on.

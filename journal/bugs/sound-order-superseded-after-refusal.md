@@ -23,3 +23,8 @@ A try that cites the refusal runs, whatever its clock, and `prepare --time` dema
 Within one return trip no rule can tell the two tries apart, for the reason above. Such a try is told `refused_meanwhile`, which is true of both ([entry 232](../232-what-a-barred-try-is-told.md)).
 
 **Test.** In `test_refused_retry.py`, `test_an_order_that_is_surely_later_than_another_programs_refusal_runs` and the one before it.
+
+## What stays open
+
+The refusal itself. Both ways to spare such a try were built, and each placed an order twice in 5 runs of 5. [Entry 732](../732-sparing-a-barred-try.md) has the proof that any must.
+The expected failure is `known_issue_a_try_that_follows_a_refusal_within_one_trip_is_refused`.

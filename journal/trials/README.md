@@ -184,3 +184,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `scheduling/` changes how peers are scheduled every 3 s of one replay, and compares the arms ([427](../427-what-a-hubs-host-waits-for.md)).
 
 `intents.patch` applies to `8d01aaad`. Two members note each vote before it is sent ([747](../747-announcing-each-vote.md)).
+
+`sparing-a-barred-try`, `copying-a-switch` and `citing-a-mark` are failed fixes from format 6. The entries that link them have their results.

@@ -491,3 +491,21 @@ fn known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived() {
     assert!(is_followed(true));
     assert!(is_followed(false), "the first try stays open");
 }
+
+#[test]
+#[should_panic(expected = "a try that was signed after the refusal is barred")]
+fn known_issue_a_try_that_follows_a_refusal_within_one_trip_is_refused() {
+    let outcome = |has_heard: bool| {
+        let mut s = Script::new(2, 1);
+        let known = new_try(&mut s, quote(9));
+        let refused = new_try(&mut s, unfunded());
+        assert_eq!(outcome_of(&mut s, &refused), Err(Reason::InsufficientFunds));
+        let mut later = new_try(&mut s, quote(9));
+        if !has_heard {
+            (later.stamp, later.seen) = (known.stamp, known.seen);
+        }
+        outcome_of(&mut s, &later)
+    };
+    assert_eq!(outcome(true), Ok(0));
+    assert_eq!(outcome(false), Ok(0), "a try that was signed after the refusal is barred");
+}
