@@ -307,12 +307,20 @@ fn an_edit_that_leaves_out_the_price_does_not_pass_for_a_repeat_once_its_order_i
         serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
     };
     let old = as_bob("buy BTC/EUR 1 100")["id"].take();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        prune_eur(&api, &Client::connect(api.genesis.clone(), Default::default()).unwrap()).await
-    });
+    let prune = || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            prune_eur(&api, &Client::connect(api.genesis.clone(), Default::default()).unwrap())
+                .await
+        });
+    };
+    prune();
     let edit = format!("edit {} --size 2 --client-id a", old.as_str().unwrap());
     let first = as_bob(&format!("{edit} --price 200"));
     assert_eq!(as_bob(&format!("{edit} --price 200"))["repeat"], true);
-    let other = as_bob(&edit);
+    // While any peer still serves the old order, the two are told apart.
+    let is_gone = |said: &serde_json::Value| said["status"] != "client_id_used";
+    let began = std::time::Instant::now();
+    let rounds = (0..).take_while(|round| *round < 20 || began.elapsed().as_secs() < 300);
+    let other = rounds.inspect(|_| prune()).map(|_| as_bob(&edit)).find(is_gone).unwrap();
     assert_eq!((other["status"].as_str(), &other["id"]), (Some("pruned"), &first["id"]), "{other}");
 }
