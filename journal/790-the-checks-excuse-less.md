@@ -26,7 +26,9 @@ The checker already fetched every commit, and kept only the admissions. It now k
 
 The new checks are that no order comes up short of what was free, lists of orders are whole, reasons and escrows are true, and every fill and action ends. Each fails on a doctored record, in the checker's `steps` tests.
 
-The guess was that a member's fault would fail the stricter checks. It did not: 39 runs on real peers passed, most of them two or three at a time on four cores.
+The guess was that a member's fault would fail the stricter checks. It did not: 39 runs on real peers passed, most of them two or three at a time on four cores. One at a load of 200 on 32 cores failed them, and three older limits of 10 s too.
+
+One check lets more pass. J9 now ends a replacement that has lost its place as `contended`, with nothing placed, and that failed one run of six. The checker accepts it only if a fill still held the old offer, or it had waited 750 ms.
 
 ## Still excused
 

@@ -6,6 +6,9 @@ use crate::log::Event;
 use crate::signing::is_usable;
 use crate::wire::{Action, Cause, Id, Order, Reason, Record};
 
+/// A replacement that has waited this long may have lost its place in line (J9).
+const SHORTEST_PLACE_MS: u64 = 750;
+
 fn closed_by(view: &View, order: Id) -> Option<Cause> {
     match view.acts.get(&order)?.close()?.record {
         Record::Closed { cause, .. } => Some(cause),
@@ -97,10 +100,13 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
         require!(tally, is_known, "{id:?} was placed, though it was told {told:?}");
         return;
     }
+    let waited =
+        answer.time.saturating_sub(act.admission.map_or(act.sent_us() / 1000, |it| it.time));
     let has_cause = match answer.record {
         Record::Completed { filled: 0, resting: 0, reason: Some(Some(reason)), .. } => match reason
         {
             Reason::InDoubt => reserved > 0,
+            Reason::Contended => reserved > 0 || waited >= SHORTEST_PLACE_MS,
             Reason::AlreadyFilled => counted >= limit.lots,
             Reason::Expired => order.expires_at.is_some_and(|time| time <= answer.time),
             Reason::Stopped => view.acts.values().any(|it| may_stop(it, act)),
