@@ -28,6 +28,8 @@ The new checks are that no order comes up short of what was free, lists of order
 
 The guess was that a member's fault would fail the stricter checks. It did not: 39 runs on real peers passed, most of them two or three at a time on four cores. One at a load of 200 on 32 cores failed them, and three older limits of 10 s too.
 
+The first probe hashed 1 MB between sleeps, and saw no stall while three networks shared four cores. Commits there came 300 ms apart, and one fill aborted in one run of twelve, which failed it. The probe now spins for 15 ms, and reports getting under a third of a core.
+
 One check lets more pass. J9 now ends a replacement that has lost its place as `contended`, with nothing placed, and that failed one run of six. The checker accepts it only if a fill still held the old offer, or it had waited 750 ms.
 
 ## Still excused
