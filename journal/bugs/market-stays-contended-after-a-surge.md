@@ -8,4 +8,7 @@
 
 **Test.** `jams::takers_are_served_again_within_ten_seconds_of_a_surge`, in `market`. It counts `contended` as a failure.
 
-**The rest.** On slower links takers still failed after 10 s. [761](../761-what-feeds-a-jam.md) has three more causes, and their fixes. The tests are `so_they_are_on_slower_links` and `a_cross_of_thirty_thousand_trades_clears_within_ten_seconds`.
+**A second fix.** On slower links takers still failed after 10 s. [761](../761-what-feeds-a-jam.md) has three more causes, and their fixes. The tests are `so_they_are_on_slower_links` and `a_cross_of_thirty_thousand_trades_clears_within_ten_seconds`.
+
+**Left.** Real peers on a very busy machine showed no gain. Two of four runs still refused takers after 10 s, where the program before 761 did so in none of three. That is not traced.
+The ledger fails on links of 550 ms: `known_issue_on_the_slowest_links_a_market_stays_contended_after_a_surge`.

@@ -63,6 +63,12 @@ fn so_they_are_on_slower_links() {
 }
 
 #[test]
+#[should_panic(expected = "takers failed")]
+fn known_issue_on_the_slowest_links_a_market_stays_contended_after_a_surge() {
+    assert_recovers_from_a_surge(550);
+}
+
+#[test]
 fn replacements_that_cross_have_no_other_takers_refused() {
     let (sent, failed) = unserved(
         "assets=2,traders=20000,rate=8000,seconds=10,resting=10000",
