@@ -12,5 +12,7 @@ The date is the latest that the group's time can be: its last answer's time, plu
 
 A switch is due at its date plus its span, but no later than with no date. Nor does a date bring an armed switch forward. Otherwise a held renewal could undo another program's later one, and fire the switch of a live account.
 
-**Cost.** 8 bytes in an arming. One that takes longer than its span to arrive fires at once, unless the switch is armed for later. If the group's time leaps between a client's last answer and its arming, the leap counts against the span.
+At first a date also counted when no switch was armed. That [left quotes with no switch](bugs/arming-succeeds-already-spent.md), so now it counts only in a renewal.
+
+**Cost.** 8 bytes in an arming. If the group's time leaps between a client's last answer and its arming, the leap counts against the span.
 The audit keeps two bounds for a switch's time. They differ only if a dated setting follows one that history has dropped (K9).

@@ -89,7 +89,7 @@ impl Replay {
         let before = match switch.due.filter(|_| switch.is_armed) {
             _ if is_unknown => [0, Millis::MAX],
             Some(due) => [due, switch.due_by],
-            None => [0, 0],
+            None => [Millis::MAX; 2],
         };
         let [due, due_by] = before.map(|before| {
             let by_date = date.filter(|_| has_dates).unwrap_or(self.time).saturating_add(after_ms?);

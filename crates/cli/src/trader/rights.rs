@@ -26,7 +26,7 @@ pub struct RightsOptions {
     /// Let it withdraw any amount to the issuer's reserve
     #[arg(long)]
     may_withdraw: bool,
-    /// Let it transfer this much to anyone in each day by UTC, such as EUR=5000; may be repeated
+    /// Let it transfer this much to anyone in any 24 hours of the clock, such as EUR=5000; may be repeated
     #[arg(long, value_name = "ASSET=AMOUNT")]
     daily_limit: Vec<String>,
     /// Let it neither place nor cancel, so that it can lose no more than its daily limit

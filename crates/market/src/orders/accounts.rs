@@ -127,8 +127,10 @@ impl Exchange {
 
         let account = self.enter_for_setting(party, false, out)?;
         // One that was held up gains no time by that, and takes none from a renewal that has passed it.
-        let by_date = date.zip(after_ms).map_or(Millis::MAX, |(date, after)| {
-            date.saturating_add(after).max(self.switch_due(account).unwrap_or(0)).max(self.cx.now)
+        // With no switch armed it puts off nothing, and must not be spent when it is acknowledged.
+        let renewal = date.zip(after_ms).zip(self.switch_due(account));
+        let by_date = renewal.map_or(Millis::MAX, |((date, after), before)| {
+            date.saturating_add(after).max(before).max(self.cx.now)
         });
         let due = due.map(|due| due.min(by_date));
         due.map_or(Ok(()), |_| self.room_for_firing(account))?;

@@ -262,12 +262,28 @@ fn nor_does_it_undo_another_programs_later_renewal() {
     let mut s = Script::new(2, 1);
     let offer = s.rest(0, sell(9, 1));
     let held = dated_switch(&mut s, 5_000);
-    s.run_for(6_000);
+    s.run_for(3_000);
     s.session = Some(2);
+    s.act(0, BASE, switch(5_000));
+    s.run_for(3_000);
     let (due, timely) = (s.now + 5_000, dated_switch(&mut s, 5_000));
     for renewal in [timely, held] {
         let id = s.submit(0, &renewal);
         assert_eq!(s.outcome(id), Ok(0));
     }
     assert_eq!(fires_at(&mut s, offer), due);
+}
+
+#[test]
+fn a_dated_arming_that_finds_no_switch_armed_has_its_whole_span() {
+    let mut s = Script::new(2, 1);
+    let held = dated_switch(&mut s, 5_000);
+    s.run_for(6_000);
+    let id = s.submit(0, &held);
+    assert_eq!(s.outcome(id), Ok(0));
+    let offer = s.rest(0, sell(9, 1));
+    s.run_for(4_900);
+    assert_eq!(s.closed(offer), None);
+    s.finish();
+    assert!(s.closed(offer).is_some(), "the quote has no switch");
 }
