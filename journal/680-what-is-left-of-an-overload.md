@@ -22,7 +22,48 @@ The last two columns were run after groups had stopped guessing their commits, a
 
 So with processors to spare, none of these faults costs a fill. Close to capacity they do, and **the loss goes on for as long as the load does**. That much is a fault. Nine in ten of those takers were let in and then failed in the ledger, so brokers shed too little.
 The suspect is the brokers' allowance for a slow spell, which lets answers be 1 s late for 30 s, where a fill has only 2 s. The windows' floors also weigh more here than on real peers, which are far faster.
-It is open, and `drill/strain.rs` has an expected failure for each fault. No real peers were run for this, since the machine was shared.
+It is open, and `drill/strain.rs` has an expected failure for each fault.
+
+## Shedding more, which failed
+
+The same scene ran until 20 s after the fault, at 300 kB a second. A cell has the takers that got no fill, and in brackets those among the last 400.
+
+| Brokers' windows | A pause | A stall |
+|---|---|---|
+| As they are | 354 (0) | 1,334 (207) |
+| No allowance for a slow spell | 371 (0) | 1,150 (34) |
+| Nor one for chance | 426 (23) | 860 (114) |
+| The usual rate is forgotten in 3 s, not 30 | 372 (27) | 1,263 (152) |
+| Halved by each answer that took over 2 s | 501 (53) | 848 (51) |
+| The same at 1.4 s | 555 (109) | 1,341 (319) |
+| The same at 1 s | 392 (30) | 1,293 (271) |
+| At 1.4 s, with no allowance for chance | 86 (0) | 346 (2) |
+
+So the suspect was wrong: without the slow spell, about as much is lost. Only the last row helps, which points at the floor of 10 orders for each of 24 brokers. That is 2.4 s of this load.
+It was not kept. At 290 kB a second it lost 30 takers with no fault, where today's windows lose none. Its fixed 1.4 s would also narrow every window on a slow link.
+
+## The same faults on real peers
+
+48 peers ran on one 32-core machine, at three sites 80 ms apart, with 24,000 offers and cancels a second. That took about a third of the cores, so it is not the most that they hold.
+
+```sh
+harbourline trace --seed 6301 --assets 12 --traders 200000 --resting 50000 --rate 24000 --seconds 16 --window-at 3 --window 6 TROUBLE -o trace.jsonl
+harbourline replay trace.jsonl --as-founded --sites 3 --site-delay-ms 40 --dir run --report report.json
+```
+
+Each cell has the range of three runs, in ms.
+
+| Trouble | | Format 5 | `c1578ce7` |
+|---|---|---|---|
+| `--fault pause --victims each-group` | Takers' p99 during it | 700 to 814 | 743 to 994 |
+| | Just after | 520 to 554 | 612 to 691 |
+| | The slowest, sent just before | 1,626 to 1,896 | 1,823 to 2,302 |
+| `--fault kill --victims two-percent` | Takers' p99 while it catches up | 483 to 501 | 589 to 626 |
+| `--sweep-rate 20` | Takers' p99 | 483 to 493 | 677 to 919 |
+| | Lone sweeps' p50 | 578 to 584 | 767 to 805 |
+
+In all 18 runs, none of 53,121 takers was refused but for lack of offers. All 84 lone sweeps filled, and so did one in each of 37 sets of rivals.
+So with cores to spare, neither format shows the refusals, lost sweeps or waits of 15 s that 40 two-core machines did.
 
 ## Tried, and not kept
 
