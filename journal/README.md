@@ -344,3 +344,15 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 721 [A second reading of format 6's tests](721-a-second-reading-of-format-6s-tests.md)
 - 722 [History that was once public](722-history-that-was-once-public.md)
 - 725 [A second reading of proofs and changed checks](725-a-second-reading-of-proofs-and-changed-checks.md)
+- 730 [Who may end an own offer](730-who-may-end-an-own-offer.md)
+- 731 [A switch counts from its date](731-a-switch-counts-from-its-date.md)
+- 732 [Sparing a try that a refusal has barred](732-sparing-a-barred-try.md)
+- 745 [Three votes for a checkpoint](745-three-votes-for-a-checkpoint.md)
+- 746 [What a peer must learn at its start](746-what-a-peer-must-learn-at-its-start.md)
+- 747 [Announcing each vote](747-announcing-each-vote.md)
+- 760 [A place for every edit, which never lapses](760-a-place-for-every-edit.md)
+- 761 [What fed the jam after a surge](761-what-feeds-a-jam.md)
+- 762 [Waits and refusals that were tried, and left out](762-waits-that-were-tried.md)
+- 775 [A group books room on the panel](775-booking-room-on-the-panel.md)
+- 790 [The checks excuse less](790-the-checks-excuse-less.md)
+- 791 [A second reading of the tests that were loosened before `d29a487`](791-a-second-reading-of-loosened-tests.md)

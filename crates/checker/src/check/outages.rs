@@ -23,6 +23,13 @@ impl Outages {
             Event::Outage(it) if it.groups.is_empty() || it.groups.iter().any(is_hit) => {
                 Some((it.from_ms, it.to_ms))
             }
+            // Two groups that are parted still reach all others.
+            Event::Fault { kind, peers, .. }
+                if kind == "TwoGroupsParted"
+                    && !peers.iter().all(|peer| is_hit(&((*peer / 4) as u16))) =>
+            {
+                None
+            }
             Event::Fault { peers, from_ms, to_ms, .. }
                 if peers.iter().filter(|peer| is_hit(&((*peer / 4) as u16))).count() > 1 =>
             {

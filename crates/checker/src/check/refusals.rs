@@ -106,7 +106,7 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
         Record::Completed { filled: 0, resting: 0, reason: Some(Some(reason)), .. } => match reason
         {
             Reason::InDoubt => reserved > 0,
-            Reason::Contended => reserved > 0 || waited >= SHORTEST_PLACE_MS,
+            Reason::Contended => waited >= SHORTEST_PLACE_MS,
             Reason::AlreadyFilled => counted >= limit.lots,
             Reason::Expired => order.expires_at.is_some_and(|time| time <= answer.time),
             Reason::Stopped => view.acts.values().any(|it| may_stop(it, act)),

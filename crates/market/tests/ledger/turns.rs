@@ -150,27 +150,34 @@ fn a_replacement_has_a_place_or_is_refused_and_one_key_cannot_have_them_all() {
 }
 
 /// The old offer's end waits for an order that needs a round trip for each 1,024 offers.
+fn held_edit_fills(ahead: usize, is_cancel: bool) -> Result<Lots, Reason> {
+    let mut s = Script::on(with_delay((2, 4), FENCED), crate::harness::Conditions::CALM, 1);
+    s.flood(0, Order::new(sell(100, 1), Gtc), ahead);
+    let bid = s.rest(0, buy(50, 1));
+    let old = s.rest(1, sell(100, 1));
+    s.conditions.delay_ms = (200, 200);
+    s.place(2, buy(100, ahead as Lots), Ioc);
+    let new = s.act(1, BASE, crate::endings::replacing(old, sell(50, 1), Ioc));
+    s.run_for(5);
+    let later = if is_cancel { s.cancel(0, bid) } else { s.place(3, sell(50, 1), Ioc) };
+    assert!(s.outcome(later).is_ok());
+    s.finish();
+    assert!(s.closed(old).is_some(), "an admitted edit was called off");
+    let Record::Completed(done) = s.answer(new) else { panic!("it was refused") };
+    done.reason.map_or(Ok(done.filled), Err)
+}
+
 #[test]
 fn a_place_lasts_for_as_long_as_its_order_waits() {
-    let gets = |ahead, is_cancel| {
-        let mut s = Script::on(with_delay((2, 4), FENCED), crate::harness::Conditions::CALM, 1);
-        s.flood(0, Order::new(sell(100, 1), Gtc), ahead);
-        let bid = s.rest(0, buy(50, 1));
-        let old = s.rest(1, sell(100, 1));
-        s.conditions.delay_ms = (200, 200);
-        s.place(2, buy(100, ahead as Lots), Ioc);
-        let new = s.act(1, BASE, crate::endings::replacing(old, sell(50, 1), Ioc));
-        s.run_for(5);
-        let later = if is_cancel { s.cancel(0, bid) } else { s.place(3, sell(50, 1), Ioc) };
-        assert!(s.outcome(later).is_ok());
-        s.finish();
-        assert!(s.closed(old).is_some(), "an admitted edit was called off");
-        let Record::Completed(done) = s.answer(new) else { panic!("it was refused") };
-        done.reason.map_or(Ok(done.filled), Err)
-    };
-    assert_eq!(gets(2_000, false), Ok(1), "a later order passed the replacement");
-    assert_eq!(gets(6_000, true), Ok(1), "a later cancel passed the replacement");
-    assert_eq!(gets(6_000, false), Err(Reason::Contended), "it waited on with no place");
+    assert_eq!(held_edit_fills(2_000, false), Ok(1), "a later order passed the replacement");
+    assert_eq!(held_edit_fills(6_000, true), Ok(1), "a later cancel passed the replacement");
+    assert_eq!(held_edit_fills(6_000, false), Err(Reason::Contended), "it waited on with no place");
+}
+
+#[test]
+#[should_panic(expected = "a later order passed the replacement")]
+fn known_issue_a_place_is_lost_to_an_order_that_it_holds_up() {
+    assert_eq!(held_edit_fills(6_000, false), Ok(1), "a later order passed the replacement");
 }
 
 #[test]
