@@ -15,3 +15,5 @@ In five runs the far one calls just after that refusal. In five it calls 20 ms b
 A client needs no sound clock, and a refusal must be final. So neither runs, which costs a refusal and no money.
 
 A client that has not heard from the group for 30 s does read first. Its try is signed after that read, and counts from then.
+
+**The proof assumes that a refusal is answered at once.** A second reader points out that holding it back until no earlier try can be admitted would also be right, for 2 minutes on each. That has not been built.

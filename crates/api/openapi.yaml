@@ -1006,7 +1006,7 @@ components:
       required: [type]
       properties:
         client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order, for good after a transfer, and otherwise for a minute. In a crowded group, an order's repeat may get `retry_too_old` from a minute after its end. A transfer's name is the owner's, whichever key signs."}
-        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. With it, an order's id needs no bond, and a try that is too late to be recognised gets `retry_too_old`. That is no refusal: an earlier try may have run. On a network that was upgraded from format 2, a named transfer with none gets the same. With no `client_id`, it is the group's time from which a `cancel_all_after` counts if the switch is armed, so that a broker cannot put off the switch by holding it back."}
+        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. With it, an order's id needs no bond, and a try that is too late to be recognised gets `retry_too_old`. That is no refusal: an earlier try may have run. On a network that was upgraded from format 2, a named transfer with none gets the same."}
       oneOf:
         - title: place
           allOf: [$ref: "#/components/schemas/Limit"]

@@ -8,6 +8,6 @@
 
 **Fix.** A date counts only if the switch is armed. Otherwise there is no firing to put off.
 
-**Left.** Over HTTP, a renewal whose `first_tried` comes from a slow clock is acknowledged, and adds less than its span, or nothing.
+**Over HTTP** the same test showed that a `first_tried` from a slow clock spent a switch. `prepare` now leaves out a date that has no client id, so its armings count from their commits, as before. The test is `api` `a_callers_clock_dates_no_switch`.
 
 **Test.** `market` `switches::a_dated_arming_that_finds_no_switch_armed_has_its_whole_span`.

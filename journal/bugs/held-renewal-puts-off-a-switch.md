@@ -15,4 +15,4 @@ A ledger cannot tell a held request from one whose signer's clock is behind. So 
 
 **Tests.** `market` `switches::a_dated_renewal_that_is_held_back_puts_off_no_switch` and the next. On real peers, `test_a_renewal_that_a_broker_holds_back_puts_off_no_switch` and `an_arming_is_dated_no_earlier_than_its_call`.
 
-**Open, by the proof above, for an arming with no date.** That is one from a program of format 5, one with a client id or with no lease, or one over HTTP with no `first_tried`. The expected failure is `known_issue_a_renewal_that_is_held_back_puts_off_the_accounts_switch`.
+**Open for an arming with no date.** The proof above covers one from a program of format 5, or with no lease. One with a client id, or from `prepare`, could be dated, and is not yet. The expected failure is `known_issue_a_renewal_that_is_held_back_puts_off_the_accounts_switch`.

@@ -317,7 +317,8 @@ impl Draft {
             named.extend(*client_id);
             let options = Options {
                 client_id: *client_id,
-                first_tried: *first_tried,
+                // By itself it would date a switch, and the caller's clock may be wrong (O8).
+                first_tried: client_id.and(*first_tried),
                 full_size: draft.is_full_size()?,
                 kept_size: draft.is_kept_size()?,
                 memo: draft.memo()?,
@@ -382,6 +383,12 @@ mod tests {
         assert_eq!((request.group, request.admit_by), (GroupId(1), 16_000));
         assert_eq!(request.actions[0].1, Action::Place(order));
         assert_eq!(request.extras, [(0, Extra::ClientId(7.into())), (0, Extra::FirstTried(5))]);
+    }
+
+    #[test]
+    fn a_callers_clock_dates_no_switch() {
+        let arming = json!([{ "type": "cancel_all_after", "after_ms": 10_000, "first_tried": 5 }]);
+        assert_eq!(build(Some("A0"), arming).unwrap().extras, []);
     }
 
     #[test]
