@@ -1,4 +1,4 @@
-# A place for every edit, which never lapses
+# A place for every edit
 
 **Problem.** [A replacement had no place](bugs/place-is-lost.md) unless it crossed on arrival, and lost one after 1.5 s. In 1% of races [an order fell between an offer and its replacement](bugs/line-ioc-passes-a-replacement.md).
 

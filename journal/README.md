@@ -350,9 +350,10 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 745 [Three votes for a checkpoint](745-three-votes-for-a-checkpoint.md)
 - 746 [What a peer must learn at its start](746-what-a-peer-must-learn-at-its-start.md)
 - 747 [Announcing each vote](747-announcing-each-vote.md)
-- 760 [A place for every edit, which never lapses](760-a-place-for-every-edit.md)
+- 760 [A place for every edit](760-a-place-for-every-edit.md)
 - 761 [What fed the jam after a surge](761-what-feeds-a-jam.md)
 - 762 [Waits and refusals that were tried, and left out](762-waits-that-were-tried.md)
 - 775 [A group books room on the panel](775-booking-room-on-the-panel.md)
 - 790 [The checks excuse less](790-the-checks-excuse-less.md)
 - 791 [A second reading of the tests that were loosened before `d29a487`](791-a-second-reading-of-loosened-tests.md)
+- 815 [A third reading of proofs and changed checks](815-a-third-reading.md)

@@ -12,6 +12,6 @@
 
 **Test.** `market` `audited::an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade` and `an_ioc_from_the_first_rules_is_not_refused_with_its_old_offer_gone`.
 
-**Still open, with no fix.** A fok is still refused with its old offer gone, as format 1 would have answered it. It did not fill, and every client rejects a fok that completes with less than its size, so a refusal is its only answer.
+**Still open, and nothing has been tried.** A fok is still refused with its old offer gone, as format 1 would have answered it. It did not fill, and every client rejects a fok that completes with less than its size, so a refusal is its only answer.
 The old offer cannot come back either: its `Closed` record is certified, and nothing fills after one. `known_issue_a_fok_from_the_first_rules_is_refused_with_its_old_offer_gone` is expected to fail.
 That test is in `e491091`, since only `harbourline-format-4`, which is built from that commit, still has the code. `scripts/check-previous` runs it.

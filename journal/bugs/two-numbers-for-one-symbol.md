@@ -12,3 +12,5 @@ Having each founder abstain at once would let one over-faulted founder use up al
 **Left.** A split among three numbers or more may have no such majority. The operators then approve any other asset under the numbers to drop.
 
 **Test.** `founders_that_split_between_two_numbers_for_one_symbol_give_the_higher_up` and `one_founder_that_proposes_a_pending_symbol_again_uses_up_no_number`.
+
+**Also open.** An independent test made the split in format 5, and upgraded the groups one by one. It then stays. By reading, a founder says its approval again only once, and one that is still on format 5 keeps only the digest. That has no test, and no fix has been tried.

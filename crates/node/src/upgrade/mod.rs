@@ -158,6 +158,8 @@ impl Onward {
                 } else if peer.phase != "replaying"
                     && let Ok(Some(format)) = first_start::format_of_mates(&config)
                     && format < Rules::NEWEST
+                    // A silent mate makes that answer seconds old, and the group may have upgraded since.
+                    && handle.status().is_ok_and(|it| it.peer.height == 0)
                 {
                     older.get_or_init(|| format);
                     return handle.stop();

@@ -294,6 +294,10 @@ impl Order {
         self.clock.wall.recall(time, now);
     }
 
+    pub fn keep_apart(&mut self, is_apart: bool) {
+        self.clock.wall.keep_apart(is_apart);
+    }
+
     pub fn let_time_be_held_back(&mut self) {
         self.clock.wall.may_hold_back = true;
     }

@@ -63,6 +63,8 @@ pub struct WallClock {
     start: Start,
     /// What its last run believed, if the machine has counted the time since.
     recalled: Option<Lead>,
+    /// Whether it is kept from all peers, so that its wait for their clocks has yet to begin.
+    is_apart: bool,
     /// Set once the time for an upgrade has passed, so that the other groups may be gone (V6).
     pub may_hold_back: bool,
     /// Whether it goes on from group time, since no clock has borne its own out.
@@ -98,6 +100,7 @@ impl WallClock {
             witnesses: BTreeMap::new(),
             ask_at: 0,
             recalled: None,
+            is_apart: false,
             may_hold_back: false,
             is_held_back: false,
             start: if jury.is_some() { Start::Unjudged } else { Start::Judged },
@@ -106,6 +109,13 @@ impl WallClock {
 
     pub fn recall(&mut self, time: Millis, now: Micros) {
         self.recalled = Some(lead(time, now));
+    }
+
+    pub fn keep_apart(&mut self, is_apart: bool) {
+        self.is_apart = is_apart;
+        if !self.is_judged() {
+            self.start = Start::Unjudged;
+        }
     }
 
     pub fn hear(&mut self, witness: PeerId, wall: Millis, now: Micros) {
@@ -164,6 +174,7 @@ impl WallClock {
         let is_near = self.believed <= known + LONGEST_SLEW;
         self.start = match self.witnessed(group_time == 0).or(recalled.and(Some(known))) {
             _ if is_near || self.is_borne_out(self.believed) => Start::Judged,
+            _ if self.is_apart => Start::WaitingUntil(now.monotonic + FIRST_WAIT),
             _ if now.monotonic < until => Start::WaitingUntil(until),
             Some(lead) => {
                 tracing::warn!(
@@ -431,6 +442,19 @@ mod tests {
                 assert_eq!(clock.follow(now(second), 5_000), recalled + 1_000 * second);
             }
         }
+    }
+
+    #[test]
+    fn a_wiped_member_waits_for_other_clocks_from_when_it_can_hear_them() {
+        let mut clock = among(2, at(0, YEAR));
+        let now = |second| at(second, YEAR + 1_000 * second);
+        clock.keep_apart(true);
+        (0..10).for_each(|second| clock.judge_start(now(second), 0));
+        clock.keep_apart(false);
+        clock.judge_start(now(20), 0);
+        assert!(!clock.is_judged(), "it trusts a clock that nobody could have borne out");
+        clock.judge_start(now(22), 0);
+        assert!(clock.is_judged());
     }
 
     #[test]

@@ -68,6 +68,11 @@ impl<M: Machine> Replica<M> {
         self.order.recall_time(time, now);
     }
 
+    /// Says whether it is kept from all peers, and so cannot have its clock judged (G5).
+    pub fn keep_apart(&mut self, is_apart: bool) {
+        self.order.keep_apart(is_apart);
+    }
+
     /// Lets the member go on from group time if no other group's clock is to be had (V6).
     pub fn let_time_be_held_back(&mut self) {
         self.order.let_time_be_held_back();

@@ -360,7 +360,9 @@ fn a_file_that_could_not_be_read_for_a_while_is_kept_and_comes_back() {
     fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
     let mut disk = open_with(&options(directory.path())).unwrap().0;
     disk.await_loss();
-    fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
+    // In one step, since a file that is absent for a moment counts as deleted.
+    let (here, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(here, &away, here, &file, exchange).unwrap();
     eventually("it is read again", || disk.gaps(7).is_empty());
     assert!(disk.read(1) == commits(1..7));
     disk.store.close();
