@@ -11,3 +11,5 @@
 **Cost.** Those claims wait for a fence and the market's delay.
 
 **Test.** `market` `turns::no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one`.
+
+**Not traced.** After the fix, an independent check of clients' records under faults still flagged two forms. A match passed an offer that gave way in 3 runs of 3, and a later claim took one ahead of an older post-only order in 2. Neither has a test.
