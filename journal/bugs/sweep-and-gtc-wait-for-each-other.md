@@ -18,3 +18,8 @@ The sweep's fill reaches its deadline after 2,006 ms. Until then the later claim
 **Fix.** None yet. To serve the gtc at once would break C7, and to let every sweep pass an arriving gtc would break M7.
 The sweep could die and be tried again (C5), once a claim that its other group awaits is waiting for its tie. That has not been built.
 Replacements and matches hold up a line in the same way, and have not been checked for this ring.
+
+**Other seeds**, both without a fault. In 8137657 the same ring held a racer for 1,075 ms.
+Seed 8137205 ("0 racers filled, not 1") begins with the same pair of claims, though no `Awaited` is sent. The sweep's fill lasted 2,822 ms, and then its whole line was refused as `contended`, with the racers in it.
+
+**Test.** In `market`, the expected failure `known_issue_a_sweep_of_both_sides_and_a_gtc_wait_for_each_other`. It takes 2,050 ms of ledger time with a gtc, and under 500 ms with an ioc.

@@ -1,0 +1,14 @@
+# An order that is cancelled while it waits for room is reported as overload
+
+**Open.** The order was never sent, as its outcome says.
+
+**Found by** the simulator, in seed 8135273.
+
+**How it showed.** A replacement "met overload: its group stalled with at most one faulty member". That group was committing about every 70 ms. Its market's other group was out.
+
+**Cause**, in part. The replacement was still unsent after 15 ms, when its client was told to cancel it. It ended at once as `NotSent`, which fits `drop_wish_for` in the client.
+The simulator counts every `NotSent` as turned away by brokers. Why the order waited for room has not been traced, so we do not know whether the client or the check is wrong.
+
+**Fix.** None yet.
+
+**Test.** Only the seed.
