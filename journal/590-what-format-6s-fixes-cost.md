@@ -46,6 +46,16 @@ The slowest taker between sites waited 859 to 1,542 ms, against 568 to 723. The 
 
 In each run 5 to 37 takers found too little on offer, and none was refused for another reason.
 
+## After places for every edit, and room on the panel
+
+| | Format 5 | `2577d732` |
+|---|---|---|
+| One room | 29 / 55, 29 / 55, 28 / 57 | 29 / 57, 41 / 122, 32 / 87 |
+| Three sites | 334 / 458, 339 / 466, 331 / 456 | 438 / 570, 433 / 567, 430 / 560 |
+
+The two slow runs in one room were not traced. In the slower, the cores waited 6 s for their host. In each run 5 to 37 takers found too little on offer, and none was refused for another reason.
+Edits cost more. In an independent test with 14 makers on links of 200 ms, 5 to 7% were `contended`, where 1.6% had been.
+
 ## Reads by granted keys and auditors
 
 An independent test timed [the gate](580-a-current-ledger-for-the-gate.md), once each on shared cores, with 25 ms between members.

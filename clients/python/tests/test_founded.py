@@ -254,6 +254,7 @@ async def test_a_calls_pass_lets_its_broker_ask_nothing_else(
 
     async def is_served(path: str, headers: dict[str, str]) -> bool:
         async with liar.session.get(liar.honest + path, headers=headers) as answer:
+            assert answer.status in (200, 403), await answer.text()
             return answer.status != 403
 
     liar.instead = dict.fromkeys(["/balances", "/orders", "/history", "/keys"], keep_the_pass)
@@ -264,7 +265,7 @@ async def test_a_calls_pass_lets_its_broker_ask_nothing_else(
     others = [f"/v1/balances?accounts={owner.account}&assets=EUR,BTC"]
     others += [f"/v1/accounts/{owner.account}/history?asset={it}" for it in ("BTC", "EUR")]
     assert len(shown) == 4
-    for own, headers in shown.items():
+    for own, headers in [*shown.items()] * 12:
         assert [it for it in [*shown, *others] if await is_served(it, headers)] == [own]
 
 

@@ -258,3 +258,8 @@ pub fn read(path: &Path) -> Result<Vec<Event>> {
     };
     BufReader::new(file).split(0).map(decode).collect()
 }
+
+/// The first event, but for stalls of the machine, which may come before it.
+pub fn start_of(events: &[Event]) -> Option<&Event> {
+    events.iter().find(|event| !matches!(event, Event::Stall { .. }))
+}

@@ -235,7 +235,8 @@ impl<'a> Act<'a> {
 
 impl<'a> View<'a> {
     pub fn new(events: &'a [Event]) -> Result<Self> {
-        let Some(Event::Start { genesis, accounts, funder, alone }) = events.first() else {
+        let Some(Event::Start { genesis, accounts, funder, alone }) = crate::log::start_of(events)
+        else {
             bail!("the record has no start");
         };
         let (accounts, funder, alone) = (accounts.iter().copied().collect(), *funder, *alone);

@@ -37,7 +37,7 @@ pub fn prove(layout: &Layout, owners: &Owners, events: &[Event], log: &Log) -> R
             );
         }
     }
-    if let Some(Event::Start { accounts, .. }) = events.first() {
+    if let Some(Event::Start { accounts, .. }) = crate::log::start_of(events) {
         let account = accounts[accounts.len() - 1];
         note(format!("statement {account:?}"), stranger.state(account));
     }

@@ -204,6 +204,7 @@ pub struct Jobs {
     last: u64,
     /// The jobs of reads and matches.
     pub questions: HashMap<ActionId, u64>,
+    pub used: UsedIds,
     /// The jobs of unopened seals, under each id that they list.
     seals: BTreeSet<(ActionId, u64)>,
     /// Groups that have been asked the time.
@@ -349,5 +350,24 @@ impl Jobs {
         let timers = [self.timers.peek(), self.debts_due.peek()];
         let timers = timers.into_iter().flatten().map(|Reverse((due, _))| *due);
         timers.chain(starved.map(Budget::next_credit)).min()
+    }
+}
+
+/// The last ids that were made of callers' nonces. A question under an earlier one's id could get that
+/// one's answer, with no look at its own pass.
+#[derive(Default)]
+pub struct UsedIds(std::collections::BTreeSet<ActionId>, std::collections::VecDeque<ActionId>);
+
+impl UsedIds {
+    const KEPT: usize = 16_384;
+
+    /// Whether it is new.
+    pub fn add(&mut self, id: ActionId) -> bool {
+        let is_new = self.0.insert(id);
+        self.1.extend(is_new.then_some(id));
+        if self.1.len() > Self::KEPT {
+            self.1.pop_front().map(|oldest| self.0.remove(&oldest));
+        }
+        is_new
     }
 }

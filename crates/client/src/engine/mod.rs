@@ -186,7 +186,7 @@ impl Core {
     fn question_id(&mut self, group: GroupId, nonce: Option<Tag>) -> ActionId {
         let tag = nonce.unwrap_or_else(|| self.random_tag());
         let mut id = ActionId { admit_by: self.admit_by(group), group, tag };
-        while self.jobs.questions.contains_key(&id) {
+        while self.jobs.questions.contains_key(&id) || nonce.is_some() && !self.jobs.used.add(id) {
             id.admit_by = id.admit_by.wrapping_add(1);
         }
         id
