@@ -81,6 +81,7 @@ impl Desk<'_> {
                 own.into_iter()
                     .for_each(|it| it.others_cross |= it.first_leg().limit.market == market);
             }
+            (ClaimNews::BehindTies, _) => self.note_behind_ties(market, fill),
             (ClaimNews::Ended, hold) => {
                 hold.into_iter().for_each(|hold| hold.is_of_offers = false);
                 self.tops.cross_mut(market).overfull.take_if(|it| *it == fill);

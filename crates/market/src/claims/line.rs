@@ -289,7 +289,8 @@ impl Lines {
         line.kept = new;
         if let Some(old) = old {
             let at = line.turns.partition_point(|it| it.is_cut_short() || it.number < old);
-            self.remove(market, at);
+            let holder = self.remove(market, at).map(|turn| turn.holder);
+            debug_assert!(matches!(holder, Some(Holder::Kept(it)) if it.number == old));
         }
     }
 

@@ -18,6 +18,7 @@ mod plan;
 pub mod precedence;
 mod queue;
 mod reserving;
+mod rings;
 mod rival_sweeps;
 mod rivals;
 mod seniority;
@@ -66,6 +67,8 @@ pub struct Claims {
     borders: BTreeMap<MarketId, border::Border>,
     /// The other groups' claims for which their homes have said that they wait (M7).
     awaited: BTreeSet<(MarketId, FillId)>,
+    /// This group's claims of which the other has said that they wait for ties (C7).
+    behind_ties: BTreeSet<(MarketId, FillId)>,
     /// The replacements that wait to be placed, by market and the rank of their price.
     coming: BTreeMap<(MarketId, u64, Key), Coming>,
     shelters: BTreeMap<MarketId, Shelter>,
@@ -184,6 +187,7 @@ impl Claims {
                 self.barriers.remove(&at);
             }
             self.awaited.remove(&at);
+            self.behind_ties.remove(&at);
         }
         Some(hold)
     }

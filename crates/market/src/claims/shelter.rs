@@ -227,6 +227,7 @@ impl Desk<'_> {
             (None, None) => return false,
         };
         self.cx.waits.push(ForTies(market), waiter);
+        self.tell_behind_ties(market, fill);
         if let Some(wanted) = self.claims.work.wanted.remove(&market) {
             let wanted = self.add_wants(wanted, fill, market);
             self.claims.work.wanted.insert(market, wanted);

@@ -49,6 +49,16 @@ impl Exchange {
         is_served
     }
 
+    fn break_rings_of_ties(&mut self, market: MarketId, out: &mut Output) {
+        for sweep in self.desk().open_rings_of_ties(market) {
+            for market in self.markets_claimed(sweep) {
+                self.claims.lines.take_claim(market, sweep);
+            }
+            self.desk().turn_down(sweep, Reason::Contended, out);
+        }
+        self.follow_through(out);
+    }
+
     /// Phase 2: serves the claims that the last commit had no room for. Markets take turns to be first.
     pub(crate) fn serve_deferred(&mut self, out: &mut Output) {
         let mut markets = self.claims.lines.markets();
@@ -78,6 +88,7 @@ impl Exchange {
         for market in self.claims.lines.markets() {
             self.claims.lines.stir(market);
             self.follow_through(out);
+            self.break_rings_of_ties(market, out);
             self.refuse_if_late(market, out);
         }
         self.ask_after_ends(out);

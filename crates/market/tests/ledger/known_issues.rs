@@ -120,25 +120,3 @@ fn known_issue_a_crowded_group_takes_a_skipped_client_id_for_a_used_one() {
         "an id that was never used is said to have perhaps run"
     );
 }
-
-#[test]
-#[should_panic(expected = "only a timer ended their waits")]
-fn known_issue_a_sweep_of_both_sides_and_a_gtc_wait_for_each_other() {
-    let wait = |tif| {
-        let mut s = Script::new(2, 4);
-        s.conditions.delay_ms = (10, 10);
-        for limit in [buy(102, 4), buy(99, 6), sell(103, 6)] {
-            s.rest(0, limit);
-        }
-        s.run_for(100);
-        let began = s.now;
-        let sweep = s.sweep(1, &[(sell(102, 1), &[]), (buy(103, 1), &[])]);
-        let order = s.place(2, sell(98, 6), tif);
-        assert_eq!(s.outcome(order), Ok(6));
-        s.answer(sweep);
-        s.now - began
-    };
-    assert!(wait(Ioc) < 500);
-    let waited = wait(Gtc);
-    assert!(waited < 500, "only a timer ended their waits, after {waited} ms");
-}

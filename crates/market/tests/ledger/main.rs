@@ -45,6 +45,7 @@ mod reads;
 mod reductions;
 mod requests;
 mod rights;
+mod rings;
 mod room;
 mod script;
 mod session_switches;
