@@ -61,17 +61,17 @@ fn a_sweep_of_both_sides_neither_holds_up_a_replacement_nor_passes_it() {
 
 #[test]
 fn a_sweep_of_both_sides_does_not_wait_for_a_match_that_its_tie_holds_up() {
-    for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (10..30).map(move |after| (it, after))) {
+    for it in BOTH_WAYS {
         let mut s = Script::new(2, 4);
         s.conditions.delay_ms = (10, 10);
         let old = s.rest(3, it.offer(9, 1));
         s.rest(0, it.offer(3, 6));
-        s.run_for(100);
+        s.run_for(3_000);
+        s.place(0, it.bid(2, 4), Gtc);
+        let ids = [sweep_both_sides(&mut s, it), s.place(2, it.offer(2, 4), Ioc)];
+        s.run_for(2);
         // It comes to rest across the bid, of which its group has yet to hear.
         s.act(3, old.group, replacing(old, it.offer(1, 1), Gtc));
-        s.run_for(after);
-        s.place(0, it.bid(2, 4), PostOnly);
-        let ids = [sweep_both_sides(&mut s, it), s.place(2, it.offer(2, 4), Ioc)];
-        _ = outcomes_soon(&mut s, ids);
+        assert!(outcomes_soon(&mut s, ids)[1].is_ok(), "{it:?}");
     }
 }

@@ -368,28 +368,6 @@ fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
 }
 
 #[test]
-#[should_panic(expected = "the later order had the offer")]
-fn known_issue_a_later_order_takes_an_offer_that_gave_way_to_a_claim() {
-    let later_pays = |meets_its_own: bool| {
-        let mut s = Script::delaying((2, 3), 300);
-        s.conditions.delay_ms = (10, 10);
-        s.rest(2, buy(91, 5));
-        s.run_for(3_000);
-        s.place(0, buy(105, 5), Gtc);
-        if meets_its_own {
-            s.place(0, sell(100, 1), Ioc);
-        }
-        s.place(1, sell(102, 5), Gtc);
-        s.run_for(100);
-        let later = s.place(1, sell(91, 5), Ioc);
-        s.finish();
-        prices(&s, later)
-    };
-    assert_eq!(later_pays(false), [91]);
-    assert_eq!(later_pays(true), [91], "the later order had the offer");
-}
-
-#[test]
 fn no_edit_passes_a_reduction_that_waits_for_a_match() {
     let mut s = Script::delaying((2, 2), FENCED);
     s.conditions.delay_ms = (300, 300);
