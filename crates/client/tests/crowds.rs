@@ -111,6 +111,16 @@ fn a_replacement_does_not_pass_the_order_that_it_replaces() {
 }
 
 #[test]
+fn a_reduction_does_not_go_without_an_order_of_the_same_turn() {
+    let mut world = world(&[0, 1], |it| it.set_all(FULL));
+    let order = world.place(Gtc);
+    let reduction = Action::Reduce { order, market: LIMIT.market, lots: 1 };
+    world.send(&world.trader.clone(), reduction, Options::default());
+    world.run(200);
+    assert!(has_run(&world, order));
+}
+
+#[test]
 fn an_order_that_waits_for_room_cites_nothing_that_it_hears_meanwhile() {
     let mut world = world(&[0, 1], |it| it.set_all(Manner::Crowded(None)));
     world.set_all(Manner::Delay(100 * MS));

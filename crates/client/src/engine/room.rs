@@ -123,7 +123,7 @@ impl Core {
         let group = batch.request.group;
         let protects = || batch.request.actions.iter().any(|(_, action)| action.is_protective());
         match self.crowded_broker(group, batch.options.broker) {
-            Some(first) if !batch.is_fixed && !protects() => {
+            Some(first) if !batch.is_fixed && !batch.is_awaited && !protects() => {
                 self.wish((first, group), batch.ids.len(), Some(batch));
             }
             _ => self.sign_batch(batch),
@@ -336,12 +336,15 @@ impl Core {
         }
     }
 
-    /// Signs `order` if it waits for room, so that its replacement does not pass it.
+    /// Keeps `order` from waiting for room, so that its replacement or reduction does not go without it.
     pub(super) fn sign_at_once(&mut self, order: ActionId) {
-        if let Some(token) = self.actions.get(&order).and_then(|pending| pending.wish)
+        let Some(pending) = self.actions.get(&order) else { return };
+        if let Some(token) = pending.wish
             && let Some(wish) = self.wishes.take(token)
         {
             self.end_wish(token, wish, None);
+        } else if let Some(batch) = self.unsigned.holding(order) {
+            batch.is_awaited = true;
         }
     }
 }
