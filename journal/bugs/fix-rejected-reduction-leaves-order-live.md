@@ -6,7 +6,7 @@
 
 **Cause.** A size that fills had used up was signed as a replacement, which the ledger refuses with no effect. A reduction that finds no offer yet is refused too.
 
-**Fix.** A size that is used up is signed as a reduction, which then cancels. If the ledger refuses a change as already filled, or finds nothing to reduce, the gateway cancels the order, and rejects the change only when that has ended.
+**Fix.** A size that is used up is signed as a reduction, which then cancels. If the ledger refuses a change as already filled, or finds nothing to reduce, the gateway cancels the order, and [answers the change](fix-rejected-replacement-ends-its-order.md) only when that has ended.
 
 **Cost.** A reduction of an order that waits for funds cancels it.
 

@@ -1,12 +1,16 @@
-# A rejected FIX replacement can leave no order
+# A rejected FIX replacement could leave no order
 
-**Found by** a reading of the manual. It says that a refusal changes nothing, and also that a replacement can get a 9 with its old order off the book.
+**Fixed.**
 
-**When.** Fills use up the new size or are in doubt, or a reduction meets an order that is not yet placed.
+**Found by** a reading of the manual. It said that a refusal changes nothing, and also that a replacement can get a 9 with its old order off the book.
 
-**Why it was left.** The ledger refuses nothing that it has acted on. Either it took the replacement, ended the old offer and had nothing to place, or the gateway cancelled the order, [which would otherwise trade past its new size](fix-rejected-reduction-leaves-order-live.md).
-The session first gets Canceled for the order, and then a 9 with that status. So it is never told that the order is open.
+**How it showed.** Fills used up the new size or were in doubt, or a reduction met an order that was not yet placed. The session got Canceled, and then a 9.
 
-Sending Replaced and then Canceled was weighed. That reports terms which were never on offer, perhaps with an OrderQty below CumQty. It also breaks programs that wait for the 9 that the manual promises.
+**Cause.** The gateway called a change rejected whenever it placed nothing. But the ledger had ended the old offer for it, or the gateway had, [so that it would not trade past its new size](fix-rejected-reduction-leaves-order-live.md).
 
-**Test.** `known_issue_a_replacement_is_rejected_with_its_old_order_gone` is expected to fail. `a_replacement_that_is_not_placed_ends_its_order` and `a_new_size_that_fills_have_used_up_takes_the_order_off_the_book` pin the reports and their order.
+**Fix.** Such a change stays pending until the old order has closed, and is then Replaced. If fills have used up its size, OrderQty is raised to CumQty and the status is Filled. Otherwise Canceled follows, under the new ClOrdID. See [entry 830](../830-a-change-that-leaves-nothing.md).
+A change still gets a 9 if the order has filled or expired first, or something else has cancelled it.
+
+**Cost.** A program that waited for that 9 must take Replaced instead. While a fill is in doubt, the answer waits for it.
+
+**Test.** `a_replacement_that_ends_its_order_under_a_fill_in_doubt_is_not_rejected` and the next, `a_replacement_that_is_not_placed_ends_its_order`, and `a_new_size_that_fills_have_used_up_takes_the_order_off_the_book`.

@@ -16,6 +16,7 @@ mod following;
 mod framing;
 mod haste;
 mod journal;
+mod last_change;
 mod leftovers;
 mod levels;
 mod lobby;

@@ -1,5 +1,7 @@
 //! A replacement that only lowers OrderQty is a reduction, so its order keeps its place (O17).
 
+use crate::last_change::UNREDUCED;
+use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::reports::PARTIAL_DECLINE;
 use crate::state::{Change, Task};
@@ -26,13 +28,13 @@ impl Order {
 impl Trading {
     /// Cancels an order that would trade on at its old size, now that its change `id` is refused: fills
     /// have used up the new size, or the order still waits to be placed. Says whether it does. The
-    /// change is then rejected as the order ends.
+    /// change is then reported as the order ends.
     pub fn cancel_unreduced(&mut self, wire: &mut Wire, id: ActionId, why: Option<Reason>) -> bool {
         let Some(mut order) = wire.state.holding(id) else { return false };
         let trades_on = why == Some(Reason::AlreadyFilled)
             || why == Some(Reason::NothingToReplace) && order.reduction().is_some();
         let Some(change) = order.replacement_by(id).filter(|_| trades_on) else { return false };
-        change.id = None;
+        change.end_order(UNREDUCED, wall_clock());
         self.funds.promised.remove(&id);
         add_step(wire, id.group, Task::CancelUnreduced { order: order.number });
         wire.change(Change::Order(order.into()));

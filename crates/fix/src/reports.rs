@@ -2,6 +2,7 @@
 //! so each receipt, fill and close has one source, and is reported once.
 
 use crate::calls::Failure;
+use crate::last_change::note_cause;
 use crate::message::{Message, wall_clock};
 use crate::orders::{
     End, Execution, Order, PENDING_CANCEL, PENDING_NEW, PENDING_REPLACE, Replacement,
@@ -60,6 +61,7 @@ impl Trading {
                     order.parts.retain(|part| part.0 != closed.order);
                     return wire.change(Change::Order(order.into()));
                 }
+                note_cause(wire, order, closed.cause, time);
                 return self.take_execution(wire, closed.order, close);
             }
             Record::Closing { order, cause: CloseCause::CancelAll, .. } => {
@@ -79,9 +81,13 @@ impl Trading {
         };
         // An order that may rest ends with a Closed record, or its last fill.
         let Some(mut order) = wire.state.holding(unfilled) else { return };
-        if order.replacement_by(unfilled).is_some_and(|it| it.awaits_receipt()) {
+        if let Some(change) = order.replacement_by(unfilled).filter(|it| it.awaits_receipt()) {
             let why = Cause::TooLate.because(reason.unwrap_or(Reason::NothingToReplace));
-            return self.refuse_placing(wire, order, true, why);
+            change.end_order(&why.text, time);
+            return match order.parts.is_empty() {
+                true => self.end(wire, order, (End::Canceled, why), time),
+                false => wire.change(Change::Order(order.into())),
+            };
         }
         let of_replacement = order.replacement_by(unfilled).map(|it| it.terms.is_immediate());
         if of_replacement.unwrap_or(order.terms.is_immediate()) {
@@ -231,6 +237,9 @@ impl Trading {
 
     /// Reports an order's end, and answers whatever is still pending about it.
     pub fn end(&self, wire: &mut Wire, mut order: Order, (end, why): (End, Refusal), time: Millis) {
+        let may_be_by_change = end == End::Canceled && order.leaves() > 0;
+        let own_why = may_be_by_change.then(|| self.grant_last_change(wire, &mut order, time));
+        let why = own_why.flatten().unwrap_or(why);
         let end = if order.leaves() == 0 { End::Filled } else { end };
         let mut cancel = order.cancel.take().and_then(|cancel| cancel.name);
         let replacement = order.replacement.take().map(|replacement| replacement.terms.name);

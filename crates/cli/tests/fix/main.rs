@@ -172,8 +172,9 @@ fn each_request_gets_the_reports_that_the_dictionary_allows() {
     network.ask("buy BTC/EUR 0.4 60000", "carol");
     alice.expect("11=large|150=F");
     alice.send(&format!("35=G|41=large|{}", terms("less", SELL, "0.4", 60000)));
-    alice.expect("11=large|150=4|14=0.400|151=0.000");
-    alice.expect("35=9|11=less|41=large|434=2|39=4");
+    alice.expect("150=5|39=2|11=less|41=large|38=0.400|14=0.400|151=0.000");
+    alice.send("35=H|11=less|55=BTC/EUR|54=2");
+    alice.expect("150=I|39=2|14=0.400|151=0.000");
     let soon = (jiff::Timestamp::now() + Duration::from_secs(3)).strftime("%Y%m%d-%H:%M:%S%.3f");
     alice.send(&format!("{}|59=6|126={soon}", order("dated", SELL, "1", 70000)));
     alice.until("11=dated|150=C|39=C");

@@ -508,7 +508,7 @@ fn a_replacement_that_is_not_placed_ends_its_order() {
     rig.record(Record::Escrowed(Escrowed { id, owner, amount: 0, offer: None, claiming: true }));
     let reason = Some(Reason::AlreadyFilled);
     let done = Completed { id, owner, receipt, fills: Vec::new(), filled: 0, resting: 0, reason };
-    rig.record(Record::Completed(done)).expect(&["150=4|11=a|14=0.4|151=0.0", "35=9|11=b|39=4"]);
+    rig.record(Record::Completed(done)).expect(&["150=5|39=2|11=b|41=a|38=0.4|14=0.4|151=0.0"]);
 }
 
 #[test]

@@ -131,7 +131,9 @@ fn a_new_size_that_fills_have_used_up_takes_the_order_off_the_book() {
         rig.fill(&old, 5, 600).expect(&["150=F"]);
         let [sent] = rig.ask(&replace("b", "a", "0.4", price)).sign(BASE);
         assert_eq!(sent.2.taken_back(), Some(old.1));
-        rig.close(&old, CloseCause::Cancel(sent.1)).expect(&["150=4|11=a", "35=9|11=b|39=4"]);
+        rig.close(&old, CloseCause::Cancel(sent.1))
+            .expect(&["150=5|39=2|11=b|41=a|38=0.5|151=0.0"]);
+        assert!(rig.wire.state.named("b").unwrap().end.is_some());
     }
 
     // The ledger knows of the fill before the gateway does.
@@ -245,12 +247,45 @@ fn an_order_whose_client_has_gone_is_cancelled_until_it_has_ended() {
 }
 
 #[test]
-#[should_panic(expected = "a rejected replacement has ended its order")]
-fn known_issue_a_replacement_is_rejected_with_its_old_order_gone() {
-    let (mut rig, old) = Rig::resting();
-    rig.fill(&old, 5, 600).expect(&["150=F"]);
-    let [sent] = rig.ask(&replace("b", "a", "0.4", 61)).sign(BASE);
-    let state = &rig.close(&old, CloseCause::Cancel(sent.1)).wire.state;
-    let has_ended = state.unchanged_by("b").is_some_and(|order| order.end.is_some());
-    assert!(!has_ended, "a rejected replacement has ended its order");
+fn a_replacement_that_ends_its_order_under_a_fill_in_doubt_is_not_rejected() {
+    for (fills, restarts) in [(false, false), (true, false), (true, true)] {
+        let (mut rig, old) = Rig::resting();
+        let [new] = rig.ask(&replace("b", "a", "1", 61)).sign(BASE);
+        let (id, owner) = (new.1, rig.wire.state.account);
+        let receipt = RecordRef { group: BASE, height: 1, index: 0 };
+        rig.record(Record::Escrowed(Escrowed {
+            id,
+            owner,
+            amount: 0,
+            offer: None,
+            claiming: true,
+        }));
+        let reason = Some(Reason::GroupUnreachable);
+        let done = Completed { id, owner, receipt, fills: vec![], filled: 0, resting: 0, reason };
+        rig.record(Record::Completed(done)).expect(&[]);
+        if restarts {
+            rig.restart();
+        }
+        if fills {
+            rig.fill(&old, 5, 600).expect(&["150=F|11=a"]);
+        }
+        rig.close(&old, CloseCause::Replaced).expect(&["150=5|11=b|41=a", "150=4|11=b|151=0.0"]);
+        assert!(rig.wire.state.unchanged_by("b").is_none());
+    }
+}
+
+#[test]
+fn a_change_whose_order_is_cancelled_for_it_is_rejected_only_if_something_else_came_first() {
+    for way in 0..3 {
+        let (mut rig, old) = Rig::resting();
+        let [new] = rig.ask(&replace("b", "a", "0.4", 61)).sign(BASE);
+        let [sent] = rig.fail(&new, FailureKind::Refused(Reason::AlreadyFilled)).sign(BASE);
+        rig.fill(&old, 5, 600).expect(&["150=F"]);
+        let rejected = ["150=4|11=a", "35=9|11=b|39=4"];
+        match way {
+            0 => rig.close(&old, CloseCause::Cancel(sent.1)).expect(&["150=5|39=2|11=b|38=0.5"]),
+            1 => rig.close(&old, CloseCause::Cancel(old.1)).expect(&rejected),
+            _ => rig.close(&old, CloseCause::CancelAll).expect(&rejected),
+        };
+    }
 }
