@@ -25,3 +25,4 @@ A key's balances over all assets leave out a newcomer in which it was revoked.
 | After a stop, no earlier order rests | A read stops nothing. |
 
 A stop by a key whose revocation format 5 had forgotten also leaves that asset out, and names it. The imported rows are then the same as for a key that was never granted there, whose stop must go on.
+The expected failure is `known_issue_a_stop_leaves_out_a_newcomer_whose_rows_have_lost_the_revocation`.

@@ -167,17 +167,23 @@ pub async fn ticker(call: Call) -> Result<Response> {
 
 #[test]
 fn pages_of_every_size_have_each_trade_once_and_at_its_own_time() {
-    check_pages(0);
+    check_pages(0, true);
 }
 
 #[test]
 fn pages_have_the_trades_from_when_the_other_groups_clock_was_far_ahead() {
-    check_pages(20_000);
+    check_pages(20_000, true);
+}
+
+#[test]
+#[should_panic(expected = "the pages lack trades")]
+fn known_issue_pages_lose_such_trades_from_before_groups_kept_leads() {
+    check_pages(20_000, false);
 }
 
 /// For a while, trades are dated so much further `ahead`.
 #[cfg(test)]
-fn check_pages(ahead: Millis) {
+fn check_pages(ahead: Millis, has_leads: bool) {
     use harbourline_types::{FillId, GroupId, Side};
     use rand::{Rng, SeedableRng};
     let (mut rng, group) = (rand::rngs::StdRng::seed_from_u64(1), GroupId(0));
@@ -210,7 +216,8 @@ fn check_pages(ahead: Millis) {
     for (limit, most_deltas) in [(1, 200), (3, 200), (99, 200), (1, 7), (3, 30)] {
         let (mut shown, mut start) = (Vec::new(), (None, deltas.last().map(|it| it.0.0)));
         while let (before, Some(from)) = start {
-            let mut chart = Chart::new(1000, limit, before, vec![lead]);
+            let mut chart =
+                Chart::new(1000, limit, before, Vec::from_iter(has_leads.then_some(lead)));
             let mut back = deltas[..=from.height as usize].iter().rev().enumerate();
             let untaken =
                 back.find(|(taken, it)| *taken == most_deltas || !chart.take(it.0, &it.1));
@@ -218,7 +225,7 @@ fn check_pages(ahead: Millis) {
             shown.extend(candles);
             start = next;
         }
-        assert!(most_deltas < deltas.len() || shown == whole);
+        assert!(most_deltas < deltas.len() || shown == whole, "the pages lack trades");
         for (candle, _) in &whole {
             let parts = shown.iter().filter(|it| it.0.start == candle.start);
             assert!(parts.clone().rev().skip(1).all(|(_, is_partial)| *is_partial));

@@ -147,6 +147,29 @@ fn a_newcomer_tells_a_stop_by_a_key_that_has_lost_its_grant_from_one_that_never_
 }
 
 #[test]
+#[should_panic(expected = "its stop passes for a stranger's")]
+fn known_issue_a_stop_leaves_out_a_newcomer_whose_rows_have_lost_the_revocation() {
+    use harbourline_market::rows::Row;
+    let mut s = network();
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    for action in [Action::GrantKey { key: account(1) }, Action::RevokeKey { key: account(1) }] {
+        let id = s.act(0, TIN, action);
+        assert!(s.outcome(id).is_ok());
+    }
+    // In format 5, another key's revocation took its place after a day.
+    s.groups[TIN.index()].import(|mut row| {
+        if let Row::Revocation { key, .. } = &mut row {
+            *key = Some((account(2), (0, 0)).into());
+        }
+        row
+    });
+    s.run_for(3_000);
+    let stop = s.request(0, TIN, vec![Action::CancelAll { market: None }]);
+    let id = s.submit(1, &Request { signer: Some(account(1)), ..stop });
+    assert!(s.outcome(id) != Err(Reason::NotAuthorised), "its stop passes for a stranger's");
+}
+
+#[test]
 fn a_ledger_checks_a_newcomers_signatures_itself() {
     let mut s = network();
     s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
