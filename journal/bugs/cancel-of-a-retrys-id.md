@@ -21,11 +21,24 @@
 ## A retry that never arrived
 
 Its cancel barred it, and the first try stayed. The Rust and Python clients now remember what they sent. If such a cancel or reduction finds no order, they take back their own earlier tries, and then the open order with that client id, market and price, if it is older and no larger.
-That costs one read whenever a cancel overtakes a named order. If the read fails, so does the call. Rust remembers 16,384 such tries, and Python those that have no outcome.
+That costs one read whenever a cancel overtakes a named order. If the read fails, so does the call. Each remembers the tries that have no outcome, and 16,384 more.
 
 The tests are `a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_and_no_other_order`, and `test_the_id_of_a_retry_that_never_arrived_takes_back_the_first_try` with the next.
 
 **Open, by proof, for any other program,** such as a second run of the command line. It and the ledger have only the id, which is a hash over a random 64-bit number. So a lost retry looks just like a lost first try of another order, whose cancel must close nothing. The answer says only that this id is barred.
 The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
 
-**Not fixed:** Python and HTTP do not follow a retry that a group answered in format 5. That format keeps no table of retries. Rust fetches the retry's answer, which works for 20 s.
+## After a third try
+
+An independent test of the ledger found that Python forgot a lost retry once a later try was answered, and that `edit_order` never followed one.
+It now keeps which order ran in each such try's place. Cancels, reductions, edits and `fetch_order` go on to that.
+
+The tests are `test_a_lost_retry_is_still_followed_once_a_third_try_has_been_answered` and the next.
+
+## A retry that ran in format 5
+
+That format keeps no table of retries. Python now does as Rust: if a cancel's fate points to an answer with no fills, it fetches that, and cancels the first try that it names. That costs one read when an unfilled order is cancelled twice. The Python client that sent the retry needs no read.
+
+**Open** for bare HTTP, whose caller must fetch that answer and sign again itself. So it is for another program's reduction, and for its cancel once the fate is forgotten after 20 s. The answer comes from a released program, and its rows have nothing for the new one to import.
+
+The tests, with an expected failure, are in `test_old_retries.py`.

@@ -21,6 +21,14 @@ The cost is that an edit which names the old size, and one which leaves it out, 
 
 An edit that left out the price took the first try's, and so passed for one that had changed it. The command line now says `pruned`, and Python raises `MayHaveRun`. Both name the order that holds the id.
 The cost is that a true repeat of such an edit gets the same, once its old order is pruned. A mark for a kept price would have spared it, but a group of format 5 drops a request with a new mark.
-A fee, expiry or time in force that is left out is still taken from the first try.
 
 **Tests.** `an_edit_that_leaves_out_the_price_does_not_pass_for_a_repeat_once_its_order_is_pruned`, and `test_an_edit_with_no_price_does_not_pass_for_one_that_gave_it`.
+
+## With no fee, expiry or time in force
+
+These too were taken from the first try. So a plain edit was called done, though the one that had run had made the order post-only. It now gets `pruned` or `MayHaveRun`, with the id of the order that ran.
+A Python client remembers these terms for the orders that it has edited, so its own repeats are still told apart.
+
+The cost is that a true repeat from the command line, or from a new Python client, gets the same unless it gives every term. `edit` has no options for them, so its repeats always do once the old order is pruned.
+
+**Tests.** The end of the command line's test above, and `test_an_edit_that_keeps_a_term_does_not_pass_for_one_that_changed_it`.

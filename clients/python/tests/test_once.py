@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from decimal import Decimal as D
 from functools import partial
+from typing import Any
 
 import pytest
 from aiohttp import web
@@ -465,3 +466,28 @@ async def test_an_edit_with_no_price_does_not_pass_for_one_that_gave_it(
     assert (await edit(20)).id == first.id
     with pytest.raises(hl.MayHaveRun, match=first.id):
         await edit()
+
+
+@pytest.mark.parametrize("term", ["fee", "expires_at", "time_in_force"])
+async def test_an_edit_that_keeps_a_term_does_not_pass_for_one_that_changed_it(
+    dev: Dev, trader: NewTrader, liar: Liar, term: str
+) -> None:
+    client = await trader([liar.url])
+    old = await client.create_order(MARKET, "limit", "buy", "0.01", 10)
+    await asyncio.sleep(0.05)
+    fee, later = hl.BrokerFee(client.account, 100), old.timestamp + 3_600_000
+    terms: dict[str, Any] = {"fee": None, "expires_at": None, "time_in_force": "GTC"}
+    changed = terms | {term: {"fee": fee, "expires_at": later, "time_in_force": "PO"}[term]}
+    del terms[term]
+
+    async def edit(by: hl.Client, terms: dict[str, Any]) -> hl.Order:
+        return await by.edit_order(old.id, MARKET, "limit", "buy", 1, 20, client_id="e", **terms)
+
+    first = await edit(client, changed)
+    liar.prune(old.timestamp + 1)
+    with pytest.raises(hl.DuplicateId):
+        await edit(client, terms)
+    async with hl.Client(dev.network, [liar.url], client._sender._key) as restarted:
+        with pytest.raises(hl.MayHaveRun, match=first.id):
+            await edit(restarted, terms)
+        assert (await edit(restarted, changed)).id == first.id

@@ -86,3 +86,14 @@ async def test_a_proof_from_when_the_order_was_open_is_not_taken_for_the_present
     liar.lie = lambda answer: old if "proof" in answer else answer
     proof = await maker.prove("limit", offer.id)
     assert (len(proof.trades), proof.open_at) == (1, None)
+
+
+async def test_an_order_that_was_never_cancelled_is_not_called_pruned(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 500)
+    with pytest.raises(hl.BadRequest, match="has not been cancelled"):
+        await maker.prove("cancel", offer.id)
+    await taker.take(offer.id, MARKET, "buy", "0.1", 500)
+    await maker.fetch_balance()
+    with pytest.raises(hl.BadRequest, match="has not been cancelled"):
+        await maker.prove("cancel", offer.id)

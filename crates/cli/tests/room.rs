@@ -306,6 +306,8 @@ fn an_edit_that_leaves_out_the_price_does_not_pass_for_a_repeat_once_its_order_i
         let output = api.command(&Vec::from_iter(line.split(' ').chain(common.split(' '))));
         serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
     };
+    let older = as_bob("buy BTC/EUR 1 90")["id"].take();
+    let older = older.as_str().unwrap();
     let old = as_bob("buy BTC/EUR 1 100")["id"].take();
     let prune = || {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -316,11 +318,26 @@ fn an_edit_that_leaves_out_the_price_does_not_pass_for_a_repeat_once_its_order_i
     prune();
     let edit = format!("edit {} --size 2 --client-id a", old.as_str().unwrap());
     let first = as_bob(&format!("{edit} --price 200"));
-    assert_eq!(as_bob(&format!("{edit} --price 200"))["repeat"], true);
+    let again = as_bob(&format!("{edit} --price 200"));
+    assert!(again["repeat"] == true || again["status"] == "pruned", "{again}");
+    assert_eq!(again["id"], first["id"]);
     // While any peer still serves the old order, the two are told apart.
     let is_gone = |said: &serde_json::Value| said["status"] != "client_id_used";
     let began = std::time::Instant::now();
     let rounds = (0..).take_while(|round| *round < 20 || began.elapsed().as_secs() < 300);
     let other = rounds.inspect(|_| prune()).map(|_| as_bob(&edit)).find(is_gone).unwrap();
     assert_eq!((other["status"].as_str(), &other["id"]), (Some("pruned"), &first["id"]), "{other}");
+
+    // Nor does one that leaves out any other term.
+    let plain = format!("buy BTC/EUR 1 80 --replaces {older} --client-id b");
+    let first = as_bob(&format!("{plain} --tif post-only"));
+    for line in [plain, format!("edit {older} --size 1 --price 80 --client-id b")] {
+        let later = (0..20).inspect(|_| prune()).map(|_| as_bob(&line));
+        let said = [as_bob(&line)].into_iter().chain(later).find(is_gone).unwrap();
+        assert_eq!(
+            (said["status"].as_str(), &said["id"]),
+            (Some("pruned"), &first["id"]),
+            "{said}"
+        );
+    }
 }

@@ -196,5 +196,7 @@ def _failure(answer: Answer) -> errors.HarbourlineError | None:
             return errors.Refused(str(answer.id), reason)
         case r.NothingToCancel(order=order, fate=fate):
             kind = errors.OrderBarred if isinstance(fate, r.NotYet) else errors.OrderNotFound
-            return kind(f"{order} is not an open order of this account")
+            error = kind(f"{order} is not an open order of this account")
+            error._fate = fate
+            return error
     return None

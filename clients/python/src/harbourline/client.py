@@ -24,9 +24,11 @@ from .errors import (
     HistoryEnds,
     MayHaveRun,
     NeverRan,
+    NotKept,
     OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
+    Private,
     RanAs,
     Refused,
     RetryTooOld,
@@ -114,6 +116,7 @@ class Client(Reader):
         self.quotes, self._receipts = quotes, Receipts(self._brokers)
         # The orders that were last left resting. An edit needs their terms, which never change.
         self._resting: OrderedDict[str, Order] = OrderedDict()
+        self._edited = OrderedDict[str, OrderChanges]()
         self._switch: Switch | None = None
 
     @property
@@ -183,6 +186,8 @@ class Client(Reader):
         old order stays.
         """
         _check_type(type)
+        with self._preparing(self._action_id(id).group, changes.get("client_id")):
+            id = await self._placed_as(id)
         once = partial(self._edit, id, symbol, side, amount, price, changes)
 
         async def edit() -> Order:
@@ -195,6 +200,18 @@ class Client(Reader):
             return await once()
 
         return await self._once_placed(id, edit, changes.get("client_id"))
+
+    async def _placed_as(self, id: str) -> str:
+        """The id of the first try, if this client has sent `id` as a retry."""
+        if (settled := self._sender.unplaced(self._action_id(id))) and settled.earlier:
+            return settled.earlier[0]
+        (retry,) = self._sender.retries([self._action_id(id)])
+        if retry:
+            with suppress(HistoryEnds, OrderForgotten):
+                order = await self.fetch_order(id)
+                if order.id in retry.earlier or self._is_first_try(order, retry):
+                    return order.id
+        return id
 
     async def _once_placed(
         self, id: str, change: Callable[[], Awaitable[T]], client_id: str | None = None
@@ -230,6 +247,7 @@ class Client(Reader):
         changes: OrderChanges,
     ) -> Order:
         order, market = self._action_id(id), self.network.market(symbol)
+        id = str(order)
         # Another program may have reduced its amount, so that is read unless it is given.
         if (old := self._resting.pop(id, None)) is None or amount is None:
             with self._preparing(order.group, changes.get("client_id")):
@@ -237,17 +255,20 @@ class Client(Reader):
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
         size = old.amount if amount is None else amount
-        limit, tif = old.price if price is None else price, old.time_in_force or "GTC"
-        options = OrderChanges(time_in_force=tif, expires_at=old.expires_at, fee=old.fee) | changes
+        limit, kept = old.price if price is None else price, self._kept_terms(id, old)
+        options = (kept or _terms_of(old)) | changes
         kind = Unsized if amount is None else OrderRequest
         (result,) = await self._create([kind(symbol, side, size, limit, replaces=id, **options)])
         if isinstance(result, Refused) and (
             old.status != "open" or result.reason is wire.Reason.NOTHING_TO_REPLACE
         ):
             raise OrderNotFound(f"{id} is not an open order of this account")
-        # Its price is the holder's own, so it would fit even if that had changed the price.
-        if old.id != id and price is None and isinstance(result, Order | AlreadyRan):
-            raise MayHaveRun(old.id)
+        # A term that is not known to be the old order's may fit a holder that had changed it.
+        lacks_terms = not kept and options.keys() != changes.keys()
+        if (lacks_terms or (old.id != id and price is None)) and isinstance(
+            result, Order | AlreadyRan
+        ):
+            raise MayHaveRun(result.id if isinstance(result, Order) else result.first)
         # Without the old order's request, a repeat may sign other terms than its first try did.
         is_guess = old.status != "open" and old.time_in_force is None
         # An amount that is taken from the first try's order may have been reduced since.
@@ -259,6 +280,14 @@ class Client(Reader):
         if is_guess and isinstance(result, DuplicateId) and not isinstance(result, AlreadyRan):
             raise MayHaveRun(result.first)
         return _raising(result)
+
+    def _kept_terms(self, id: str, found: Order) -> OrderChanges | None:
+        """What an edit of `id` keeps. It is remembered for a repeat, since history may lose it."""
+        if found.id == id and (found.status == "open" or found.time_in_force):
+            self._edited[id] = _terms_of(found)
+            if len(self._edited) > _MOST_RESTING:
+                self._edited.popitem(last=False)
+        return self._edited.get(id)
 
     @contextmanager
     def _preparing(self, group: int, client_id: str | None) -> Iterator[None]:
@@ -450,6 +479,8 @@ class Client(Reader):
 
     async def _first_try(self, id: wire.Id, fate: r.Fate) -> str | None:
         """If the group cannot say, a try with no outcome is looked for by its client id."""
+        if (retry := self._sender.unplaced(id)) and retry.earlier:
+            return retry.earlier[0]
         if isinstance(fate, r.Answered) or not (name := self._sender.client_id_of(id)):
             return await super()._first_try(id, fate)
         market, side = self._halves()[id.group]
@@ -530,7 +561,7 @@ class Client(Reader):
         orders = [self._action_id(id) for id in ids]
         for id in ids:
             self._resting.pop(id, None)
-        retries = {n: it for n, it in enumerate(self._sender.retries(orders)) if it}
+        retries = self._sender.retries(orders)
         outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
         results = [_cancellation(each) if isinstance(each, Answer) else each for each in outcomes]
         if firsts := {n: it.first for n, it in enumerate(results) if isinstance(it, RanAs)}:
@@ -538,13 +569,30 @@ class Client(Reader):
             done = await self.cancel_orders(distinct, return_errors=True)
             by_id = dict(zip(distinct, done, strict=True))
             results = [by_id[firsts[n]] if n in firsts else it for n, it in enumerate(results)]
-        if lost := [n for n in retries if isinstance(results[n], OrderNotFound)]:
-            by_name = (self._by_first_try(retries[n], self.cancel_order, ids) for n in lost)
-            for n, result in zip(lost, await asyncio.gather(*by_name), strict=True):
+        if lost := {n: it._fate for n, it in enumerate(results) if isinstance(it, OrderNotFound)}:
+            each = (self._cancel_first_try(orders[n], retries[n], lost[n], ids) for n in lost)
+            for n, result in zip(lost, await asyncio.gather(*each), strict=True):
                 results[n] = result or results[n]
         if not return_errors and any(isinstance(each, HarbourlineError) for each in results):
             raise CancelFailed(ids, results)
         return results
+
+    async def _cancel_first_try(
+        self, id: wire.Id, retry: Retry | None, fate: r.Fate | None, done: Sequence[str]
+    ) -> Cancellation | HarbourlineError | None:
+        """A group names the first try itself, unless the retry never came, or ran in format 5."""
+        if retry:
+            return await self._by_first_try(retry, self.cancel_order, done)
+        if not isinstance(fate, r.Answered):
+            return None
+        try:
+            async with self._brokers.before_signing(f"the group of {id}"):
+                first = await super()._first_try(id, fate)
+            return await self.cancel_order(first) if first and first not in done else None
+        except (OrderNotFound, NotKept, Private):
+            return None
+        except HarbourlineError as error:
+            return error
 
     async def _by_first_try(
         self, retry: Retry, take_back: Callable[[str], Awaitable[T]], done: Sequence[str] = ()
@@ -870,6 +918,11 @@ async def _any_found(reads: Sequence[Awaitable[list[Order]]]) -> list[Order]:
     if errors and not found:
         raise errors[0]
     return found
+
+
+def _terms_of(order: Order) -> OrderChanges:
+    tif = order.time_in_force or "GTC"
+    return OrderChanges(time_in_force=tif, expires_at=order.expires_at, fee=order.fee)
 
 
 def _raising(result: T | HarbourlineError) -> T:

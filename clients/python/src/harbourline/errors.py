@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from .records import Fate
     from .wire import Reason, SignedRequest
 
 
@@ -81,6 +82,8 @@ class InsufficientFunds(Refused):
 
 class OrderNotFound(HarbourlineError):
     """The group certified that a cancel found nothing open. The order may have filled."""
+
+    _fate: Fate | None = None
 
 
 class OrderBarred(OrderNotFound):

@@ -10,7 +10,7 @@ from typing import Any, Literal
 from . import records as r
 from ._native import File
 from .brokers import Brokers
-from .errors import Forged
+from .errors import BadRequest, Forged, NotKept
 from .evidence import Evidence, Finding
 from .fills import with_vouchers
 from .reading import Read
@@ -63,11 +63,31 @@ async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id
         extracts[file] = [*evidence.extracts.values()]
         return _proof(evidence, found, kind, order, file)
 
-    proof = await brokers.race(attempt)
+    try:
+        proof = await brokers.race(attempt)
+    except NotKept:
+        if kind == "cancel" and await _was_never_closed(brokers, order, asked_at):
+            raise BadRequest(f"{order} has not been cancelled") from None
+        raise
     proof = (await _whole_proof(brokers, attempt) if proof.is_public else None) or proof
     await brokers.gather_vouchers(extracts[proof.file])
     file = File.of_proof(network.genesis, proof.file, network.charter_readings())
     return replace(proof, file=with_vouchers(network, file, extracts[proof.file]))
+
+
+async def _was_never_closed(brokers: Brokers, order: Id, asked_at: int) -> bool:
+    """Whether the order is proved to be open, or to have filled."""
+
+    async def attempt(url: str) -> bool:
+        answer, evidence = await _records(brokers, f"{url}/v1/proofs/limit/{order}", {})
+        found = evidence.proofs.examine("limit", (order, None), bool(answer.get("public")))
+        _check_fresh(found, asked_at)
+        if found.still_open:
+            return not found.in_doubt
+        closes = (it for it in evidence.records.values() if isinstance(it, r.Closed))
+        return found.owner is not None and all(it.order != order for it in closes)
+
+    return await brokers.race(attempt)
 
 
 async def _whole_proof(

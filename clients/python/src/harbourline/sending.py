@@ -214,7 +214,13 @@ class Sender:
     def retries(self, orders: Sequence[wire.Id]) -> list[Retry | None]:
         """An order that has no outcome may be a retry that never arrives."""
         times = self._tries.admit_times()
-        return [self._retry(it) if it.admit_by in times else None for it in orders]
+        return [
+            self.unplaced(it) or (self._retry(it) if it.admit_by in times else None)
+            for it in orders
+        ]
+
+    def unplaced(self, id: wire.Id) -> Retry | None:
+        return self._tries.unplaced(id, (self._owner, self.signer))
 
     def _retry(self, id: wire.Id) -> Retry | None:
         if not (client_id := self.client_id_of(id)):

@@ -31,6 +31,7 @@ from .wire import SignedRequest
 _KEPT_SECONDS = 86_400
 # Past this many client ids, the oldest is forgotten once its tries are too old to be admitted.
 _MOST_NAMES, _ADMITTED_WITHIN_SECONDS = 65_536, 300
+_MOST_UNPLACED = 16_384
 _FAILED = Refused | NeverRan | Forgotten
 
 
@@ -44,7 +45,7 @@ class Name(NamedTuple):
 
 
 class Retry(NamedTuple):
-    """An order with no outcome, and the ids of its earlier tries that have none either."""
+    """An order that has not run itself, as far as is known, and the tries that may have instead."""
 
     id: wire.Id
     client_id: str
@@ -97,6 +98,7 @@ class Tries:
     def __init__(self, send: Callable[[SignedRequest], Awaitable[list[Outcome]]]) -> None:
         self._send, self._unknown = send, OrderedDict[Name, list[_Try]]()
         self._held: dict[Name, list[_Try]] = {}
+        self._unplaced = OrderedDict[wire.Id, tuple[Name, Retry]]()
 
     def __contains__(self, name: Name) -> bool:
         return name in self._unknown or name in self._held
@@ -127,6 +129,11 @@ class Tries:
         near = (it for it in tries if it.signed.request.admit_by == id.admit_by)
         orders = (it for it in near if isinstance(it.asked[0], wire.Place | wire.Take | wire.Sweep))
         return next((it.name for it in orders if it.id == id), None)
+
+    def unplaced(self, id: wire.Id, by: tuple[bytes, bytes | None]) -> Retry | None:
+        """An order of this owner and signer that is settled, but did not run under its own id."""
+        name, retry = self._unplaced.get(id, (None, None))
+        return retry if name and name[:2] == by else None
 
     def orders_under(self, name: Name) -> list[tuple[wire.Id, wire.Action]]:
         """The orders that were signed under `name`, and have no outcome."""
@@ -183,16 +190,34 @@ class Tries:
             self._unknown.popitem(last=False)
 
     def _note(self, tries: Sequence[_Try], outcomes: Sequence[Outcome]) -> None:
+        ids = action_ids(tries[0].signed.request) if tries else []
         for it in tries:
             if it.is_unknown:
                 it.outcome = outcomes[it.position]
             line = self._unknown.get(it.name, [])
+            self._keep_unplaced(it, ids[it.position], line)
             # The ledger stops every other try once one has run. A plain `DuplicateId` settles none:
             # the id's holder may be one of them, or may yet be refused and let them run.
             has_run = isinstance(it.outcome, Answer | AlreadyRan)
             line[:] = [other for other in line if other.is_unknown and not has_run]
             if not line:
                 self._unknown.pop(it.name, None)
+
+    def _keep_unplaced(self, last: _Try, id: wire.Id, line: Sequence[_Try]) -> None:
+        """Its caller may have no other id for the order than that of a try which `last` settles."""
+        if isinstance(last.outcome, Answer | AlreadyRan):
+            ran = [str(last.outcome.id) if isinstance(last.outcome, Answer) else last.outcome.first]
+            ids = [id, *(it.id for it in line if it is not last and it.asked == last.asked)]
+        elif isinstance(last.outcome, NeverRan | Forgotten):
+            ran, ids = [], [id]
+        else:
+            return
+        name, action = last.name, last.asked[0]
+        for it in ids:
+            if str(it) not in ran and is_order(action) and (ran or it not in self._unplaced):
+                self._unplaced[it] = name, Retry(it, name.text, action, ran)
+        while len(self._unplaced) > _MOST_UNPLACED:
+            self._unplaced.popitem(last=False)
 
     async def _settle(self, tries: Sequence[_Try]) -> None:
         """Sends each one's bytes again, which ends in its outcome or in proof that it never ran."""

@@ -65,6 +65,25 @@ struct Attempt {
     file: Option<NewFile>,
 }
 
+impl Attempt {
+    /// For a replacement that has taken what was not typed from the holder of its client id, since the
+    /// old order is pruned. It would fit even if that one had changed those terms.
+    fn doubt_repeat(&mut self) {
+        let Ok(answer) = &self.result else { return };
+        let id = match answer.facts.effect {
+            Effect::Duplicate { first, .. } => first,
+            _ => answer.id,
+        };
+        self.result = Err(Error::Delayed { id, delay: Delay::Pruned });
+    }
+
+    fn is_repeat(&self) -> bool {
+        let is_repeat =
+            |it: &Answer| it.is_repeat || matches!(it.facts.effect, Effect::Duplicate { .. });
+        self.result.as_ref().is_ok_and(is_repeat)
+    }
+}
+
 impl Acting {
     /// An order that is no longer open, if it may be this command's first try that ended it, and
     /// history shows it to this key. The repeat then signs what that did.
@@ -276,7 +295,12 @@ impl Place {
             Err(error) => return Err(error.into()),
         };
         let options = Options { full_size: self.full_size, ..Options::default() };
-        self.acting.carry_out(&client, intent, options).await
+        let mut attempt = self.acting.attempt(&client, intent, options).await?;
+        let keeps_any = tif.is_none() || expires_at.is_none() || fee.is_none();
+        if lacks_old && keeps_any && attempt.is_repeat() {
+            attempt.doubt_repeat();
+        }
+        self.acting.show(&client, attempt).await
     }
 }
 
@@ -332,15 +356,10 @@ impl EditOrder {
                     error: Error::NotOpen(self.order).into(),
                 },
             };
-            // With the holder's own price it would fit, even if that one had changed the price.
-            let is_guess = self.price.is_none() && matches!(intent, Intent::Recall { .. });
+            let is_guess = matches!(intent, Intent::Recall { .. });
             let mut attempt = self.acting.attempt(&client, intent, options).await?;
-            if let (true, Ok(answer)) = (is_guess, &attempt.result) {
-                let id = match answer.facts.effect {
-                    Effect::Duplicate { first, .. } => first,
-                    _ => answer.id,
-                };
-                attempt.result = Err(Error::Delayed { id, delay: Delay::Pruned });
+            if is_guess {
+                attempt.doubt_repeat();
             }
             anyhow::Ok(attempt)
         };

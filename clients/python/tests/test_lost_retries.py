@@ -1,0 +1,43 @@
+"""The id of a retry that never arrived leads its sender to the first try."""
+
+from functools import partial
+
+import pytest
+from conftest import NewTrader
+from liar import Liar
+from test_refused_retry import MARKET, bid, lost_bid
+
+import harbourline as hl
+
+
+@pytest.mark.parametrize("way", ["cancel", "reduce", "edit"])
+async def test_a_lost_retry_is_still_followed_once_a_third_try_has_been_answered(
+    trader: NewTrader, liar: Liar, way: str
+) -> None:
+    client = await trader([liar.url], patience=30)
+    first = await bid(client)
+    (other, _), (retry, _) = await lost_bid(client, liar, 990), await lost_bid(client, liar)
+    assert (await bid(client)).id == first.id
+    with pytest.raises(hl.OrderNotFound):
+        await client.cancel_order(other)
+    expected = []
+    if way == "cancel":
+        await client.cancel_order(retry)
+    elif way == "reduce":
+        await client.reduce_order(retry, MARKET, "0.5")
+        expected = [(first.id, 0.5)]
+    else:
+        edit = partial(client.edit_order, retry, MARKET, "limit", "buy", 2, client_id="edit")
+        expected = [((await edit()).id, 2)]
+        assert (await edit()).id == expected[0][0]
+    assert [(it.id, float(it.amount)) for it in await client.fetch_open_orders()] == expected
+
+
+async def test_an_edit_by_the_id_of_a_lost_retry_replaces_the_first_try(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], patience=30)
+    await bid(client)
+    retry, _ = await lost_bid(client, liar)
+    new = await client.edit_order(retry, MARKET, "limit", "buy", price=980)
+    assert [it.id for it in await client.fetch_open_orders()] == [new.id]
