@@ -367,39 +367,50 @@ fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
     }
 }
 
-/// An ask comes to rest across two bids of which its group has yet to hear. Just before, the better bid may
-/// have met an order of its owner's. Gives the prices of the ask, and of a later ioc.
-fn behind_an_offer_that_gives_way(second_bid: Ticks, meets_its_own: bool) -> [Vec<Ticks>; 2] {
-    let mut s = Script::delaying((2, 3), 300);
-    s.conditions.delay_ms = (10, 10);
-    let old = s.rest(1, sell(120, 5));
-    s.run_for(3_000);
-    let ask = s.act(1, BASE, crate::endings::replacing(old, sell(102, 5), Gtc));
-    s.run_for(295);
-    s.place(2, buy(second_bid, 5), Gtc);
-    s.place(0, buy(105, 5), Gtc);
-    if meets_its_own {
-        s.place(0, sell(105, 1), Ioc);
-    }
-    s.run_for(100);
-    let later = s.place(1, sell(91, 5), Ioc);
-    s.finish();
-    [ask, later].map(|order| prices(&s, order))
-}
-
 #[test]
 #[should_panic(expected = "the later order had the offer")]
 fn known_issue_a_later_order_takes_an_offer_that_gave_way_to_a_claim() {
-    assert_eq!(behind_an_offer_that_gives_way(91, false), [[105], [91]]);
-    assert_eq!(behind_an_offer_that_gives_way(91, true)[1], [91], "the later order had the offer");
+    let is_passed = |meets_its_own: bool, after: Millis| {
+        let mut s = Script::delaying((2, 3), 300);
+        s.conditions.delay_ms = (10, 10);
+        let old = s.rest(1, sell(120, 5));
+        s.run_for(500);
+        // It comes to rest across the bid, of which its group has yet to hear.
+        let ask = s.act(1, BASE, crate::endings::replacing(old, sell(102, 5), Gtc));
+        s.run_for(after);
+        s.place(0, buy(105, 5), Gtc);
+        if meets_its_own {
+            s.place(0, sell(105, 1), Ioc);
+        }
+        s.run_for(100);
+        let later = s.place(2, sell(105, 5), Ioc);
+        s.finish();
+        prices(&s, ask).is_empty() && prices(&s, later) == [105]
+    };
+    assert!(!(290..300).any(|after| is_passed(false, after)));
+    assert!(!(290..300).any(|after| is_passed(true, after)), "the later order had the offer");
 }
 
 #[test]
-#[should_panic(expected = "the match passed an offer that was still to be had")]
-fn known_issue_a_match_passes_an_offer_that_gave_way_to_a_claim() {
-    assert_eq!(behind_an_offer_that_gives_way(103, false), [[105], [103]]);
-    let paid = behind_an_offer_that_gives_way(103, true);
-    assert_ne!(paid, [[103], [105]], "the match passed an offer that was still to be had");
+#[should_panic(expected = "the edit had no place")]
+fn known_issue_an_edit_that_comes_while_the_other_group_is_out_of_reach_has_no_place() {
+    let later_pays = |is_cut: bool| {
+        let mut s = Script::delaying((2, 3), 900);
+        s.rest(0, buy(100, 1));
+        let old = s.rest(1, sell(110, 1));
+        s.cut.extend(is_cut.then_some(BASE));
+        s.place(2, sell(105, 1), Ioc);
+        s.run_for(3_000);
+        s.act(1, BASE, crate::endings::replacing(old, sell(100, 1), Gtc));
+        s.run_for(20);
+        s.cut.clear();
+        s.run_for(800);
+        let later = s.place(2, sell(100, 1), Ioc);
+        s.finish();
+        prices(&s, later)
+    };
+    assert!(later_pays(false).is_empty());
+    assert!(later_pays(true).is_empty(), "the edit had no place");
 }
 
 #[test]
