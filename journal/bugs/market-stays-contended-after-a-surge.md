@@ -11,4 +11,5 @@
 **A second fix.** On slower links takers still failed after 10 s. [761](../761-what-feeds-a-jam.md) has three more causes, and their fixes. The tests are `so_they_are_on_slower_links` and `a_cross_of_thirty_thousand_trades_clears_within_ten_seconds`.
 
 **Left.** Real peers on a very busy machine showed no gain. Two of four runs still refused takers after 10 s, where the program before 761 did so in none of three. That is not traced.
+It did not recur on three cores of their own. Each program ran four seeds in turn, with the one that had failed, and all eight runs served takers from 10 s after the surge. From 5 to 10 s, the share not served was 0, 2, 3 and 19% with 761, and 39, 33, 13 and 0% before it.
 The ledger fails on links of 550 ms: `known_issue_on_the_slowest_links_a_market_stays_contended_after_a_surge`.

@@ -12,6 +12,6 @@
 
 **Two more forms.** A place lapsed after 1.5 s, and a replacement that came to cross only later had none. [760](../760-a-place-for-every-edit.md) mends both. The tests are `a_place_lasts_for_as_long_as_its_order_waits`, `a_replacement_that_comes_to_cross_has_a_place` and the one after it.
 
-**Left.** An edit that is admitted while the other group is out of reach has no place. That has no test.
+**Left.** An edit that is admitted while the other group is out of reach has no place. `known_issue_an_edit_that_comes_while_the_other_group_is_out_of_reach_has_no_place` is expected to fail.
 
 **Still open.** A second reading noted that a later order still goes first once the place has held it up for long. The edit is now told so, but has lost its turn. `known_issue_a_place_is_lost_to_an_order_that_it_holds_up` is expected to fail.

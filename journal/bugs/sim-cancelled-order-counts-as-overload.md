@@ -7,7 +7,7 @@
 **How it showed.** A replacement "met overload: its group stalled with at most one faulty member". That group was committing about every 70 ms. Its market's other group was out.
 
 **Cause**, in part. The replacement was still unsent after 15 ms, when its client was told to cancel it. It ended at once as `NotSent`, which fits `drop_wish_for` in the client.
-The simulator counts every `NotSent` as turned away by brokers. Why the order waited for room has not been traced, so we do not know whether the client or the check is wrong.
+The simulator counts every `NotSent` as turned away by brokers. A broker calls a group crowded for 500 ms once an order has waited 60 ms, and a burst of takes had come 450 ms before. That is the likely cause of the wait, but it has not been traced, so we do not know whether the client or the check is wrong.
 
 **Fix.** None yet.
 

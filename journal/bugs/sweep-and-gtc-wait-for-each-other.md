@@ -11,8 +11,8 @@
 3. The sweep's purchases reach the base group's offers only once the quote group has funded them. So the gtc counts as older, and the sweep waits in the line for its claim to end (M7).
 
 The base group said that it waited, but the other heeds that only for claims in its line. One that waits for a tie stands in none.
-A replacement closed the same ring.
+A replacement closed the same ring, and so did a match that left out an offer for the sake of a waiter (M2).
 
 **Fix.** A group tells a claim's home that it waits for ties (`BehindTies`). If the line there waits for that claim, and holds a sweep whose other side was sent before it, that is a ring. The line stops waiting for a gtc that came after the sweep. In any other ring the sweep dies, and is tried again. See [820](../820-a-ring-through-a-tie.md).
 
-**Test.** `rings` in `market`. Without the fix the waits take 2,050 ms.
+**Test.** `rings` in `market`. Without the fix the waits take 2,050 ms, or 1,098 ms with the match.

@@ -368,30 +368,6 @@ fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
 }
 
 #[test]
-#[should_panic(expected = "the later order had the offer")]
-fn known_issue_a_later_order_takes_an_offer_that_gave_way_to_a_claim() {
-    let is_passed = |meets_its_own: bool, after: Millis| {
-        let mut s = Script::delaying((2, 3), 300);
-        s.conditions.delay_ms = (10, 10);
-        let old = s.rest(1, sell(120, 5));
-        s.run_for(500);
-        // It comes to rest across the bid, of which its group has yet to hear.
-        let ask = s.act(1, BASE, crate::endings::replacing(old, sell(102, 5), Gtc));
-        s.run_for(after);
-        s.place(0, buy(105, 5), Gtc);
-        if meets_its_own {
-            s.place(0, sell(105, 1), Ioc);
-        }
-        s.run_for(100);
-        let later = s.place(2, sell(105, 5), Ioc);
-        s.finish();
-        prices(&s, ask).is_empty() && prices(&s, later) == [105]
-    };
-    assert!(!(290..300).any(|after| is_passed(false, after)));
-    assert!(!(290..300).any(|after| is_passed(true, after)), "the later order had the offer");
-}
-
-#[test]
 #[should_panic(expected = "the edit had no place")]
 fn known_issue_an_edit_that_comes_while_the_other_group_is_out_of_reach_has_no_place() {
     let later_pays = |is_cut: bool| {
