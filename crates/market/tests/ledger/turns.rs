@@ -390,6 +390,27 @@ fn known_issue_an_edit_that_comes_while_the_other_group_is_out_of_reach_has_no_p
 }
 
 #[test]
+#[should_panic(expected = "the post-only order rested across the offer, and was passed")]
+fn known_issue_a_claim_passes_a_post_only_order_for_an_offer_that_gives_way() {
+    let is_passed = |meets_its_own: bool| {
+        let mut s = Script::delaying((2, 3), 300);
+        s.rest(0, buy(105, 5));
+        if meets_its_own {
+            s.place(0, sell(105, 1), Ioc);
+        }
+        s.run_for(50);
+        let ask = s.place(1, sell(102, 5), PostOnly);
+        let rests = s.outcome(ask).is_ok();
+        let later = s.place(2, sell(105, 5), Ioc);
+        s.finish();
+        assert_eq!(prices(&s, later), [105]);
+        rests && s.closed(ask).is_none()
+    };
+    assert!(!is_passed(false));
+    assert!(!is_passed(true), "the post-only order rested across the offer, and was passed");
+}
+
+#[test]
 fn no_edit_passes_a_reduction_that_waits_for_a_match() {
     let mut s = Script::delaying((2, 2), FENCED);
     s.conditions.delay_ms = (300, 300);
