@@ -8,4 +8,4 @@
 
 **Fix.** It passes over stalls.
 
-**Test.** None of its own.
+**Test.** `a_record_may_begin_with_stalls_but_needs_its_start`, in the checker's `runs`.

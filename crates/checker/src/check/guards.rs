@@ -23,12 +23,12 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
     }
 }
 
-/// The longest wait for a market's other group (J7). As a stated delay it means that wait alone.
+/// The most of a fence that adds to the hold of earlier claims (J7). As a stated delay it means a fence alone.
 const FENCED: u64 = 1_001;
 /// The longest wait for a member that has more to order (J7).
 const LAG_MS: u64 = 50;
 
-/// The least and the most that a cancel-all waits in `group`, by the delays of its markets.
+/// The least that a cancel-all waits in `group`, and the most before claims' hold begins to count.
 fn cancel_waits(view: &View, group: u16) -> (u64, u64) {
     let own = view.genesis.markets.iter().filter(|it| [it.base, it.quote].contains(&group));
     let stated = own.filter_map(|it| view.genesis.cancel_delays.get(&it.name));
@@ -49,11 +49,11 @@ pub fn longest_wait(view: &View, group: u16) -> u64 {
 /// the fences that history shows. Otherwise earlier claims may hold it up too (J7).
 pub fn latest_turn(view: &View, troubles: &Troubles, set: &Certified, sent_ms: u64) -> u64 {
     let (delay, most) = cancel_waits(view, set.at.group);
-    if !troubles.is_calm(sent_ms, sent_ms.max(set.time) + most) {
-        return set.time + longest_wait(view, set.at.group);
-    }
+    let fence = if most == 0 { 0 } else { most.max(view.genesis.timings.fill_deadline_ms) };
     let answered = view.steps.fences_end(set.at).map_or(0, |time| time.saturating_add(LAG_MS));
-    answered.min(set.time + most).max(set.time + delay)
+    let turn = answered.min(set.time + fence).max(set.time + delay);
+    let is_calm = troubles.is_calm(sent_ms, turn.max(sent_ms.max(set.time) + most));
+    if is_calm { turn } else { set.time + longest_wait(view, set.at.group) }
 }
 
 /// The switch closes no offer before its time or its group's delay, and no offer that it covers outlasts a commit after

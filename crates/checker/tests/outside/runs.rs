@@ -1,5 +1,6 @@
 //! Runs on real peers.
 
+use crate::forgery::Forgery;
 use harbourline_checker::check::check;
 use harbourline_checker::log::{self, Event};
 use std::net::UdpSocket;
@@ -46,4 +47,13 @@ fn answers_outlive_a_restart_from_checkpoints() {
     let events = run("--seed 3 --seconds 10 --rate 8 --group-fault all-killed --checkpoint-kib 16");
     let report = check(&events).unwrap();
     assert!(report.checks.iter().any(|it| it.0 == "answers outlive restarts" && it.1.checked > 0));
+}
+
+#[test]
+fn a_record_may_begin_with_stalls_but_needs_its_start() {
+    let mut events = Forgery::new().0;
+    events.splice(..0, [0, 400].map(|from_ms| Event::Stall { from_ms, to_ms: from_ms + 400 }));
+    assert!(check(&events).unwrap().checks.iter().all(|it| it.1.breaches.is_empty()));
+    events.retain(|it| !matches!(it, Event::Start { .. }));
+    assert_eq!(check(&events).err().unwrap().to_string(), "the record has no start");
 }

@@ -221,7 +221,8 @@ pub fn highest_mark(network: &Network) -> u64 {
 
 /// Group 1 never answers group 0's Open, and makes the mark that `bid` gives before each group, from
 /// the count of its bids and group 0's mark. It does so all the time, or after each of that one's marks.
-fn outbid(groups: u16, (start, reacts, delay): (u64, bool, u64), bid: Bid) {
+/// Gives the time until the fill has ended.
+fn outbid(groups: u16, (start, reacts, delay): (u64, bool, u64), bid: Bid) -> u64 {
     let mut network = Network::new(groups, 0);
     let open = samples::order(&network.genesis, 0, 1, 5);
     let trades = samples::grant(&network.genesis, &open, GroupId(1));
@@ -249,6 +250,7 @@ fn outbid(groups: u16, (start, reacts, delay): (u64, bool, u64), bid: Bid) {
             network.inject(GroupId(1), Envelope { to, sequence, ack: u64::MAX, message });
         }
     }
+    network.now - start
 }
 
 #[test]
@@ -263,7 +265,7 @@ fn a_partner_that_keeps_outbidding_cannot_hold_up_an_appeal() {
     ];
     for (groups, reacts) in [(4, false), (4, true), (12, false), (12, true)] {
         for (start, delay) in (0..16_000).step_by(1_300).flat_map(|it| [(it, 1), (it, 200)]) {
-            bids.into_iter().for_each(|bid| outbid(groups, (start, reacts, delay), bid));
+            bids.into_iter().for_each(|bid| _ = outbid(groups, (start, reacts, delay), bid));
         }
     }
 }
@@ -282,4 +284,13 @@ fn a_panel_group_that_passes_every_mark_and_accepts_none_holds_up_no_appeal() {
         network.tick();
     }
     assert_eq!(network.tally(0), (0, 1));
+}
+
+/// Group 1 is cut off either way. It makes no marks before the panel, or outbids each of group 0's.
+#[test]
+#[should_panic(expected = "the appeal is delayed")]
+fn known_issue_an_over_faulted_partner_delays_an_appeal() {
+    let bids: [Bid; 2] = [|_, _, _| None, |_, theirs, _| Some(theirs + 2)];
+    let [quiet, outbidding] = bids.map(|bid| outbid(4, (0, false, 200), bid));
+    assert!(outbidding <= quiet, "the appeal is delayed from {quiet} to {outbidding} ms");
 }
