@@ -11,4 +11,4 @@ The simulator counts every `NotSent` as turned away by brokers. A broker calls a
 
 **Fix.** None yet.
 
-**Test.** Only the seed.
+**Test.** The seed, as the expected failure `known_issue_an_order_that_is_cancelled_unsent_meets_overload`.

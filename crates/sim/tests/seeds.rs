@@ -157,3 +157,27 @@ fn a_group_takes_orders_while_it_cannot_hear_its_partner() {
 fn a_sweep_through_a_forging_group_ends_within_ten_seconds() {
     simulate(7_111_086, &[], false).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "a racer waited")]
+fn known_issue_a_racer_waits_over_a_second() {
+    simulate(9_238_265, &[], false).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "stalled for")]
+fn known_issue_a_group_with_a_twin_stalls_too_long() {
+    simulate(9_130_776, &[], false).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "met overload")]
+fn known_issue_an_order_that_is_cancelled_unsent_meets_overload() {
+    simulate(8_135_273, &[], false).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "met overload")]
+fn known_issue_an_order_for_a_sound_group_meets_overload() {
+    simulate(9_244_758, &[], false).unwrap();
+}
