@@ -60,3 +60,5 @@ With [marks](../300-appeals-by-marks.md), a Ready group's first step binds it to
 `fills_do_not_each_appeal_alone_after_an_even_split_has_healed` passes. It counts messages. The time on a starved core was not measured again.
 
 No rule can bound a lock in true time on a host that is slow enough, since ending it takes commits. `sim` `known_issue_starved_hosts_hold_locks_for_too_long` shows that for ordinary locks, and is expected to fail.
+
+[Cutting the repeats of messages](../860-fewer-repeats-on-starved-hosts.md) was tried, and did not mend it.
