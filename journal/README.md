@@ -357,3 +357,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 790 [The checks excuse less](790-the-checks-excuse-less.md)
 - 791 [A second reading of the tests that were loosened before `d29a487`](791-a-second-reading-of-loosened-tests.md)
 - 815 [A third reading of proofs and changed checks](815-a-third-reading.md)
+- 820 [A ring through a tie](820-a-ring-through-a-tie.md)
+- 830 [A FIX change that leaves nothing on the book](830-a-change-that-leaves-nothing.md)
+- 860 [Fewer repeats on starved hosts](860-fewer-repeats-on-starved-hosts.md)
+- 870 [A fourth reading of verdicts and changed checks](870-a-fourth-reading.md)
