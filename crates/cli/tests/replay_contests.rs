@@ -14,7 +14,7 @@ fn run_alone(trace: &str) -> Run {
 
 fn assert_exact_counts(more: &str) {
     let contests = "races=one+hundred+cancelled,sweeps=alone+rival+ring,stale-claims=1";
-    let run = run_alone(&format!("gen:rate=100,traders=500,seconds=7,{contests},{more}"));
+    let run = run_alone(&format!("gen:edits=0,rate=100,traders=500,seconds=7,{contests},{more}"));
     // Shown only if the test fails.
     println!("{:#}", run.json("report")["tags"]);
     let row = |tag: &str| {
@@ -50,7 +50,7 @@ fn with_a_member_of_each_group_lying() {
 fn a_few_firms_sweep_steadily_and_none_pays_for_being_stale() {
     let sweeps =
         "sweep-rate=30,sweep-firms=4,sweep-mix=20+30+50,sweep-stale-ms=1000,retail-markets=3";
-    let run = run_alone(&format!("gen:seed=5,rate=100,traders=500,seconds=10,{sweeps}"));
+    let run = run_alone(&format!("gen:edits=0,seed=5,rate=100,traders=500,seconds=10,{sweeps}"));
     println!("{:#}", run.json("report")["tags"]);
     let [alone, rival] = ["alone", "rival"]
         .map(|kind| ["sent", "filled"].map(|it| run.count(&format!("/tags/sweep-{kind}/{it}"))));

@@ -8,7 +8,7 @@ use replaying::Run;
 
 /// Replays 4 s of load with the fault from 1 s to 3 s, and returns the run.
 fn survive(fault: &str) -> Run {
-    let run = Run::of(&format!("gen:assets=3,traders=100,rate=200,seconds=4,{fault}"));
+    let run = Run::of(&format!("gen:edits=0,assets=3,traders=100,rate=200,seconds=4,{fault}"));
     assert!(run.count("/longest_pending_ms") <= 10_000);
     assert!(run.count("/tags/taker-recovering/filled") > 0);
     run

@@ -24,7 +24,7 @@ const EVERY_LINE: &str = "--send-early-cancels";
 
 #[test]
 fn four_hosts_share_a_trace_its_faults_and_its_audit() {
-    let trace = "gen:assets=3,traders=400,rate=200,seconds=3,races=hundred,fault=wipe";
+    let trace = "gen:edits=0,assets=3,traders=400,rate=200,seconds=3,races=hundred,fault=wipe";
     let reserved = ports::reserve([127, 0, 0, 1].into(), 1, 1).unwrap();
     let port = reserved[0].number.to_string();
     let runs = ["0", "1", "2", "3"].map(|index| {
@@ -49,7 +49,7 @@ fn four_hosts_share_a_trace_its_faults_and_its_audit() {
 
 #[test]
 fn a_fragile_host_that_dies_rejoins_and_its_traders_lose_no_answer() {
-    let trace = "gen:assets=3,traders=400,rate=100,seconds=4";
+    let trace = "gen:edits=0,assets=3,traders=400,rate=100,seconds=4";
     let reserved = ports::reserve([127, 0, 0, 1].into(), 1, 1).unwrap();
     let port = reserved[0].number.to_string();
     let runs = [(); 4].map(|()| Run::new());

@@ -7,8 +7,8 @@ use replaying::{Run, assert_succeeded};
 #[test]
 fn followed_books_are_timed() {
     let run = Run::new();
-    let replay =
-        run.start("gen:assets=3,traders=500,rate=200,fills=40,seconds=4", &["--follow", "2"]);
+    let replay = run
+        .start("gen:edits=0,assets=3,traders=500,rate=200,fills=40,seconds=4", &["--follow", "2"]);
     assert_succeeded(&replay.wait_with_output().unwrap());
     run.assert_clean();
     assert!(run.count("/views/deltas") > 10);
@@ -18,7 +18,7 @@ fn followed_books_are_timed() {
 #[test]
 fn the_stages_of_a_takers_wait_show_the_distance_between_sites() {
     let run = Run::new();
-    let trace = "gen:assets=2,traders=500,rate=300,fills=100,seconds=3";
+    let trace = "gen:edits=0,assets=2,traders=500,rate=300,fills=100,seconds=3";
     let replay = run.start(trace, &["--sites", "3", "--site-delay-ms", "30"]);
     assert_succeeded(&replay.wait_with_output().unwrap());
     run.assert_clean();

@@ -2,7 +2,7 @@
 
 mod mock;
 
-use harbourline_client::Options;
+use harbourline_client::{Options, Sealer};
 use harbourline_types::{TimeInForce::*, *};
 use mock::*;
 
@@ -70,5 +70,26 @@ fn a_sealed_cancel_goes_plain_only_if_an_honest_broker_says_that_a_disk_is_full(
         world.run(1_000);
         assert_eq!(world.brokers.plain == 0, stays_sealed);
         assert_eq!(ids(&world).contains(&vec![id]), stays_sealed);
+    }
+}
+
+#[test]
+fn a_keys_own_sealer_is_used_only_if_it_has_the_groups_locks() {
+    for (has_the_locks, seal) in [(true, false), (true, true), (false, false)] {
+        let mut world = World::new(&[0], 10 * MS);
+        let mut locks = world.brokers.ledger.locksmiths[1].locks.locks.clone();
+        locks.keys.rotate_left(usize::from(!has_the_locks));
+        let key = SecretKey::from_seed([9; 32]);
+        let sealer = Sealer::with_key(*world.core.genesis().id(), locks, key.clone()).unwrap();
+        world.core.give_sealer(world.trader.account(), sealer.into());
+        let other = harbourline_client::Trader::new(SecretKey::from_seed([8; 32]));
+        for trader in [world.trader.clone(), other] {
+            let limit = Limit { market: MarketId(0), side: Side::Buy, price: 10, lots: 1 };
+            let options = Options { seal, ..Options::default() };
+            world.send(&trader, Action::Place(Order::new(limit, Ioc)), options);
+            world.run(100);
+        }
+        let own = Vec::from_iter(world.brokers.sealers.iter().map(|by| *by == key.public()));
+        assert_eq!((own, world.outcomes.len()), (vec![has_the_locks, false], 2));
     }
 }

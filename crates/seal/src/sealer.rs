@@ -36,6 +36,10 @@ impl Sealer {
         self.locks.epoch
     }
 
+    pub fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
     pub fn has_made(&self, seal: &Seal) -> bool {
         seal.sealer == self.public
     }

@@ -94,6 +94,62 @@ fn an_order_cancels_its_owners_offer_and_goes_on() {
     assert_eq!((fills, &balances["0"]), (vec![0, 0, 1, 0], &json!({"A": 101, "B": 94})));
 }
 
+fn edit(old: u64, offer: Value) -> Value {
+    with(offer, json!({"replaces": old}))
+}
+
+#[test]
+fn an_edit_goes_to_the_back_and_may_take() {
+    let ask = |trader| offer(trader, "sell", 1, 5);
+    let (_, balances) = trade(&[ask(0), ask(1), edit(1, ask(0)), offer(2, "buy", 1, 5)]);
+    assert_eq!((&balances["0"]["A"], &balances["1"]["A"]), (&json!(100), &json!(99)));
+    let crossing = edit(1, offer(0, "sell", 1, 4));
+    assert_eq!(
+        trade(&[ask(0), offer(1, "buy", 1, 4), crossing, offer(2, "buy", 1, 5)]).0,
+        [0, 0, 1, 0]
+    );
+}
+
+#[test]
+fn what_a_chain_of_edits_has_traded_counts_against_the_next() {
+    let (_, balances) = trade(&[
+        offer(1, "buy", 1, 5),
+        offer(0, "sell", 5, 5),
+        offer(1, "buy", 2, 5),
+        edit(2, offer(0, "sell", 6, 6)),
+        offer(1, "buy", 1, 6),
+        edit(4, offer(0, "sell", 7, 7)),
+        offer(2, "buy", 10, 7),
+    ]);
+    assert_eq!((&balances["0"]["A"], &balances["2"]["A"]), (&json!(93), &json!(103)));
+}
+
+#[test]
+fn an_edit_has_its_old_offers_funds_and_changes_nothing_if_it_is_refused() {
+    let bought_after = |new: Value| {
+        let (ask, bid) = (offer(0, "sell", 60, 2), offer(2, "buy", 50, 2));
+        trade(&[ask, offer(1, "buy", 20, 2), edit(1, new), bid]).1["2"]["A"].as_u64().unwrap() - 100
+    };
+    assert_eq!(bought_after(offer(0, "sell", 100, 1)), 50);
+    assert_eq!(bought_after(offer(0, "sell", 21, 1)), 1);
+    for (size, price) in [(101, 1), (20, 1), (30, 0), (30, u64::MAX)] {
+        assert_eq!(bought_after(offer(0, "sell", size, price)), 40, "{size} at {price}");
+    }
+    assert_eq!(bought_after(with(offer(0, "sell", 30, 1), json!({"tif": "fok"}))), 40);
+    assert_eq!(bought_after(with(offer(0, "sell", 30, 1), json!({"tif": "ioc"}))), 0);
+}
+
+#[test]
+fn an_edit_of_an_offer_that_has_ended_places_nothing() {
+    let ask = offer(0, "sell", 1, 5);
+    for end in
+        [json!({"op": "cancel", "id": 1}), offer(1, "buy", 1, 5), edit(1, offer(0, "sell", 1, 9))]
+    {
+        let lines = [ask.clone(), end, edit(1, offer(0, "sell", 5, 5)), offer(2, "buy", 1, 5)];
+        assert_eq!(trade(&lines).0[3], 0);
+    }
+}
+
 #[test]
 fn a_take_fills_from_its_own_offer_alone() {
     let take = json!({"op": "take", "trader": 2, "offer": 2, "size": 5});

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbourline_trace::generate::{Generator, Shape};
+use harbourline_trace::generate::{Generator, Shape, Spec};
 use harbourline_trace::{Exchange, Op, Timed};
 
 fn generator(spec: &str) -> Generator {
@@ -48,14 +48,45 @@ fn the_load_has_the_rates_and_shape_asked_for() {
 #[test]
 fn exactly_the_orders_that_fill_are_tagged_taker() {
     for (tag, [sent, filled, _]) in outcomes("seconds=10") {
-        assert_eq!(filled, if tag == "taker" { sent } else { 0 }, "{tag}");
+        assert_eq!(filled, if tag.ends_with("taker") { sent } else { 0 }, "{tag}");
     }
+}
+
+#[test]
+fn edits_stand_for_their_share_of_the_makers_cancels_and_as_many_quotes() {
+    let mut makers = BTreeSet::new();
+    let (mut owners, mut cancelled_by) = (BTreeMap::new(), Vec::new());
+    for line in generator("seconds=30") {
+        match line.op {
+            Op::Offer(offer) => {
+                if let Some(old) = offer.replaces {
+                    assert_eq!(owners.remove(&old), Some(offer.trader), "it names the newest id");
+                    makers.insert(offer.trader);
+                }
+                owners.insert(offer.id, offer.trader);
+            }
+            Op::Cancel { id } => cancelled_by.push(owners.remove(&id).unwrap()),
+            _ => {}
+        }
+    }
+    let [with, without] = ["seconds=30", "seconds=30,edits=0"].map(outcomes);
+    let sent = |tag: &str| with[tag][0] as f64;
+    let edits = sent("edit") + sent("edit-taker");
+    assert_eq!(makers.len(), 6);
+    assert_near(edits, cancelled_by.iter().filter(|by| makers.contains(by)).count() as f64, 0.05);
+    assert_near(sent("edit-taker"), 0.02 * edits, 0.25);
+    for tag in ["quote", "cancel"] {
+        assert_near(sent(tag) + edits, without[tag][0] as f64, 0.03);
+    }
+    assert!(!without.contains_key("edit"));
+    assert!(!outcomes("seconds=5,crossing-edits=0").contains_key("edit-taker"));
+    assert!(outcomes("seconds=5,fills=0").values().all(|row| row[2] == 0));
 }
 
 #[test]
 fn a_seed_gives_one_trace_and_extras_leave_its_ordinary_load_alone() {
     let ordinary = |spec: &str| -> Vec<(u64, Op)> {
-        let roles = ["warmup", "quote", "cancel", "taker", "unfilled"];
+        let roles = ["warmup", "quote", "cancel", "taker", "unfilled", "edit"];
         let is_ordinary = |line: &Timed| {
             line.tag.as_ref().is_some_and(|tag| roles.iter().any(|role| tag.starts_with(role)))
         };
@@ -71,8 +102,9 @@ fn a_seed_gives_one_trace_and_extras_leave_its_ordinary_load_alone() {
 
 #[test]
 fn contests_have_exact_counts() {
-    let rows =
-        outcomes("seconds=7,races=one+hundred+cancelled,sweeps=alone+rival+ring,stale-claims=1");
+    let rows = outcomes(
+        "edits=0,seconds=7,races=one+hundred+cancelled,sweeps=alone+rival+ring,stale-claims=1",
+    );
     assert_eq!((rows["race-one"], rows["race-hundred"]), ([600, 2, 2], [600, 200, 200]));
     assert!(rows["race-cancelled"][1] <= 200);
     assert_eq!(rows["sweep-alone"], [2, 2, 40]);
@@ -82,7 +114,8 @@ fn contests_have_exact_counts() {
 
 #[test]
 fn steady_sweeps_and_races_have_their_rates_and_exact_counts() {
-    let rows = outcomes("assets=12,rate=400,seconds=11,sweep-rate=500,races=one,race-rate=6");
+    let rows =
+        outcomes("edits=0,assets=12,rate=400,seconds=11,sweep-rate=500,races=one,race-rate=6");
     assert_eq!(rows["race-one"], [60 * 300, 60, 60]);
     let [alone, rival, stale] = ["alone", "rival", "stale"].map(|it| rows[&format!("sweep-{it}")]);
     assert_eq!(
@@ -137,6 +170,9 @@ fn faults_hit_the_hottest_group_and_one_member_of_any_group() {
 #[test]
 fn the_smallest_network_trades_and_impossible_options_are_refused() {
     assert!(outcomes("assets=2,traders=2,rate=50,seconds=10")["taker"][2] > 0);
+    for spec in ["edits=1.1", "edits=-1", "crossing-edits=NaN", "spaced=5,edits=1"] {
+        assert!(spec.parse::<Spec>().is_err(), "{spec}");
+    }
     for spec in [
         "rate=10,fills=6",
         "races=one,traders=300",

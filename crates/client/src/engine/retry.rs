@@ -182,7 +182,7 @@ impl Core {
                 ClientMessage::Submit(signed.clone())
             }
             Work::Request { body: Body::ToSeal(signed), .. } => {
-                let seal = self.sealer(group).and_then(|sealer| {
+                let seal = self.sealer_for(&signed.request).and_then(|sealer| {
                     let made = first_seal.filter(|it| sealer.has_made(&it.seal));
                     made.or_else(|| sealer.seal(signed).map(Arc::new))
                 });

@@ -5,8 +5,10 @@ use super::broker::Broker;
 use super::jobs::{Body, Purpose, Wait, Work};
 use harbourline_seal::Sealer;
 use harbourline_types::{
-    Action, ClientMessage, GroupId, Locks, Micros, PeerId, Query, Reading, SignedLocks, TimeInForce,
+    Action, ClientMessage, GroupId, Locks, Micros, PeerId, PublicKey, Query, Reading, Request,
+    SignedLocks, TimeInForce,
 };
+use hashbrown::HashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +22,9 @@ const CANCEL_WAITS: Micros = 2_000_000;
 #[derive(Default)]
 pub struct Sealers {
     known: BTreeMap<GroupId, Sealer>,
-    /// The locks of each, and when they were last learnt.
+    /// Those that serve one signing key alone.
+    own: HashMap<(PublicKey, GroupId), Box<Sealer>>,
+    /// The locks of each known one, and when they were last learnt.
     learnt: BTreeMap<GroupId, (Locks, Micros)>,
     /// Groups that have been asked for their locks.
     asked: BTreeSet<GroupId>,
@@ -42,8 +46,21 @@ pub fn may_take(action: &Action, quote: bool) -> bool {
 
 impl Core {
     /// The sealer for `group`, unless a handover has ended its locks.
-    pub(super) fn sealer(&self, group: GroupId) -> Option<&Sealer> {
+    fn sealer(&self, group: GroupId) -> Option<&Sealer> {
         self.sealers.known.get(&group).filter(|sealer| self.is_current(group, sealer.epoch()))
+    }
+
+    /// Has `sealer` seal the requests that `key` signs for its group, so that one client can stand in
+    /// for many. It is used only while its locks are those that this client has verified.
+    pub fn give_sealer(&mut self, key: PublicKey, sealer: Box<Sealer>) {
+        self.sealers.own.insert((key, sealer.locks().group), sealer);
+    }
+
+    /// The sealer of the request's key, or else of its group.
+    pub(super) fn sealer_for(&self, request: &Request) -> Option<&Sealer> {
+        let shared = self.sealer(request.group)?;
+        let own = self.sealers.own.get(&(request.signing_key(), request.group));
+        Some(own.filter(|own| own.locks() == shared.locks()).map_or(shared, Box::as_ref))
     }
 
     /// Retired members could read a seal for their locks, so none is made until the members are confirmed (T3).

@@ -69,6 +69,8 @@ pub struct Brokers {
     pub submitted: BTreeMap<PeerId, usize>,
     /// How many of them had no seal.
     pub plain: usize,
+    /// The sealer of each seal that has come.
+    pub sealers: Vec<PublicKey>,
     /// What the last of them cited.
     pub cited: Seen,
     queue: VecDeque<(PeerId, ClientMessage)>,
@@ -91,6 +93,7 @@ impl Brokers {
             fetch_room: usize::MAX,
             fetches: 0,
             plain: 0,
+            sealers: Vec::new(),
             cited: Seen::default(),
             submitted,
             queue,
@@ -124,6 +127,7 @@ impl Brokers {
             self.plain += usize::from(matches!(message, ClientMessage::Submit(_)));
             let message = match message {
                 ClientMessage::Sealed(it) => {
+                    self.sealers.push(it.seal.sealer);
                     let group = &mut self.ledger.locksmiths[it.seal.group.index()];
                     ClientMessage::Submit(group.open(&it).into())
                 }

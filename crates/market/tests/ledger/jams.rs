@@ -46,7 +46,7 @@ fn unserved(
 }
 
 fn assert_recovers_from_a_surge(link_ms: Millis) {
-    let load = "assets=2,traders=20000,rate=6000,fills=2400,seconds=28,resting=10000,surge,window-at=3,window=6";
+    let load = "edits=0,assets=2,traders=20000,rate=6000,fills=2400,seconds=28,resting=10000,surge,window-at=3,window=6";
     let (sent, failed) = unserved(load, (link_ms, 0), (5..11, 0..0), 21);
     assert!(sent > 10_000);
     assert!(failed == 0, "{failed} of {sent} takers failed");
@@ -71,7 +71,7 @@ fn known_issue_on_the_slowest_links_a_market_stays_contended_after_a_surge() {
 #[test]
 fn replacements_that_cross_have_no_other_takers_refused() {
     let (sent, failed) = unserved(
-        "assets=2,traders=20000,rate=8000,seconds=10,resting=10000",
+        "edits=0,assets=2,traders=20000,rate=8000,seconds=10,resting=10000",
         (100, 1),
         (0..0, 0..0),
         0,
@@ -172,7 +172,7 @@ fn no_match_takes_what_an_overfull_one_ahead_of_it_has_left() {
 }
 
 fn assert_outlasts_a_cut(rate: u64, cut: Millis) {
-    let load = format!("assets=2,traders=20000,rate={rate},seconds=8,resting=10000");
+    let load = format!("edits=0,assets=2,traders=20000,rate={rate},seconds=8,resting=10000");
     let (sent, failed) = unserved(&load, (60, 0), (0..0, 4_000..4_000 + cut), 0);
     assert!(sent > 1_000 && failed == 0, "{failed} of {sent} takers failed");
 }

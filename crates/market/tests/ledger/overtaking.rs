@@ -370,7 +370,7 @@ fn known_issue_two_keys_hold_up_a_side_of_a_market_by_trading_small_offers() {
 fn a_busy_market_on_slow_links_refuses_no_line() {
     let slow = Conditions { commit_ms: 200, delay_ms: (50, 250), seats: 4, ..Conditions::CALM };
     for seed in 4..20 {
-        let spec = format!("assets=2,rate=24000,seconds=6,seed={seed}").parse().unwrap();
+        let spec = format!("edits=0,assets=2,rate=24000,seconds=6,seed={seed}").parse().unwrap();
         let generator = Generator::new(&spec).unwrap();
         let mut player = Player::new(generator.setup(), Conditions { history: false, ..slow }, 1);
         generator.for_each(|line| _ = player.play(&line));
@@ -385,7 +385,7 @@ fn a_busy_market_on_slow_links_refuses_no_line() {
 #[test]
 fn in_a_busy_market_between_sites_few_claims_wait_and_none_passes_an_older_order() {
     for_each_seed("1..2", |seed| {
-        let spec = format!("assets=12,rate=8000,seconds=5,seed={seed}").parse().unwrap();
+        let spec = format!("edits=0,assets=12,rate=8000,seconds=5,seed={seed}").parse().unwrap();
         let generator = Generator::new(&spec).unwrap();
         let sites =
             Conditions { commit_ms: 40, delay_ms: (180, 220), seats: 4, ..Conditions::CALM };

@@ -43,7 +43,7 @@ const BUSY: Conditions = Conditions { commit_ms: 20, delay_ms: (5, 25), ..Condit
 
 #[test]
 fn load_makes_nearly_all_of_the_naive_exchanges_fills() {
-    let (player, naive, _) = play("assets=4,traders=500,rate=2000,seconds=5", BUSY);
+    let (player, naive, _) = play("edits=0,assets=4,traders=500,rate=2000,seconds=5", BUSY);
     assert!(
         player.net.trades * 100 >= naive.fills() * 95,
         "{} of {}",
@@ -54,7 +54,8 @@ fn load_makes_nearly_all_of_the_naive_exchanges_fills() {
 
 #[test]
 fn races_and_rival_sweeps_under_load_have_their_exact_winners() {
-    let spec = "assets=9,traders=500,rate=300,seconds=4,races=one+hundred,sweeps=alone+rival+ring";
+    let spec =
+        "edits=0,assets=9,traders=500,rate=300,seconds=4,races=one+hundred,sweeps=alone+rival+ring";
     let (player, _, tagged) = play(spec, BUSY);
     for (tag, entrants, winners) in [
         ("race-one", 300, 1),
@@ -72,7 +73,7 @@ fn races_and_rival_sweeps_under_load_have_their_exact_winners() {
 /// A fill takes over 1 s here, so rivals leave the line and queue behind the winner (C6, C8).
 #[test]
 fn firms_that_lose_contests_on_slow_links_still_fill_their_lone_sweeps() {
-    let spec = "seed=5,rate=100,traders=500,seconds=10,retail-markets=3,\
+    let spec = "edits=0,seed=5,rate=100,traders=500,seconds=10,retail-markets=3,\
         sweep-rate=30,sweep-firms=4,sweep-mix=20+30+50,sweep-stale-ms=1000";
     let slow = Conditions { commit_ms: 200, delay_ms: (200, 400), ..Conditions::CALM };
     let (player, _, tagged) = play(spec, slow);
@@ -85,7 +86,7 @@ fn firms_that_lose_contests_on_slow_links_still_fill_their_lone_sweeps() {
 /// Stale sweeps wait in line for each other here, so every firm is soon over its budget (C6).
 #[test]
 fn firms_whose_stale_sweeps_share_offers_still_fill_their_lone_sweeps() {
-    let spec = "seed=5,assets=12,rate=100,traders=500,seconds=6,\
+    let spec = "edits=0,seed=5,assets=12,rate=100,traders=500,seconds=6,\
         sweep-rate=80,sweep-firms=4,sweep-mix=20+20+60,sweep-reuse-ms=0";
     let slow = Conditions { commit_ms: 80, delay_ms: (20, 100), ..Conditions::CALM };
     let (player, _, tagged) = play(spec, slow);

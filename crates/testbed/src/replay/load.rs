@@ -13,6 +13,7 @@ use harbourline_types::{Action, ActionId, Genesis, Micros, PeerId, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
+use super::sealers::OwnSealer;
 use super::signing::{Keys, Translator};
 use super::stages::Samples;
 use super::tally::{Outcome, Tally};
@@ -29,8 +30,8 @@ const SENDER_RATE: u64 = 10_000;
 /// How often the heights that orders cite are looked over.
 const REFRESH_EVERY: Duration = Duration::from_secs(30);
 
-/// What the sending threads share.
-#[derive(Clone, Copy)]
+/// What each sending thread is given.
+#[derive(Clone)]
 pub struct Load<'a> {
     pub translator: Translator<'a>,
     pub genesis: &'a Arc<Genesis>,
@@ -61,6 +62,8 @@ pub struct Effort {
     pub resent: u64,
     /// The most that an action was sent after its time. Its wait includes this.
     pub latest_send_us: Micros,
+    /// Sealers that were made for one trader and group.
+    pub own_sealers: usize,
 }
 
 impl Results {
@@ -69,15 +72,18 @@ impl Results {
         self.views.merge(other.views);
         self.samples.merge(other.samples);
         self.witnesses.extend(other.witnesses);
+        self.effort.own_sealers += other.effort.own_sealers;
         self.effort.resent += other.effort.resent;
         self.effort.latest_send_us = self.effort.latest_send_us.max(other.effort.latest_send_us);
     }
 }
 
 /// The brokers and actions of one sending thread.
+#[derive(Default)]
 pub struct Share<'a> {
     brokers: Vec<PeerId>,
-    actions: Vec<&'a Timed>,
+    pub actions: Vec<&'a Timed>,
+    pub sealers: Vec<OwnSealer>,
 }
 
 /// Divides the host's `brokers`, with their traders' actions, among its sending threads.
@@ -88,7 +94,7 @@ pub fn divide<'a>(plan: &'a Plan, brokers: &[PeerId]) -> Vec<Share<'a>> {
     let needed = cores.min((rate / SENDER_RATE) as usize).max(1);
     let chunks = brokers.chunks((brokers.len() / needed).clamp(1, usual));
     let mut shares: Vec<_> =
-        chunks.map(|chunk| Share { brokers: chunk.to_vec(), actions: Vec::new() }).collect();
+        chunks.map(|chunk| Share { brokers: chunk.to_vec(), ..Share::default() }).collect();
     for (line, trader) in plan.actions.iter().filter_map(|line| Some((line, plan.signer(line)?))) {
         let broker = plan.setup.broker_of(trader);
         let after = shares.partition_point(|share| share.brokers[0].index() <= broker);
@@ -101,6 +107,8 @@ impl Load<'_> {
     /// Sends `share` on the calling thread, and returns when all is answered or the time is up.
     pub fn send(self, share: Share) -> anyhow::Result<Results> {
         let (runtime, mut driver) = crate::visitor::client(self.genesis, share.brokers)?;
+        let effort = Effort { own_sealers: share.sealers.len(), ..Effort::default() };
+        share.sealers.into_iter().for_each(|(key, sealer)| driver.core().give_sealer(key, sealer));
         views::follow(driver.core(), self.genesis, self.follow);
         let sender = Sender {
             load: self,
@@ -113,7 +121,7 @@ impl Load<'_> {
             next_send_us: 0,
             last_event_us: 0,
             mean_wait_us: 0,
-            results: Results::default(),
+            results: Results { effort, ..Results::default() },
         };
         Ok(runtime.block_on(sender.run()))
     }

@@ -10,6 +10,7 @@ mod hosts;
 mod load;
 mod plan;
 mod report;
+mod sealers;
 mod signing;
 mod stages;
 mod tally;
@@ -114,6 +115,10 @@ pub struct Args {
     /// Give each order and transfer a client id, and the time of its first try.
     #[arg(long)]
     pub client_ids: bool,
+    /// Have each trader seal as a client of its own would, so that members meet as many sealers as
+    /// traders. The sealers are made before the trace starts.
+    #[arg(long)]
+    pub own_sealers: bool,
     /// For experiments: a line of TOML for the `tuning` table of every peer's config.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tuning: Vec<String>,
@@ -178,6 +183,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     hosts.meet(args.meeting_port)?;
 
     let (mut replay, _ports) = Replay::launch(&args, &plan, hosts, &dir, opening)?;
+    if args.own_sealers {
+        replay.make_sealers()?;
+    }
     let lead = CONNECT_TIME.max(faults::lead_time(&plan.faults));
     let start = replay.hosts.agree_on_start(lead)?;
     replay.progress(&format!("replaying for {:.0} s", plan.end_us as f64 / 1e6));
@@ -292,18 +300,26 @@ impl<'a> Replay<'a> {
         }
     }
 
+    /// Gives this host's traders the sealers that their actions will need.
+    fn make_sealers(&mut self) -> anyhow::Result<()> {
+        if self.shares.is_empty() {
+            return Ok(());
+        }
+        self.progress("making sealers");
+        let locks = sealers::locks(&self.founded.genesis, &self.network.peers(), READY_TIMEOUT)?;
+        // Who seals for which group does not depend on the start.
+        let translator = Translator::new(self.plan, &self.founded, 0, self.args.client_ids);
+        for share in &mut self.shares {
+            share.sealers = sealers::make(&translator, &share.actions, &locks)?;
+        }
+        Ok(())
+    }
+
     /// Sends the load while this thread applies the faults. Also returns what that cost.
     fn play(&mut self, start: Start) -> anyhow::Result<(Results, Usage)> {
-        let (plan, audit::Network { genesis, opening }) = (self.plan, &self.founded);
         let load = Load {
-            translator: Translator {
-                plan,
-                genesis,
-                opening,
-                start: start.wall,
-                client_ids: self.args.client_ids,
-            },
-            genesis,
+            translator: Translator::new(self.plan, &self.founded, start.wall, self.args.client_ids),
+            genesis: &self.founded.genesis,
             start: start.instant,
             batch: self.args.batch_ms.map(|ms| Duration::from_millis(ms.into())),
             sends_early_cancels: self.args.send_early_cancels,
@@ -314,9 +330,10 @@ impl<'a> Replay<'a> {
         let mut results = Results::default();
         thread::scope(|scope| {
             let shares = std::mem::take(&mut self.shares).into_iter();
+            let loads = shares.zip(std::iter::repeat(load));
             let senders: Vec<_> =
-                shares.map(|share| scope.spawn(move || load.send(share))).collect();
-            faults::apply(plan, start.instant, &mut self.network)?;
+                loads.map(|(share, load)| scope.spawn(move || load.send(share))).collect();
+            faults::apply(self.plan, start.instant, &mut self.network)?;
             for sender in senders {
                 results.merge(sender.join().map_err(|_| anyhow!("a sending thread failed"))??);
             }

@@ -44,7 +44,7 @@ pub struct Plan {
     pub makers: IdSet,
     /// The positions in `actions` of this host's offers.
     own_offers: HashMap<u64, u32>,
-    /// Other hosts' offers that `actions` claim.
+    /// Other hosts' offers that `actions` claim, and those that they replaced.
     foreign_offers: HashMap<u64, NamedOffer>,
 }
 
@@ -79,6 +79,7 @@ impl Plan {
         let mut plan = Plan::empty(setup.clone(), machine_of.clone());
         plan.brokers.extend((0..setup.peers()).filter(sends_through).map(|it| PeerId(it as u16)));
         let (mut offers, mut cancels_ahead) = (IdSet::default(), false);
+        let mut foreign_edits = HashMap::default();
         let mut hasher = DefaultHasher::new();
         (&setup, &machine_of).hash(&mut hasher);
         let mut holders = list_holders.then(|| Holders::new(&setup));
@@ -108,6 +109,7 @@ impl Plan {
             if let Op::Offer(offer) = &line.op {
                 offers.insert(offer.id);
                 plan.own_offers.extend(keep.then_some((offer.id, plan.actions.len() as u32)));
+                foreign_edits.extend(offer.replaces.filter(|_| !keep).map(|old| (offer.id, old)));
             }
             plan.actions.extend(keep.then_some(line));
         }
@@ -116,7 +118,7 @@ impl Plan {
         if cancels_ahead {
             plan.drop_foreign_cancels();
         }
-        plan.find_foreign_offers(source)?;
+        plan.find_foreign_offers(source, &foreign_edits)?;
         plan.makers = plan.find_makers();
         plan.holders = holders.map(Holders::finish);
         Ok(plan)
@@ -191,10 +193,20 @@ impl Plan {
         }
     }
 
-    fn find_foreign_offers(&mut self, source: &Source) -> anyhow::Result<()> {
+    /// `edits` gives the offer that each of the other hosts' edits replaces.
+    fn find_foreign_offers(
+        &mut self,
+        source: &Source,
+        edits: &HashMap<u64, u64>,
+    ) -> anyhow::Result<()> {
         let claimed = self.actions.iter().flat_map(|line| line.op.claimed_offers());
-        let mut wanted: HashSet<u64> =
-            claimed.filter(|id| !self.own_offers.contains_key(id)).collect();
+        let mut wanted = HashSet::default();
+        for id in claimed.filter(|id| !self.own_offers.contains_key(id)) {
+            let mut next = Some(id);
+            while let Some(id) = next.filter(|id| wanted.insert(*id)) {
+                next = edits.get(&id).copied();
+            }
+        }
         if wanted.is_empty() {
             return Ok(());
         }

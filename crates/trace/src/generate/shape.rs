@@ -14,7 +14,7 @@ const PROMPT_US: u64 = 5 * SECOND;
 /// Offers are remembered, to find who sends their cancels, for at least this long.
 const MEMORY_US: u64 = 15 * SECOND;
 
-/// Counts the offers and cancels after the warm-up.
+/// Counts the offers and cancels after the warm-up. An edit counts as one of each.
 #[derive(Default)]
 pub struct Shape {
     pairs: Vec<[u16; 2]>,
@@ -62,30 +62,38 @@ impl Shape {
             *self.by_tag.entry(tag.clone()).or_default() += 1;
         }
         let tag = line.tag.as_deref().unwrap_or_default();
-        let sender = match line.op {
+        match line.op {
             Op::Offer(offer) if tag != WARMUP => {
                 self.by_market[offer.market as usize] += 1;
                 for asset in self.pairs[offer.market as usize] {
                     self.by_asset[usize::from(asset)] += 1;
                 }
-                self.resting += u64::from(offer.tif == Tif::Gtc && !tag.starts_with("taker"));
+                self.resting += u64::from(offer.tif == Tif::Gtc && !tag.contains("taker"));
                 self.recent.insert(offer.id, (line.at_us, offer.trader));
-                Some(offer.trader)
+                self.count_action(line.at_us, Some(offer.trader));
+                offer.replaces.into_iter().for_each(|old| self.count_cancel(line.at_us, old));
             }
-            Op::Cancel { id } => self.recent.remove(&id).map(|(placed_us, trader)| {
-                self.prompt_cancels += u64::from(line.at_us - placed_us <= PROMPT_US);
-                trader
-            }),
+            Op::Cancel { id } => self.count_cancel(line.at_us, id),
             _ => return,
-        };
-        if let Some(trader) = sender {
-            *self.by_trader.entry(trader).or_default() += 1;
         }
-        *self.by_slot.entry(line.at_us / BURST_US).or_default() += 1;
         if line.at_us > self.forgot_us + MEMORY_US {
             self.recent.retain(|_, (placed_us, _)| *placed_us > self.forgot_us);
             self.forgot_us = line.at_us;
         }
+    }
+
+    fn count_cancel(&mut self, at_us: u64, id: u64) {
+        let placed = self.recent.remove(&id);
+        let is_prompt = placed.is_some_and(|(placed_us, _)| at_us - placed_us <= PROMPT_US);
+        self.prompt_cancels += u64::from(is_prompt);
+        self.count_action(at_us, placed.map(|(_, trader)| trader));
+    }
+
+    fn count_action(&mut self, at_us: u64, sender: Option<u32>) {
+        if let Some(trader) = sender {
+            *self.by_trader.entry(trader).or_default() += 1;
+        }
+        *self.by_slot.entry(at_us / BURST_US).or_default() += 1;
     }
 
     /// The shape of the lines so far.

@@ -133,6 +133,7 @@ impl Player {
                 let mut order =
                     Order::new(limit(offer.market, offer.side, offer.price, offer.size), tif);
                 order.expires_at = offer.ttl_ms.map(|ttl| self.net.now + ttl);
+                order.replaces = offer.replaces.map(|old| self.offers[&old].0);
                 (offer.trader, payer(&order.limit), Action::Place(order))
             }
             Op::Cancel { id } => {
