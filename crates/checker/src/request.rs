@@ -38,6 +38,7 @@ pub enum Extra {
     FirstTried(u64),
     Memo(String),
     KeptSize,
+    Quote,
 }
 
 impl Request {

@@ -14,11 +14,14 @@ use crate::endings::Endings;
 use crate::exchange::{Exchange, Origin};
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
+use crate::keeper::Keeper;
 use crate::members::Members;
 use crate::purges::Purges;
 use crate::salts::Salts;
+use crate::sender::Sender;
 use crate::tables::{Expiring, Keyed, Paged};
 use crate::takers::Takers;
+use crate::trading::Trading;
 use crate::upgrade::Upgrade;
 use crate::waits::{SavedWaits, Waits};
 use harbourline_commit::{Engine, State};
@@ -143,6 +146,9 @@ struct Head {
     actions: SavedActions,
     offers: SavedOffers,
     takers: Takers,
+    trading: Trading,
+    keeper: Keeper,
+    sender: Sender,
     endings: Endings,
     purges: Purges,
     unlisted: Unlisted,
@@ -170,6 +176,9 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         actions,
         offers,
         takers: ledger.takers.clone(),
+        trading: ledger.trading.clone(),
+        keeper: ledger.keeper.clone(),
+        sender: ledger.sender.clone(),
         endings: ledger.endings.clone(),
         purges: ledger.purges.clone(),
         unlisted: ledger.unlisted.clone(),
@@ -267,6 +276,9 @@ impl Parts {
             actions: actions.restored(head.actions),
             offers: Offers::new(&cx, offers, head.offers),
             takers: head.takers.restored(),
+            trading: head.trading,
+            keeper: head.keeper,
+            sender: head.sender,
             endings: head.endings.restored(),
             purges: head.purges,
             unlisted: head.unlisted,

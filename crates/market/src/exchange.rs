@@ -11,11 +11,14 @@ use crate::context::Context;
 use crate::endings::Endings;
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
+use crate::keeper::Keeper;
 use crate::members::Members;
 use crate::purges::Purges;
 use crate::salts::Salts;
+use crate::sender::Sender;
 use crate::settlement::Settlement;
 use crate::takers::Takers;
+use crate::trading::Trading;
 use crate::upgrade::Upgrade;
 use crate::waiting::exposure::Exposures;
 use harbourline_seal::Sealing;
@@ -41,6 +44,9 @@ pub struct Exchange {
     pub(crate) actions: Actions,
     pub(crate) offers: Offers,
     pub(crate) takers: Takers,
+    pub(crate) trading: Trading,
+    pub(crate) keeper: Keeper,
+    pub(crate) sender: Sender,
     pub(crate) endings: Endings,
     pub(crate) purges: Purges,
     pub(crate) claims: Claims,

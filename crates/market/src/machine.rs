@@ -30,6 +30,8 @@ impl Exchange {
             self.cx.waits.next_timer(self.cx.now),
             self.claims.lines.next_timer(),
             self.next_end(),
+            self.keeper.next_timer(),
+            self.sender.next_timer(),
             self.members.next_timer(),
             self.accounts.next_timer(),
             self.offers.next_expiry().map(|(time, _)| time),
@@ -105,7 +107,7 @@ impl Exchange {
                 self.serve(fill, out);
             } else if let Some(market) = self.claims.lines.next_stirred() {
                 self.serve_first(market, out);
-            } else {
+            } else if !self.follow_books(out) {
                 return;
             }
         }
@@ -151,6 +153,7 @@ impl Exchange {
             self.fire_switches(out);
             self.fire_busy_switches(out);
         }
+        self.begin_keeping(out);
         self.expire(actions, out);
         self.serve_deferred(out);
     }
@@ -236,18 +239,23 @@ impl Machine for Exchange {
         self.endings.begin_commit(&ordered, self.cx.now);
         self.take_inputs(streams, &mut ahead, out);
         self.run_ends(out);
+        self.tend_books(out);
         self.take_inputs(requests, &mut ahead, out);
         self.pass_deadlines(out);
         self.advance_upgrade(out);
         self.serve_waiters(out);
         self.turn_away_placeless(out);
         self.run_ends(out);
+        self.tend_books(out);
+        self.tend_entries(out);
         self.split_late_settings(out);
         self.resume_actions(out);
         self.leave_places(out);
         self.tend_lines(out);
         self.tend_markets(out);
         self.send_fences(out);
+        self.send_replies(out);
+        self.send_entries(out);
         self.end_if_quiet(out);
         self.note_free_ends();
         self.close_books(out);

@@ -75,6 +75,7 @@ union! { wire: Extra {
     FirstTried(time) => FirstTried,
     Memo(text) => Memo,
     KeptSize => KeptSize,
+    Quote => QuoteMark,
 }}
 
 structs! { steps:

@@ -21,6 +21,9 @@ pub enum Extra {
     /// A replacement's size was read from the old order. It is refused if that has since been reduced,
     /// or is about to be (O17).
     KeptSize,
+    /// A gtc or post-only order that seems to cross nothing is answered by its receipt. It may then
+    /// reach its book after an order that was sent once that receipt was seen.
+    Quote,
 }
 
 impl Extra {
@@ -32,6 +35,7 @@ impl Extra {
             Extra::FirstTried(_) => 2,
             Extra::Memo(_) => 3,
             Extra::KeptSize => 4,
+            Extra::Quote => 5,
         }
     }
 }
@@ -73,6 +77,10 @@ impl<'a> Extras<'a> {
 
     pub fn is_full_size(self) -> bool {
         self.0.iter().any(|(_, extra)| *extra == Extra::FullSize)
+    }
+
+    pub fn is_quote(self) -> bool {
+        self.0.iter().any(|(_, extra)| *extra == Extra::Quote)
     }
 
     pub fn is_kept_size(self) -> bool {

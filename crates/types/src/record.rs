@@ -202,6 +202,7 @@ pub enum Record {
     },
     /// An offer that gave way is back in its book, since that fill was aborted (O6).
     Restored(ActionId),
+    Ran(Box<crate::book::Ran>),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).
@@ -268,7 +269,7 @@ pub struct Closed {
     pub claims: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CloseCause {
     /// The cancel that this record answers.
     Cancel(ActionId),

@@ -344,7 +344,12 @@ class KeptSize:
     """A replacement's size was read from the old order, and may undo no reduction (O17)."""
 
 
-Extra = ClientId | FullSize | FirstTried | Memo | KeptSize
+@struct
+class QuoteMark:
+    """A resting order that seems to cross nothing is answered by its receipt."""
+
+
+Extra = ClientId | FullSize | FirstTried | Memo | KeptSize | QuoteMark
 Extras = tuple[tuple[int, Extra], ...]
 
 

@@ -226,6 +226,10 @@ impl Replay {
                 order.claims.gives_way = false;
                 Ok(())
             }),
+            Record::Ran(_) => {
+                require!(self.genesis.has_one_book(), Certified, "this network has no keepers");
+                Ok(())
+            }
             Record::Rules(rules) => {
                 require!(rules > self.rules, OneHistory, "the rules go back");
                 require!(

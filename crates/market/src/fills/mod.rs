@@ -25,6 +25,8 @@ impl Exchange {
         match event {
             Event::Newcomer { from, newcomer } => self.hear_of_newcomer(from, &newcomer, out),
             Event::Listing { market, decision } => self.hear_decision(market, decision, out),
+            _ if self.cx.genesis.has_one_book() => self.take_fill_event(event, out),
+            Event::Entries { .. } | Event::Replies { .. } => {}
             Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
             Event::GrantWanted { fill, open } => self.take_claim(fill, open, out),
             Event::Certified(filled) => self.certify(filled, out),

@@ -1,0 +1,203 @@
+//! What a market's two groups say of its one book.
+//!
+//! The group of the base asset is the market's *keeper*, and chooses every trade. The group of the
+//! quote asset is its *sender*. Each escrows its own orders, and gives them to the book as entries.
+//! Nothing here moves money: a pick becomes a trade only through a fill.
+
+use crate::{
+    Account, ActionId, CloseCause, FillId, KeyMark, Limit, Lots, MarketId, Millis, Party, Reason,
+    Side, Ticks, TimeInForce,
+};
+use serde::{Deserialize, Serialize};
+
+/// An escrowed order, as far as its book must know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placing {
+    pub party: Party,
+    pub signer: KeyMark,
+    pub limit: Limit,
+    pub tif: TimeInForce,
+    pub expires_at: Option<Millis>,
+    /// The only offer that it may take, if it is a take.
+    pub named: Option<ActionId>,
+}
+
+/// One thing that a paying group asks of a book. It concerns only that group's own orders.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Entry {
+    Place {
+        order: Placing,
+        /// The number of the fill that the sender has opened for it, as a short cut.
+        claim: Option<u64>,
+    },
+    /// The paying group remembers why.
+    End {
+        market: MarketId,
+        order: ActionId,
+    },
+    /// The new size counts what has been picked, of this order and of those that it replaced.
+    Reduce {
+        market: MarketId,
+        order: ActionId,
+        lots: Lots,
+    },
+    Replace(Box<Replacing>),
+    Stop(Box<Stop>),
+    /// The key's orders no longer count as signed by it.
+    Revoked {
+        market: MarketId,
+        owner: Account,
+        key: KeyMark,
+    },
+}
+
+/// Ends one offer and runs another order, in one step.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replacing {
+    pub old: ActionId,
+    /// With its size as signed.
+    pub order: Placing,
+    /// Whether what has been picked of `old`, and of those that it replaced, comes off that size.
+    pub counts_picks: bool,
+    /// If more than this has been picked of them, the escrow is too small, and nothing is placed.
+    pub most_picked: Lots,
+}
+
+/// Ends the orders that an owner has entered so far, on one side of one market.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stop {
+    pub market: MarketId,
+    pub owner: Account,
+    pub spared: Vec<ActionId>,
+}
+
+impl Entry {
+    pub fn market(&self) -> MarketId {
+        match self {
+            Entry::Place { order, .. } => order.limit.market,
+            Entry::End { market, .. }
+            | Entry::Reduce { market, .. }
+            | Entry::Revoked { market, .. } => *market,
+            Entry::Replace(replacing) => replacing.order.limit.market,
+            Entry::Stop(stop) => stop.market,
+        }
+    }
+
+    /// Whether it takes an offer back, and so waits for the market's delay and any fence.
+    pub fn is_end(&self) -> bool {
+        !matches!(self, Entry::Place { .. } | Entry::Revoked { .. })
+    }
+}
+
+/// What a sender says to one keeper at the end of a commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entries {
+    /// The number of the first entry. A sender numbers its entries for each keeper, from 1.
+    pub first: u64,
+    /// In the order in which it ran their actions.
+    pub entries: Vec<Entry>,
+    /// The keeper's last question. All that the sender had run when it heard that has now been sent.
+    pub heard: Option<u64>,
+}
+
+/// A trade that the keeper has chosen, for a taker that is named beside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pick {
+    pub maker: ActionId,
+    pub price: Ticks,
+    pub lots: Lots,
+}
+
+/// The picks of one taker that make one fill, best first.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Picks {
+    pub market: MarketId,
+    pub taker: ActionId,
+    /// The taker's.
+    pub side: Side,
+    pub picks: Vec<Pick>,
+}
+
+/// What the book has decided of one order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ruling {
+    /// It has taken all that it will on arrival. The rest, and any lots that come back, are on offer.
+    Rests,
+    /// The most that it may fill by itself, after a reduction or as a replacement. `counted` is what
+    /// had been picked of the orders that it replaced.
+    Sized { lots: Lots, counted: Lots },
+    /// It has ended this offer of its owner's, which was in its way.
+    Displaced(ActionId),
+    /// No further pick will name it.
+    Ended(Ending),
+}
+
+/// Why an order has left the book, or has never rested in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ending {
+    /// It never rests, and has taken all that was offered within its limit, if anything was.
+    Ran,
+    /// By the end, reduction or replacement with this number.
+    Entry(u64),
+    /// By the book itself: it has expired, met an order of its owner's, or would have taken.
+    Closed(CloseCause),
+    /// It could not run as signed.
+    Refused(Reason),
+}
+
+/// One thing that a keeper tells a paying group, which may be itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    /// The picks of a fill that the keeper has opened, for the sender to check and grant.
+    Picked(FillId, Picks),
+    Ruled(ActionId, Ruling),
+    /// The entry with this number has taken effect, and has had all its picks and rulings.
+    Done(u64),
+    /// The lowest price that is on offer.
+    BestAsk(MarketId, Option<Ticks>),
+}
+
+/// What a keeper says to one sender at the end of a commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replies {
+    /// In the order in which they happened.
+    pub replies: Vec<Reply>,
+    /// Asks for [`Entries::heard`]. Questions are numbered from 1.
+    pub question: Option<u64>,
+}
+
+/// Names an entry by its number, and by the side whose group numbered it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    pub side: Side,
+    pub number: u64,
+}
+
+/// All that happened to one book in one commit, in order. The audit runs it through a book of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ran {
+    pub market: MarketId,
+    pub moves: Vec<Move>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Move {
+    /// The sender's entry with this number has arrived. The sender's history has what it says.
+    Arrived(u64),
+    /// One of the keeper's own has arrived.
+    Entered(u64, Entry),
+    /// An entry that waited has taken effect. Any other does so as it arrives.
+    Released(Ticket),
+    /// A fill of picks has ended, and what it did not settle has come back.
+    FillEnded(FillId),
+    /// From here on nothing is picked.
+    Down,
+    Up,
+}
+
+impl crate::Genesis {
+    /// Whether each market has one book, and not a half in each of its groups.
+    pub fn has_one_book(&self) -> bool {
+        self.name.starts_with(crate::fixture::ONE_BOOK)
+    }
+}
