@@ -103,6 +103,7 @@ impl Action {
                 | GrantViewingKey { .. }
                 | GrantRights { .. }
                 | Reduce { .. }
+                | CancelSessionAt { .. }
         )
     }
 }

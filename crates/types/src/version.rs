@@ -4,9 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 /// The format that this build runs. The feature makes a stand-in for the next release, to test upgrades.
-const FORMAT: u8 = if cfg!(feature = "next-format") { 7 } else { 6 };
+const FORMAT: u8 = if cfg!(feature = "next-format") { 8 } else { 7 };
 
-/// The version of the messages, which peers and clients must share. Formats 5 and 6 have the same, so
+/// The version of the messages, which peers and clients must share. Formats 5 to 7 have the same, so
 /// what passes between groups or to clients may only gain variants. Mates must also share their rules.
 pub const WIRE: u16 = 5;
 /// The layout of a data directory. An older one is left to the program of the format before (V5).

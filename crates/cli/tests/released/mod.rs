@@ -205,7 +205,7 @@ fn what_e491091_stored_opens_whole_through_crashes_and_trading_goes_on() {
         let status = stored.network.run("status --local --config EUR-0/node.toml").ok()?;
         (status.contains("\"draining\"") || !status.contains("\"disk\": 4")).then_some(())
     });
-    for format in [5, 5, 6, 6] {
+    for format in [5, 5, 6, 7, 7] {
         stored.crash();
         stored.launch("");
         stored.await_format("", format);
@@ -222,6 +222,11 @@ fn what_format_5_stored_opens_whole_with_its_joined_asset_and_halted_market() {
 #[test]
 fn what_d29a487_stored_opens_whole_with_its_joined_asset_and_halted_market() {
     trade_on_with_a_joined_asset(Stored { has_tape: true, ..Stored::start("d29a487", 17609) });
+}
+
+#[test]
+fn what_05e49989_stored_opens_whole_with_its_joined_asset_and_halted_market() {
+    trade_on_with_a_joined_asset(Stored { has_tape: true, ..Stored::start("05e49989", 17618) });
 }
 
 fn trade_on_with_a_joined_asset(stored: Stored) {
@@ -248,7 +253,7 @@ fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill(
     for asset in ["EUR", "GOLD"] {
         stored.launch(asset);
     }
-    ["EUR", "GOLD"].into_iter().for_each(|asset| stored.await_format(asset, 6));
+    ["EUR", "GOLD"].into_iter().for_each(|asset| stored.await_format(asset, 7));
     stored.launch("BTC");
     stored.await_all();
     trade_on_with_three_assets(stored);
@@ -310,7 +315,7 @@ fn without_the_previous_program_a_node_changes_nothing_and_says_what_to_run() {
     let refusal = output_of(node.args(["--config", "BTC-0/node.toml"]));
     let text = String::from_utf8(refusal.stderr).unwrap();
     assert!(
-        text.contains("harbourline-format-5") && text.contains("scripts/build-previous"),
+        text.contains("harbourline-format-6") && text.contains("scripts/build-previous"),
         "{text}"
     );
     assert!(refusal.status.code() == Some(1) && files() == before);

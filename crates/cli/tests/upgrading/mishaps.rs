@@ -7,7 +7,7 @@ use harbourline_node::Config;
 /// Format 4 to 5, the last format to this one, and this one to the next.
 fn each_upgrade() -> [Programs; 3] {
     let last = Programs::from_the_last_format();
-    let (old, new) = (last.old.with_file_name("harbourline-format-4"), last.old.clone());
+    let (old, new) = [4, 5].map(|it| last.old.with_file_name(format!("harbourline-format-{it}"))).into();
     [Programs { old, new, format: 5 }, last, Programs::to_the_next_format()]
 }
 
@@ -107,7 +107,7 @@ fn beside_a_member_that_is_down_no_seat_goes_to_a_peer_of_another_format() {
         format!("member approve BTC-4/member.json --seat BTC/{seat} --config BTC-{by}/node.toml")
     };
     (0..2).for_each(|by| drop(rig.network.ok(&approval(by))));
-    rig.network.fails(&approval(2), "it runs format 5, and the group format 6");
+    rig.network.fails(&approval(2), "it runs format 6, and the group format 7");
 }
 
 #[test]
@@ -233,7 +233,7 @@ fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
 /// journal/bugs/upgrade-leaves-old-locks-in-use.md
 #[test]
 #[should_panic(expected = "its seal is never opened")]
-fn known_issue_what_format_5_seals_for_an_upgraded_group_may_never_run() {
+fn known_issue_what_format_6_seals_for_an_upgraded_group_may_never_run() {
     let mut rig = Rig::start(Programs::from_the_last_format(), 17748);
     // A group may by chance deal the same locks again, but none that an absent member had proposed.
     for asset in ["BTC", "EUR", "GOLD"] {

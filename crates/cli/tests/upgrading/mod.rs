@@ -177,7 +177,7 @@ fn only_a_program_of_the_next_format_can_be_staged() {
     eventually("the peer to start", || network.run("status --local --config BTC-0/node.toml").ok());
     File::create(network.path("huge")).unwrap().set_len(15 << 40).unwrap();
     for (program, time, words) in [
-        (BINARY, time, "is of format 6, and this peer's format 6 can upgrade only to 7"),
+        (BINARY, time, "is of format 7, and this peer's format 7 can upgrade only to 8"),
         ("/bin/true", time, "not a Harbourline program"),
         ("genesis.json", time, "genesis.json"),
         ("absent", time, "No such file"),
@@ -187,5 +187,5 @@ fn only_a_program_of_the_next_format_can_be_staged() {
         let error = stage(&network, program, time);
         assert!(error.contains(words), "{error}");
     }
-    assert_eq!(network.path("BTC-0/data/upgrade/7").read_dir().unwrap().count(), 0);
+    assert_eq!(network.path("BTC-0/data/upgrade/8").read_dir().unwrap().count(), 0);
 }

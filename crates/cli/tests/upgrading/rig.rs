@@ -36,11 +36,11 @@ pub struct Programs {
 
 impl Programs {
     pub fn from_the_last_format() -> Programs {
-        Programs { old: released::build_previous(), new: BINARY.into(), format: 6 }
+        Programs { old: released::build_previous(), new: BINARY.into(), format: 7 }
     }
 
     pub fn to_the_next_format() -> Programs {
-        Programs { old: BINARY.into(), new: released::build("build-next-format"), format: 7 }
+        Programs { old: BINARY.into(), new: released::build("build-next-format"), format: 8 }
     }
 }
 
