@@ -155,7 +155,8 @@ fn a_member_that_has_withdrawn_follows_a_group_that_upgraded_while_it_was_down()
     let away = ["BTC-1".to_owned()];
     rig.kill(&away);
     rig.stage(&everyone(), 0);
-    rig.old("member upgrade --withdraw --config BTC-1/node.toml");
+    let withdraw = "member upgrade --withdraw --config BTC-1/node.toml";
+    rig.network.fails(withdraw, "the withdrawal is saved");
     rig.await_ready(&rig.programs.new, [3, 4, 4, 4]);
     rig.start_old("BTC-1");
     rig.await_ready(&rig.programs.new, [4; 4]);
