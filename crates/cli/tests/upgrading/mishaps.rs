@@ -7,7 +7,8 @@ use harbourline_node::Config;
 /// Format 4 to 5, the last format to this one, and this one to the next.
 fn each_upgrade() -> [Programs; 3] {
     let last = Programs::from_the_last_format();
-    let (old, new) = [4, 5].map(|it| last.old.with_file_name(format!("harbourline-format-{it}"))).into();
+    let (old, new) =
+        [4, 5].map(|it| last.old.with_file_name(format!("harbourline-format-{it}"))).into();
     [Programs { old, new, format: 5 }, last, Programs::to_the_next_format()]
 }
 
@@ -233,8 +234,7 @@ fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
 
 /// journal/bugs/upgrade-leaves-old-locks-in-use.md
 #[test]
-#[should_panic(expected = "its seal is never opened")]
-fn known_issue_what_format_6_seals_for_an_upgraded_group_may_never_run() {
+fn what_the_last_format_seals_for_an_upgraded_group_runs() {
     let mut rig = Rig::start(Programs::from_the_last_format(), 17748);
     // A group may by chance deal the same locks again, but none that an absent member had proposed.
     for asset in ["BTC", "EUR", "GOLD"] {
