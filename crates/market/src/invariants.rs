@@ -29,9 +29,16 @@ impl Exchange {
         for (slot, lots) in self.claims.holds().values().flat_map(|hold| &hold.reserved) {
             *reserved.entry(*slot).or_default() += lots;
         }
+        for held in self.trading.holds.all().flat_map(|hold| &hold.reserved) {
+            *reserved.entry(held.slot).or_default() += held.lots;
+        }
+        self.trading.arrivals.assert_sound(&self.offers);
         for (slot, offer) in self.offers.iter() {
             let (id, owed) = (offer.key.id(self.cx.group), owed.entry(offer.owner).or_default());
-            *owed = (owed.0 + offer.escrow(&self.cx.genesis), owed.1 + 1);
+            *owed = (
+                owed.0 + offer.escrow(&self.cx.genesis),
+                owed.1 + u32::from(!offer.flags.never_rests()),
+            );
             assert_eq!(offer.activity().reserved, reserved.remove(&slot).unwrap_or(0), "{id}");
             assert!(self.actions.stage(&offer.key).is_none(), "{id} rests and is under way");
             assert!(
@@ -64,7 +71,7 @@ impl Exchange {
         );
         self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
         let ends = self.endings.iter().filter_map(|it| it.end.action());
-        for id in ends.chain(self.endings.early.ids()) {
+        for id in ends.chain(self.endings.early.ids()).chain(self.trading.errands.actions()) {
             find(&id.id(self.cx.group), Stage::Ending);
         }
         for (ForEnd(order), cancel) in self.cx.waits.all() {

@@ -182,8 +182,20 @@ impl Exchange {
         self.assert_conserved();
     }
 
+    /// Phase 6. Deltas come after every change, so that each covers the whole commit (D21).
+    fn publish_feeds(&mut self, out: &mut Output) {
+        for market in self.offers.take_touched() {
+            self.feeds.publish_if_due(&mut self.cx, &mut self.offers, market, out);
+        }
+        self.feeds.publish_gone(out);
+        self.feeds.tape.publish(out);
+    }
+
     /// Phase 6. Matches, tops and deltas come after every change, so that each covers the whole commit.
     fn tend_markets(&mut self, out: &mut Output) {
+        if self.cx.genesis.has_one_book() {
+            return self.publish_feeds(out);
+        }
         for market in self.offers.touched().clone() {
             self.desk().match_if_due(market, out);
             self.follow_through(out);

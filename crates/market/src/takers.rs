@@ -64,15 +64,34 @@ impl Taker {
 }
 
 impl SideEffects {
-    fn is_change(&self) -> bool {
+    pub fn new(replaced: Option<Replaced>) -> SideEffects {
+        SideEffects { replaced, own_offers: Vec::new(), fills: 0, totals: Some(Totals::default()) }
+    }
+
+    /// Adds the trades of one fill, in which the order pays `fee`, to its totals (O14).
+    pub fn add_fill(&mut self, cx: &Context, fee: Option<Fee>, trades: &[Trade]) {
+        let add = |totals: Totals, trade: &Trade| {
+            let cost = |side| cx.genesis.market(trade.market)?.cost(side, trade.price, trade.lots);
+            let paid = cost(cx.half(trade.market).0)?;
+            totals.with(cost(Side::Buy)?, money::fee_on(paid, fee.as_ref()))
+        };
+        self.totals = self.totals.and_then(|totals| trades.iter().try_fold(totals, add));
+        self.fills += 1;
+    }
+
+    /// Whether there is more to say of the order than its request and receipt do.
+    pub fn is_news(&self) -> bool {
+        self.replaced.is_some_and(|old| !old.was_untouched()) || !self.own_offers.is_empty()
+    }
+
+    pub fn is_change(&self) -> bool {
         self.replaced.is_some() || !self.own_offers.is_empty()
     }
 
-    fn tell(self, party: Party, out: &mut Output) -> Option<RecordRef> {
-        let Party { order: id, owner } = party;
+    pub fn tell(self, party: Party, out: &mut Output) -> Option<RecordRef> {
+        let (Party { order: id, owner }, is_news) = (party, self.is_news());
         let SideEffects { replaced, own_offers, fills, totals } = self;
         let totals = totals.filter(|_| fills >= limits::MAX_CARRIED as u64);
-        let is_news = replaced.is_some_and(|old| !old.was_untouched()) || !own_offers.is_empty();
         let effects =
             || Record::Effects(Effects { id, owner, replaced, own_offers, totals }.into());
         (is_news || totals.is_some()).then(|| out.push(effects()))
@@ -189,9 +208,7 @@ impl Takers {
 
     /// Starts the list for an order that a Completed or Refused record will answer.
     pub fn expect_effects(&mut self, order: ActionId, replaced: Option<Replaced>) {
-        let (own_offers, totals) = (Vec::new(), Some(Totals::default()));
-        let effects = SideEffects { replaced, own_offers, fills: 0, totals };
-        self.effects.insert(order, effects);
+        self.effects.insert(order, SideEffects::new(replaced));
     }
 
     /// Whether the order has changed something, so that it can no longer be refused.
@@ -207,13 +224,9 @@ impl Takers {
     /// Adds a fill's trades to the totals of the taker `order` (O14).
     pub fn add_to_totals(&mut self, cx: &Context, order: ActionId, trades: &[Trade]) {
         let fee = self[&order].fee;
-        let Some(effects) = self.effects.get_mut(&order) else { return };
-        let add = |totals: Totals, trade: &Trade| {
-            let cost = |side| cx.genesis.market(trade.market)?.cost(side, trade.price, trade.lots);
-            totals.with(cost(Side::Buy)?, money::fee_on(cost(trade.side)?, fee.as_ref()))
-        };
-        effects.totals = effects.totals.and_then(|totals| trades.iter().try_fold(totals, add));
-        effects.fills += 1;
+        if let Some(effects) = self.effects.get_mut(&order) {
+            effects.add_fill(cx, fee, trades);
+        }
     }
 }
 

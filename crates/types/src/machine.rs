@@ -48,6 +48,12 @@ impl Output {
         RecordRef { group: self.group, height: self.height, index }
     }
 
+    /// The record at `at`, if this commit has written it.
+    pub fn record_mut(&mut self, at: RecordRef) -> Option<&mut Record> {
+        let position = at.index / self.start_of(1);
+        self.records.get_mut(position as usize).filter(|_| at.height == self.height)
+    }
+
     /// The index that the next record will have.
     pub fn next_index(&self) -> u32 {
         self.index_of(self.records.len())

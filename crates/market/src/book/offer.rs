@@ -8,7 +8,7 @@ use crate::purges::Placed;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
     Atoms, CloseCause, Fee, FillId, Genesis, GroupId, KeyMark, Limit, Lots, MarketId, Millis,
-    OpenOrder, RecordRef, Side, Ticks,
+    OpenOrder, RecordRef, Side, Ticks, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -28,7 +28,7 @@ pub fn rank(side: Side, price: Ticks) -> u64 {
     }
 }
 
-/// A gtc or post-only order. Most are cancelled untouched, so the rest of their state is apart.
+/// An escrowed order other than a sweep. Most are cancelled untouched, so the rest of their state is apart.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub key: Key,
@@ -61,6 +61,49 @@ impl Flags {
     const WITHDRAWN: u8 = 2;
     /// Set besides, if a stop has withdrawn it.
     const STOPPED: u8 = 4;
+    const IOC: u8 = 8;
+    const FOK: u8 = 16;
+    /// It has no answer yet (D9).
+    const ARRIVING: u8 = 32;
+    /// A cancel of it has gone to its book.
+    const CANCELLING: u8 = 64;
+
+    /// Those of an order that has just been escrowed.
+    pub fn arriving(tif: TimeInForce) -> Flags {
+        let kind = match tif {
+            TimeInForce::Gtc => 0,
+            TimeInForce::PostOnly => Flags::POST_ONLY,
+            TimeInForce::Ioc => Flags::IOC,
+            TimeInForce::Fok => Flags::FOK,
+        };
+        Flags(kind | Flags::ARRIVING)
+    }
+
+    pub fn tif(self) -> TimeInForce {
+        match self.0 & (Flags::POST_ONLY | Flags::IOC | Flags::FOK) {
+            0 => TimeInForce::Gtc,
+            Flags::POST_ONLY => TimeInForce::PostOnly,
+            Flags::IOC => TimeInForce::Ioc,
+            _ => TimeInForce::Fok,
+        }
+    }
+
+    /// Whether it is an ioc, fok or take.
+    pub fn never_rests(self) -> bool {
+        self.0 & (Flags::IOC | Flags::FOK) != 0
+    }
+
+    pub fn answer(&mut self) {
+        self.0 &= !Flags::ARRIVING;
+    }
+
+    pub fn is_cancelling(self) -> bool {
+        self.0 & Flags::CANCELLING != 0
+    }
+
+    pub fn cancel(&mut self) {
+        self.0 |= Flags::CANCELLING;
+    }
 
     pub fn new(post_only: bool) -> Flags {
         Flags(if post_only { Flags::POST_ONLY } else { 0 })
@@ -206,6 +249,16 @@ impl Offer {
         Limit { market: self.market, side: self.side, price: self.price, lots }
     }
 
+    /// Whether it may rest, and has not begun to close.
+    pub fn is_closable(&self) -> bool {
+        !self.flags.never_rests() && self.activity().closing.is_none()
+    }
+
+    /// Whether it has yet to be answered.
+    pub fn is_arriving(&self) -> bool {
+        self.flags.0 & Flags::ARRIVING != 0 || self.activity().arriving.is_some()
+    }
+
     /// Whether it is still on offer at `now`, unless its owner has been stopped.
     pub fn is_live(&self, now: Millis) -> bool {
         self.activity().closing.is_none() && !self.flags.is_withdrawn() && now < self.expires_at
@@ -214,12 +267,12 @@ impl Offer {
     #[inline]
     pub fn standing(&self) -> Standing {
         let activity = self.activity();
-        if activity.closing.is_some() || self.flags.is_withdrawn() {
+        if activity.closing.is_some() || self.flags.is_withdrawn() || self.flags.never_rests() {
             return Standing::default();
         }
         let free = self.unreserved() > 0 && activity.queue.is_empty();
         let gives_way = !activity.gives_way_to.is_empty();
-        let rests = activity.arriving.is_none() && !gives_way;
+        let rests = !self.is_arriving() && !gives_way;
         Standing {
             free,
             held: activity.reserved > 0 || !activity.queue.is_empty(),

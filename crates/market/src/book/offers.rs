@@ -73,6 +73,8 @@ pub struct Offers {
     stored: Stored,
     by_id: ByKey,
     by_owner: Owners,
+    /// How many of them never rest.
+    takers: u32,
     /// The offers that fills hold.
     in_fills: BTreeSet<(AccountNo, MarketId, Slot)>,
     /// Only offers that are not yet closing.
@@ -102,6 +104,7 @@ impl Offers {
             stored: stored.clone(),
             by_id: ByKey::default(),
             by_owner: Owners::default(),
+            takers: 0,
             in_fills: BTreeSet::new(),
             by_expiry: Sorted::default(),
             books: BTreeMap::new(),
@@ -191,8 +194,9 @@ impl Offers {
         self.stored.table.len()
     }
 
+    /// Without the orders that never rest.
     pub fn len(&self) -> u32 {
-        self.stored.table.len() - self.stored.vacant.len()
+        self.stored.table.len() - self.stored.vacant.len() - self.takers
     }
 
     pub fn book(&self, market: MarketId) -> &Book {
@@ -323,6 +327,7 @@ impl Offers {
     }
 
     fn index(&mut self, slot: Slot, offer: &Offer) {
+        self.takers += u32::from(offer.flags.never_rests());
         self.by_id.insert(&offer.key, slot.0);
         self.by_owner.insert(offer.owner, offer.shelved(), slot);
         if !offer.activity().holders.is_empty() {
@@ -379,6 +384,7 @@ impl Offers {
         let offer = self.stored.table.cell(slot.0).take().expect("the offer is open");
         self.escrow_change = self.escrow_change.wrapping_sub(offer.escrow(&self.genesis));
         self.stored.vacant.push(Some(slot));
+        self.takers -= u32::from(offer.flags.never_rests());
         self.by_id.remove(&offer.key, slot.0);
         self.by_owner.remove(offer.owner, offer.shelved(), slot);
         if offer.expires_at != NEVER {

@@ -21,7 +21,8 @@ pub struct NamedGrants {
 }
 
 impl Feeds {
-    /// Notes the named claims among the `trades` that are being granted.
+    /// Notes those of `trades` in which a named claim may take an offer of this group's. A match does not
+    /// say whether its taker is a take.
     pub fn note_named(&mut self, cx: &Context, open: &Open, trades: &[Trade]) {
         let NamedGrants { latest, floor, pruned_at } = &mut self.named;
         let now = cx.now;
@@ -29,9 +30,14 @@ impl Feeds {
             let past = latest.extract_if(.., |_, admit_by| *admit_by < now);
             (*floor, *pruned_at) = (past.fold(*floor, |floor, (_, time)| floor.max(time)), now);
         }
-        for trade in trades.iter().filter(|t| !open.legs[usize::from(t.leg)].offers.is_empty()) {
-            let until = latest.entry((&trade.offer.order).into()).or_default();
-            *until = trade.claimant.order.admit_by.max(*until);
+        let may_be_named = |trade: &&Trade| {
+            !open.legs[usize::from(trade.leg)].offers.is_empty()
+                || trade.offer_is_taker && cx.genesis.has_one_book()
+        };
+        let own = trades.iter().filter(|trade| trade.maker().order.group == cx.group);
+        for trade in own.filter(may_be_named) {
+            let until = latest.entry((&trade.maker().order).into()).or_default();
+            *until = trade.taker().order.admit_by.max(*until);
         }
     }
 
@@ -39,6 +45,11 @@ impl Feeds {
     pub fn note_evicted_by_name(&mut self, offer: Key, take: ActionId) {
         let until = self.named.latest.entry(offer).or_default();
         *until = take.admit_by.max(*until);
+    }
+
+    /// The same where any take may have, since a book does not say which order ended an own offer (D8).
+    pub fn note_displaced(&mut self, offer: Key) {
+        self.named.latest.insert(offer, Millis::MAX);
     }
 
     /// Adds an offer that has just been removed to this commit's list.

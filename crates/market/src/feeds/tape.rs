@@ -24,7 +24,7 @@ fn of_offer(
     time: Option<Millis>,
 ) -> TapeEntry {
     let (limit, filled) = (offer.limit(offer.lots), offer.activity().filled);
-    TapeEntry { order, limit, rests: true, filled, trade, time, claims: None }
+    TapeEntry { order, limit, rests: !offer.flags.never_rests(), filled, trade, time, claims: None }
 }
 
 fn traded(
@@ -45,7 +45,10 @@ impl Tape {
     pub fn offer_ended(&mut self, order: ActionId, offer: &Offer) {
         let (places, filled) = (offer.activity().places, offer.activity().filled);
         let end = || TapeEntry { claims: Some(places), ..of_offer(order, offer, None, None) };
-        if filled == offer.lots {
+        if offer.flags.never_rests() {
+            let is_short = (1..offer.lots).contains(&filled);
+            self.entries.extend(is_short.then(|| of_offer(order, offer, None, None)));
+        } else if filled == offer.lots {
             self.used_up.insert(order, end());
         } else if places > 0 || filled > 0 {
             self.entries.push(end());

@@ -108,7 +108,8 @@ impl Exchange {
                 let extras = request.extras_of(position);
                 let (counts_fills, keeps_size) = (!extras.is_full_size(), extras.is_kept_size());
                 let (signer, seen) = (request.signer, signing.seen);
-                let manner = Manner { serial, signer, seen, counts_fills, keeps_size };
+                let is_quote = extras.is_quote();
+                let manner = Manner { serial, signer, seen, counts_fills, keeps_size, is_quote };
                 self.place(party, order, manner, out)
             }
             Action::Cancel { order } => self.cancel(party, order, out),
@@ -175,7 +176,7 @@ impl Exchange {
             return Fate::Answered { answer: answer.record(group), filled, open: None };
         }
         let pending = match self.offers.find(&key).map(|slot| &self.offers[slot]) {
-            Some(offer) if offer.activity().arriving.is_none() => {
+            Some(offer) if !offer.is_arriving() => {
                 let (answer, mut open) = (offer.answer().record(group), offer.view(group));
                 open.limit.lots -= offer.activity().released;
                 return Fate::Answered { answer, filled: open.filled, open: Some(open.into()) };

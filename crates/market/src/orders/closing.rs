@@ -1,7 +1,7 @@
 //! How an offer leaves the book: cancels, expiry and filling up (O4, O5).
 
 use crate::actions::{Stage, Verdict};
-use crate::book::offer::Slot;
+use crate::book::offer::{Offer, Slot};
 use crate::bounds::{
     CLOSES_PER_COMMIT, MAX_WAITING, URGENT_WITHDRAWALS_PER_COMMIT, WITHDRAWALS_PER_COMMIT,
 };
@@ -19,6 +19,8 @@ impl Exchange {
     pub(super) fn cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
+        } else if self.cx.genesis.has_one_book() {
+            return self.cancel_in_book(party, order, out);
         }
         let offer = self.offers.slot_of(order).map(|slot| &self.offers[slot]);
         let claimable = match offer.filter(|it| *self.accounts.key(it.owner) == party.owner) {
@@ -43,7 +45,12 @@ impl Exchange {
         }
     }
 
-    fn cancel_now(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
+    pub(crate) fn cancel_now(
+        &mut self,
+        party: Party,
+        order: &ActionId,
+        out: &mut Output,
+    ) -> Verdict {
         let slot = self.offers.slot_of(order);
         // An order that has waited is still in that list while it is being placed.
         if slot.is_none() {
@@ -61,17 +68,22 @@ impl Exchange {
         if *self.accounts.key(owner) != party.owner {
             return Err(Reason::NotAuthorised);
         }
-        if let Some(slot) = slot.filter(|slot| self.offers[*slot].activity().closing.is_none()) {
-            self.close(slot, CloseCause::Cancel(party.order), out);
-            if self.offers.get(slot).is_none() {
-                return Ok(());
-            }
-        } else {
-            if self.cx.waits.count(ForEnd(*order)) >= MAX_WAITING {
-                return Err(Reason::Overloaded);
-            }
-            self.cx.waits.push(ForEnd(*order), party);
+        let Some(slot) = slot.filter(|slot| self.offers[*slot].is_closable()) else {
+            return self.watch_end(party, order);
+        };
+        self.close(slot, CloseCause::Cancel(party.order), out);
+        if self.offers.get(slot).is_some() {
+            self.actions.go_on(&party.order, Stage::Cancelling(*order));
         }
+        Ok(())
+    }
+
+    /// Has a cancel wait for an end of `order` that is already under way.
+    pub(crate) fn watch_end(&mut self, party: Party, order: &ActionId) -> Verdict {
+        if self.cx.waits.count(ForEnd(*order)) >= MAX_WAITING {
+            return Err(Reason::Overloaded);
+        }
+        self.cx.waits.push(ForEnd(*order), party);
         self.actions.go_on(&party.order, Stage::Cancelling(*order));
         Ok(())
     }
@@ -116,14 +128,14 @@ impl Exchange {
     }
 
     /// Answers the cancels that waited for `order` to end.
-    pub(super) fn answer_watchers(&mut self, order: &ActionId, out: &mut Output) {
+    pub(crate) fn answer_watchers(&mut self, order: &ActionId, out: &mut Output) {
         for cancel in self.cx.waits.take(ForEnd(*order)) {
             self.nothing_to_cancel(cancel, order, out);
         }
     }
 
     /// The escrow that closing an offer would free at once.
-    pub(super) fn escrow_above_reserved(&self, slot: Slot) -> Atoms {
+    pub(crate) fn escrow_above_reserved(&self, slot: Slot) -> Atoms {
         let offer = &self.offers[slot];
         let activity = offer.activity();
         let escrow =
@@ -133,7 +145,9 @@ impl Exchange {
 
     /// Takes an offer off the book, unless it is already closing. It ends when no fill holds it.
     pub(crate) fn close(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
-        if self.offers[slot].activity().closing.is_none() {
+        if self.cx.genesis.has_one_book() {
+            self.close_order(slot, cause, out);
+        } else if self.offers[slot].activity().closing.is_none() {
             self.desk().dismiss_queue(slot, out);
             let claim = self.offers[slot].activity().holders.front().copied();
             self.wind_down(slot, cause, out);
@@ -144,7 +158,7 @@ impl Exchange {
     }
 
     /// Gives the owner all that no fill holds.
-    fn wind_down(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
+    pub(crate) fn wind_down(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
         let Party { order, owner } = self.party(slot);
         let offer = &self.offers[slot];
         self.accounts.unlock(offer.owner, self.escrow_above_reserved(slot));
@@ -162,7 +176,9 @@ impl Exchange {
         }
         let (filled, released) = (activity.filled, offer.lots - activity.filled);
         let claims = Some(activity.places);
-        self.end_arrival(slot, Some(cause.reason()).filter(|_| released > 0), out);
+        let reason = Some(cause.reason()).filter(|_| released > 0);
+        self.end_arrival(slot, reason, out);
+        self.complete_order(slot, 0, reason, out);
         let closed = Record::Closed(Closed { order, owner, cause, filled, released, claims });
         if let CloseCause::Cancel(id) = cause {
             self.actions.answer(&id, closed, 0, out);
@@ -173,20 +189,30 @@ impl Exchange {
     }
 
     /// Removes an offer that has no escrow left but its bond.
-    fn retire(&mut self, slot: Slot, out: &mut Output) {
-        let offer = self.offers.remove(slot);
-        self.feeds.list_gone(&self.cx, &offer);
-        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
-        self.accounts.unlock(offer.owner, offer.activity().bond);
-        self.accounts.count_offer(offer.owner, -1);
+    pub(crate) fn retire(&mut self, slot: Slot, out: &mut Output) {
+        let offer = self.remove_offer(slot);
         self.actions.retire(self.cx.now, &offer);
         self.answer_watchers(&offer.key.id(self.cx.group), out);
+    }
+
+    /// The same, but for its action, which has yet to end.
+    pub(crate) fn remove_offer(&mut self, slot: Slot) -> Offer {
+        let offer = self.offers.remove(slot);
+        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
+        if !offer.flags.never_rests() {
+            self.feeds.list_gone(&self.cx, &offer);
+            self.accounts.unlock(offer.owner, offer.activity().bond);
+            self.accounts.count_offer(offer.owner, -1);
+        }
+        offer
     }
 
     /// Acts on a change in an offer's reservations or queue.
     pub(crate) fn revisit(&mut self, slot: Slot, out: &mut Output) {
         let Some(offer) = self.offers.get(slot) else { return };
-        if let Some(cause) = offer.activity().closing {
+        if self.cx.genesis.has_one_book() {
+            self.review_order(slot, out);
+        } else if let Some(cause) = offer.activity().closing {
             let (owner, key) = (offer.owner, offer.key);
             self.wind_down(slot, cause, out);
             self.renew_promise(owner, key);

@@ -5,7 +5,7 @@ mod admission;
 mod cancel_all;
 mod client_ids;
 mod closing;
-mod placing;
+pub mod placing;
 pub mod prefetch;
 mod reducing;
 pub mod replacing;

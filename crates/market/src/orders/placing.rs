@@ -15,7 +15,7 @@ use harbourline_types::{
 use serde::{Deserialize, Serialize};
 
 /// What the request says of how to place an order.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Manner {
     pub serial: Serial,
     /// The trading key that signed it, if any.
@@ -26,6 +26,8 @@ pub struct Manner {
     pub counts_fills: bool,
     /// Whether its size was read from that order, so that it may undo no reduction (O17).
     pub keeps_size: bool,
+    /// Whether its receipt may answer it (D9).
+    pub is_quote: bool,
 }
 
 impl Exchange {
@@ -49,6 +51,9 @@ impl Exchange {
     ) -> Verdict {
         let amount = self.escrow_for(&order.limit, &order.fee)?;
         self.check_expiry(order)?;
+        if self.cx.genesis.has_one_book() {
+            return self.place_in_book(party, (order, None), (amount, manner), out);
+        }
         if let Some(old) = &order.replaces {
             return self.replace(party, (order, old), manner, out);
         }
@@ -121,6 +126,11 @@ impl Exchange {
         let amount = self.escrow_for(limit, fee)?;
         if offer.group != self.cx.half(limit.market).1 {
             return Err(Reason::WrongOffer);
+        }
+        if self.cx.genesis.has_one_book() {
+            let order = Order { fee: *fee, ..Order::new(*limit, TimeInForce::Ioc) };
+            let manner = Manner { serial, signer, ..Manner::default() };
+            return self.place_in_book(party, (&order, Some(*offer)), (amount, manner), out);
         }
         let owner = self.funded(&party.owner, amount)?;
         self.cx.can_claim(limit)?;
@@ -203,7 +213,7 @@ impl Exchange {
 
     /// Whether `order` is an offer that still claims, in a fill that is not in doubt.
     pub(crate) fn is_about_to_rest(&self, order: &Key) -> bool {
-        let arrives = |offer: &Offer| offer.activity().arriving.is_some() && self.is_live(offer);
+        let arrives = |offer: &Offer| offer.is_arriving() && self.is_live(offer);
         self.offers.find(order).is_some_and(|slot| arrives(&self.offers[slot]))
             && !self.in_doubt(&order.id(self.cx.group))
     }

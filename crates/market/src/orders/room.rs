@@ -77,7 +77,7 @@ impl Exchange {
     }
 
     /// The bond that a new offer adds to its `escrow`.
-    pub(super) fn room_for_offer(
+    pub(crate) fn room_for_offer(
         &mut self,
         owner: AccountNo,
         escrow: Atoms,

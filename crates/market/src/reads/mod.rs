@@ -125,8 +125,12 @@ impl Exchange {
             }
         };
         one.into_iter()
-            .filter(|slot| self.offers[*slot].owner == number && self.is_live(&self.offers[*slot]))
+            .filter(|slot| self.offers[*slot].owner == number && self.is_listed(*slot))
             .collect()
+    }
+
+    fn is_listed(&self, slot: Slot) -> bool {
+        !self.offers[slot].flags.never_rests() && self.is_live(&self.offers[slot])
     }
 
     /// A page of an owner's offers, with `None` for each that it passes over.
@@ -140,7 +144,7 @@ impl Exchange {
         let pick = Pick { market: None, skips_stopped: true };
         let owned = self.accounts.find(owner).map(|it| self.offers.owned(it, pick, after));
         owned.into_iter().flatten().map_while(move |(_, slot, _)| {
-            let listed = (room > 0).then(|| self.is_live(&self.offers[slot]).then_some(slot))?;
+            let listed = (room > 0).then(|| self.is_listed(slot).then_some(slot))?;
             room -= u32::from(listed.is_some());
             Some(listed)
         })

@@ -158,7 +158,7 @@ impl Exchange {
         };
         let is_of_one = matches!(query, Query::Orders { which: Which::Id(_), .. });
         listed.into_iter().map(|slot| &self.offers[slot]).any(|offer| {
-            offer.activity().arriving.is_some()
+            offer.is_arriving()
                 && offer.receipt.height() <= height
                 && self.is_about_to_rest(&offer.key)
                 || is_of_one && self.endings.is_reducing(offer.key, height)

@@ -55,7 +55,9 @@ impl Exchange {
 
     /// Whether offers that `owner` took back at `height` or before have yet to close (J7).
     fn is_ending_offers(&self, owner: &Account, height: Height) -> bool {
-        self.accounts.find(owner).is_some_and(|owner| self.endings.has_any(owner, height))
+        self.accounts.find(owner).is_some_and(|owner| {
+            self.endings.has_any(owner, height) || self.trading.errands.has_any(owner, height)
+        })
     }
 
     /// Runs the action at `position` of a request that is being admitted, now or after its wait.
@@ -88,6 +90,7 @@ impl Exchange {
         self.actions.go_on(&party.order, Stage::Waiting);
         if self.accounts.authorise(&self.cx, &signed.request, action).is_ok()
             && !self.has_late_switch(&party.owner)
+            && !self.cx.genesis.has_one_book()
         {
             self.keep_place_if_due(party, action, out);
         }
@@ -166,7 +169,7 @@ impl Exchange {
             {
                 Ruling::Wait
             }
-            (Reason::WouldTake, Action::Place(order)) => {
+            (Reason::WouldTake, Action::Place(order)) if !self.cx.genesis.has_one_book() => {
                 self.rule_on_cross(party, order, since, out)
             }
             // The firing refuses it, so that its next try can cite that (O8).

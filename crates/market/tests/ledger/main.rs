@@ -34,6 +34,8 @@ mod members;
 mod memos;
 mod newcomers;
 mod odd;
+#[allow(dead_code)]
+mod one_book;
 mod orders;
 mod overtaking;
 mod partner;

@@ -1,0 +1,136 @@
+//! Orders that have their receipts and no answer yet (D9, O10).
+//!
+//! An order is here exactly while its row is marked as arriving. It is answered once: when its book
+//! has ruled and the fills in which it takes have ended, or when it closes before that.
+
+use crate::book::offer::Slot;
+use crate::book::offers::Offers;
+use crate::exchange::Exchange;
+use crate::takers::SideEffects;
+use harbourline_types::{
+    ActionId, Completed, Lots, Output, Party, Reason, Record, RecordRef, TimeInForce, Trade,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What an order's answer will say.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The offer of a take.
+    pub named: Option<ActionId>,
+    /// Whether it has taken all that it will on arrival.
+    pub is_ruled: bool,
+    /// The open fills in which it takes.
+    pub open_fills: u32,
+    /// The records of those that have settled.
+    fills: Vec<RecordRef>,
+    pub effects: SideEffects,
+    /// Why it has not had all that it might have.
+    pub failure: Option<Reason>,
+}
+
+impl Arrival {
+    pub fn is_over(&self) -> bool {
+        self.is_ruled && self.open_fills == 0
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Arrivals(BTreeMap<Slot, Arrival>);
+
+impl Arrivals {
+    pub(super) fn begin(&mut self, slot: Slot, named: Option<ActionId>) {
+        let (fills, effects) = (Vec::new(), SideEffects::new(None));
+        let new = Arrival { named, is_ruled: false, open_fills: 0, fills, effects, failure: None };
+        assert!(self.0.insert(slot, new).is_none(), "an order arrives once");
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<&Arrival> {
+        self.0.get(&slot)
+    }
+
+    pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Arrival> {
+        self.0.get_mut(&slot)
+    }
+
+    pub fn assert_sound(&self, offers: &Offers) {
+        let rows = offers.iter().filter(|(_, offer)| offer.activity().arriving.is_none());
+        let arriving = rows.filter(|(_, offer)| offer.is_arriving()).map(|(slot, _)| slot);
+        assert!(arriving.eq(self.0.keys().copied()), "each order with no answer is an arrival");
+    }
+}
+
+impl Exchange {
+    /// Has an order's answer say why lots that were picked for it did not trade.
+    pub(crate) fn note_failure(&mut self, order: &ActionId, reason: Reason) {
+        let arrival =
+            self.offers.slot_of(order).and_then(|slot| self.trading.arrivals.get_mut(slot));
+        arrival.into_iter().for_each(|arrival| _ = arrival.failure.get_or_insert(reason));
+    }
+
+    /// Lists a fill that has settled, with its record `at`, in the answer of the order that took in it.
+    pub(super) fn credit_arrival(&mut self, slot: Slot, at: RecordRef, trades: &[Trade]) {
+        let (offer, arrival) = (&self.offers[slot], self.trading.arrivals.get_mut(slot));
+        let Some(arrival) = arrival else { return };
+        arrival.fills.push(at);
+        if offer.flags.tif() == TimeInForce::Ioc {
+            arrival.effects.add_fill(&self.cx, offer.activity().fee, trades);
+        }
+    }
+
+    /// Whether an arriving order has changed nothing, so that it may still be refused (O10).
+    pub(super) fn is_refusable(&self, slot: Slot) -> bool {
+        let (activity, arrival) = (self.offers[slot].activity(), self.trading.arrivals.get(slot));
+        arrival.is_some_and(|arrival| !arrival.effects.is_change())
+            && (activity.filled, activity.reserved, activity.places) == (0, 0, 0)
+            && activity.closing.is_none()
+    }
+
+    /// Answers an order, unless it has its answer. If it rests untouched and its receipt is of this
+    /// commit, that receipt says all there is to say.
+    pub(crate) fn complete_order(
+        &mut self,
+        slot: Slot,
+        resting: Lots,
+        reason: Option<Reason>,
+        out: &mut Output,
+    ) {
+        let Some(Arrival { mut fills, effects, .. }) = self.trading.arrivals.0.remove(&slot) else {
+            return;
+        };
+        let (party @ Party { order: id, owner }, offer) = (self.party(slot), &self.offers[slot]);
+        let (receipt, filled) = (offer.receipt.record(self.cx.group), offer.activity().filled);
+        let completed = match out.record_mut(receipt) {
+            Some(Record::Escrowed(written))
+                if written.offer == Some(offer.limit(resting)) && !effects.is_news() =>
+            {
+                written.claiming = false;
+                None
+            }
+            _ => {
+                fills.extend(effects.tell(party, out));
+                let completed = Completed { id, owner, receipt, fills, filled, resting, reason };
+                Some(out.push(Record::Completed(completed)).into())
+            }
+        };
+        self.offers.update(slot, |offer| {
+            offer.flags.answer();
+            if completed.is_some() {
+                offer.activity_mut().completed = completed;
+            }
+        });
+    }
+
+    /// Frees all the escrow of an order that [`Exchange::is_refusable`], and refuses it.
+    pub(super) fn refuse_order(&mut self, slot: Slot, reason: Reason, out: &mut Output) {
+        let party @ Party { order, owner } = self.party(slot);
+        self.trading.arrivals.0.remove(&slot);
+        let amount = self.offers[slot].escrow(&self.cx.genesis);
+        self.accounts.unlock(self.offers[slot].owner, self.escrow_above_reserved(slot));
+        out.push(Record::Released { order, owner, amount });
+        self.remove_offer(slot);
+        self.actions.admit(&order);
+        self.refuse(party, reason, out);
+        self.answer_watchers(&order, out);
+    }
+}

@@ -1,0 +1,118 @@
+//! What this group's ends are for, from when it gives them to a book until that has done them (D10).
+//!
+//! Each errand is taken out once, and the action that it stands for is under way until then.
+
+use crate::accounts::AccountNo;
+use crate::book::offer::Slot;
+use crate::exchange::Exchange;
+use crate::tables::Key;
+use harbourline_types::book::Entry;
+use harbourline_types::{GroupId, Height, Output, Party, Side};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// An entry's keeper, and its number among this group's entries for that keeper.
+pub type EntryId = (GroupId, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The cancel `id`, which has yet to be answered.
+    Cancel { id: Key, order: Key },
+}
+
+impl Purpose {
+    /// The action that is [`crate::actions::Stage::Ending`] meanwhile.
+    fn action(&self) -> Option<Key> {
+        match self {
+            Purpose::Cancel { id, .. } => Some(*id),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Errand {
+    pub owner: AccountNo,
+    /// The commit that gave it to its book.
+    pub height: Height,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Errands {
+    open: BTreeMap<EntryId, Errand>,
+    by_owner: BTreeSet<(AccountNo, Height, EntryId)>,
+}
+
+impl Errands {
+    pub fn get(&self, entry: EntryId) -> Option<&Errand> {
+        self.open.get(&entry)
+    }
+
+    fn take(&mut self, entry: EntryId) -> Option<Errand> {
+        let errand = self.open.remove(&entry)?;
+        self.by_owner.remove(&(errand.owner, errand.height, entry));
+        Some(errand)
+    }
+
+    /// Whether an end of `owner` from `height` or before is still to be done, and may free funds (S1).
+    pub fn has_any(&self, owner: AccountNo, height: Height) -> bool {
+        let oldest = self.by_owner.range((owner, 0, (GroupId(0), 0))..).next();
+        oldest.is_some_and(|&(other, since, _)| other == owner && since <= height)
+    }
+
+    pub fn actions(&self) -> impl Iterator<Item = Key> {
+        self.open.values().filter_map(|errand| errand.purpose.action())
+    }
+}
+
+impl Exchange {
+    /// Gives an entry to its book, and returns its number. The rulings come after this has returned.
+    pub(crate) fn submit(&mut self, entry: Entry, out: &mut Output) -> u64 {
+        match self.cx.half(entry.market()).0 {
+            Side::Sell => self.keep_entry(entry),
+            Side::Buy => self.send_entry(entry, out),
+        }
+    }
+
+    /// The same for an end. Its `purpose` is carried out when the book has done it, and until then
+    /// the owner's actions that are short of funds wait.
+    pub(crate) fn submit_for(
+        &mut self,
+        entry: Entry,
+        (owner, purpose): (AccountNo, Purpose),
+        out: &mut Output,
+    ) -> EntryId {
+        let id = (self.cx.market(entry.market()).base, self.submit(entry, out));
+        let (errands, height) = (&mut self.trading.errands, out.height());
+        errands.by_owner.insert((owner, height, id));
+        let earlier = errands.open.insert(id, Errand { owner, height, purpose });
+        assert!(earlier.is_none(), "an entry's number is its own");
+        id
+    }
+
+    /// The book says that `entry` has ended the order in `slot`. That is heeded only if it was meant to.
+    pub(super) fn end_by_entry(&mut self, entry: EntryId, slot: Slot, out: &mut Output) {
+        let Some(errand) = self.trading.errands.get(entry) else { return };
+        match errand.purpose {
+            Purpose::Cancel { order, .. } if order == self.offers[slot].key => {
+                self.finish_entry(entry.0, entry.1, out)
+            }
+            Purpose::Cancel { .. } => {}
+        }
+    }
+
+    /// This group's entry with this number, among those for `keeper`, has taken effect. A keeper numbers
+    /// its own entries too.
+    pub(crate) fn finish_entry(&mut self, keeper: GroupId, number: u64, out: &mut Output) {
+        let Some(Errand { owner, purpose, .. }) = self.trading.errands.take((keeper, number))
+        else {
+            return;
+        };
+        let (group, owner) = (self.cx.group, *self.accounts.key(owner));
+        match purpose {
+            Purpose::Cancel { id, order } => {
+                self.finish_cancel(Party { order: id.id(group), owner }, &order.id(group), out)
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Acts on what the commit engine reports of fills (F): settles them, or frees what they held.
+
+use crate::exchange::Exchange;
+use crate::tables::Mark;
+use harbourline_commit::Event;
+use harbourline_types::{
+    FillId, FillKind, Filled, GroupId, Lots, Output, Reason, Record, Side, Trade,
+};
+
+impl Exchange {
+    pub(crate) fn take_fill_event(&mut self, event: Event, out: &mut Output) {
+        match event {
+            Event::Entries { from, entries } => self.take_entries(from, *entries, out),
+            Event::Replies { from, replies } => self.take_replies(from, *replies, out),
+            Event::GrantWanted { fill, open } => match self.cx.half(open.legs[0].limit.market).0 {
+                Side::Sell => self.expect_claim(fill, open, out),
+                Side::Buy => self.expect_picks(fill, open, out),
+            },
+            Event::Settle { with, filled } => self.settle_fill(with, filled, out),
+            Event::Release { fill, with, reason } => {
+                self.note_shortfall(fill, Err(reason));
+                self.unreserve_orders(fill, with);
+                self.end_picks(fill, with, &[]);
+            }
+            Event::Ended { fill, aborted, held_ms, .. } => {
+                if self.trading.holds.end(fill).is_some() && aborted.is_some() {
+                    out.push(Record::Aborted { fill, held_ms });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn settle_fill(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
+        let (fill, trades) = (filled.terms.fill, &filled.terms.trades);
+        let hold = self.trading.holds.get(fill).map(|hold| (hold.open.clone(), hold.arrival));
+        self.note_shortfall(fill, Ok(trades));
+        self.unreserve_orders(fill, with);
+        let Some((open, arrival)) = hold.filter(|_| !trades.is_empty()) else {
+            // To a reader of history, it has released all that it held.
+            out.push(Record::Aborted { fill, held_ms: filled.held_ms });
+            return self.end_picks(fill, with, &[]);
+        };
+        let at = Mark::next(out);
+        let fees = self.settlement().pay(with, &open, &filled);
+        for trade in trades {
+            self.feeds.print(&self.cx, &mut self.offers, fill, at.record(self.cx.group), trade);
+        }
+        self.feeds.note_named(&self.cx, &open, trades);
+        self.purges.note_finished(&self.cx, (&self.offers, &self.takers), (&filled.terms, at));
+        if let Some(slot) = arrival {
+            self.credit_arrival(slot, at.record(self.cx.group), trades);
+        }
+        self.end_picks(fill, with, trades);
+        out.push_filled(filled, open.sole_claimant());
+        fees.for_each(|fee| _ = out.push(fee));
+    }
+
+    /// Notes that a fill has not given its taker all that was picked. A sender's claim is for all of
+    /// its order, so it falls short whenever too little is offered, and the ruling says the rest (D6).
+    fn note_shortfall(&mut self, fill: FillId, outcome: Result<&[Trade], Reason>) {
+        let Some(hold) = self.trading.holds.get(fill) else { return };
+        let Some(slot) = hold.arrival else { return };
+        let is_claim = hold.open.kind != FillKind::Match && self.offers[slot].side == Side::Buy;
+        let held: Lots = hold.reserved.iter().map(|reserved| reserved.lots).sum();
+        let reason = match outcome {
+            Ok(trades) if trades.iter().map(|trade| trade.lots).sum::<Lots>() == held => return,
+            Ok(_) | Err(Reason::NotEnoughOffered) if is_claim => return,
+            Ok(_) | Err(Reason::NotEnoughOffered) => Reason::Contended,
+            Err(reason) => reason,
+        };
+        self.note_failure(&self.party(slot).order, reason);
+    }
+}

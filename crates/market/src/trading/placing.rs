@@ -1,0 +1,105 @@
+//! Escrows an arriving order, writes its receipt, and gives it to its book (O2, D9).
+
+use crate::accounts::AccountNo;
+use crate::actions::Verdict;
+use crate::book::offer::{Flags, NEVER, Offer, Slot};
+use crate::exchange::Exchange;
+use crate::orders::placing::Manner;
+use harbourline_types::book::{Entry, Placing};
+use harbourline_types::{
+    ActionId, Atoms, Escrowed, KeyMark, Limit, Order, Output, Party, Reason, Record, Side,
+};
+
+impl Exchange {
+    /// Runs an order whose limit and fee come to `amount`. A take is an ioc with a `named` offer.
+    pub(crate) fn place_in_book(
+        &mut self,
+        party: Party,
+        (order, named): (&Order, Option<ActionId>),
+        (amount, manner): (Atoms, Manner),
+        out: &mut Output,
+    ) -> Verdict {
+        if order.replaces.is_some() {
+            return Err(Reason::Malformed);
+        }
+        let rests = !Flags::arriving(order.tif).never_rests();
+        let owner = self.funded(&party.owner, amount)?;
+        let bond = if rests { self.room_for_offer(owner, amount)? } else { 0 };
+        self.book_admits(&order.limit, rests)?;
+        let slot = self.escrow_order((party, owner), (order, named), (amount, bond), manner, out);
+        let is_sent = order.limit.side == Side::Buy;
+        if manner.is_quote && rests && is_sent && !self.sender.seems_to_cross(&order.limit) {
+            self.complete_order(slot, order.limit.lots, None, out);
+        }
+        self.submit(Entry::Place { order: self.placing(slot), claim: None }, out);
+        Ok(())
+    }
+
+    /// Refuses an order for which its book has no room, or which must trade now and cannot (F6, D24).
+    pub(crate) fn book_admits(&self, limit: &Limit, rests: bool) -> Verdict {
+        if !rests {
+            self.cx.can_claim(limit)?;
+        }
+        match limit.side {
+            Side::Sell => self.keeper_admits(limit, rests),
+            Side::Buy => self.sender_admits(limit, rests),
+        }
+    }
+
+    /// Locks funds that have been checked, writes the receipt, and ends the running action. The order
+    /// then awaits its ruling.
+    pub(crate) fn escrow_order(
+        &mut self,
+        (party, account): (Party, AccountNo),
+        (order, named): (&Order, Option<ActionId>),
+        (cost, bond): (Atoms, Atoms),
+        manner: Manner,
+        out: &mut Output,
+    ) -> Slot {
+        let (Limit { market, side, price, lots }, flags) =
+            (order.limit, Flags::arriving(order.tif));
+        let (Party { order: id, owner }, rests) = (party, !flags.never_rests());
+        let (amount, listed) = (cost + bond, rests.then_some(order.limit));
+        let receipt = Escrowed { id, owner, amount, offer: listed, claiming: true };
+        let mut offer = Offer {
+            key: (&id).into(),
+            owner: account,
+            market,
+            side,
+            flags,
+            price,
+            lots,
+            receipt: out.push(Record::Escrowed(receipt)).into(),
+            escrowed_at: self.cx.now,
+            ahead_ms: 0,
+            // O11: the expiry of an order that never rests bounds only its admission.
+            expires_at: order.expires_at.filter(|_| rests).unwrap_or(NEVER),
+            activity: None,
+            serial: manner.serial,
+            signer: KeyMark::of_signer(&owner, manner.signer),
+        };
+        if order.fee.is_some() || bond > 0 {
+            let activity = offer.activity_mut();
+            (activity.fee, activity.bond) = (order.fee, bond);
+        }
+        self.accounts.lock(account, amount);
+        self.accounts.count_offer(account, rests.into());
+        self.actions.rest(&id);
+        let slot = self.offers.insert(offer);
+        self.trading.arrivals.begin(slot, named);
+        slot
+    }
+
+    /// What its book must know of an order.
+    pub(crate) fn placing(&self, slot: Slot) -> Placing {
+        let offer = &self.offers[slot];
+        Placing {
+            party: self.party(slot),
+            signer: offer.signer,
+            limit: offer.limit(offer.lots),
+            tif: offer.flags.tif(),
+            expires_at: Some(offer.expires_at).filter(|time| *time != NEVER),
+            named: self.trading.arrivals.get(slot).and_then(|arrival| arrival.named),
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Follows what a book has decided of this group's orders (D3).
+//!
+//! A ruling may come twice, late, or from an over-faulted keeper. The most that one can do is to answer
+//! or end an order in that keeper's markets, and so give escrow back to its owner (D20).
+
+use crate::book::offer::Slot;
+use crate::exchange::Exchange;
+use crate::takers::list_own_offers;
+use harbourline_types::book::{Ending, Ruling};
+use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason};
+
+/// The causes for which a book ends an order by itself.
+const BOOKS_OWN: [CloseCause; 4] =
+    [CloseCause::Expired, CloseCause::SelfTrade, CloseCause::WouldTake, CloseCause::Delisted];
+
+impl Exchange {
+    /// A ruling that names no open order of this group in a book of `keeper` changes nothing.
+    pub(crate) fn take_ruling(
+        &mut self,
+        keeper: GroupId,
+        order: ActionId,
+        ruling: Ruling,
+        out: &mut Output,
+    ) {
+        let is_kept_there = |slot: &Slot| self.cx.market(self.offers[*slot].market).base == keeper;
+        let Some(slot) = self.offers.slot_of(&order).filter(is_kept_there) else { return };
+        match ruling {
+            Ruling::Rests | Ruling::Ended(Ending::Ran) => self.end_taking(slot, None, out),
+            Ruling::Sized { .. } => {}
+            Ruling::Displaced(own) => self.note_displaced(slot, own),
+            Ruling::Ended(Ending::Entry(number)) => self.end_by_entry((keeper, number), slot, out),
+            Ruling::Ended(Ending::Closed(cause)) if BOOKS_OWN.contains(&cause) => {
+                self.end_by_book(slot, cause.reason(), out)
+            }
+            Ruling::Ended(Ending::Closed(_)) => {}
+            Ruling::Ended(Ending::Refused(reason)) => self.end_by_book(slot, reason, out),
+        }
+    }
+
+    /// Lists an offer that an order has ended in its answer (D8, O10).
+    fn note_displaced(&mut self, slot: Slot, own: ActionId) {
+        let other = self.cx.half(self.offers[slot].market).1;
+        if let Some(arrival) = self.trading.arrivals.get_mut(slot).filter(|_| own.group == other) {
+            list_own_offers(&mut arrival.effects.own_offers, [own].into_iter());
+        }
+    }
+
+    /// An order that could not run as signed is refused, if it has changed nothing.
+    fn end_by_book(&mut self, slot: Slot, reason: Reason, out: &mut Output) {
+        let cause = BOOKS_OWN.into_iter().find(|cause| cause.reason() == reason);
+        let has_rested = self.trading.arrivals.get(slot).is_none_or(|arrival| arrival.is_ruled);
+        let is_own_doing = matches!(cause, Some(CloseCause::SelfTrade));
+        if self.offers[slot].flags.never_rests() {
+            self.end_taking(slot, Some(reason), out);
+        } else if !has_rested && !is_own_doing && self.is_refusable(slot) {
+            self.refuse_order(slot, reason, out);
+        } else if let Some(cause) = cause {
+            if is_own_doing {
+                self.feeds.note_displaced(self.offers[slot].key);
+            }
+            self.close_order(slot, cause, out);
+        } else {
+            // No record could say why it closed, so it stays in escrow until its owner ends it.
+            self.end_taking(slot, None, out);
+        }
+    }
+}
