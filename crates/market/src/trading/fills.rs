@@ -23,7 +23,8 @@ impl Exchange {
                 self.end_picks(fill, with, &[]);
             }
             Event::Ended { fill, aborted, held_ms, .. } => {
-                if self.trading.holds.end(fill).is_some() && aborted.is_some() {
+                let has_held = self.trading.holds.end(fill).is_some();
+                if has_held && aborted.is_some() {
                     out.push(Record::Aborted { fill, held_ms });
                 }
             }
