@@ -6,7 +6,7 @@
 
 use crate::{
     Account, ActionId, CloseCause, FillId, KeyMark, Limit, Lots, MarketId, Millis, Party, Reason,
-    Side, Ticks, TimeInForce,
+    Serial, Side, Ticks, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub struct Placing {
     pub party: Party,
     pub signer: KeyMark,
+    /// By which a stop tells whether it was signed earlier.
+    pub serial: Serial,
     pub limit: Limit,
     pub tif: TimeInForce,
     pub expires_at: Option<Millis>,
@@ -63,12 +65,31 @@ pub struct Replacing {
     pub most_picked: Lots,
 }
 
-/// Ends the orders that an owner has entered so far, on one side of one market.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Ends the orders that an owner has entered so far, on one side of one market. It is done with
+/// no ruling for any of them, since they may be a million, and their group knows which they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stop {
     pub market: MarketId,
     pub owner: Account,
-    pub spared: Vec<ActionId>,
+    pub scope: Scope,
+}
+
+/// Which of an owner's orders a stop ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// All but those that this session signed from here on (O8). The default serial spares none.
+    AllButFrom(Serial),
+    /// Only those that this session signed up to here (O18).
+    SessionThrough(Serial),
+}
+
+impl Scope {
+    pub fn covers(self, order: Serial) -> bool {
+        match self {
+            Scope::AllButFrom(first) => order.follows(first) != Some(true),
+            Scope::SessionThrough(last) => last.follows(order) == Some(true),
+        }
+    }
 }
 
 impl Entry {

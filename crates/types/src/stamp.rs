@@ -17,6 +17,49 @@ pub struct Stamp {
     pub sequence: u64,
 }
 
+/// A request's place among its session's. Every offer has one, so it is packed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[repr(Rust, packed(4))]
+pub struct Serial {
+    session: u32,
+    /// One more than the stamp's sequence number; zero if there is no session.
+    place: u64,
+}
+
+impl From<Serial> for (u32, u64) {
+    fn from(Serial { session, place }: Serial) -> Self {
+        (session, place)
+    }
+}
+
+impl From<(u32, u64)> for Serial {
+    fn from((session, place): (u32, u64)) -> Serial {
+        Serial { session, place }
+    }
+}
+
+impl Serial {
+    pub fn of(stamp: Option<Stamp>) -> Serial {
+        let of = |it: Stamp| Serial { session: it.session, place: it.sequence.saturating_add(1) };
+        stamp.map(of).unwrap_or_default()
+    }
+
+    /// Whether it was signed with `other` or later; `None` unless one session signed both.
+    pub fn follows(self, other: Serial) -> Option<bool> {
+        let (ours, theirs) = (self.place, other.place);
+        (self.session == other.session && ours > 0 && theirs > 0).then_some(ours >= theirs)
+    }
+
+    pub fn session(self) -> u32 {
+        self.session
+    }
+
+    /// The later of two of one session.
+    pub fn or_later(self, other: Serial) -> Serial {
+        if other.follows(self) == Some(true) { other } else { self }
+    }
+}
+
 /// The height of the newest certified header that a signer has seen of each group that pays. What
 /// ran at that height or below ran before the request was signed, whatever any clock says.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -5,8 +5,9 @@ use crate::accounts::Accounts;
 use crate::actions::Verdict;
 use crate::context::Context;
 use crate::tables::{Expiring, Keyed};
+pub use harbourline_types::Serial;
 use harbourline_types::{
-    Account, Action, GroupId, Height, MarketId, Millis, PublicKey, Reason, Request, Stamp,
+    Account, Action, GroupId, Height, MarketId, Millis, PublicKey, Reason, Request,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,49 +16,6 @@ const SESSIONS: usize = 4;
 
 /// No network has this market. Its stops stand for revocations by owners that have no settings.
 const KEYS: MarketId = MarketId(u16::MAX as u64);
-
-/// A request's place among its session's. Every offer has one, so it is packed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[repr(Rust, packed(4))]
-pub struct Serial {
-    session: u32,
-    /// One more than the stamp's sequence number; zero if there is no session.
-    place: u64,
-}
-
-impl From<Serial> for crate::rows::Session {
-    fn from(Serial { session, place }: Serial) -> Self {
-        (session, place)
-    }
-}
-
-impl From<crate::rows::Session> for Serial {
-    fn from((session, place): crate::rows::Session) -> Serial {
-        Serial { session, place }
-    }
-}
-
-impl Serial {
-    pub fn of(stamp: Option<Stamp>) -> Serial {
-        let of = |it: Stamp| Serial { session: it.session, place: it.sequence.saturating_add(1) };
-        stamp.map(of).unwrap_or_default()
-    }
-
-    /// Whether it was signed with `other` or later; `None` unless one session signed both.
-    pub fn follows(self, other: Serial) -> Option<bool> {
-        let (ours, theirs) = (self.place, other.place);
-        (self.session == other.session && ours > 0 && theirs > 0).then_some(ours >= theirs)
-    }
-
-    pub fn session(self) -> u32 {
-        self.session
-    }
-
-    /// The later of two of one session.
-    pub fn or_later(self, other: Serial) -> Serial {
-        if other.follows(self) == Some(true) { other } else { self }
-    }
-}
 
 /// What a request shows of when it was signed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
