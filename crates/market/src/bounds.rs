@@ -114,6 +114,11 @@ pub const LEAST_STOPS: usize = 2;
 /// wait gets a provisional answer.
 pub const MAX_WAITING_READS: usize = 16_384;
 
+/// A sender's entries that one keeper has yet to call done. Past it new orders are refused (D24).
+pub const ENTRY_WINDOW: usize = 16_384;
+/// New offers that a sender keeps for one keeper that is out of reach (D19).
+pub const MAX_UNSENT: usize = 65_536;
+
 /// The work of one seat's requests in a commit: more than an honest block holds (B1).
 pub const REQUEST_WORK_PER_COMMIT: usize = 8192;
 /// The work of one seat's requests that may wait. Any more are dropped, as if never ordered.

@@ -107,7 +107,7 @@ impl Exchange {
                 self.serve(fill, out);
             } else if let Some(market) = self.claims.lines.next_stirred() {
                 self.serve_first(market, out);
-            } else if !self.follow_books(out) {
+            } else if !self.follow_sender(out) && !self.follow_books(out) {
                 return;
             }
         }

@@ -1,40 +1,72 @@
 //! The markets whose quote is this group's asset. It sends their entries to their keepers, and grants
 //! the picks that its own escrow allows.
-#![allow(unused_variables, dead_code)]
+//!
+//! Every entry that it is given is finished exactly once, and within a bounded time, whatever the keeper
+//! says or leaves unsaid.
+
+mod alone;
+mod entries;
+mod grants;
+mod link;
 
 use crate::exchange::Exchange;
-use harbourline_types::book::{Entry, Replies};
-use harbourline_types::{FillId, GroupId, Millis, Open, Output};
+use crate::trading::errands::EntryId;
+use harbourline_types::book::{Replies, Reply};
+use harbourline_types::{GroupId, Limit, MarketId, Millis, Output, Side, Ticks};
+use link::{Effect, Link};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Sender {}
+pub struct Sender {
+    links: BTreeMap<GroupId, Link>,
+    /// As each market's keeper last told it.
+    best_asks: BTreeMap<MarketId, Ticks>,
+    /// How many entries have had no need of a keeper.
+    kept_back: u64,
+    /// Those of them that have yet to be finished. It is empty between commits.
+    #[serde(skip)]
+    to_finish: VecDeque<(EntryId, Effect)>,
+    next_timer: Option<Millis>,
+}
 
 impl Sender {
     pub fn next_timer(&self) -> Option<Millis> {
-        None
+        self.next_timer
+    }
+
+    /// Whether a bid reaches the best ask that its keeper last told (D6).
+    pub fn seems_to_cross(&self, limit: &Limit) -> bool {
+        self.best_asks.get(&limit.market).is_some_and(|ask| *ask <= limit.price)
+    }
+
+    fn link(&mut self, keeper: GroupId) -> &mut Link {
+        self.links.entry(keeper).or_default()
     }
 }
 
 impl Exchange {
-    /// Queues an entry for its keeper, opens its claim if it should have one, and gives its number.
-    pub(crate) fn send_entry(&mut self, entry: Entry, out: &mut Output) -> u64 {
-        unimplemented!()
+    /// Whether this group sends the orders of `market` to `keeper`. The id may be made up.
+    fn is_kept_by(&self, market: MarketId, keeper: GroupId) -> bool {
+        self.cx.serves(market) && self.cx.half(market) == (Side::Buy, keeper)
     }
 
-    pub(crate) fn take_replies(&mut self, from: GroupId, replies: Replies, out: &mut Output) {
-        unimplemented!()
+    pub(crate) fn take_replies(&mut self, keeper: GroupId, replies: Replies, out: &mut Output) {
+        for reply in replies.replies {
+            match reply {
+                Reply::Picked(fill, picks) => self.answer_picks((keeper, fill), &picks, out),
+                Reply::Ruled(order, ruling) => self.take_ruling(keeper, order, ruling, out),
+                Reply::Done(number) => {
+                    if let Some(awaited) = self.sender.link(keeper).hear_done(number) {
+                        self.finish_done((keeper, number), awaited.effect, out);
+                    }
+                }
+                Reply::BestAsk(market, _) if !self.is_kept_by(market, keeper) => {}
+                Reply::BestAsk(market, Some(ask)) => _ = self.sender.best_asks.insert(market, ask),
+                Reply::BestAsk(market, None) => _ = self.sender.best_asks.remove(&market),
+            }
+        }
+        let link = self.sender.link(keeper);
+        link.question = link.question.max(replies.question);
     }
-
-    /// The keeper has opened a fill whose picks follow.
-    pub(crate) fn expect_picks(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
-        unimplemented!()
-    }
-
-    /// After a commit's inputs: gives up on silent keepers, and sends what was unsent.
-    pub(crate) fn tend_entries(&mut self, out: &mut Output) {}
-
-    /// At its end: one message for each keeper.
-    pub(crate) fn send_entries(&mut self, out: &mut Output) {}
 }

@@ -1,5 +1,7 @@
 //! An ordered map whose clones share their runs of entries until one of them writes.
 
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use triomphe::Arc;
@@ -16,17 +18,22 @@ pub struct Sorted<K, V> {
     first: Run<K, V>,
     /// By the least key that each may hold.
     later: BTreeMap<K, Run<K, V>>,
+    len: usize,
 }
 
 impl<K, V> Default for Sorted<K, V> {
     fn default() -> Self {
-        Sorted { first: Arc::default(), later: BTreeMap::new() }
+        Sorted { first: Arc::default(), later: BTreeMap::new(), len: 0 }
     }
 }
 
 impl<K: Copy + Ord, V: Copy> Sorted<K, V> {
     pub fn is_empty(&self) -> bool {
-        self.later.is_empty() && self.first.is_empty()
+        self.len == 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     pub fn first(&self) -> Option<(K, V)> {
@@ -44,17 +51,20 @@ impl<K: Copy + Ord, V: Copy> Sorted<K, V> {
 
     pub fn insert(&mut self, key: K, value: V) {
         let (_, run) = self.run_mut(&key);
-        match run.binary_search_by(|(other, _)| other.cmp(&key)) {
+        let place = run.binary_search_by(|(other, _)| other.cmp(&key));
+        match place {
             Ok(at) => run[at].1 = value,
             Err(at) => run.insert(at, (key, value)),
         }
         let half = split_if_long(run);
         self.later.extend(half);
+        self.len += usize::from(place.is_err());
     }
 
-    pub fn remove(&mut self, key: &K) {
+    /// Says whether `key` was there.
+    pub fn remove(&mut self, key: &K) -> bool {
         let (least, run) = self.run_mut(key);
-        let Ok(at) = run.binary_search_by(|(other, _)| other.cmp(key)) else { return };
+        let Ok(at) = run.binary_search_by(|(other, _)| other.cmp(key)) else { return false };
         run.remove(at);
         if let Some(least) = least.filter(|_| run.len() < SHORTEST) {
             let rest = std::mem::take(run);
@@ -64,12 +74,34 @@ impl<K: Copy + Ord, V: Copy> Sorted<K, V> {
             let half = split_if_long(before);
             self.later.extend(half);
         }
+        self.len -= 1;
+        true
     }
 
     /// The run where `key` belongs, with its least key unless it is the first.
     fn run_mut(&mut self, key: &K) -> (Option<K>, &mut Vec<(K, V)>) {
         let (least, run) = self.later.range_mut(..=key).next_back().unzip();
         (least.copied(), Arc::make_mut(run.unwrap_or(&mut self.first)))
+    }
+}
+
+impl<K: Copy + Ord + Serialize, V: Copy + Serialize> Serialize for Sorted<K, V> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut entries = serializer.serialize_seq(Some(self.len))?;
+        self.after(None).try_for_each(|entry| entries.serialize_element(&entry))?;
+        entries.end()
+    }
+}
+
+impl<'de, K: Copy + Ord + Deserialize<'de>, V: Copy + Deserialize<'de>> Deserialize<'de>
+    for Sorted<K, V>
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut sorted = Sorted::default();
+        for (key, value) in Vec::deserialize(deserializer)? {
+            sorted.insert(key, value);
+        }
+        Ok(sorted)
     }
 }
 
@@ -98,13 +130,12 @@ mod tests {
                 sorted.insert(key, step);
                 model.insert(key, step);
             } else {
-                sorted.remove(&key);
-                model.remove(&key);
+                assert_eq!(sorted.remove(&key), model.remove(&key).is_some());
             }
             let after = random.random_bool(0.9).then(|| random.random_range(0..600));
             let mut all = model.iter().map(|(key, value)| (*key, *value));
             assert!(sorted.after(after).eq(all.clone().filter(|(key, _)| Some(*key) > after)));
-            assert_eq!((sorted.first(), sorted.is_empty()), (all.next(), model.is_empty()));
+            assert_eq!((sorted.first(), sorted.len()), (all.next(), model.len()));
             assert!(sorted.later.values().all(|run| (SHORTEST..=LONGEST).contains(&run.len())));
             clones.extend((step % 500 == 0).then(|| (sorted.clone(), model.clone())));
         }

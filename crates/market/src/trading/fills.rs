@@ -14,7 +14,8 @@ impl Exchange {
             Event::Replies { from, replies } => self.take_replies(from, *replies, out),
             Event::GrantWanted { fill, open } => match self.cx.half(open.legs[0].limit.market).0 {
                 Side::Sell => self.expect_claim(fill, open, out),
-                Side::Buy => self.expect_picks(fill, open, out),
+                // The picks follow, and the engine keeps the Open until then.
+                Side::Buy => {}
             },
             Event::Settle { with, filled } => self.settle_fill(with, filled, out),
             Event::Release { fill, with, reason } => {

@@ -96,6 +96,7 @@ impl Exchange {
         Placing {
             party: self.party(slot),
             signer: offer.signer,
+            serial: offer.serial,
             limit: offer.limit(offer.lots),
             tif: offer.flags.tif(),
             expires_at: Some(offer.expires_at).filter(|time| *time != NEVER),

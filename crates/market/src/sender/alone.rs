@@ -1,0 +1,95 @@
+//! Stops waiting for a keeper that is out of reach, or that does not rule (D18). So a group that is cut
+//! off still releases every offer that no open fill holds.
+
+use crate::bounds::{ENDS_PER_COMMIT, ENTRY_WINDOW};
+use crate::exchange::Exchange;
+use crate::sender::link::{Awaited, Effect};
+use crate::tables::Key;
+use crate::trading::errands::EntryId;
+use harbourline_types::book::{Ending, Entry, Ruling};
+use harbourline_types::{GroupId, Millis, Output, Reason};
+
+const UNHEARD: Ruling = Ruling::Ended(Ending::Refused(Reason::GroupUnreachable));
+
+impl Exchange {
+    /// When an entry is finished with no word. Going alone is no quicker way out of an offer than the
+    /// market's delay.
+    fn alone_at(&self, keeper: GroupId, entry: Awaited) -> Millis {
+        let delay = self.cx.genesis.cancel_wait(entry.market).delay;
+        let patience = if self.reaches(keeper) { self.longest_silence() } else { 0 };
+        entry.since.saturating_add(patience.max(delay))
+    }
+
+    /// The longest that a sound keeper in reach takes to rule.
+    pub(super) fn longest_silence(&self) -> Millis {
+        self.cx.genesis.timings.longest_end_ms() - 1
+    }
+
+    /// When a commit with no inputs would have something to do for `keeper`. Its reach is lost only
+    /// while the engine repeats a message, which takes commits of its own.
+    pub(super) fn next_look_at(&self, keeper: GroupId) -> Option<Millis> {
+        let link = self.sender.links.get(&keeper)?;
+        if !link.unsent.is_empty() && link.undone < ENTRY_WINDOW && self.reaches(keeper) {
+            return Some(self.cx.now);
+        }
+        link.oldest().map(|(_, entry)| self.alone_at(keeper, entry))
+    }
+
+    /// After a commit's inputs: gives up on silent keepers, and sends what was unsent.
+    pub(crate) fn tend_entries(&mut self, out: &mut Output) {
+        for keeper in self.keepers() {
+            self.go_alone(keeper, out);
+            if self.reaches(keeper) {
+                self.send_unsent(keeper);
+            }
+        }
+    }
+
+    fn go_alone(&mut self, keeper: GroupId, out: &mut Output) {
+        for _ in 0..ENDS_PER_COMMIT {
+            let Some((number, entry)) = self.sender.link(keeper).oldest() else { return };
+            if self.cx.now < self.alone_at(keeper, entry) {
+                return;
+            }
+            let link = self.sender.link(keeper);
+            link.stop_awaiting(number);
+            if let Effect::Reduces(left) | Effect::Replaces { new: left, .. } = entry.effect {
+                link.push(Entry::End { market: entry.market, order: left.id(self.cx.group) }, None);
+            }
+            self.finish_alone((keeper, number), entry.effect, out);
+            self.follow_through(out);
+        }
+    }
+
+    /// Rules in the keeper's stead. A new offer stays, and any other order that the entry concerns ends.
+    pub(super) fn finish_alone(&mut self, entry: EntryId, effect: Effect, out: &mut Output) {
+        let ((keeper, number), ended) = (entry, Ruling::Ended(Ending::Entry(entry.1)));
+        match effect {
+            Effect::Offers(order) => self.rule(keeper, order, Ruling::Rests, out),
+            Effect::Takes(order) => self.rule(keeper, order, UNHEARD, out),
+            Effect::Reduces(order) => self.rule(keeper, order, ended, out),
+            Effect::Replaces { old, new } => {
+                self.rule(keeper, old, ended, out);
+                self.rule(keeper, new, UNHEARD, out);
+            }
+            Effect::Ends => {}
+        }
+        self.finish_entry(keeper, number, out);
+    }
+
+    /// Finishes an entry that its keeper calls done. A sound one has ruled on its order by then, but an
+    /// over-faulted one must not leave that in escrow with no answer (D20).
+    pub(super) fn finish_done(&mut self, entry: EntryId, effect: Effect, out: &mut Output) {
+        let (keeper, number) = entry;
+        self.finish_entry(keeper, number, out);
+        if let Effect::Offers(order) | Effect::Takes(order) | Effect::Replaces { new: order, .. } =
+            effect
+        {
+            self.rule(keeper, order, Ruling::Rests, out);
+        }
+    }
+
+    fn rule(&mut self, keeper: GroupId, order: Key, ruling: Ruling, out: &mut Output) {
+        self.take_ruling(keeper, order.id(self.cx.group), ruling, out);
+    }
+}

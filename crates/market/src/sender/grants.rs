@@ -1,0 +1,138 @@
+//! Checks a keeper's picks against this group's own escrow, and grants those that it allows (D7).
+//!
+//! Nothing here trusts the keeper (D20): a granted trade keeps to its bid's signed limit, size, time in
+//! force, named offer and expiry, and the bid is open. With no fault, every pick passes.
+
+use crate::exchange::Exchange;
+use crate::trading::holds::{Escrow, Role};
+use harbourline_types::book::{Pick, Picks};
+use harbourline_types::limits::MAX_TRADES;
+use harbourline_types::{
+    FillId, FillKind, GroupId, Lots, Open, Output, Reason, Side, TimeInForce, Trade,
+};
+use std::collections::BTreeSet;
+
+impl Exchange {
+    /// Grants or refuses the fill that `keeper` has opened for `picks`, if that still wants an answer.
+    pub(super) fn answer_picks(
+        &mut self,
+        (keeper, fill): (GroupId, FillId),
+        picks: &Picks,
+        out: &mut Output,
+    ) {
+        let open = self.cx.engine.wanted_grant(fill).filter(|_| fill.home == keeper);
+        let Some(open) = open.filter(|open| open.kind.sweep().is_none()).cloned() else { return };
+        let trades = match self.allowed_trades(keeper, &open, picks) {
+            Ok(trades) => trades,
+            Err(reason) => return self.cx.engine.refuse(fill, reason, out),
+        };
+        if picks.side == Side::Buy {
+            self.reserve_order((fill, &open), (&picks.taker, Role::Taker), lots_of(&trades), out);
+        } else {
+            for trade in &trades {
+                let maker = (&trade.offer.order, Role::Maker);
+                self.reserve_order((fill, &open), maker, trade.lots, out);
+            }
+        }
+        self.cx.grant(fill, trades, out);
+    }
+
+    /// At least one trade, and all or none for a fok on either side.
+    fn allowed_trades(
+        &self,
+        keeper: GroupId,
+        open: &Open,
+        picks: &Picks,
+    ) -> Result<Vec<Trade>, Reason> {
+        if !self.is_kept_by(picks.market, keeper) || !is_fill_of(open, picks) {
+            return Err(Reason::Malformed);
+        }
+        self.cx.check_open(picks.market)?;
+        self.cx.check_datable(open)?;
+        let trades = match picks.side {
+            Side::Buy => self.trades_of_taker(keeper, open, picks),
+            Side::Sell => self.trades_of_makers(keeper, open, picks),
+        };
+        if !open.covers(&trades) {
+            Err(Reason::Malformed)
+        } else if trades.is_empty()
+            || open.kind == FillKind::Whole && lots_of(&trades) < open.legs[0].limit.lots
+        {
+            Err(Reason::NotEnoughOffered)
+        } else {
+            Ok(trades)
+        }
+    }
+
+    /// An ask takes bids, each at the bid's own price.
+    fn trades_of_makers(&self, keeper: GroupId, open: &Open, picks: &Picks) -> Vec<Trade> {
+        let allowed = |pick: &Pick| {
+            let bid = self.escrow_of_order(&pick.maker)?;
+            let rests = matches!(bid.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
+            let trade = trade((open, 0), pick, &bid, picks);
+            (rests && pick.price == bid.limit.price && self.may_trade(keeper, &bid, &trade))
+                .then_some(trade)
+        };
+        picks.picks.iter().filter_map(allowed).collect()
+    }
+
+    /// A bid takes asks.
+    fn trades_of_taker(&self, keeper: GroupId, open: &Open, picks: &Picks) -> Vec<Trade> {
+        let bid = self.escrow_of_order(&picks.taker).filter(|bid| bid.tif != TimeInForce::PostOnly);
+        let Some(mut bid) = bid else { return Vec::new() };
+        let mut trades = Vec::with_capacity(picks.picks.len());
+        for (leg, pick) in (0..).zip(&picks.picks) {
+            let trade = trade((open, leg), pick, &bid, picks);
+            if bid.named.is_none_or(|named| named == pick.maker)
+                && self.may_trade(keeper, &bid, &trade)
+            {
+                bid.limit.lots -= trade.lots;
+                trades.push(trade);
+            }
+        }
+        if bid.tif == TimeInForce::Fok && bid.limit.lots > 0 { Vec::new() } else { trades }
+    }
+
+    fn may_trade(&self, keeper: GroupId, bid: &Escrow, trade: &Trade) -> bool {
+        // The keeper's time dates a pick (D14), but one that holds its clock back gains only so long.
+        let picked_at = self.cx.clocks.last_of(keeper);
+        let picked_at = picked_at.max(self.cx.now.saturating_sub(self.longest_silence()));
+        bid.limit.market == trade.market
+            && (1..=bid.limit.price).contains(&trade.price)
+            && (1..=bid.limit.lots).contains(&trade.lots)
+            && bid.expires_at.is_none_or(|expiry| picked_at < expiry)
+            && bid.party.owner != trade.claimant.owner
+    }
+}
+
+/// Whether `open` has the legs that `picks` call for (D5), and they name no offer twice.
+fn is_fill_of(open: &Open, picks: &Picks) -> bool {
+    let claimants = open.legs.iter().map(|leg| leg.claimant.order);
+    let makers = picks.picks.iter().map(|pick| pick.maker);
+    let has_legs = match picks.side {
+        Side::Buy => open.kind == FillKind::Match && claimants.eq(makers.clone()),
+        Side::Sell => claimants.eq([picks.taker]),
+    };
+    let count = picks.picks.len();
+    has_legs && count <= MAX_TRADES && (count == 1 || BTreeSet::from_iter(makers).len() == count)
+}
+
+/// A pick as a trade between an ask's leg and a bid.
+fn trade((open, leg): (&Open, u16), pick: &Pick, bid: &Escrow, picks: &Picks) -> Trade {
+    Trade {
+        leg,
+        market: picks.market,
+        side: Side::Sell,
+        price: pick.price,
+        lots: pick.lots,
+        claimant: open.legs[usize::from(leg)].claimant,
+        offer: bid.party,
+        offer_is_taker: picks.side == Side::Buy,
+        time: None,
+    }
+}
+
+/// Of trades that one order's size covers.
+fn lots_of(trades: &[Trade]) -> Lots {
+    trades.iter().map(|trade| trade.lots).sum()
+}
