@@ -361,3 +361,4 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 830 [A FIX change that leaves nothing on the book](830-a-change-that-leaves-nothing.md)
 - 860 [Fewer repeats on starved hosts](860-fewer-repeats-on-starved-hosts.md)
 - 870 [A fourth reading of verdicts and changed checks](870-a-fourth-reading.md)
+- 930 [The standard load](930-the-standard-load.md)
