@@ -91,6 +91,8 @@ pub const MAX_SESSION_SWITCHES: usize = 128;
 pub const MOST_SESSION_SWITCHES: usize = 512;
 /// How far ahead one may be set, since nothing disarms it.
 pub const LONGEST_SESSION_SWITCH_MS: Millis = 86_400_000;
+/// A keeper's own orders that wait for the books that it keeps for one sender (D24).
+pub const MAX_QUEUED_ORDERS: usize = 16_384;
 /// Claims queued on one offer.
 pub const MAX_QUEUE: usize = 4096;
 /// Offers that one claim queues on.

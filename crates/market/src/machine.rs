@@ -60,6 +60,7 @@ impl Exchange {
                 self.warm_settlements();
             }
             Input::Read(read) => self.hold_read(seat, read, out),
+            Input::Match(hint) if self.cx.genesis.has_one_book() => self.answer_hint(hint, out),
             Input::Match(hint) => self.desk().take_hint(hint, out),
             Input::Approval(approval) => {
                 self.members.approve((&self.cx.genesis, self.cx.group), (seat, approval));

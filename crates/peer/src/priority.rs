@@ -37,11 +37,6 @@ pub fn is_rescue(message: &Message) -> bool {
     }
 }
 
-/// Whether `message` opens a fill.
-pub fn is_claim(message: &Message) -> bool {
-    matches!(message, Message::Fill(_, Step::Open(_)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -104,6 +104,15 @@ impl Entry {
         }
     }
 
+    /// The new order in it.
+    pub fn placing(&self) -> Option<&Placing> {
+        match self {
+            Entry::Place { order, .. } => Some(order),
+            Entry::Replace(replacing) => Some(&replacing.order),
+            _ => None,
+        }
+    }
+
     /// Whether it takes an offer back, and so waits for the market's delay and any fence.
     pub fn is_end(&self) -> bool {
         !matches!(self, Entry::Place { .. } | Entry::Revoked { .. })
@@ -187,6 +196,14 @@ pub struct Replies {
     pub question: Option<u64>,
 }
 
+impl Replies {
+    /// Whether any order waits for it. None does for a price.
+    pub fn is_awaited(&self) -> bool {
+        self.question.is_some()
+            || self.replies.iter().any(|reply| !matches!(reply, Reply::BestAsk(..)))
+    }
+}
+
 /// Names an entry by its number, and by the side whose group numbered it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket {
@@ -194,7 +211,8 @@ pub struct Ticket {
     pub number: u64,
 }
 
-/// All that happened to one book in one commit, in order. The audit runs it through a book of its own.
+/// All that happened to one book in one commit, in order, or the next part of that. The audit runs it
+/// through a book of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ran {
     pub market: MarketId,
@@ -203,17 +221,52 @@ pub struct Ran {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Move {
-    /// The sender's entry with this number has arrived. The sender's history has what it says.
+    /// The sender's entry with this number has arrived. The sender's history has what it says. One
+    /// that is nonsense never arrives.
     Arrived(u64),
-    /// One of the keeper's own has arrived.
-    Entered(u64, Entry),
+    /// One of the keeper's own has arrived. It waits for the question `fence`, unless that is 0.
+    Entered {
+        number: u64,
+        entry: Entry,
+        fence: u64,
+    },
     /// An entry that waited has taken effect. Any other does so as it arrives.
     Released(Ticket),
+    /// The book's next so many picks make this fill, or could make none.
+    Bound {
+        picks: u16,
+        fill: Result<FillId, Reason>,
+    },
     /// A fill of picks has ended, and what it did not settle has come back.
     FillEnded(FillId),
-    /// From here on nothing is picked.
-    Down,
+    /// The oldest picks that could make no fill have come back.
+    Unbound,
+    /// The sender has answered this question, so the fences up to it have passed.
+    Heard(u64),
+    /// So they have once its time is up.
+    Lapsed(u64),
+    /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
+    Down(Reason),
     Up,
+}
+
+/// The most bytes of entries, replies or moves in one record.
+pub const PART_BYTES: usize = 1 << 20;
+
+/// Cuts `items` into runs that each fit in one record. None is empty.
+pub fn in_parts<T: Serialize>(mut items: Vec<T>) -> Vec<Vec<T>> {
+    let (mut starts, mut bytes) = (Vec::new(), 0);
+    for (position, size) in items.iter().map(crate::codec::size).enumerate() {
+        if position > 0 && bytes + size > PART_BYTES {
+            starts.push(position);
+            bytes = 0;
+        }
+        bytes += size;
+    }
+    let mut parts = Vec::from_iter(starts.into_iter().rev().map(|start| items.split_off(start)));
+    parts.extend((!items.is_empty()).then_some(items));
+    parts.reverse();
+    parts
 }
 
 impl crate::Genesis {

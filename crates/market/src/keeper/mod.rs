@@ -1,53 +1,116 @@
 //! The books of the markets whose base is this group's asset. It feeds them both groups' entries,
 //! opens fills for their picks, and tells each paying group what they have ruled.
-#![allow(unused_variables, dead_code)]
+//!
+//! A book is called only when all that it has done so far has been acted on. So its calls have one
+//! order, which the commit's [`harbourline_types::book::Ran`] states (D23).
+
+mod feeding;
+mod filling;
+mod partner;
+mod questions;
+mod telling;
 
 use crate::exchange::Exchange;
-use harbourline_types::book::{Entries, Entry};
-use harbourline_types::{FillId, GroupId, Millis, Open, Output, Trade};
+use filling::Fills;
+use harbourline_book::Event;
+use harbourline_types::book::{Move, Reply, Ruling};
+use harbourline_types::{GroupId, MarketId, Match, Millis, Output, Query, Reading, Record, Side};
+use partner::{Kept, Partner};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Keeper {}
+pub struct Keeper {
+    /// The number of this group's last entry.
+    entered: u64,
+    /// By sender.
+    partners: BTreeMap<GroupId, Partner>,
+    /// The partners that have anything queued. They take turns (D24).
+    turns: VecDeque<GroupId>,
+    fills: Fills,
+    wake_at: Option<Millis>,
+    /// The book that was called last, while it may have more to report.
+    #[serde(skip)]
+    speaking: Option<BookId>,
+    /// Offers that this commit has met (B2).
+    #[serde(skip)]
+    work: usize,
+}
+
+/// A market, with its sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct BookId {
+    sender: GroupId,
+    market: MarketId,
+}
 
 impl Keeper {
     pub fn next_timer(&self) -> Option<Millis> {
-        None
+        if self.turns.is_empty() && !self.fills.has_ended() { self.wake_at } else { Some(0) }
+    }
+
+    fn partner(&mut self, sender: GroupId) -> &mut Partner {
+        self.partners.entry(sender).or_default()
+    }
+
+    fn kept(&mut self, book: BookId) -> &mut Kept {
+        self.partner(book.sender).kept(book.market)
+    }
+
+    /// Notes a call that is about to be made of `book`, so that its events come next.
+    fn call(&mut self, book: BookId, what: Option<Move>) -> &mut harbourline_book::Book {
+        self.speaking = Some(book);
+        let kept = self.kept(book);
+        kept.moves.extend(what);
+        &mut kept.book
+    }
+
+    fn next_event(&mut self) -> Option<(BookId, Event)> {
+        let book = self.speaking.take()?;
+        let event = self.kept(book).book.poll()?;
+        self.speaking = Some(book);
+        Some((book, event))
     }
 }
 
 impl Exchange {
-    /// Queues an entry of this group's own, and gives its number. Nothing runs before
-    /// [`Exchange::follow_books`].
-    pub(crate) fn keep_entry(&mut self, entry: Entry) -> u64 {
-        unimplemented!()
-    }
-
-    pub(crate) fn take_entries(&mut self, from: GroupId, entries: Entries, out: &mut Output) {
-        unimplemented!()
-    }
-
-    /// The sender has opened a fill for an order whose entry follows.
-    pub(crate) fn expect_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
-        unimplemented!()
-    }
-
-    /// A fill's legs `with` one group have settled as `trades`, or have been released with none.
-    /// This group's escrow has followed that already.
-    pub(crate) fn end_picks(&mut self, fill: FillId, with: GroupId, trades: &[Trade]) {}
-
-    /// Takes one queued entry or one event of a book, and says whether there was any.
+    /// Takes one event of a book, or makes one call of a book, and says whether there was any.
+    /// Lots that come back go before any entry (D16).
     pub(crate) fn follow_books(&mut self, out: &mut Output) -> bool {
-        false
+        if let Some((book, event)) = self.keeper.next_event() {
+            self.take_book_event(book, event, out);
+            return true;
+        }
+        self.return_picks() || self.run_next()
     }
 
-    /// Before a commit's inputs: expiry, and the markets that have gone down.
-    pub(crate) fn begin_keeping(&mut self, out: &mut Output) {}
+    fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
+        match event {
+            Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
+            Event::Picked(picks) => self.fill_picks(book, picks, out),
+            Event::Ruled(side, order, ruling) => {
+                self.keeper.work += usize::from(matches!(ruling, Ruling::Displaced(_)));
+                self.refuse_unused_claim(&order, ruling, out);
+                match side {
+                    Side::Sell => self.take_ruling(self.cx.group, order, ruling, out),
+                    Side::Buy => {
+                        self.keeper.partner(book.sender).reply(Reply::Ruled(order, ruling))
+                    }
+                }
+            }
+            Event::Done(ticket) => match ticket.side {
+                Side::Sell => self.finish_entry(self.cx.group, ticket.number, out),
+                Side::Buy => self.keeper.partner(book.sender).reply(Reply::Done(ticket.number)),
+            },
+        }
+    }
 
-    /// After its inputs: the entries whose wait is over.
-    pub(crate) fn tend_books(&mut self, out: &mut Output) {}
-
-    /// At its end: the replies to each sender, and the record of what ran.
-    pub(crate) fn send_replies(&mut self, out: &mut Output) {}
+    /// A book clears each cross as soon as it can (D16), so a hint never opens a fill.
+    pub(crate) fn answer_hint(&self, hint: &Match, out: &mut Output) {
+        if hint.id.group == self.cx.group {
+            let query = Box::new(Query::Book { market: hint.market, after: None, levels: 0 });
+            let reading = Reading::Match { opened: false };
+            out.push_passing(Record::Reading { id: hint.id, query, reading });
+        }
+    }
 }

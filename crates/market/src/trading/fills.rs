@@ -10,7 +10,7 @@ use harbourline_types::{
 impl Exchange {
     pub(crate) fn take_fill_event(&mut self, event: Event, out: &mut Output) {
         match event {
-            Event::Entries { from, entries } => self.take_entries(from, *entries, out),
+            Event::Entries { from, entries } => self.take_entries(from, *entries),
             Event::Replies { from, replies } => self.take_replies(from, *replies, out),
             Event::GrantWanted { fill, open } => match self.cx.half(open.legs[0].limit.market).0 {
                 Side::Sell => self.expect_claim(fill, open, out),

@@ -12,7 +12,6 @@ mod fills;
 pub mod holds;
 mod placing;
 mod rulings;
-mod stubs;
 
 pub use holds::Role;
 

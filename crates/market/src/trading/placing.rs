@@ -41,7 +41,7 @@ impl Exchange {
             self.cx.can_claim(limit)?;
         }
         match limit.side {
-            Side::Sell => self.keeper_admits(limit, rests),
+            Side::Sell => self.keeper_admits(limit),
             Side::Buy => self.sender_admits(limit, rests),
         }
     }

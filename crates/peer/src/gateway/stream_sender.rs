@@ -6,14 +6,14 @@
 
 use crate::outbox::bundle::Source;
 use crate::outbox::links::{Links, Priority};
-use crate::priority::{is_claim, is_rescue, on_a_fills_path};
+use crate::priority::{is_rescue, on_a_fills_path};
 use crate::routing::pairing::{ROUTES, route_after, usual_seat};
 use crate::routing::route_health::RouteHealth;
 use crate::wire::PeerMessage;
 use harbourline_flow::Due;
 use harbourline_flow::TimeoutEstimator;
 use harbourline_replica::Timer;
-use harbourline_types::{Envelope, GroupId, Input, Message, Micros, PeerId, Seat, Step};
+use harbourline_types::{Envelope, GroupId, Input, Micros, PeerId, Seat};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -43,8 +43,8 @@ struct Segment {
     last_sequence: u64,
     /// Whether the other group will reply at once.
     expects_reply: bool,
-    /// Whether it opens a fill. The second route then carries it too, so that no one member can hold a
-    /// claim back while it cancels (J6).
+    /// Whether it has an order that may take. The second route then carries it too, so that no one
+    /// member can hold that back while it cancels (J6).
     has_claim: bool,
     /// Whether every route carries it at once.
     is_rescue: bool,
@@ -182,11 +182,8 @@ impl StreamSender {
             });
             segment.indices.push(index);
             segment.last_sequence = segment.last_sequence.max(envelope.sequence);
-            segment.expects_reply |= matches!(
-                envelope.message,
-                Message::Fill(_, Step::Open(_) | Step::Granted(_) | Step::Gathered(_))
-            );
-            segment.has_claim |= is_claim(&envelope.message);
+            segment.expects_reply |= envelope.message.expects_reply();
+            segment.has_claim |= envelope.message.taker().is_some();
             segment.is_rescue |= is_rescue(&envelope.message);
             if on_a_fills_path(self.me.group(), &envelope.message) {
                 segment.priority = Priority::Now;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use harbourline_types::{Committee, Header, Message, Record, Signature, Step, Word, WordBody};
+use harbourline_types::{Committee, Header, Record, Signature, Word, WordBody};
 
 use crate::Event;
 use crate::context::Context;
@@ -32,7 +32,7 @@ pub fn give(
             let sent = all.entry(envelope.to).or_default();
             sent.indices.push(index);
             sent.is_awaited |= envelope.sequence > 0 && envelope.message.panel_step().is_none();
-            if matches!(envelope.message, Message::Fill(_, Step::Open(_))) {
+            if envelope.message.taker().is_some() {
                 sent.claim = sent.claim.max(envelope.sequence);
             }
         }

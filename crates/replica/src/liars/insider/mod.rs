@@ -10,9 +10,9 @@ use std::sync::Arc;
 use harbourline_seal::Sealer;
 use harbourline_types::io::Lie;
 use harbourline_types::{
-    Action, ActionId, Digest, Envelope, GroupId, Input, Machine, MarketId, Message, Micros, PeerId,
-    Query, Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Stamp, Step,
-    TimeInForce, Unsealing, codec, fixture, limits,
+    Action, ActionId, Digest, Envelope, GroupId, Input, Machine, MarketId, Micros, PeerId, Query,
+    Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Stamp, TimeInForce,
+    Unsealing, codec, fixture, limits,
 };
 
 use super::{Inside, Scheme};
@@ -191,9 +191,7 @@ fn claim_in(input: &Input) -> Option<ActionId> {
         _ => return None,
     };
     records.iter().find_map(|(_, record)| match codec::decode(record).ok()? {
-        Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) => {
-            Some(open.legs.first()?.claimant.order)
-        }
+        Record::Sent(Envelope { message, .. }) => message.taker(),
         _ => None,
     })
 }

@@ -1,0 +1,176 @@
+//! Gives the books both groups' entries in their order of arrival, with what each end must wait for
+//! (D10), and tells them when their markets are down or halted (D17).
+
+use super::partner::Queued;
+use super::{BookId, Keeper};
+use crate::actions::Verdict;
+use crate::bounds::{CLAIM_WORK_PER_COMMIT, MAX_QUEUED_ORDERS};
+use crate::context::Context;
+use crate::exchange::Exchange;
+use harbourline_book::Wait;
+use harbourline_types::book::{Entries, Entry, Move, Placing, Reply, Ticket};
+use harbourline_types::{GroupId, Limit, Millis, Output, Reason, Side};
+
+impl Keeper {
+    fn queue(&mut self, sender: GroupId, queued: Queued) {
+        if !self.partner(sender).has_queue() {
+            self.turns.push_back(sender);
+        }
+        self.partner(sender).push(queued);
+    }
+}
+
+impl Context {
+    /// When an entry that arrives now has waited out its market's delay. A delay of 1 ms only asks
+    /// for the fence.
+    fn delayed_until(&self, entry: &Entry) -> Millis {
+        let delay = || self.genesis.cancel_wait(entry.market()).delay;
+        if entry.is_end() && delay() > 1 { self.now + delay() } else { 0 }
+    }
+
+    /// Whether `entry` is for a book of `sender`'s, and concerns only orders that it could hold (D20).
+    fn may_enter(&self, sender: GroupId, entry: &Entry) -> bool {
+        let is_bid = |Placing { party, limit, .. }: &Placing| {
+            let cost = self.market(limit.market).cost(Side::Buy, limit.price, limit.lots);
+            party.order.group == sender && limit.side == Side::Buy && cost.is_some_and(|c| c > 0)
+        };
+        self.serves(entry.market())
+            && self.half(entry.market()) == (Side::Sell, sender)
+            && match entry {
+                Entry::Place { order, .. } => is_bid(order),
+                Entry::End { order, .. } | Entry::Reduce { order, .. } => order.group == sender,
+                Entry::Replace(edit) => edit.old.group == sender && is_bid(&edit.order),
+                Entry::Stop(_) | Entry::Revoked { .. } => true,
+            }
+    }
+}
+
+impl Exchange {
+    /// Whether a new order of this group's own has room in its book's queue (D24).
+    pub(crate) fn keeper_admits(&self, limit: &Limit) -> Verdict {
+        let partner = self.keeper.partners.get(&self.cx.half(limit.market).1);
+        let is_full = partner.is_some_and(|partner| partner.own_orders() >= MAX_QUEUED_ORDERS);
+        if is_full { Err(Reason::Overloaded) } else { Ok(()) }
+    }
+
+    /// Queues an entry of this group's own, and gives its number. Nothing runs before
+    /// [`Exchange::follow_books`].
+    pub(crate) fn keep_entry(&mut self, entry: Entry) -> u64 {
+        let (market, until) = (entry.market(), self.cx.delayed_until(&entry));
+        let sender = self.cx.half(market).1;
+        let is_fenced = entry.is_end() && self.cx.genesis.cancel_wait(market).is_fenced;
+        let fence = if is_fenced { self.keeper.partner(sender).questions.want() } else { 0 };
+        self.keeper.entered += 1;
+        let ticket = Ticket { side: Side::Sell, number: self.keeper.entered };
+        self.keeper.queue(sender, Queued::Entry(ticket, entry, Wait { fence, until }));
+        ticket.number
+    }
+
+    /// A stream loses nothing, so only an over-faulted sender leaves a gap in its numbers.
+    pub(crate) fn take_entries(&mut self, from: GroupId, entries: Entries) {
+        let Entries { first, entries, heard } = entries;
+        if !entries.is_empty() && first != self.keeper.partner(from).arrived + 1 {
+            return;
+        }
+        for entry in entries {
+            let partner = self.keeper.partner(from);
+            partner.arrived += 1;
+            let ticket = Ticket { side: Side::Buy, number: partner.arrived };
+            if self.cx.may_enter(from, &entry) {
+                let wait = Wait { fence: 0, until: self.cx.delayed_until(&entry) };
+                self.keeper.queue(from, Queued::Entry(ticket, entry, wait));
+            } else {
+                partner.reply(Reply::Done(ticket.number));
+            }
+        }
+        let questions = &mut self.keeper.partner(from).questions;
+        if let Some(heard) = heard.filter(|number| questions.hear(*number, self.cx.now)) {
+            self.keeper.queue(from, Queued::Heard(heard));
+        }
+    }
+
+    /// Before a commit's inputs: goes on with what the last one had no room for.
+    pub(crate) fn begin_keeping(&mut self, out: &mut Output) {
+        self.keeper.work = 0;
+        self.follow_through(out);
+    }
+
+    /// After its inputs: the entries whose wait is over, expiry, and markets that have changed.
+    pub(crate) fn tend_books(&mut self, out: &mut Output) {
+        let (now, mut due) = (self.cx.now, Vec::new());
+        for (&sender, partner) in &mut self.keeper.partners {
+            if let Err(reason) = self.cx.engine.admits(sender, now) {
+                partner.questions.go_down(reason);
+            }
+            due.extend(partner.questions.lapse(now).map(|last| (sender, Queued::Lapsed(last))));
+            for (&market, kept) in &partner.books {
+                let down = self.cx.check_open(market).err().or(partner.questions.why_down());
+                if down != kept.down || kept.book.next_timer().is_some_and(|time| time <= now) {
+                    due.push((sender, Queued::Advance(market)));
+                }
+            }
+        }
+        due.into_iter().for_each(|(sender, queued)| self.keeper.queue(sender, queued));
+        self.follow_through(out);
+    }
+
+    /// Tells `book` if its market has gone down or come up, and says whether it had to.
+    pub(super) fn update_down(&mut self, book: BookId) -> bool {
+        let partner = self.keeper.partner(book.sender);
+        if let Err(reason) = self.cx.engine.admits(book.sender, self.cx.now) {
+            partner.questions.go_down(reason);
+        }
+        let down = self.cx.check_open(book.market).err().or(partner.questions.why_down());
+        let is_news = std::mem::replace(&mut partner.kept(book.market).down, down) != down;
+        if is_news {
+            let what = down.map_or(Move::Up, Move::Down);
+            self.keeper.call(book, Some(what)).set_down(down, self.cx.now);
+        }
+        is_news
+    }
+
+    /// Runs the first in the queue whose turn it is, if this commit has room for more picks.
+    pub(super) fn run_next(&mut self) -> bool {
+        let has_room = self.keeper.work < CLAIM_WORK_PER_COMMIT;
+        let Some(&sender) = self.keeper.turns.front().filter(|_| has_room) else { return false };
+        let market = match self.keeper.partner(sender).first() {
+            Some(Queued::Entry(_, entry, _)) => Some(entry.market()),
+            Some(Queued::Advance(market)) => Some(*market),
+            _ => None,
+        };
+        if market.is_some_and(|market| self.update_down(BookId { sender, market })) {
+            return true;
+        }
+        let queued = self.keeper.partner(sender).pop().expect("only a queue has a turn");
+        self.run_queued(sender, queued);
+        self.keeper.turns.pop_front();
+        if self.keeper.partner(sender).has_queue() {
+            self.keeper.turns.push_back(sender);
+        }
+        true
+    }
+
+    fn run_queued(&mut self, sender: GroupId, queued: Queued) {
+        let (partner, now) = (self.keeper.partner(sender), self.cx.now);
+        match queued {
+            Queued::Entry(ticket, entry, wait) => {
+                let book = BookId { sender, market: entry.market() };
+                self.keeper.fills.begin_arrival(sender, &entry);
+                self.keeper.call(book, None).enter(ticket, &entry, wait, now);
+                self.keeper.kept(book).moves.push(match ticket.side {
+                    Side::Buy => Move::Arrived(ticket.number),
+                    Side::Sell => Move::Entered { number: ticket.number, entry, fence: wait.fence },
+                });
+            }
+            Queued::Heard(question) => {
+                partner.questions.come_up(question);
+                partner.pass_fence(question, Move::Heard(question));
+            }
+            Queued::Lapsed(question) => partner.pass_fence(question, Move::Lapsed(question)),
+            Queued::Advance(market) => {
+                let fence = partner.fence;
+                self.keeper.call(BookId { sender, market }, None).advance(fence, now);
+            }
+        }
+    }
+}

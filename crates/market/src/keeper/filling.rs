@@ -1,0 +1,243 @@
+//! Turns picks into fills (D5), and gives the lots that a fill did not settle back to their book (D16).
+//!
+//! Every picked lot is in exactly one open fill, or on its way back.
+
+use super::BookId;
+use crate::exchange::Exchange;
+use crate::trading::holds::{Escrow, Role};
+use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Reply, Ruling};
+use harbourline_types::limits::MAX_TRADES;
+use harbourline_types::{
+    ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason, Side, TimeInForce,
+    Trade,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fills {
+    /// The orders that may take on arrival, until they have done so. Each has the fill that the sender
+    /// has opened for it, if any, until that is granted.
+    arrivals: BTreeMap<ActionId, Option<FillId>>,
+    open: BTreeMap<(FillId, GroupId), Picks>,
+    ended: VecDeque<Ended>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Ended {
+    book: BookId,
+    /// None if none could be opened.
+    fill: Option<FillId>,
+    picks: Picks,
+    settled: Vec<Pick>,
+}
+
+impl Fills {
+    pub fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
+    pub fn begin_arrival(&mut self, sender: GroupId, entry: &Entry) {
+        let (order, claim) = match entry {
+            Entry::Place { order, claim } => (order, *claim),
+            Entry::Replace(replacing) => (&replacing.order, None),
+            _ => return,
+        };
+        if order.tif != TimeInForce::PostOnly {
+            let claim = claim.map(|sequence| FillId { home: sender, sequence });
+            self.arrivals.insert(order.party.order, claim);
+        }
+    }
+}
+
+/// What `trades` have settled of each pick. An over-faulted sender may have granted other bids than
+/// those picked. The taker's lots are spent all the same, so they count against the first picks left.
+fn settled_of(picks: &Picks, trades: &[Trade]) -> Vec<Pick> {
+    let maker = |trade: &Trade| if trade.side == picks.side { trade.offer } else { trade.claimant };
+    let as_pick = |trade: &Trade| (maker(trade).order, trade.lots);
+    if trades.iter().map(as_pick).eq(picks.picks.iter().map(|pick| (pick.maker, pick.lots))) {
+        return picks.picks.clone();
+    }
+    let mut traded = BTreeMap::<ActionId, Lots>::new();
+    trades.iter().map(as_pick).for_each(|(maker, lots)| *traded.entry(maker).or_default() += lots);
+    let mut settled = picks.picks.clone();
+    for pick in &mut settled {
+        let left = traded.entry(pick.maker).or_default();
+        pick.lots = pick.lots.min(*left);
+        *left -= pick.lots;
+    }
+    let mut stray: Lots = traded.values().sum();
+    for (part, pick) in settled.iter_mut().zip(&picks.picks) {
+        let more = stray.min(pick.lots - part.lots);
+        (part.lots, stray) = (part.lots + more, stray - more);
+    }
+    settled.retain(|part| part.lots > 0);
+    settled
+}
+
+impl Exchange {
+    /// The sender has opened a fill. A claim waits for its order's entry, which follows.
+    pub(crate) fn expect_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
+        let verdict = match open.kind {
+            FillKind::Match => Err(Reason::Malformed),
+            _ => self.cx.check_datable(&open),
+        };
+        if let Err(reason) = verdict {
+            self.cx.engine.refuse(fill, reason, out);
+        }
+    }
+
+    /// Puts one taker's picks into as many fills as they need, side by side.
+    pub(super) fn fill_picks(&mut self, book: BookId, mut all: Picks, out: &mut Output) {
+        self.keeper.work += all.picks.len();
+        while !all.picks.is_empty() {
+            let rest = all.picks.split_off(all.picks.len().min(MAX_TRADES));
+            let picks = Picks { picks: std::mem::replace(&mut all.picks, rest), ..all };
+            let made = match self.grant_claim(&picks, out) {
+                Some(claim) => Ok(claim),
+                None => self.open_fill(book, &picks, out),
+            };
+            let what = Move::Bound { picks: picks.picks.len() as u16, fill: made };
+            self.keeper.kept(book).moves.push(what);
+            match made {
+                Ok(fill) => _ = self.keeper.fills.open.insert((fill, book.sender), picks),
+                Err(reason) => self.leave_unfilled(book, picks, reason),
+            }
+        }
+    }
+
+    fn leave_unfilled(&mut self, book: BookId, picks: Picks, reason: Reason) {
+        self.keeper.partner(book.sender).questions.go_down(reason);
+        self.note_failure(&picks.taker, reason);
+        self.keeper.fills.ended.push_back(Ended { book, fill: None, picks, settled: Vec::new() });
+    }
+
+    /// The escrow behind each of this group's orders in `picks`, with the lots that they want of it.
+    fn escrows_of(&self, picks: &Picks) -> Option<Vec<Escrow>> {
+        let escrow = |order: &ActionId, lots: Lots| {
+            let escrow = self.escrow_of_order(order).filter(|escrow| lots <= escrow.limit.lots);
+            debug_assert!(escrow.is_some(), "a book offers only what is in escrow");
+            escrow.map(|escrow| Escrow { limit: Limit { lots, ..escrow.limit }, ..escrow })
+        };
+        match picks.side {
+            Side::Buy => picks.picks.iter().map(|pick| escrow(&pick.maker, pick.lots)).collect(),
+            Side::Sell => {
+                let lots = picks.picks.iter().map(|pick| pick.lots).sum();
+                Some(vec![escrow(&picks.taker, lots)?])
+            }
+        }
+    }
+
+    fn reserve_all(&mut self, fill: (FillId, &Arc<Open>), picks: &Picks, out: &mut Output) {
+        if picks.side == Side::Sell {
+            let lots = fill.1.legs[0].limit.lots;
+            return self.reserve_order(fill, (&picks.taker, Role::Taker), lots, out);
+        }
+        for pick in &picks.picks {
+            self.reserve_order(fill, (&pick.maker, Role::Maker), pick.lots, out);
+        }
+    }
+
+    /// The Open of `claim`, if that is for `order` and still waits for its grant.
+    fn awaited_claim(&self, claim: FillId, order: &ActionId) -> Option<&Arc<Open>> {
+        let open = self.cx.engine.wanted_grant(claim)?;
+        (open.kind.sweep().is_none() && open.legs[0].claimant.order == *order).then_some(open)
+    }
+
+    /// Grants the taker's claim, if it has one.
+    fn grant_claim(&mut self, picks: &Picks, out: &mut Output) -> Option<FillId> {
+        let claim = self.keeper.fills.arrivals.get_mut(&picks.taker)?.take()?;
+        let open = self.awaited_claim(claim, &picks.taker)?.clone();
+        let trade = |(pick, maker): (&Pick, Escrow)| Trade {
+            leg: 0,
+            market: picks.market,
+            side: Side::Buy,
+            price: pick.price,
+            lots: pick.lots,
+            claimant: open.legs[0].claimant,
+            offer: maker.party,
+            offer_is_taker: false,
+            time: None,
+        };
+        let trades = picks.picks.iter().zip(self.escrows_of(picks)?).map(trade).collect();
+        self.reserve_all((claim, &open), picks, out);
+        self.cx.grant(claim, trades, out);
+        Some(claim)
+    }
+
+    /// Opens a fill whose legs are this group's orders, and tells the sender which of its own it wants.
+    fn open_fill(
+        &mut self,
+        book: BookId,
+        picks: &Picks,
+        out: &mut Output,
+    ) -> Result<FillId, Reason> {
+        let escrows = self.escrows_of(picks).ok_or(Reason::FillAborted)?;
+        let arrives =
+            picks.side == Side::Sell && self.keeper.fills.arrivals.contains_key(&picks.taker);
+        let kind = match escrows[0].tif {
+            _ if !arrives => FillKind::Match,
+            TimeInForce::Fok => FillKind::Whole,
+            _ => FillKind::Partial,
+        };
+        let leg = |escrow: Escrow| Leg {
+            claimant: escrow.party,
+            limit: escrow.limit,
+            offers: Vec::from_iter(escrow.named),
+            escrowed_at: escrow.escrowed_at,
+            post_only: escrow.tif == TimeInForce::PostOnly,
+        };
+        let open = Arc::new(Open::new(kind, escrows.into_iter().map(leg).collect()));
+        let fill = self.cx.engine.open(open.clone(), out)?;
+        self.reserve_all((fill, &open), picks, out);
+        self.keeper.partner(book.sender).reply(Reply::Picked(fill, picks.clone()));
+        Ok(fill)
+    }
+
+    /// If `ruling` ends an order's arrival, refuses a claim that has had no pick.
+    pub(super) fn refuse_unused_claim(
+        &mut self,
+        order: &ActionId,
+        ruling: Ruling,
+        out: &mut Output,
+    ) {
+        let reason = match ruling {
+            Ruling::Sized { .. } | Ruling::Displaced(_) => return,
+            Ruling::Ended(Ending::Refused(reason)) => reason,
+            Ruling::Ended(Ending::Closed(cause)) => cause.reason(),
+            Ruling::Ended(Ending::Entry(_)) => Reason::CancelledFirst,
+            Ruling::Rests | Ruling::Ended(Ending::Ran) => Reason::NotEnoughOffered,
+        };
+        let claim = self.keeper.fills.arrivals.remove(order).flatten();
+        if let Some(claim) = claim.filter(|claim| self.awaited_claim(*claim, order).is_some()) {
+            self.cx.engine.refuse(claim, reason, out);
+        }
+    }
+
+    /// A fill's legs `with` one group have settled as `trades`, or have been released with none.
+    /// This group's escrow has followed that already.
+    pub(crate) fn end_picks(&mut self, fill: FillId, with: GroupId, trades: &[Trade]) {
+        let Some(picks) = self.keeper.fills.open.remove(&(fill, with)) else { return };
+        let (book, settled) =
+            (BookId { sender: with, market: picks.market }, settled_of(&picks, trades));
+        if settled != picks.picks {
+            self.keeper.partner(with).questions.go_down(Reason::GroupUnreachable);
+        }
+        self.keeper.fills.ended.push_back(Ended { book, fill: Some(fill), picks, settled });
+    }
+
+    /// Tells a book of one fill that has ended, once it knows that a short one has put it down.
+    pub(super) fn return_picks(&mut self) -> bool {
+        let Some(book) = self.keeper.fills.ended.front().map(|ended| ended.book) else {
+            return false;
+        };
+        if !self.update_down(book)
+            && let Some(Ended { fill, picks, settled, .. }) = self.keeper.fills.ended.pop_front()
+        {
+            let what = fill.map_or(Move::Unbound, Move::FillEnded);
+            self.keeper.call(book, Some(what)).picks_ended(&picks, &settled, self.cx.now);
+        }
+        true
+    }
+}

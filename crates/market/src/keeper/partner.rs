@@ -1,0 +1,97 @@
+//! All that a keeper has for one sender: their books, and the one queue that feeds those (D24).
+
+use super::questions::Questions;
+use harbourline_book::{Book, Wait};
+use harbourline_types::book::{Entry, Move, Reply, Ticket};
+use harbourline_types::{MarketId, Side, Ticks};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Partner {
+    pub books: BTreeMap<MarketId, Kept>,
+    pub questions: Questions,
+    /// The number of the sender's last entry.
+    pub arrived: u64,
+    /// The last question whose fence the books have passed.
+    pub fence: u64,
+    queue: VecDeque<Queued>,
+    /// How many of those are this group's own orders.
+    own_orders: usize,
+    /// This commit's.
+    #[serde(skip)]
+    pub replies: Vec<Reply>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub book: Book,
+    /// What the book was last told of its market.
+    pub down: Option<harbourline_types::Reason>,
+    /// What the sender was last told.
+    pub best_ask: Option<Ticks>,
+    /// This commit's.
+    #[serde(skip)]
+    pub moves: Vec<Move>,
+}
+
+/// A fence stands in the queue too, so that no end passes an entry that came before its answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are entries")]
+pub enum Queued {
+    Entry(Ticket, Entry, Wait),
+    Heard(u64),
+    Lapsed(u64),
+    /// Has a book look at the time and the fence.
+    Advance(MarketId),
+}
+
+impl Queued {
+    fn is_own_order(&self) -> bool {
+        matches!(self, Queued::Entry(Ticket { side: Side::Sell, .. }, Entry::Place { .. }, _))
+    }
+}
+
+impl Partner {
+    pub fn kept(&mut self, market: MarketId) -> &mut Kept {
+        let new =
+            || Kept { book: Book::new(market), down: None, best_ask: None, moves: Vec::new() };
+        self.books.entry(market).or_insert_with(new)
+    }
+
+    pub fn reply(&mut self, reply: Reply) {
+        self.replies.push(reply);
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn own_orders(&self) -> usize {
+        self.own_orders
+    }
+
+    pub fn first(&self) -> Option<&Queued> {
+        self.queue.front()
+    }
+
+    pub fn push(&mut self, queued: Queued) {
+        self.own_orders += usize::from(queued.is_own_order());
+        self.queue.push_back(queued);
+    }
+
+    pub fn pop(&mut self) -> Option<Queued> {
+        let queued = self.queue.pop_front()?;
+        self.own_orders -= usize::from(queued.is_own_order());
+        Some(queued)
+    }
+
+    /// Has every book look at the fence, before all else that is queued.
+    pub fn pass_fence(&mut self, question: u64, what: Move) {
+        self.fence = self.fence.max(question);
+        for (market, kept) in self.books.iter_mut().rev() {
+            kept.moves.push(what.clone());
+            self.queue.push_front(Queued::Advance(*market));
+        }
+    }
+}

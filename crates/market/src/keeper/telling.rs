@@ -1,0 +1,57 @@
+//! Ends a commit: one message for each sender (D3), and the record of what each book ran (D23).
+
+use super::partner::Partner;
+use crate::context::Context;
+use crate::exchange::Exchange;
+use harbourline_types::book::{Ran, Replies, Reply, in_parts};
+use harbourline_types::{GroupId, Millis, Output, Reason, Record, Side};
+
+impl Partner {
+    fn record_moves(&mut self, out: &mut Output) {
+        for (&market, kept) in &mut self.books {
+            for moves in in_parts(std::mem::take(&mut kept.moves)) {
+                out.push(Record::Ran(Box::new(Ran { market, moves })));
+            }
+        }
+    }
+
+    fn tell_best_asks(&mut self) {
+        for (market, kept) in &mut self.books {
+            let best = kept.book.best(Side::Sell);
+            if std::mem::replace(&mut kept.best_ask, best) != best {
+                self.replies.push(Reply::BestAsk(*market, best));
+            }
+        }
+    }
+
+    /// A sender that is out of reach gets no price or question, since those would pile up. Returns
+    /// when this partner next needs a commit.
+    fn send_replies(&mut self, cx: &mut Context, to: GroupId, out: &mut Output) -> Option<Millis> {
+        let verdict = cx.engine.admits(to, cx.now);
+        let (can_trade, is_in_reach) = (verdict.is_ok(), verdict != Err(Reason::GroupUnreachable));
+        let question = self.questions.ask(can_trade, cx.now, cx.genesis.timings.longest_fence_ms());
+        let question = question.filter(|_| is_in_reach);
+        if is_in_reach {
+            self.tell_best_asks();
+        }
+        let mut parts = in_parts(std::mem::take(&mut self.replies));
+        let last = Replies { replies: parts.pop().unwrap_or_default(), question };
+        let all =
+            parts.into_iter().map(|replies| Replies { replies, question: None }).chain([last]);
+        for replies in all.filter(|replies| *replies != Replies::default()) {
+            cx.engine.send_replies(to, replies, out);
+        }
+        let books = self.books.values().filter_map(|kept| kept.book.next_timer());
+        books.chain(self.questions.next_timer(can_trade)).min()
+    }
+}
+
+impl Exchange {
+    pub(crate) fn send_replies(&mut self, out: &mut Output) {
+        let timers = self.keeper.partners.iter_mut().filter_map(|(sender, partner)| {
+            partner.record_moves(out);
+            partner.send_replies(&mut self.cx, *sender, out)
+        });
+        self.keeper.wake_at = timers.min();
+    }
+}
