@@ -5,9 +5,10 @@
 use super::expiries::Expiries;
 use crate::Map;
 use crate::outbox::Asker;
+use crate::wire::Expiry;
 use harbourline_flow::Generations;
 use harbourline_types::{
-    Account, Action, ActionId, GroupId, Header, Height, Micros, Millis, PublicKey, Record,
+    Account, Action, GroupId, Header, Height, Micros, Millis, PublicKey, Record,
 };
 use smallvec::SmallVec;
 
@@ -36,11 +37,16 @@ pub struct Viewers {
 }
 
 impl Viewers {
-    /// Opens the stream that `read` has been permitted for. One asker may follow it by several keys.
-    pub fn open(&mut self, now: Micros, read: ActionId, account: Account, asker: Asker) {
-        let expiry = self.expiries.of(read, account);
+    /// Opens a stream that a read has been permitted for. One asker may follow it by several keys.
+    pub fn open(
+        &mut self,
+        now: Micros,
+        account: (GroupId, Account),
+        asker: Asker,
+        expiry: Option<Expiry>,
+    ) {
         let (key, ends) = expiry.map_or((None, Millis::MAX), |it| (Some(it.key), it.ends));
-        let views = self.views.entry((read.group, account)).or_default();
+        let views = self.views.entry(account).or_default();
         views.retain(|view| (view.asker, view.key) != (asker, key));
         // In order, so that `of` can give each asker once.
         let place = views.partition_point(|view| view.asker <= asker);
