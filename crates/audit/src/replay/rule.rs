@@ -47,6 +47,8 @@ pub(super) enum Rule {
     DatedSwitches,
     /// A switch that one market holds up past its time stops the others (O8).
     LapsesByMarket,
+    /// A switch that has fired stops no market again (O8).
+    SingleFirings,
 }
 
 pub(super) trait Has {
@@ -63,6 +65,7 @@ impl Has for Rules {
             AbridgedIds | PayersIds => 5,
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
+            SingleFirings => 7,
         };
         self >= Rules(since)
     }

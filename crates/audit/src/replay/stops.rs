@@ -139,10 +139,9 @@ impl Replay {
         by: Option<ActionId>,
     ) -> Check {
         let has_fired = by.is_none()
-            && if market.is_none() {
-                self.switch_fired(&owner)
-            } else {
-                self.switch_is_late(&owner)
+            && match market {
+                None => self.switch_fired(&owner),
+                Some(market) => self.switch_stopped(&owner, market),
             };
         let signed = by.and_then(|id| self.actions.pending(&id, &owner));
         let asked = has_fired || signed.is_some_and(|it| it.action == Action::CancelAll { market });

@@ -9,7 +9,7 @@ use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, MAX_CANCEL_DELAY_MS, Millis};
+use harbourline_types::{Account, MAX_CANCEL_DELAY_MS, MarketId, Millis};
 
 /// A ledger fires this many switches at the start of a commit before it leaves any for later.
 const FIRED_FIRST: u32 = 1_024;
@@ -28,6 +28,8 @@ struct Switch {
     fired_through: Option<u64>,
     /// The spell of funds in which it was last set or fired.
     spell: Option<u32>,
+    /// Set from the firing of a short switch to the next setting: the markets that it has stopped again.
+    stopped_again: Option<Vec<MarketId>>,
 }
 
 /// Those of the accounts that have ever set one.
@@ -103,15 +105,26 @@ impl Replay {
         }
         // The first rules fired switches with no record.
         switch.is_armed = self.rules.has(Rule::Stops);
+        switch.stopped_again = None;
         switch.spell = self.accounts.spell(&owner);
         Ok(())
     }
 
-    /// Whether the switch is due and has yet to fire, so that it may stop a market by itself.
-    pub(super) fn switch_is_late(&self, owner: &Account) -> bool {
-        self.rules.has(Rule::LapsesByMarket)
-            && (self.switch_is_unknown(owner)
-                || self.switch_is_due(owner) && self.switches.all[owner].is_armed)
+    /// Notes that the switch has stopped one market, and says whether it could. It can while it is due
+    /// and has yet to fire. Under rules 6, one that fired before its turn could also stop each once more.
+    pub(super) fn switch_stopped(&mut self, owner: &Account, market: MarketId) -> bool {
+        if !self.rules.has(Rule::LapsesByMarket) {
+            return false;
+        }
+        if self.switch_is_unknown(owner)
+            || self.switch_is_due(owner) && self.switches.all[owner].is_armed
+        {
+            return true;
+        }
+        let stopped = self.switches.all.get_mut(owner).and_then(|it| it.stopped_again.as_mut());
+        let stopped = stopped.filter(|markets| !markets.contains(&market));
+        stopped.map(|markets| markets.push(market)).is_some()
+            && !self.rules.has(Rule::SingleFirings)
     }
 
     /// Notes that the switch has fired, and says whether it could.
@@ -123,6 +136,8 @@ impl Replay {
             switch.due = switch.due.filter(|_| !is_unknown);
             (switch.is_armed, switch.spell) = (false, self.accounts.spell(owner));
             switch.fired_through = Some(self.orders.arrivals);
+            let is_short = switch.due.is_some_and(|due| due < switch.held_until);
+            switch.stopped_again = is_short.then(Vec::new);
         }
         could
     }

@@ -120,21 +120,3 @@ fn known_issue_a_crowded_group_takes_a_skipped_client_id_for_a_used_one() {
         "an id that was never used is said to have perhaps run"
     );
 }
-
-#[test]
-#[should_panic(expected = "orders are stopped without cause")]
-fn known_issue_a_switch_that_fires_after_a_stall_stops_a_market_again() {
-    let audit_after = |stall_ms| {
-        let mut s = Script::delaying((3, 1), 1_000);
-        let offers = [0, 1].map(|market| s.rest(OWNER, on(market, sell(100, 1))));
-        s.act(OWNER, BASE, Action::CancelAllAfter { after_ms: Some(10) });
-        s.run_for(100);
-        s.now += stall_ms;
-        let report = s.end_and_audit();
-        assert!(offers.iter().all(|offer| s.closed(*offer).is_some()));
-        report
-    };
-    assert!(audit_after(0).violations.is_empty());
-    let report = audit_after(8_000);
-    assert!(report.violations.is_empty(), "{}", report.verdict());
-}

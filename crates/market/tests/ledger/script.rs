@@ -253,9 +253,15 @@ impl Net {
 
     pub fn audit(&self) -> Report {
         let network = Network { genesis: self.genesis.clone(), opening: self.opening.clone() };
-        let history = Histories(self.groups.iter().map(|group| &group.history[..]).collect());
-        audit(&network, &history, &[], &Scope::default())
+        audit_histories(&network, self.groups.iter().map(|group| &group.history[..]))
     }
+}
+
+pub fn audit_histories<'a>(
+    network: &Network,
+    groups: impl Iterator<Item = &'a [StoredCommit]>,
+) -> Report {
+    audit(network, &Histories(groups.collect()), &[], &Scope::default())
 }
 
 struct Histories<'a>(Vec<&'a [StoredCommit]>);

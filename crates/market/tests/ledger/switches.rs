@@ -287,3 +287,23 @@ fn a_dated_arming_that_finds_no_switch_armed_has_its_whole_span() {
     s.finish();
     assert!(s.closed(offer).is_some(), "the quote has no switch");
 }
+
+/// A switch of 10 ms guards offers in two markets, and its group then stalls for 8 s.
+fn short_switch_in_a_stall() -> Script {
+    let mut s = Script::delaying((3, 1), 1_000);
+    let offers = [0, 1].map(|market| s.rest(0, on(market, sell(100, 1))));
+    s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(10) });
+    s.run_for(100);
+    s.now += 8_000;
+    s.run_for(100);
+    assert!(offers.iter().all(|offer| s.closed(*offer).is_some()));
+    s
+}
+
+#[test]
+fn a_switch_that_fires_after_a_stall_stops_no_market_again() {
+    let mut s = short_switch_in_a_stall();
+    s.finish();
+    let is_stop = |(_, record): &&(_, Record)| matches!(record, Record::Stopped { .. });
+    assert_eq!(s.groups[BASE.index()].records.iter().filter(is_stop).count(), 1);
+}
