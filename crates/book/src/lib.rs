@@ -1,10 +1,44 @@
 //! One market's order book. It ranks offers by price, then by when they came to rest, and picks
 //! trades. It knows nothing of groups, escrow or fills: entries and the ends of picks go in, and
 //! [`Event`]s come out. It is told the time, and equal inputs give equal events and equal bytes.
+//!
+//! Each call does a bounded amount of work, in this order of urgency:
+//!
+//! 1. the rest of an order that has met too many offers for one step;
+//! 2. the entries whose wait is over, oldest first;
+//! 3. the best bid and ask, while they cross (D16);
+//! 4. the entries that have arrived.
+//!
+//! What is left over makes the book [busy](Book::is_busy).
 
+mod arriving;
+mod dead;
+mod ends;
+mod order;
+mod orders;
+mod saving;
+mod taking;
+mod waiting;
+
+pub use orders::Cell;
+pub use saving::Saved;
+
+use arriving::Arrival;
+use dead::Dead;
 use harbourline_types::book::{Entry, Pick, Picks, Ruling, Ticket};
-use harbourline_types::{ActionId, MarketId, Millis, Reason, Side, Ticks};
+use harbourline_types::{ActionId, MarketId, Millis, Reason, Side, Ticks, limits};
+use orders::Orders;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use taking::Running;
+use waiting::Waiting;
+
+/// The offers that an order meets in one step, so that its picks fit one fill.
+const PORTION: usize = limits::MAX_TRADES;
+/// Work is counted in looks at an offer. A visit, which picks, holds or ends one, costs this many.
+const VISIT: usize = 16;
+/// A call begins no further step once it has taken this many looks.
+const CALL: usize = PORTION * VISIT;
 
 /// What an end waits for, besides earlier entries that concern its order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,12 +50,12 @@ pub struct Wait {
 }
 
 /// Something that the book has done. The caller acts on them in order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
-    /// An entry that waited now takes effect. What it does follows.
+    /// An entry now takes effect, or a large order goes on. What it does follows.
     Released(Ticket),
-    /// All the picks of one taker, before its ruling. They are never empty, and may be too many for
-    /// one fill. Each lot must be given to [`Book::picks_ended`] once.
+    /// Picks of one taker, before its ruling. They are never empty, and fit one fill. Each lot must
+    /// be given to [`Book::picks_ended`] once.
     Picked(Picks),
     /// Of an order on this side.
     Ruled(Side, ActionId, Ruling),
@@ -29,49 +63,159 @@ pub enum Event {
     Done(Ticket),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Book {
-    market: MarketId,
+    orders: Orders,
+    state: State,
 }
 
-#[expect(unused_variables)]
+/// All but the orders that rest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct State {
+    market: MarketId,
+    now: Millis,
+    /// The last that has passed.
+    fence: u64,
+    down: Option<Reason>,
+    /// The last number given to an arrival or as a rank.
+    numbered: u64,
+    /// The entries that came while the book was busy.
+    arrivals: VecDeque<Arrival>,
+    running: Option<Running>,
+    waiting: Waiting,
+    dead: Dead,
+    events: VecDeque<Event>,
+    /// Those that the caller has yet to count.
+    looks: usize,
+}
+
 impl Book {
     pub fn new(market: MarketId) -> Book {
-        Book { market }
+        let state = State {
+            market,
+            now: 0,
+            fence: 0,
+            down: None,
+            numbered: 0,
+            arrivals: VecDeque::new(),
+            running: None,
+            waiting: Waiting::default(),
+            dead: Dead::default(),
+            events: VecDeque::new(),
+            looks: 0,
+        };
+        Book { orders: Orders::default(), state }
     }
 
     /// Runs `entry`, or has it wait. One that is nonsense changes nothing, and is done at once.
     pub fn enter(&mut self, ticket: Ticket, entry: &Entry, wait: Wait, now: Millis) {
-        unimplemented!()
+        self.work(now);
+        let arrival = Arrival { ticket, entry: entry.clone(), wait };
+        if self.is_busy() {
+            self.state.arrivals.push_back(arrival);
+        } else {
+            self.admit(arrival);
+            self.work(now);
+        }
     }
 
-    /// Some picks have ended. Those that are not among `settled` go back to their orders.
+    /// Some picks have ended. The lots that are not among `settled` go back to their orders.
     pub fn picks_ended(&mut self, picks: &Picks, settled: &[Pick], now: Millis) {
-        unimplemented!()
+        self.give_back(picks, settled);
+        self.work(now);
     }
 
-    /// Expires offers, and runs the entries that need wait no longer, with fences up to `fence` passed.
+    /// Goes on with what is left over, and runs the entries that need wait no longer, with fences up
+    /// to `fence` passed.
     pub fn advance(&mut self, fence: u64, now: Millis) {
-        unimplemented!()
+        self.state.fence = self.state.fence.max(fence);
+        self.work(now);
     }
 
     /// While there is a `reason`, nothing is picked, and an order that cannot rest is refused for it.
     pub fn set_down(&mut self, reason: Option<Reason>, now: Millis) {
-        unimplemented!()
+        self.state.down = reason;
+        self.work(now);
     }
 
     /// The next thing that the calls above have done.
     pub fn poll(&mut self) -> Option<Event> {
-        unimplemented!()
+        self.state.events.pop_front()
     }
 
-    /// The best price at which lots are on offer.
+    /// The best price at which lots are on offer. While the book is busy, that offer may be dead.
     pub fn best(&self, side: Side) -> Option<Ticks> {
-        unimplemented!()
+        self.orders.best(side).map(|slot| self.orders[slot].price)
     }
 
-    /// When [`Book::advance`] would next do something, with no further fence passed.
+    /// Whether [`Book::advance`] has more to do at once. Entries that come meanwhile wait for that.
+    pub fn is_busy(&self) -> bool {
+        self.state.running.is_some()
+            || self.state.waiting.has_due()
+            || !self.state.arrivals.is_empty()
+            || self.dead_top().is_some()
+            || self.crossing().is_some()
+    }
+
+    /// The work done since this was last asked, in offers visited (D24).
+    pub fn take_visits(&mut self) -> usize {
+        std::mem::take(&mut self.state.looks).div_ceil(VISIT)
+    }
+
+    /// The orders of one side that the book holds, dead ones included.
+    pub fn offers(&self, side: Side) -> usize {
+        self.orders.count(side)
+    }
+
+    /// The entries that have come, and have yet to take effect.
+    pub fn waiters(&self) -> usize {
+        self.state.waiting.len() + self.state.arrivals.len()
+    }
+
+    /// When [`Book::advance`] or [`Book::close_dead`] would next do something, with no further fence
+    /// passed.
     pub fn next_timer(&self) -> Option<Millis> {
-        unimplemented!()
+        let at_once = (self.is_busy() || self.state.dead.has_passes()).then_some(self.state.now);
+        let expiry = self.orders.first_expiry().map(|(time, _)| time);
+        [at_once, expiry, self.state.waiting.next_timer()].into_iter().flatten().min()
+    }
+
+    fn work(&mut self, now: Millis) {
+        self.state.now = self.state.now.max(now);
+        self.state.waiting.wake(self.state.fence, self.state.now);
+        let most = self.state.looks + CALL;
+        while self.state.looks < most && self.step() {}
+    }
+
+    /// Does the most urgent thing, and says whether there was any.
+    fn step(&mut self) -> bool {
+        if let Some(slot) = self.dead_top() {
+            self.withdraw(slot);
+        } else if let Some(running) = self.state.running.take() {
+            self.emit(Event::Released(running.ticket));
+            self.run(running);
+        } else if let Some(number) = self.state.waiting.pop_due() {
+            self.review(number);
+        } else if self.crossing().is_some() {
+            self.uncross();
+        } else if let Some(arrival) = self.state.arrivals.pop_front() {
+            self.admit(arrival);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.state.numbered += 1;
+        self.state.numbered
+    }
+
+    fn emit(&mut self, event: Event) {
+        self.state.events.push_back(event);
+    }
+
+    fn rule(&mut self, order: &order::Order, ruling: Ruling) {
+        self.emit(Event::Ruled(order.side, order.id, ruling));
     }
 }

@@ -25,7 +25,9 @@ pub struct Rights {
 
 /// The start of the granted key that signed an order, or zeros for the owner's own. It tells an
 /// account's few keys apart, and every offer has room for it (O6).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct KeyMark([u8; 10]);
 
 impl KeyMark {

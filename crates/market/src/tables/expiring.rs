@@ -130,7 +130,7 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         let Bucket { entries, index } = Arc::make_mut(oldest.get_mut());
         let entry = entries.pop()?;
         index.remove(entry.key(), entries.len());
-        if entries.len() == 0 {
+        if entries.is_empty() {
             oldest.remove();
         }
         Some(entry)

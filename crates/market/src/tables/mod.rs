@@ -4,23 +4,18 @@
 mod by_key;
 mod by_reach;
 mod expiring;
-mod index;
 mod lists;
 mod lookup;
-mod paged;
 mod short;
-mod sorted;
 
 pub use by_key::ByKey;
 pub use by_reach::ByReach;
 pub use expiring::{Expiring, Keyed};
 pub use harbourline_flow::warm;
-pub use index::Index;
+pub use harbourline_tables::{Index, Paged, Sorted};
 pub use lists::{Links, List, merge};
 pub use lookup::Lookup;
-pub use paged::Paged;
 pub use short::{Key, Mark};
-pub use sorted::Sorted;
 
 /// Entries to warm at a time: enough to overlap their misses, and few enough to stay in cache.
 pub const WINDOW: usize = 32;

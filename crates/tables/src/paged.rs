@@ -35,6 +35,10 @@ impl<T: Clone> Paged<T> {
         self.len
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
     pub fn get(&self, position: u32) -> Option<&T> {
         let at = position as usize;
         let page = self.shelves.get(at / PAGE / SHELF)?[at / PAGE % SHELF].as_ref()?;
@@ -47,7 +51,7 @@ impl<T: Clone> Paged<T> {
         let shelf = self.shelves.get(at / PAGE / SHELF);
         if let Some(page) = shelf.and_then(|shelf| shelf[at / PAGE % SHELF].as_ref()) {
             harbourline_flow::warm_address(page.heap_ptr().cast());
-            super::warm(&page[at % PAGE]);
+            harbourline_flow::warm(&page[at % PAGE]);
         }
     }
 

@@ -144,7 +144,7 @@ impl<const SHARDS: usize> Index<SHARDS> {
         let (shard, short) = self.locate(key);
         let shard = &self.shards[shard];
         let cells = shard.cells.get(shard.home(short)..).unwrap_or_default();
-        super::warm(&cells[..cells.len().min(LIKELY_PROBES)]);
+        harbourline_flow::warm(&cells[..cells.len().min(LIKELY_PROBES)]);
     }
 
     pub fn insert(&mut self, key: &impl Hash, position: u32) {

@@ -1,0 +1,250 @@
+//! Decides when each entry takes effect (D10), and what an order holds until then (D12).
+
+use crate::ends::successor;
+use crate::order::Order;
+use crate::orders::Slot;
+use crate::taking::{Halt, Plan, Running};
+use crate::waiting::{Need, Subject, Waiter};
+use crate::{Book, Event, VISIT, Wait};
+use harbourline_types::book::{Entry, Placing, Ticket};
+use harbourline_types::{Account, ActionId, Lots, Side};
+use serde::{Deserialize, Serialize};
+
+/// Past this many plain orders that wait, the next does not (D24).
+const MOST_WAITING_ORDERS: usize = 1024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    pub ticket: Ticket,
+    pub entry: Entry,
+    pub wait: Wait,
+}
+
+fn placing(entry: &Entry) -> Option<&Placing> {
+    match entry {
+        Entry::Place { order, .. } => Some(order),
+        Entry::Replace(replacing) => Some(&replacing.order),
+        _ => None,
+    }
+}
+
+/// The one order that an end names.
+fn target(entry: &Entry) -> Option<ActionId> {
+    match entry {
+        Entry::End { order, .. } | Entry::Reduce { order, .. } => Some(*order),
+        Entry::Replace(replacing) => Some(replacing.old),
+        _ => None,
+    }
+}
+
+impl Book {
+    /// Runs an entry that has come, or has it wait.
+    pub(crate) fn admit(&mut self, arrival: Arrival) {
+        self.state.looks += VISIT;
+        if self.is_nonsense(&arrival) {
+            return self.emit(Event::Done(arrival.ticket));
+        }
+        let number = self.next_number();
+        let need = self.need_of(&arrival, number);
+        let has_room = self.state.waiting.orders() < MOST_WAITING_ORDERS;
+        let may_wait = need.is_some()
+            || (has_room || arrival.entry.is_end()) && self.may_be_held_up(&arrival, number);
+        let plan = if may_wait { self.plan_of(&arrival, number) } else { Plan::default() };
+        if plan.halt == Some(Halt::DeadOffers) {
+            self.state.arrivals.push_front(arrival);
+        } else if let Some(need) = need.or_else(|| self.held_up_by(&plan, number)) {
+            self.keep_waiting(number, arrival, &plan);
+            self.state.waiting.park(number, need);
+        } else {
+            self.apply(&arrival, number);
+        }
+    }
+
+    /// Looks at a waiter whose last need has been met.
+    pub(crate) fn review(&mut self, number: u64) {
+        self.state.looks += VISIT;
+        let Some(waiter) = self.state.waiting.get(number) else { return };
+        if let Some(need) = self.need_of(&waiter.arrival, number) {
+            return self.state.waiting.park(number, need);
+        }
+        let Some(Waiter { arrival, holding, .. }) = self.state.waiting.remove(number) else {
+            return;
+        };
+        self.let_go(number, &holding);
+        let may_wait = self.may_be_held_up(&arrival, number);
+        let plan = if may_wait { self.plan_of(&arrival, number) } else { Plan::default() };
+        if plan.halt == Some(Halt::DeadOffers) {
+            self.keep_waiting(number, arrival, &plan);
+            self.state.waiting.make_due(number);
+        } else if let Some(need) = self.held_up_by(&plan, number) {
+            self.keep_waiting(number, arrival, &plan);
+            self.state.waiting.park(number, need);
+        } else {
+            self.apply(&arrival, number);
+        }
+    }
+
+    fn apply(&mut self, &Arrival { ticket, ref entry, .. }: &Arrival, number: u64) {
+        self.emit(Event::Released(ticket));
+        match entry {
+            Entry::Place { order, .. } => {
+                self.run(Running {
+                    ticket,
+                    order: Order::new(order, number, 0),
+                    named: order.named,
+                });
+            }
+            Entry::End { order, .. } => self.end(ticket, order),
+            Entry::Reduce { order, lots, .. } => self.reduce(ticket, order, *lots),
+            Entry::Replace(replacing) => self.replace(ticket, replacing, number),
+            Entry::Stop(stop) => self.stop(ticket, (stop.owner, stop.scope), number),
+            Entry::Revoked { owner, key, .. } => self.revoke(ticket, (*owner, *key), number),
+        }
+    }
+
+    /// Whether no sound group would have made the entry.
+    fn is_nonsense(&self, Arrival { ticket, entry, .. }: &Arrival) -> bool {
+        let is_unsound = |Placing { party, limit, .. }: &Placing| {
+            limit.side != ticket.side
+                || limit.lots == 0
+                || limit.price == 0
+                || self.orders.find(limit.side, &party.order).is_some()
+                || self.state.waiting.has(Subject::Creates(limit.side, party.order))
+        };
+        entry.market() != self.state.market || placing(entry).is_some_and(is_unsound)
+    }
+
+    /// A quick test of whether [`Book::held_up_by`] could find anything.
+    fn may_be_held_up(&self, arrival: &Arrival, number: u64) -> bool {
+        placing(&arrival.entry).is_some_and(|order| {
+            let own = Subject::Owner(order.limit.side.opposite(), order.party.owner);
+            self.state.waiting.last_before(own, number).is_some()
+        })
+    }
+
+    /// An order waits for the earlier entries that concern its owner's offers in its way. Otherwise a
+    /// maker that moves both quotes past its spread would meet its own old one, and a self-trade would
+    /// be a way to cancel ahead of an order that holds the offer.
+    fn held_up_by(&self, plan: &Plan, number: u64) -> Option<Need> {
+        let own = plan.own.iter().map(|slot| &self.orders[*slot]);
+        let subjects =
+            own.flat_map(|offer| [Subject::Uses, Subject::Ends].map(|of| of(offer.side, offer.id)));
+        subjects
+            .filter_map(|subject| self.state.waiting.last_before(subject, number))
+            .max()
+            .map(Need::Waiter)
+    }
+
+    /// The first thing that an end or a revocation still has to wait for.
+    fn need_of(&self, Arrival { ticket, entry, wait }: &Arrival, number: u64) -> Option<Need> {
+        if entry.is_end() && wait.fence > self.state.fence {
+            return Some(Need::Fence(wait.fence));
+        } else if entry.is_end() && wait.until > self.state.now {
+            return Some(Need::Time(wait.until));
+        } else if self.state.waiting.len() == 0 {
+            return None;
+        }
+        let (side, before) =
+            (ticket.side, |subject| self.state.waiting.last_before(subject, number));
+        let earlier = match entry {
+            Entry::Stop(stop) => before(Subject::Owner(side, stop.owner)),
+            Entry::Revoked { owner, .. } => before(Subject::Owner(side, *owner)),
+            _ => {
+                let id = target(entry)?;
+                let stops = self.owner_of(side, &id).map(|owner| Subject::Stops(side, owner));
+                let subjects =
+                    [Subject::Uses, Subject::Ends, Subject::Creates].map(|of| of(side, id));
+                subjects.into_iter().chain(stops).filter_map(before).max()
+            }
+        };
+        earlier.map(Need::Waiter)
+    }
+
+    fn owner_of(&self, side: Side, id: &ActionId) -> Option<Account> {
+        self.orders.find(side, id).map(|slot| self.orders[slot].owner)
+    }
+
+    fn subjects_of(&self, Arrival { ticket, entry, .. }: &Arrival) -> Vec<Subject> {
+        let side = ticket.side;
+        let (subject, owner) = match entry {
+            Entry::Place { order, .. } => (None, Some(order.party.owner)),
+            Entry::End { order, .. } => {
+                (Some(Subject::Ends(side, *order)), self.owner_of(side, order))
+            }
+            Entry::Reduce { order, .. } => {
+                (Some(Subject::Uses(side, *order)), self.owner_of(side, order))
+            }
+            Entry::Replace(new) => {
+                (Some(Subject::Ends(side, new.old)), Some(new.order.party.owner))
+            }
+            Entry::Stop(stop) => (Some(Subject::Stops(side, stop.owner)), Some(stop.owner)),
+            Entry::Revoked { owner, .. } => (None, Some(*owner)),
+        };
+        let created = placing(entry).map(|order| Subject::Creates(side, order.party.order));
+        subject
+            .into_iter()
+            .chain(created)
+            .chain(owner.map(|owner| Subject::Owner(side, owner)))
+            .collect()
+    }
+
+    /// What an entry would do if it took effect now. A replacement whose old order is waiting to be
+    /// placed counts with its whole size, and one whose old order will have gone does nothing.
+    fn plan_of(&mut self, Arrival { ticket, entry, .. }: &Arrival, number: u64) -> Plan {
+        let Some(new) = placing(entry) else { return Plan::default() };
+        let follows = |subject| self.state.waiting.last_before(subject, number).is_some();
+        let order = match entry {
+            Entry::Replace(replacing) if follows(Subject::Ends(ticket.side, replacing.old)) => None,
+            Entry::Replace(replacing) if !follows(Subject::Creates(ticket.side, replacing.old)) => {
+                let old =
+                    self.orders.find(ticket.side, &replacing.old).map(|slot| &self.orders[slot]);
+                let old = old.filter(|old| old.owner == new.party.owner && !self.is_dead(old));
+                old.and_then(|old| successor(old, replacing, number).ok())
+            }
+            _ => Some(Order::new(new, number, 0)),
+        };
+        let Some(order) = order.filter(|order| !self.is_dead(order)) else {
+            return Plan::default();
+        };
+        let plan = self.plan(&order, new.named.as_slice());
+        if self.can_take(&order) { plan } else { Plan { takes: Vec::new(), ..plan } }
+    }
+
+    /// Files a waiter, which holds what it would take.
+    fn keep_waiting(&mut self, number: u64, arrival: Arrival, plan: &Plan) {
+        let mut waiter =
+            Waiter { subjects: self.subjects_of(&arrival), arrival, holding: Vec::new() };
+        for &(slot, lots) in &plan.takes {
+            self.orders.change(slot, |offer| offer.held += lots);
+            self.state.waiting.holds.insert((slot, number), lots);
+            let Order { side, id, owner, .. } = self.orders[slot];
+            waiter.subjects.extend([Subject::Uses(side, id), Subject::Owner(side, owner)]);
+            waiter.holding.push(slot);
+        }
+        self.state.waiting.insert(number, waiter);
+    }
+
+    fn let_go(&mut self, number: u64, slots: &[Slot]) {
+        for &slot in slots {
+            if let Some(lots) = self.state.waiting.holds.remove(&(slot, number)) {
+                let is_dead = self.is_dead(&self.orders[slot]);
+                self.orders.change(slot, |offer| {
+                    (offer.held, offer.is_withdrawn) = (offer.held - lots, is_dead);
+                });
+            }
+        }
+    }
+
+    /// Leaves at most `most` lots of an offer held. The latest holders lose theirs.
+    pub(crate) fn trim_holds(&mut self, slot: Slot, most: Lots) {
+        while self.orders[slot].held > most {
+            let Some((number, lots)) = self.state.waiting.holds_on(slot).next() else { return };
+            let cut = lots.min(self.orders[slot].held - most);
+            self.orders.change(slot, |offer| offer.held -= cut);
+            match lots - cut {
+                0 => self.state.waiting.holds.remove(&(slot, number)),
+                kept => self.state.waiting.holds.insert((slot, number), kept),
+            };
+        }
+    }
+}

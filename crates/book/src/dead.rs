@@ -1,0 +1,210 @@
+//! What befalls many offers at once: expiry (D14), a stop (D13), or their key's revocation (D8).
+//!
+//! Each takes effect in one step, since an offer's fate is worked out when it is met. An expired or
+//! stopped offer is *dead*. It leaves its queue when it is at the top or in an order's way, and the
+//! table at the caller's pace. An owner's stops and revocations are kept until a *pass* over its offers
+//! has carried them out, and one pass serves all that came before it began.
+
+use crate::order::Order;
+use crate::orders::Slot;
+use crate::{Book, Event, VISIT};
+use harbourline_types::book::{Ending, Scope, Ticket};
+use harbourline_types::{Account, CloseCause, KeyMark, Millis, Side};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The offers that a pass looks at as it begins, or in one turn.
+const TURN: usize = 64;
+
+type Owner = (Side, Account);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Dead {
+    owners: BTreeMap<Owner, Pending>,
+    /// The same owners, in the order of their turns.
+    passes: VecDeque<Pass>,
+}
+
+/// One owner's stops and revocations, by the numbers of their arrivals. Each covers only orders that
+/// were entered before it. However many there are, one lookup tells an order's fate.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Pending {
+    last: u64,
+    /// The last stop that spared no order.
+    all: u64,
+    /// The last that spared orders of one session, and that session.
+    all_but: (u64, u32),
+    /// By session and number, the place below which a stop covers that session's orders. A later stop
+    /// has a lower place, or the earlier is dropped.
+    sessions: BTreeMap<(u32, u64), u128>,
+    revoked: BTreeMap<KeyMark, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Pass {
+    owner: Owner,
+    /// The last stop or revocation that it serves.
+    serves: u64,
+    /// It has looked at the orders up to here.
+    through: Slot,
+}
+
+impl Pending {
+    fn stop(&mut self, number: u64, scope: Scope) {
+        let (Scope::AllButFrom(serial) | Scope::SessionThrough(serial)) = scope;
+        let (session, place): (u32, u64) = serial.into();
+        let below = match scope {
+            Scope::AllButFrom(_) if place == 0 => return self.all = number,
+            Scope::AllButFrom(_) => {
+                // What the last such stop spared, this one does not.
+                if self.all_but.1 != session {
+                    self.all = self.all.max(self.all_but.0);
+                }
+                self.all_but = (number, session);
+                u128::from(place)
+            }
+            Scope::SessionThrough(_) => u128::from(place) + 1,
+        };
+        while let Some((&key, &earlier)) =
+            self.sessions.range((session, 0)..(session, number)).next_back()
+            && earlier <= below
+        {
+            self.sessions.remove(&key);
+        }
+        self.sessions.insert((session, number), below);
+    }
+
+    fn covers(&self, order: &Order) -> bool {
+        let (session, place): (u32, u64) = order.serial.into();
+        let mut later = self.sessions.range((session, order.entered)..=(session, u64::MAX));
+        order.entered < self.all
+            || order.entered < self.all_but.0 && (place == 0 || session != self.all_but.1)
+            || place > 0 && later.next().is_some_and(|(_, below)| u128::from(place) < *below)
+    }
+}
+
+impl Dead {
+    pub fn has_passes(&self) -> bool {
+        !self.passes.is_empty()
+    }
+
+    fn of(&self, order: &Order) -> Option<&Pending> {
+        self.owners.get(&(order.side, order.owner))
+    }
+
+    fn is_stopped(&self, order: &Order) -> bool {
+        self.of(order).is_some_and(|pending| pending.covers(order))
+    }
+
+    /// Whether the key that signed the order has since been revoked.
+    pub fn is_unmarked(&self, order: &Order) -> bool {
+        let revoked = self.of(order).and_then(|pending| pending.revoked.get(&order.signer));
+        order.is_unmarked || revoked.is_some_and(|number| order.entered < *number)
+    }
+}
+
+impl Book {
+    /// Ends up to `most` expired offers, and looks at about as many of the owners who have stops or
+    /// revocations pending. Says how many of the two that came to, which are not counted as visits.
+    pub fn close_dead(&mut self, most: usize, now: Millis) -> usize {
+        self.state.now = self.state.now.max(now);
+        let (looks, mut expired, mut passed) = (self.state.looks, 0, 0);
+        while let Some((time, slot)) = self.orders.first_expiry()
+            && time <= self.state.now
+            && expired < most
+        {
+            self.close_if_dead(slot);
+            expired += 1;
+        }
+        while passed < most
+            && let Some(pass) = self.state.dead.passes.pop_front()
+        {
+            passed += self.take_turn(pass);
+        }
+        self.state.looks = looks;
+        self.work(now);
+        expired + passed
+    }
+
+    pub(crate) fn is_dead(&self, order: &Order) -> bool {
+        order.expires_at <= self.state.now || self.state.dead.is_stopped(order)
+    }
+
+    pub(crate) fn dead_top(&self) -> Option<Slot> {
+        let mut tops =
+            [Side::Buy, Side::Sell].into_iter().filter_map(|side| self.orders.best(side));
+        tops.find(|slot| self.is_dead(&self.orders[*slot]))
+    }
+
+    pub(crate) fn withdraw(&mut self, slot: Slot) {
+        self.orders.change(slot, |order| order.is_withdrawn = true);
+        self.state.looks += 1;
+    }
+
+    /// Says whether it was. A stopped offer gets no ruling, since its group knows it.
+    pub(crate) fn close_if_dead(&mut self, slot: Slot) -> bool {
+        if self.state.dead.is_stopped(&self.orders[slot]) {
+            self.forget(slot);
+        } else if self.orders[slot].expires_at <= self.state.now {
+            self.close(slot, Ending::Closed(CloseCause::Expired));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub(crate) fn stop(&mut self, ticket: Ticket, (owner, scope): (Account, Scope), number: u64) {
+        self.pend(ticket, owner, number, |pending| pending.stop(number, scope));
+    }
+
+    pub(crate) fn revoke(&mut self, ticket: Ticket, (owner, key): (Account, KeyMark), number: u64) {
+        self.pend(ticket, owner, number, |pending| _ = pending.revoked.insert(key, number));
+    }
+
+    /// An owner's stops and revocations take effect in order, and after all its earlier orders rest.
+    fn pend(
+        &mut self,
+        ticket: Ticket,
+        owner: Account,
+        number: u64,
+        add: impl FnOnce(&mut Pending),
+    ) {
+        let owner = (ticket.side, owner);
+        let pending = self.state.dead.owners.entry(owner).or_default();
+        add(pending);
+        if std::mem::replace(&mut pending.last, number) == 0 {
+            self.state.looks += self.take_turn(Pass { owner, serves: number, through: 0 }) * VISIT;
+        }
+        self.emit(Event::Done(ticket));
+    }
+
+    /// Takes a pass a little further, and says how many offers it looked at.
+    fn take_turn(&mut self, mut pass: Pass) -> usize {
+        for looked_at in 1..=TURN {
+            let Some(slot) = self.orders.next_owned(pass.owner, pass.through) else {
+                self.finish(pass);
+                return looked_at;
+            };
+            pass.through = slot;
+            if self.state.dead.is_stopped(&self.orders[slot]) {
+                self.forget(slot);
+            } else if self.state.dead.is_unmarked(&self.orders[slot]) {
+                self.orders.change(slot, |order| order.is_unmarked = true);
+            }
+        }
+        self.state.dead.passes.push_back(pass);
+        TURN
+    }
+
+    fn finish(&mut self, Pass { owner, serves, .. }: Pass) {
+        let Dead { owners, passes } = &mut self.state.dead;
+        match owners.get_mut(&owner) {
+            Some(pending) if pending.last > serves => {
+                pending.sessions.retain(|(_, number), _| *number > serves);
+                pending.revoked.retain(|_, number| *number > serves);
+                passes.push_back(Pass { owner, serves: pending.last, through: 0 });
+            }
+            _ => _ = owners.remove(&owner),
+        }
+    }
+}

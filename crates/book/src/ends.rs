@@ -1,0 +1,84 @@
+//! What cancels, reductions and replacements do once their wait is over (D10 to D12).
+
+use crate::order::Order;
+use crate::orders::Slot;
+use crate::taking::Running;
+use crate::{Book, Event, VISIT};
+use harbourline_types::book::{Ending, Replacing, Ruling, Ticket};
+use harbourline_types::{ActionId, Lots, Reason, Side};
+
+impl Book {
+    pub(crate) fn end(&mut self, ticket: Ticket, order: &ActionId) {
+        if let Some(slot) = self.find_live(ticket.side, order) {
+            self.close(slot, Ending::Entry(ticket.number));
+        }
+        self.emit(Event::Done(ticket));
+    }
+
+    pub(crate) fn reduce(&mut self, ticket: Ticket, id: &ActionId, lots: Lots) {
+        let Some(slot) =
+            self.find_live(ticket.side, id).filter(|slot| self.orders[*slot].picked < lots)
+        else {
+            return self.end(ticket, id);
+        };
+        self.orders.change(slot, |order| order.size = order.size.min(lots));
+        self.trim_holds(slot, self.orders[slot].unpicked());
+        let order = self.orders[slot];
+        self.rule(&order, sized(&order));
+        self.emit(Event::Done(ticket));
+    }
+
+    pub(crate) fn replace(&mut self, ticket: Ticket, replacing: &Replacing, entered: u64) {
+        let party = replacing.order.party;
+        let slot = self.find_live(ticket.side, &replacing.old);
+        let slot = slot.filter(|slot| self.orders[*slot].owner == party.owner);
+        let old = slot.map(|slot| self.orders[slot]).ok_or(Reason::NothingToReplace);
+        slot.into_iter().for_each(|slot| self.close(slot, Ending::Entry(ticket.number)));
+        let new = old.and_then(|old| successor(&old, replacing, entered));
+        match new.and_then(|order| self.check_admissible(&order).map(|()| order)) {
+            Ok(order) => {
+                self.rule(&order, sized(&order));
+                self.run(Running { ticket, order, named: replacing.order.named });
+            }
+            Err(reason) => {
+                let ruling = Ruling::Ended(Ending::Refused(reason));
+                self.emit(Event::Ruled(ticket.side, party.order, ruling));
+                self.emit(Event::Done(ticket));
+            }
+        }
+    }
+
+    /// An order that is dead ends first, for its own cause.
+    fn find_live(&mut self, side: Side, id: &ActionId) -> Option<Slot> {
+        self.orders.find(side, id).filter(|slot| !self.close_if_dead(*slot))
+    }
+
+    pub(crate) fn close(&mut self, slot: Slot, ending: Ending) {
+        let order = self.forget(slot);
+        self.rule(&order, Ruling::Ended(ending));
+        self.state.looks += VISIT;
+    }
+
+    pub(crate) fn forget(&mut self, slot: Slot) -> Order {
+        self.trim_holds(slot, 0);
+        self.orders.remove(slot)
+    }
+}
+
+fn sized(order: &Order) -> Ruling {
+    Ruling::Sized { lots: order.size - order.counted, counted: order.counted }
+}
+
+/// The order that would take the place of `old` now.
+pub fn successor(old: &Order, replacing: &Replacing, entered: u64) -> Result<Order, Reason> {
+    let counted = if replacing.counts_picks { old.picked } else { 0 };
+    if old.unpicked() == 0 {
+        Err(Reason::NothingToReplace)
+    } else if counted >= replacing.order.limit.lots {
+        Err(Reason::AlreadyFilled)
+    } else if old.picked > replacing.most_picked {
+        Err(Reason::InsufficientFunds)
+    } else {
+        Ok(Order::new(&replacing.order, entered, counted))
+    }
+}

@@ -1,0 +1,110 @@
+//! An order, as the book counts it.
+
+use harbourline_types::book::Placing;
+use harbourline_types::{
+    Account, ActionId, KeyMark, Lots, Millis, Serial, Side, Ticks, TimeInForce,
+};
+use serde::{Deserialize, Serialize};
+
+pub const NEVER: Millis = Millis::MAX;
+
+/// `counted + open <= picked <= size`, and `picked + held <= size`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub id: ActionId,
+    pub owner: Account,
+    pub signer: KeyMark,
+    pub serial: Serial,
+    pub side: Side,
+    pub tif: TimeInForce,
+    pub price: Ticks,
+    pub expires_at: Millis,
+    /// The number of its arrival.
+    pub entered: u64,
+    /// When it came to rest.
+    pub rank: u64,
+    /// It includes what is `counted`.
+    pub size: Lots,
+    /// What had been picked of the orders that it replaced.
+    pub counted: Lots,
+    /// It includes what is `counted`.
+    pub picked: Lots,
+    /// The picked lots that may yet come back.
+    pub open: Lots,
+    /// The lots that waiting orders would take.
+    pub held: Lots,
+    /// It is dead, and has been taken out of its queue ahead of its end.
+    pub is_withdrawn: bool,
+    /// Its key has been revoked.
+    pub is_unmarked: bool,
+}
+
+/// Sorts a side's prices, best first.
+pub fn level(side: Side, price: Ticks) -> u64 {
+    match side {
+        Side::Sell => price,
+        Side::Buy => !price,
+    }
+}
+
+impl Order {
+    /// A take never rests, and the expiry of an order that never rests bounded only its admission (O11).
+    pub fn new(placing: &Placing, entered: u64, counted: Lots) -> Order {
+        let tif = match placing.tif {
+            TimeInForce::Gtc | TimeInForce::PostOnly if placing.named.is_some() => TimeInForce::Ioc,
+            tif => tif,
+        };
+        let order = Order {
+            id: placing.party.order,
+            owner: placing.party.owner,
+            signer: placing.signer,
+            serial: placing.serial,
+            side: placing.limit.side,
+            tif,
+            price: placing.limit.price,
+            expires_at: NEVER,
+            entered,
+            rank: 0,
+            size: placing.limit.lots,
+            counted,
+            picked: counted,
+            open: 0,
+            held: 0,
+            is_withdrawn: false,
+            is_unmarked: false,
+        };
+        Order { expires_at: placing.expires_at.filter(|_| order.rests()).unwrap_or(NEVER), ..order }
+    }
+
+    pub fn rests(&self) -> bool {
+        matches!(self.tif, TimeInForce::Gtc | TimeInForce::PostOnly)
+    }
+
+    pub fn unpicked(&self) -> Lots {
+        self.size.saturating_sub(self.picked)
+    }
+
+    /// The lots that a new order could take.
+    pub fn free(&self) -> Lots {
+        self.unpicked().saturating_sub(self.held)
+    }
+
+    pub fn is_on_offer(&self) -> bool {
+        self.free() > 0 && !self.is_withdrawn
+    }
+
+    pub fn is_filled(&self) -> bool {
+        self.unpicked() == 0 && self.open == 0
+    }
+
+    pub fn pick(&mut self, lots: Lots) {
+        (self.picked, self.open) = (self.picked + lots, self.open + lots);
+    }
+
+    /// Of `lots` that were picked, `back` return. A hostile sender can give an ended order's id to
+    /// another, so no more end than are open.
+    pub fn end_pick(&mut self, lots: Lots, back: Lots) {
+        let lots = lots.min(self.open);
+        (self.picked, self.open) = (self.picked - back.min(lots), self.open - lots);
+    }
+}

@@ -1,0 +1,266 @@
+//! Picks trades: for an order that arrives (D4, D8), and for offers that cross (D16).
+
+use crate::order::Order;
+use crate::orders::{Slot, place};
+use crate::{Book, CALL, Event, PORTION, VISIT};
+use harbourline_types::book::{Ending, Pick, Picks, Ruling, Ticket};
+use harbourline_types::{ActionId, CloseCause, KeyMark, Lots, Reason, Side, TimeInForce};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The offers of its owner's that an order of all or none may find in its way.
+const MOST_OWN: usize = 256;
+
+/// An order that is taking on arrival. No other entry takes effect until it has finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Running {
+    pub ticket: Ticket,
+    pub order: Order,
+    pub named: Option<ActionId>,
+}
+
+/// What an order would do now, in one step.
+#[derive(Default)]
+pub struct Plan {
+    /// Best first.
+    pub takes: Vec<(Slot, Lots)>,
+    /// Its owner's offers, which it would end.
+    pub own: Vec<Slot>,
+    /// The lots that it would still want.
+    pub left: Lots,
+    /// Why it stopped with lots left and offers still within its limit.
+    pub halt: Option<Halt>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Halt {
+    /// At an offer of its owner's that it may not end.
+    OwnOffer,
+    /// It has met a portion of live offers.
+    Portion,
+    /// It has met too many dead ones. They are now out of the way, so another plan gets further.
+    DeadOffers,
+}
+
+impl Book {
+    /// Looks at the `named` offers, or else at all, best first. It changes nothing but to withdraw the
+    /// dead offers that it meets.
+    pub(crate) fn plan(&mut self, order: &Order, named: &[ActionId]) -> Plan {
+        let other = order.side.opposite();
+        let queued = self.orders.queue(other).take_while(|_| named.is_empty());
+        let slots = self.named(other, named).filter(|slot| self.orders[*slot].is_on_offer());
+        let (mut plan, mut dead) = (Plan { left: order.unpicked(), ..Plan::default() }, Vec::new());
+        for slot in slots.chain(queued) {
+            let offer = &self.orders[slot];
+            if plan.left == 0
+                || plan.halt.is_some()
+                || !order.side.accepts(order.price, offer.price)
+            {
+                break;
+            } else if self.is_dead(offer) {
+                dead.push(slot);
+                plan.halt = (dead.len() == CALL).then_some(Halt::DeadOffers);
+            } else if offer.owner == order.owner && !self.may_end(order, offer) {
+                plan.halt = Some(Halt::OwnOffer);
+            } else if offer.owner == order.owner && plan.own.len() < PORTION {
+                plan.own.push(slot);
+            } else if offer.owner != order.owner && plan.takes.len() < PORTION {
+                let lots = plan.left.min(offer.free());
+                plan.takes.push((slot, lots));
+                plan.left -= lots;
+            } else {
+                plan.halt = Some(Halt::Portion);
+            }
+        }
+        self.state.looks += (plan.takes.len() + plan.own.len()) * VISIT;
+        dead.into_iter().for_each(|slot| self.withdraw(slot));
+        plan
+    }
+
+    /// Those of `ids` that the book has, best first, and each once.
+    pub(crate) fn named(&self, side: Side, ids: &[ActionId]) -> std::vec::IntoIter<Slot> {
+        let mut slots = Vec::from_iter(ids.iter().filter_map(|id| self.orders.find(side, id)));
+        slots.sort_unstable_by_key(|slot| place(&self.orders[*slot]));
+        slots.dedup();
+        slots.into_iter()
+    }
+
+    /// Whether `order` may end this offer of its owner's (D8).
+    fn may_end(&self, order: &Order, offer: &Order) -> bool {
+        order.signer == KeyMark::OWNER
+            || order.signer == offer.signer && !self.state.dead.is_unmarked(offer)
+    }
+
+    /// Takes an order one step further.
+    pub(crate) fn run(&mut self, mut running: Running) {
+        let Running { ticket, order, named } = &mut running;
+        let Some(ruling) = self.take(order, named.as_slice()) else {
+            self.state.running = Some(running);
+            return;
+        };
+        if ruling == Ruling::Rests && !order.is_filled() {
+            order.rank = self.next_number();
+            self.orders.insert(*order);
+        }
+        self.rule(order, ruling);
+        self.emit(Event::Done(*ticket));
+    }
+
+    /// Gives the order's ruling, unless it needs another step.
+    fn take(&mut self, order: &mut Order, named: &[ActionId]) -> Option<Ruling> {
+        let refused = |reason| Some(Ruling::Ended(Ending::Refused(reason)));
+        match self.check_admissible(order) {
+            Err(Reason::Expired) => {
+                return Some(Ruling::Ended(Ending::Closed(CloseCause::Expired)));
+            }
+            Err(reason) => return refused(reason),
+            Ok(()) if !self.can_take(order) => return Some(Ruling::Rests),
+            Ok(()) => {}
+        }
+        let plan = self.plan(order, named);
+        if plan.halt == Some(Halt::DeadOffers) {
+            return None;
+        } else if let Err(reason) = self.check(order, named, &plan) {
+            return refused(reason);
+        }
+        let picks = self.pick(order, &plan);
+        self.emit_picks(order, picks);
+        plan.own.iter().for_each(|slot| self.displace(order, *slot));
+        match plan.halt {
+            Some(Halt::OwnOffer) => Some(Ruling::Ended(Ending::Closed(CloseCause::SelfTrade))),
+            Some(_) => None,
+            None if order.rests() => Some(Ruling::Rests),
+            None => Some(Ruling::Ended(Ending::Ran)),
+        }
+    }
+
+    pub(crate) fn check_admissible(&self, order: &Order) -> Result<(), Reason> {
+        let is_within_limit = |price| order.side.accepts(order.price, price);
+        if order.expires_at <= self.state.now {
+            Err(Reason::Expired)
+        } else if order.tif == TimeInForce::PostOnly
+            && self.best(order.side.opposite()).is_some_and(is_within_limit)
+        {
+            Err(Reason::WouldTake)
+        } else {
+            self.state.down.filter(|_| !order.rests()).map_or(Ok(()), Err)
+        }
+    }
+
+    pub(crate) fn can_take(&self, order: &Order) -> bool {
+        order.tif != TimeInForce::PostOnly && self.state.down.is_none()
+    }
+
+    /// Refuses a take that would do nothing, and an order of all or none that would not get all.
+    pub(crate) fn check(
+        &self,
+        order: &Order,
+        named: &[ActionId],
+        plan: &Plan,
+    ) -> Result<(), Reason> {
+        let (is_whole, other) = (order.tif == TimeInForce::Fok, order.side.opposite());
+        let is_offered =
+            |slot| self.orders[slot].is_on_offer() && !self.is_dead(&self.orders[slot]);
+        let meets_any = !plan.takes.is_empty() || !plan.own.is_empty();
+        if is_whole && (plan.halt == Some(Halt::Portion) || plan.own.len() > MOST_OWN) {
+            Err(Reason::TooManyOffers)
+        } else if plan.left == 0 || !is_whole && (named.is_empty() || meets_any) {
+            Ok(())
+        } else if plan.halt == Some(Halt::OwnOffer) {
+            Err(Reason::SelfTrade)
+        } else if named.is_empty() || self.named(other, named).any(is_offered) {
+            Err(Reason::NotEnoughOffered)
+        } else {
+            Err(Reason::OfferGone)
+        }
+    }
+
+    pub(crate) fn pick(&mut self, order: &mut Order, plan: &Plan) -> Vec<Pick> {
+        order.pick(order.unpicked() - plan.left);
+        plan.takes.iter().map(|(slot, lots)| self.pick_offer(*slot, *lots)).collect()
+    }
+
+    fn pick_offer(&mut self, slot: Slot, lots: Lots) -> Pick {
+        self.orders.change(slot, |offer| offer.pick(lots));
+        Pick { maker: self.orders[slot].id, price: self.orders[slot].price, lots }
+    }
+
+    fn emit_picks(&mut self, taker: &Order, picks: Vec<Pick>) {
+        if !picks.is_empty() {
+            let market = self.state.market;
+            self.emit(Event::Picked(Picks { market, taker: taker.id, side: taker.side, picks }));
+        }
+    }
+
+    fn displace(&mut self, taker: &Order, slot: Slot) {
+        let offer = self.orders[slot].id;
+        self.close(slot, Ending::Closed(CloseCause::SelfTrade));
+        self.rule(taker, Ruling::Displaced(offer));
+    }
+
+    /// The best bid and ask, the newer first, if they cross and may trade.
+    pub(crate) fn crossing(&self) -> Option<(Slot, Slot)> {
+        let (bid, ask) = (self.orders.best(Side::Buy)?, self.orders.best(Side::Sell)?);
+        let is_crossed = self.orders[bid].price >= self.orders[ask].price;
+        let pair =
+            if self.orders[bid].rank > self.orders[ask].rank { (bid, ask) } else { (ask, bid) };
+        (is_crossed && self.state.down.is_none()).then_some(pair)
+    }
+
+    /// The newer of the best bid and ask takes, for as long as it is that.
+    pub(crate) fn uncross(&mut self) {
+        let Some((newer, older)) = self.crossing() else { return };
+        let (taker, offer) = (self.orders[newer], self.orders[older]);
+        if taker.tif == TimeInForce::PostOnly {
+            return self.close(newer, Ending::Closed(CloseCause::WouldTake));
+        } else if taker.owner == offer.owner && self.may_end(&taker, &offer) {
+            return self.displace(&taker, older);
+        } else if taker.owner == offer.owner {
+            return self.close(newer, Ending::Closed(CloseCause::SelfTrade));
+        }
+        let mut picks = Vec::new();
+        while let Some((_, older)) = self.crossing().filter(|pair| pair.0 == newer)
+            && self.orders[older].owner != taker.owner
+            && !self.is_dead(&self.orders[older])
+            && picks.len() < PORTION
+        {
+            let lots = self.orders[newer].free().min(self.orders[older].free());
+            self.orders.change(newer, |order| order.pick(lots));
+            picks.push(self.pick_offer(older, lots));
+        }
+        self.state.looks += picks.len() * VISIT;
+        self.emit_picks(&taker, picks);
+    }
+
+    pub(crate) fn give_back(&mut self, picks: &Picks, settled: &[Pick]) {
+        let is_whole = picks.picks == settled;
+        let mut traded = BTreeMap::<ActionId, Lots>::new();
+        for pick in settled.iter().filter(|_| !is_whole) {
+            let lots = traded.entry(pick.maker).or_default();
+            *lots = lots.saturating_add(pick.lots);
+        }
+        let (mut all, mut all_back) = (0, 0);
+        for pick in &picks.picks {
+            let traded = traded.get(&pick.maker).copied().unwrap_or(0);
+            let back = if is_whole { 0 } else { pick.lots.saturating_sub(traded) };
+            self.end_pick(picks.side.opposite(), &pick.maker, (pick.lots, back));
+            (all, all_back) = (all + pick.lots, all_back + back);
+        }
+        self.end_pick(picks.side, &picks.taker, (all, all_back));
+    }
+
+    /// An order that is filled leaves with no ruling, since its group has seen it settle.
+    pub(crate) fn end_pick(&mut self, side: Side, id: &ActionId, (lots, back): (Lots, Lots)) {
+        if let Some(slot) = self.orders.find(side, id) {
+            self.orders.change(slot, |order| order.end_pick(lots, back));
+            if self.orders[slot].is_filled() {
+                self.forget(slot);
+            }
+        } else if let Some(Running { order, .. }) = &mut self.state.running
+            && (order.side, order.id) == (side, *id)
+            && order.rests()
+        {
+            order.end_pick(lots, back);
+        }
+    }
+}
