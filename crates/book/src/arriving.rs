@@ -90,7 +90,7 @@ impl Book {
             Entry::Place { order, .. } => {
                 self.run(Running {
                     ticket,
-                    order: Order::new(order, number, 0),
+                    order: Order::new(order, number, order.counted),
                     named: order.named,
                 });
             }
@@ -104,9 +104,11 @@ impl Book {
 
     /// Whether no sound group would have made the entry.
     fn is_nonsense(&self, Arrival { ticket, entry, .. }: &Arrival) -> bool {
-        let is_unsound = |Placing { party, limit, .. }: &Placing| {
+        let is_unsound = |Placing { party, limit, counted, .. }: &Placing| {
             limit.side != ticket.side
                 || limit.lots == 0
+                || limit.lots.checked_add(*counted).is_none()
+                || *counted > 0 && entry.is_end()
                 || limit.price == 0
                 || self.orders.find(limit.side, &party.order).is_some()
                 || self.state.waiting.has(Subject::Creates(limit.side, party.order))
@@ -201,7 +203,7 @@ impl Book {
                 let old = old.filter(|old| old.owner == new.party.owner && !self.is_dead(old));
                 old.and_then(|old| successor(old, replacing, number).ok())
             }
-            _ => Some(Order::new(new, number, 0)),
+            _ => Some(Order::new(new, number, new.counted)),
         };
         let Some(order) = order.filter(|order| !self.is_dead(order)) else {
             return Plan::default();

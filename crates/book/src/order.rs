@@ -65,7 +65,7 @@ impl Order {
             expires_at: NEVER,
             entered,
             rank: 0,
-            size: placing.limit.lots,
+            size: placing.limit.lots + placing.counted,
             counted,
             picked: counted,
             open: 0,

@@ -18,6 +18,8 @@ pub struct Placing {
     /// By which a stop tells whether it was signed earlier.
     pub serial: Serial,
     pub limit: Limit,
+    /// What it has been spared of its signed size, as a replacement that is placed by itself (O3).
+    pub counted: Lots,
     pub tif: TimeInForce,
     pub expires_at: Option<Millis>,
     /// The only offer that it may take, if it is a take.
@@ -221,15 +223,9 @@ pub struct Ran {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Move {
-    /// The sender's entry with this number has arrived. The sender's history has what it says. One
-    /// that is nonsense never arrives.
-    Arrived(u64),
-    /// One of the keeper's own has arrived. It waits for the question `fence`, unless that is 0.
-    Entered {
-        number: u64,
-        entry: Entry,
-        fence: u64,
-    },
+    /// The book has been given this entry. An end's delay counts from this commit, and the keeper's own
+    /// waits for a question of this commit or a later one. One that is nonsense may be left out.
+    Entered(Ticket, Entry),
     /// An entry that waited has taken effect. Any other does so as it arrives.
     Released(Ticket),
     /// The book's next so many picks make this fill, or could make none.
@@ -243,8 +239,6 @@ pub enum Move {
     Unbound,
     /// The sender has answered this question, so the fences up to it have passed.
     Heard(u64),
-    /// So they have once its time is up.
-    Lapsed(u64),
     /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
     Down(Reason),
     Up,

@@ -1,33 +1,17 @@
 //! Gives the books both groups' entries in their order of arrival, with what each end must wait for
 //! (D10), and tells them when their markets are down or halted (D17).
 
+use super::BookId;
 use super::partner::Queued;
-use super::{BookId, Keeper};
 use crate::actions::Verdict;
-use crate::bounds::{CLAIM_WORK_PER_COMMIT, MAX_QUEUED_ORDERS};
+use crate::bounds::{CLOSES_PER_COMMIT, MAX_QUEUED_ORDERS};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use harbourline_book::Wait;
 use harbourline_types::book::{Entries, Entry, Move, Placing, Reply, Ticket};
-use harbourline_types::{GroupId, Limit, Millis, Output, Reason, Side};
-
-impl Keeper {
-    fn queue(&mut self, sender: GroupId, queued: Queued) {
-        if !self.partner(sender).has_queue() {
-            self.turns.push_back(sender);
-        }
-        self.partner(sender).push(queued);
-    }
-}
+use harbourline_types::{GroupId, Limit, Output, Reason, Side};
 
 impl Context {
-    /// When an entry that arrives now has waited out its market's delay. A delay of 1 ms only asks
-    /// for the fence.
-    fn delayed_until(&self, entry: &Entry) -> Millis {
-        let delay = || self.genesis.cancel_wait(entry.market()).delay;
-        if entry.is_end() && delay() > 1 { self.now + delay() } else { 0 }
-    }
-
     /// Whether `entry` is for a book of `sender`'s, and concerns only orders that it could hold (D20).
     fn may_enter(&self, sender: GroupId, entry: &Entry) -> bool {
         let is_bid = |Placing { party, limit, .. }: &Placing| {
@@ -56,13 +40,10 @@ impl Exchange {
     /// Queues an entry of this group's own, and gives its number. Nothing runs before
     /// [`Exchange::follow_books`].
     pub(crate) fn keep_entry(&mut self, entry: Entry) -> u64 {
-        let (market, until) = (entry.market(), self.cx.delayed_until(&entry));
-        let sender = self.cx.half(market).1;
-        let is_fenced = entry.is_end() && self.cx.genesis.cancel_wait(market).is_fenced;
-        let fence = if is_fenced { self.keeper.partner(sender).questions.want() } else { 0 };
+        let sender = self.cx.half(entry.market()).1;
         self.keeper.entered += 1;
         let ticket = Ticket { side: Side::Sell, number: self.keeper.entered };
-        self.keeper.queue(sender, Queued::Entry(ticket, entry, Wait { fence, until }));
+        self.keeper.with_turn(sender).push(Queued::Entry(ticket, entry));
         ticket.number
     }
 
@@ -77,15 +58,14 @@ impl Exchange {
             partner.arrived += 1;
             let ticket = Ticket { side: Side::Buy, number: partner.arrived };
             if self.cx.may_enter(from, &entry) {
-                let wait = Wait { fence: 0, until: self.cx.delayed_until(&entry) };
-                self.keeper.queue(from, Queued::Entry(ticket, entry, wait));
+                self.keeper.with_turn(from).push(Queued::Entry(ticket, entry));
             } else {
                 partner.reply(Reply::Done(ticket.number));
             }
         }
         let questions = &mut self.keeper.partner(from).questions;
         if let Some(heard) = heard.filter(|number| questions.hear(*number, self.cx.now)) {
-            self.keeper.queue(from, Queued::Heard(heard));
+            self.keeper.with_turn(from).push(Queued::Heard(heard));
         }
     }
 
@@ -106,11 +86,11 @@ impl Exchange {
             for (&market, kept) in &partner.books {
                 let down = self.cx.check_open(market).err().or(partner.questions.why_down());
                 if down != kept.down || kept.book.next_timer().is_some_and(|time| time <= now) {
-                    due.push((sender, Queued::Advance(market)));
+                    due.push((sender, Queued::Tend(market)));
                 }
             }
         }
-        due.into_iter().for_each(|(sender, queued)| self.keeper.queue(sender, queued));
+        due.into_iter().for_each(|(sender, queued)| self.keeper.with_turn(sender).push(queued));
         self.follow_through(out);
     }
 
@@ -129,13 +109,12 @@ impl Exchange {
         is_news
     }
 
-    /// Runs the first in the queue whose turn it is, if this commit has room for more picks.
+    /// Runs the first in the queue whose turn it is, and says whether there was any.
     pub(super) fn run_next(&mut self) -> bool {
-        let has_room = self.keeper.work < CLAIM_WORK_PER_COMMIT;
-        let Some(&sender) = self.keeper.turns.front().filter(|_| has_room) else { return false };
+        let Some(&sender) = self.keeper.turns.front() else { return false };
         let market = match self.keeper.partner(sender).first() {
-            Some(Queued::Entry(_, entry, _)) => Some(entry.market()),
-            Some(Queued::Advance(market)) => Some(*market),
+            Some(Queued::Entry(_, entry)) => Some(entry.market()),
+            Some(Queued::Advance(market, _) | Queued::Tend(market)) => Some(*market),
             _ => None,
         };
         if market.is_some_and(|market| self.update_down(BookId { sender, market })) {
@@ -153,24 +132,40 @@ impl Exchange {
     fn run_queued(&mut self, sender: GroupId, queued: Queued) {
         let (partner, now) = (self.keeper.partner(sender), self.cx.now);
         match queued {
-            Queued::Entry(ticket, entry, wait) => {
-                let book = BookId { sender, market: entry.market() };
-                self.keeper.fills.begin_arrival(sender, &entry);
+            Queued::Entry(ticket, entry) => {
+                let (book, wait) =
+                    (BookId { sender, market: entry.market() }, self.wait_of(ticket, &entry));
+                self.keeper.fills.begin_arrival((sender, ticket), &entry);
                 self.keeper.call(book, None).enter(ticket, &entry, wait, now);
-                self.keeper.kept(book).moves.push(match ticket.side {
-                    Side::Buy => Move::Arrived(ticket.number),
-                    Side::Sell => Move::Entered { number: ticket.number, entry, fence: wait.fence },
-                });
+                self.keeper.kept(book).moves.push(Move::Entered(ticket, entry));
             }
             Queued::Heard(question) => {
                 partner.questions.come_up(question);
-                partner.pass_fence(question, Move::Heard(question));
+                partner.books.values_mut().for_each(|kept| kept.moves.push(Move::Heard(question)));
+                partner.pass_fence(question);
             }
-            Queued::Lapsed(question) => partner.pass_fence(question, Move::Lapsed(question)),
-            Queued::Advance(market) => {
-                let fence = partner.fence;
+            Queued::Lapsed(question) => partner.pass_fence(question),
+            Queued::Advance(market, fence) => {
                 self.keeper.call(BookId { sender, market }, None).advance(fence, now);
             }
+            // This comes twice in a commit. A busy one closes more, or expiry could fall behind for good.
+            Queued::Tend(market) => {
+                let most = CLOSES_PER_COMMIT / 2 + partner.kept(market).moves.len();
+                self.keeper.call(BookId { sender, market }, None).close_dead(most, now);
+            }
+        }
+    }
+
+    /// What an entry must wait for, if it is an end (D10). A delay of 1 ms only asks for the fence.
+    fn wait_of(&mut self, ticket: Ticket, entry: &Entry) -> Wait {
+        if !entry.is_end() {
+            return Wait::default();
+        }
+        let wait = self.cx.genesis.cancel_wait(entry.market());
+        let questions = &mut self.keeper.partner(self.cx.half(entry.market()).1).questions;
+        Wait {
+            fence: if wait.is_fenced && ticket.side == Side::Sell { questions.want() } else { 0 },
+            until: if wait.delay > 1 { self.cx.now + wait.delay } else { 0 },
         }
     }
 }

@@ -5,8 +5,7 @@
 use super::BookId;
 use crate::exchange::Exchange;
 use crate::trading::holds::{Escrow, Role};
-use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Reply, Ruling};
-use harbourline_types::limits::MAX_TRADES;
+use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Reply, Ruling, Ticket};
 use harbourline_types::{
     ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason, Side, TimeInForce,
     Trade,
@@ -17,9 +16,11 @@ use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fills {
-    /// The orders that may take on arrival, until they have done so. Each has the fill that the sender
-    /// has opened for it, if any, until that is granted.
+    /// This group's orders that may take on arrival, and the sender's that have a claim, until they have
+    /// their rulings. A claim is taken out when it is granted.
     arrivals: BTreeMap<ActionId, Option<FillId>>,
+    /// Those by their entries.
+    entries: BTreeMap<(GroupId, Ticket), ActionId>,
     open: BTreeMap<(FillId, GroupId), Picks>,
     ended: VecDeque<Ended>,
 }
@@ -38,16 +39,21 @@ impl Fills {
         !self.ended.is_empty()
     }
 
-    pub fn begin_arrival(&mut self, sender: GroupId, entry: &Entry) {
-        let (order, claim) = match entry {
-            Entry::Place { order, claim } => (order, *claim),
-            Entry::Replace(replacing) => (&replacing.order, None),
-            _ => return,
+    pub fn begin_arrival(&mut self, (sender, ticket): (GroupId, Ticket), entry: &Entry) {
+        let claim = match entry {
+            Entry::Place { claim, .. } => claim.map(|sequence| FillId { home: sender, sequence }),
+            _ => None,
         };
-        if order.tif != TimeInForce::PostOnly {
-            let claim = claim.map(|sequence| FillId { home: sender, sequence });
+        let may_take = entry.placing().filter(|order| order.tif != TimeInForce::PostOnly);
+        if let Some(order) = may_take.filter(|_| ticket.side == Side::Sell || claim.is_some()) {
             self.arrivals.insert(order.party.order, claim);
+            self.entries.insert((sender, ticket), order.party.order);
         }
+    }
+
+    /// An entry that is nonsense is done with no ruling. Its claim lapses by itself (F3).
+    pub fn forget_arrival(&mut self, sender: GroupId, ticket: Ticket) {
+        self.entries.remove(&(sender, ticket)).map(|order| self.arrivals.remove(&order));
     }
 }
 
@@ -88,22 +94,19 @@ impl Exchange {
         }
     }
 
-    /// Puts one taker's picks into as many fills as they need, side by side.
-    pub(super) fn fill_picks(&mut self, book: BookId, mut all: Picks, out: &mut Output) {
-        self.keeper.work += all.picks.len();
-        while !all.picks.is_empty() {
-            let rest = all.picks.split_off(all.picks.len().min(MAX_TRADES));
-            let picks = Picks { picks: std::mem::replace(&mut all.picks, rest), ..all };
-            let made = match self.grant_claim(&picks, out) {
-                Some(claim) => Ok(claim),
-                None => self.open_fill(book, &picks, out),
-            };
-            let what = Move::Bound { picks: picks.picks.len() as u16, fill: made };
-            self.keeper.kept(book).moves.push(what);
-            match made {
-                Ok(fill) => _ = self.keeper.fills.open.insert((fill, book.sender), picks),
-                Err(reason) => self.leave_unfilled(book, picks, reason),
-            }
+    /// Grants `picks` to their taker's claim, or else opens a fill for them.
+    pub(super) fn fill_picks(&mut self, book: BookId, picks: Picks, out: &mut Output) {
+        let made = match self.grant_claim(&picks, out) {
+            Some(claim) => Ok(claim),
+            None => self.open_fill(book, &picks, out),
+        };
+        self.keeper
+            .kept(book)
+            .moves
+            .push(Move::Bound { picks: picks.picks.len() as u16, fill: made });
+        match made {
+            Ok(fill) => _ = self.keeper.fills.open.insert((fill, book.sender), picks),
+            Err(reason) => self.leave_unfilled(book, picks, reason),
         }
     }
 

@@ -10,10 +10,11 @@ mod partner;
 mod questions;
 mod telling;
 
+use crate::bounds::CLAIM_WORK_PER_COMMIT;
 use crate::exchange::Exchange;
 use filling::Fills;
 use harbourline_book::Event;
-use harbourline_types::book::{Move, Reply, Ruling};
+use harbourline_types::book::{Move, Reply};
 use harbourline_types::{GroupId, MarketId, Match, Millis, Output, Query, Reading, Record, Side};
 use partner::{Kept, Partner};
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,7 @@ pub struct Keeper {
     /// The book that was called last, while it may have more to report.
     #[serde(skip)]
     speaking: Option<BookId>,
-    /// Offers that this commit has met (B2).
+    /// Offers that the books have visited in this commit (B2).
     #[serde(skip)]
     work: usize,
 }
@@ -53,6 +54,14 @@ impl Keeper {
         self.partners.entry(sender).or_default()
     }
 
+    /// A partner for which something is about to be queued.
+    fn with_turn(&mut self, sender: GroupId) -> &mut Partner {
+        if !self.partner(sender).has_queue() {
+            self.turns.push_back(sender);
+        }
+        self.partner(sender)
+    }
+
     fn kept(&mut self, book: BookId) -> &mut Kept {
         self.partner(book.sender).kept(book.market)
     }
@@ -67,21 +76,29 @@ impl Keeper {
 
     fn next_event(&mut self) -> Option<(BookId, Event)> {
         let book = self.speaking.take()?;
-        let event = self.kept(book).book.poll()?;
-        self.speaking = Some(book);
-        Some((book, event))
+        let kept = self.kept(book);
+        if let Some(event) = kept.book.poll() {
+            self.speaking = Some(book);
+            return Some((book, event));
+        }
+        let (visits, is_busy) = (kept.book.take_visits(), kept.book.is_busy());
+        self.work += visits;
+        if is_busy {
+            self.with_turn(book.sender).hurry(book.market, 0);
+        }
+        None
     }
 }
 
 impl Exchange {
     /// Takes one event of a book, or makes one call of a book, and says whether there was any.
-    /// Lots that come back go before any entry (D16).
+    /// Lots that come back go before any entry (D16), and both wait once the commit has had its work (D24).
     pub(crate) fn follow_books(&mut self, out: &mut Output) -> bool {
         if let Some((book, event)) = self.keeper.next_event() {
             self.take_book_event(book, event, out);
             return true;
         }
-        self.return_picks() || self.run_next()
+        self.keeper.work < CLAIM_WORK_PER_COMMIT && (self.return_picks() || self.run_next())
     }
 
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
@@ -89,7 +106,6 @@ impl Exchange {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
             Event::Picked(picks) => self.fill_picks(book, picks, out),
             Event::Ruled(side, order, ruling) => {
-                self.keeper.work += usize::from(matches!(ruling, Ruling::Displaced(_)));
                 self.refuse_unused_claim(&order, ruling, out);
                 match side {
                     Side::Sell => self.take_ruling(self.cx.group, order, ruling, out),
@@ -98,10 +114,13 @@ impl Exchange {
                     }
                 }
             }
-            Event::Done(ticket) => match ticket.side {
-                Side::Sell => self.finish_entry(self.cx.group, ticket.number, out),
-                Side::Buy => self.keeper.partner(book.sender).reply(Reply::Done(ticket.number)),
-            },
+            Event::Done(ticket) => {
+                self.keeper.fills.forget_arrival(book.sender, ticket);
+                match ticket.side {
+                    Side::Sell => self.finish_entry(self.cx.group, ticket.number, out),
+                    Side::Buy => self.keeper.partner(book.sender).reply(Reply::Done(ticket.number)),
+                }
+            }
         }
     }
 

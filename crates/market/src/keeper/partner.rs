@@ -1,7 +1,7 @@
 //! All that a keeper has for one sender: their books, and the one queue that feeds those (D24).
 
 use super::questions::Questions;
-use harbourline_book::{Book, Wait};
+use harbourline_book::Book;
 use harbourline_types::book::{Entry, Move, Reply, Ticket};
 use harbourline_types::{MarketId, Side, Ticks};
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,6 @@ pub struct Partner {
     pub questions: Questions,
     /// The number of the sender's last entry.
     pub arrived: u64,
-    /// The last question whose fence the books have passed.
-    pub fence: u64,
     queue: VecDeque<Queued>,
     /// How many of those are this group's own orders.
     own_orders: usize,
@@ -37,18 +35,19 @@ pub struct Kept {
 
 /// A fence stands in the queue too, so that no end passes an entry that came before its answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are entries")]
 pub enum Queued {
-    Entry(Ticket, Entry, Wait),
+    Entry(Ticket, Entry),
     Heard(u64),
     Lapsed(u64),
-    /// Has a book look at the time and the fence.
-    Advance(MarketId),
+    /// Has a book go on with what it has left over, with the fences up to this one passed.
+    Advance(MarketId, u64),
+    /// Has a book look at the time, and close some of its expired offers.
+    Tend(MarketId),
 }
 
 impl Queued {
     fn is_own_order(&self) -> bool {
-        matches!(self, Queued::Entry(Ticket { side: Side::Sell, .. }, Entry::Place { .. }, _))
+        matches!(self, Queued::Entry(Ticket { side: Side::Sell, .. }, Entry::Place { .. }))
     }
 }
 
@@ -86,12 +85,14 @@ impl Partner {
         Some(queued)
     }
 
-    /// Has every book look at the fence, before all else that is queued.
-    pub fn pass_fence(&mut self, question: u64, what: Move) {
-        self.fence = self.fence.max(question);
-        for (market, kept) in self.books.iter_mut().rev() {
-            kept.moves.push(what.clone());
-            self.queue.push_front(Queued::Advance(*market));
+    /// Has a book advance before all else that is queued.
+    pub fn hurry(&mut self, market: MarketId, fence: u64) {
+        self.queue.push_front(Queued::Advance(market, fence));
+    }
+
+    pub fn pass_fence(&mut self, question: u64) {
+        for market in self.books.keys().rev() {
+            self.queue.push_front(Queued::Advance(*market, question));
         }
     }
 }

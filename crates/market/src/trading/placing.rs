@@ -98,6 +98,7 @@ impl Exchange {
             signer: offer.signer,
             serial: offer.serial,
             limit: offer.limit(offer.lots),
+            counted: offer.activity().counted,
             tif: offer.flags.tif(),
             expires_at: Some(offer.expires_at).filter(|time| *time != NEVER),
             named: self.trading.arrivals.get(slot).and_then(|arrival| arrival.named),
