@@ -197,11 +197,11 @@ fn nobody_fills_a_group_or_lengthens_a_history_for_nothing_and_an_honest_trader_
 }
 
 /// The group's time, and what the first three traders and the payee of fees then hold.
-async fn holdings(client: &Client) -> (Millis, BTreeMap<Account, Atoms>) {
+async fn holdings(client: &Client) -> (Millis, BTreeMap<Account, i128>) {
     let mut all = BTreeMap::new();
     for account in (0..4).map(|number| trader_key(number).public()) {
         let Balance { free, escrowed, .. } = client.balance(EUR, account).await.unwrap().value;
-        all.extend(Some((account, free + escrowed)).filter(|it| it.1 > 0));
+        all.extend(Some((account, i128::from(free + escrowed))).filter(|it| it.1 > 0));
     }
     (moment(client).await, all)
 }
@@ -250,6 +250,39 @@ fn an_export_undoes_the_trades_fees_and_pooled_payments_that_came_after_its_time
             }
         }
         assert!(has_pool);
+    });
+}
+
+#[test]
+fn exports_at_one_time_hold_a_trade_in_both_assets_or_in_neither() {
+    let api = Api::start();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
+        let (buyer, everyone) = (trader_key(1).public(), (0..3).map(|it| trader_key(it).public()));
+        let export =
+            async |asset, time| client.export((asset, time), everyone.clone().collect()).await;
+        let order = |side| Order::new(limit(side, 6_000), TimeInForce::Gtc);
+        client.place(&trader(0), order(Side::Sell)).await.unwrap();
+        let bought = client.place(&trader(1), order(Side::Buy)).await.unwrap();
+        let traded = bought.fills[0].terms.trades[0].time.unwrap();
+        for asset in [BTC, EUR] {
+            let held = client.balance(asset, buyer).await.unwrap().value.free;
+            let [before, at] = [export(asset, traded - 1).await, export(asset, traded).await];
+            let (before, at) = (before.unwrap(), at.unwrap());
+            assert_eq!(at.balances[&buyer], i128::from(held), "the trade is in {asset}'s books");
+            assert_ne!(before.balances[&buyer], i128::from(held));
+            // No trade can be taken out of a file, unless that then says that it dates none.
+            for whole in [before, at] {
+                for left_out in 0..whole.evidence.len() {
+                    let mut less = whole.evidence.clone();
+                    less.remove(left_out);
+                    let less = Export::of(&api.genesis, whole.time, less);
+                    let less = less.filter(|it| it.is_whole(&api.genesis) && it.dates_trades);
+                    assert!(less.is_none_or(|it| it.balances == whole.balances));
+                }
+            }
+        }
     });
 }
 

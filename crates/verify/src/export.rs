@@ -2,11 +2,14 @@
 //!
 //! An account's balance then follows from its first later change, or from a later read if it has had
 //! none. Whatever is left out can only lower the sum, so a sum that is the supply shows that nothing is.
+//!
+//! A trade counts at its own time, which both its groups share, and not when this one settled it. The
+//! sum cannot show that one is left out, so the commits that could hold any are there whole.
 
 use crate::{OwnTrade, Proven};
 use harbourline_types::{
     Account, AccountChange, Atoms, FillStage, Genesis, GroupId, Height, Millis, Query, Reading,
-    Record, RecordRef,
+    Record, RecordRef, Watermark,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,8 +20,12 @@ pub struct Export {
     pub time: Millis,
     /// The group's last commit by then.
     pub height: Height,
-    /// Free plus escrowed, with no zeros.
-    pub balances: BTreeMap<Account, Atoms>,
+    /// Free plus escrowed, with no zeros. One is negative if its owner had passed on the proceeds of a
+    /// trade that a partner's fast clock dated later.
+    pub balances: BTreeMap<Account, i128>,
+    /// Whether trades count at their own times. In a file of release 0.6 or before they count when
+    /// this group settled them, so two assets' files may hold a trade by halves.
+    pub dates_trades: bool,
     pub evidence: Vec<Arc<Proven>>,
     /// The last commit that shows a pool of which the evidence leaves open how much was paid by then.
     pub last_open_pool: Option<Height>,
@@ -49,16 +56,65 @@ impl Export {
         split_pools(&mut held, height, &evidence)?;
         let last_open_pool =
             held.values().filter(|it| it.pooled_later > 0).map(|it| it.pooled_at).max();
-        held.retain(|_, held| held.atoms != 0);
-        let balances = held.into_iter().map(|(key, held)| Some((key, held.atoms.try_into().ok()?)));
-        let balances = balances.collect::<Option<_>>()?;
-        Some(Export { asset, time, height, balances, evidence, last_open_pool })
+        held.values().all(|it| it.atoms >= 0).then_some(())?;
+        let mut balances = BTreeMap::from_iter(held.into_iter().map(|(key, it)| (key, it.atoms)));
+        let marks = evidence.iter().filter(|it| it.header().height > height);
+        let marks = marks.filter_map(|it| Some((it.header().height, watermark_past(it, time)?)));
+        let mark = marks.min_by_key(|(at, _)| *at);
+        if let Some((last, mark)) = mark {
+            let commits = commits_around(&evidence, (height, last), mark.settled_from(time + 1))?;
+            commits.into_iter().try_for_each(|it| redate(genesis, it, time, &mut balances))?;
+        }
+        balances.retain(|_, atoms| *atoms != 0);
+        let dates_trades = mark.is_some();
+        Some(Export { asset, time, height, balances, dates_trades, evidence, last_open_pool })
     }
 
     pub fn is_whole(&self, genesis: &Genesis) -> bool {
-        let sum = self.balances.values().try_fold(0, |sum: Atoms, it| sum.checked_add(*it));
-        sum == Some(genesis[self.asset].supply)
+        self.balances.values().sum::<i128>() == i128::from(genesis[self.asset].supply)
     }
+}
+
+/// A word in `commit` that every trade up to `time` has settled in its group (S5).
+pub fn watermark_past(commit: &Proven, time: Millis) -> Option<&Watermark> {
+    let mut reads = commit.records().iter().filter_map(|(_, record)| record.reading());
+    reads.find_map(|read| match (read.query, read.reading) {
+        (Query::Watermark(None), Reading::Watermark(mark)) if mark.before > time => Some(mark),
+        _ => None,
+    })
+}
+
+/// The whole commits up to `last`, from the first that is after `height` or as late as `since`.
+/// `None` if the evidence lacks one.
+fn commits_around(
+    evidence: &[Arc<Proven>],
+    (height, last): (Height, Height),
+    since: Millis,
+) -> Option<Vec<&Proven>> {
+    let by_height = |it: &Arc<Proven>| it.header().height;
+    let early = evidence.iter().filter(|it| it.header().time < since).map(by_height);
+    let first = early.max().unwrap_or(0).min(height) + 1;
+    let whole = evidence.iter().filter(|it| it.extract().is_whole());
+    let whole = BTreeMap::from_iter(whole.map(|it| (by_height(it), &**it)));
+    (first..=last).map(|height| whole.get(&height).copied()).collect()
+}
+
+/// Moves each trade that `commit` settled to its own side of `time`.
+fn redate(
+    genesis: &Genesis,
+    commit: &Proven,
+    time: Millis,
+    balances: &mut BTreeMap<Account, i128>,
+) -> Option<()> {
+    let is_counted = commit.header().time <= time;
+    let is_astray = |trade: &OwnTrade| trade.time.is_some_and(|it| (it <= time) != is_counted);
+    for (at, record) in commit.records().iter().filter(|it| matches!(it.1, Record::Filled(_))) {
+        for account in concerned(commit, *at, record) {
+            let atoms = traded(genesis, (at.group, account), record, is_astray)?;
+            *balances.entry(account).or_default() += if is_counted { -atoms } else { atoms };
+        }
+    }
+    Some(())
 }
 
 /// Credits each account with the part of its pool that had been paid by `height`: the payments shown
@@ -144,14 +200,25 @@ fn gain(genesis: &Genesis, (asset, account): (GroupId, Account), record: &Record
         }
         Record::Trickled { from, amount, .. } => -if_own(from, amount),
         Record::Pooled { owner, amount, .. } => if_own(owner, amount),
-        Record::Filled(filled) if filled.stage != FillStage::Certified => {
-            filled.terms.trades.iter().try_for_each(|it| genesis.market(it.market).map(drop))?;
-            let half = |trade: OwnTrade| match genesis.pair(trade.id.market) {
-                pair if pair.paying_group(trade.side) == asset => -i128::from(trade.paid),
-                pair => pair.partner_of(asset).map_or(0, |_| trade.received.into()),
-            };
-            OwnTrade::all_of(genesis, &filled.terms, account).map(half).sum()
-        }
-        _ => 0,
+        _ => traded(genesis, (asset, account), record, |_| true)?,
     })
+}
+
+/// What those trades of `record` that are `picked` add to an account's total.
+fn traded(
+    genesis: &Genesis,
+    (asset, account): (GroupId, Account),
+    record: &Record,
+    picked: impl Fn(&OwnTrade) -> bool,
+) -> Option<i128> {
+    let terms = match record {
+        Record::Filled(filled) if filled.stage != FillStage::Certified => &filled.terms,
+        _ => return Some(0),
+    };
+    terms.trades.iter().try_for_each(|it| genesis.market(it.market).map(drop))?;
+    let half = |trade: OwnTrade| match genesis.pair(trade.id.market) {
+        pair if pair.paying_group(trade.side) == asset => -i128::from(trade.paid),
+        pair => pair.partner_of(asset).map_or(0, |_| trade.received.into()),
+    };
+    Some(OwnTrade::all_of(genesis, terms, account).filter(picked).map(half).sum())
 }

@@ -16,7 +16,8 @@ pub struct ExportBalances {
     /// Such as EUR
     #[arg(long, value_name = "SYMBOL")]
     asset: String,
-    /// Such as 2027-01-31T17:00. It is in UTC unless it has an offset [default: now]
+    /// Such as 2027-01-31T17:00. It is in UTC unless it has an offset [default: now, or before
+    /// any fill that is in doubt]
     #[arg(long, value_name = "TIME", value_parser = time)]
     at: Option<Millis>,
     /// Where to find accounts that have long been idle: opening balances, an earlier export, or any
@@ -41,7 +42,7 @@ impl ExportBalances {
         }
         let time = match self.at {
             Some(time) => time,
-            None => client.health(asset).await?.proof.header().time.saturating_sub(1),
+            None => client.watermark(asset).await?.value.before.saturating_sub(1),
         };
         let export = client.export((asset, time), likely.into_iter().collect()).await?;
         ensure!(
@@ -69,5 +70,8 @@ pub fn report(genesis: &Genesis, export: &Export) -> Report {
     let total = asset.scale().format(asset.supply);
     let row = [asset.symbol.clone(), time_text(export.time), commit, accounts, total];
     let table = Report::table(["asset", "as_of", "commit", "accounts", "total"], [row].into_iter());
-    super::show::verified(genesis).with("balances", table)
+    let gap =
+        "the trades that were under way at that time, as in any export by release 0.6 or before";
+    let gaps = super::show::not_shown(Vec::from_iter((!export.dates_trades).then_some(gap)));
+    super::show::verified(genesis).with("balances", table).with("not_shown", gaps)
 }

@@ -33,7 +33,9 @@ fn rows<'a>(
     let row =
         move |account, balance, proof| [time.clone(), symbol.clone(), account, balance, proof];
     let balances = export.balances.iter().map(move |(account, atoms)| {
-        (account.to_string(), cells::number(scale.format(*atoms)), String::new())
+        let sign = if *atoms < 0 { "-" } else { "" };
+        let balance = format!("{sign}{}", scale.format_wide(atoms.unsigned_abs()));
+        (account.to_string(), cells::number(balance), String::new())
     });
     let own = export.evidence.iter().map(|it| (CERTIFICATE, it));
     let extracts = own.chain(vouchers.iter().map(|it| (VOUCHER, it)));
