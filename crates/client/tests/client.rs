@@ -279,14 +279,26 @@ async fn a_statement_verifies_as_a_spreadsheet_saves_it() {
     assert!(csv.contains("more:") && csv.split([',', '\n']).all(|cell| cell.len() < 32_767));
     let resaved =
         csv.replace(".00,", ",").replace('\n', "\r\n,,,\r\n").replacen("time,", "Time,", 1);
-    for text in [csv.clone(), format!("\u{feff}{resaved}"), format!("My statement\n\n{csv}")] {
+    let with_semicolons = csv.replace(',', ";").replace(";-240.00;", ";-240,00;");
+    for text in [
+        csv.clone(),
+        format!("\u{feff}{resaved}"),
+        format!("My statement\n\n{csv}"),
+        csv.replace(',', "\t"),
+        with_semicolons.clone(),
+    ] {
         let proved = statement::verify(&genesis, text.as_bytes()).unwrap();
         let parts: Vec<_> =
             proved.assets.iter().map(|part| (part.commits.len(), part.omitted())).collect();
         assert_eq!((proved.account, parts), (trader().account(), vec![(1, 0), (5, 0)]));
     }
-    let semicolons = statement::verify(&genesis, csv.replace(',', ";").as_bytes());
-    assert!(matches!(semicolons, Err(StatementError::NoHeader)));
+    // Between commas, a comma in a number parts thousands.
+    for text in
+        [with_semicolons.replace("-240,00", "-240,01"), csv.replace("-240.00", "\"-240,000\"")]
+    {
+        let altered = statement::verify(&genesis, text.as_bytes());
+        assert!(matches!(altered, Err(StatementError::Altered { column: "amount", .. })));
+    }
 }
 
 #[tokio::test]

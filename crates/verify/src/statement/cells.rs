@@ -2,6 +2,8 @@
 
 /// Spreadsheets keep this many significant digits of a number.
 const KEPT_DIGITS: usize = 15;
+/// The columns that hold numbers.
+const NUMBERS: [&str; 7] = ["sequence", "amount", "free", "escrowed", "size", "price", "balance"];
 
 /// What spreadsheets read as a month, a day or a truth value, in English, German, French, Spanish,
 /// Italian, Portuguese and Dutch. They take a word's beginning too.
@@ -78,12 +80,17 @@ pub fn same(column: &str, written: &str, found: &str) -> bool {
     is_as_written
         || match column {
             "time" | "as_of" => time(written).is_some_and(|it| time(bare) == Some(it)),
-            "sequence" | "amount" | "free" | "escrowed" | "size" | "price" | "balance" => {
+            _ if NUMBERS.contains(&column) => {
                 value(written).is_some_and(|it| value(bare) == Some(it))
             }
             "account" | "signed_by" => written.eq_ignore_ascii_case(bare),
             _ => false,
         }
+}
+
+/// The same for a number that has a comma in place of its point.
+pub fn same_with_comma(column: &str, written: &str, found: &str) -> bool {
+    NUMBERS.contains(&column) && same(column, written, &found.replace(',', "."))
 }
 
 #[cfg(test)]

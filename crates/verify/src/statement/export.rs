@@ -11,15 +11,15 @@ use std::sync::Arc;
 const COLUMNS: [&str; 5] = ["as_of", "asset", "account", "balance", "certificate"];
 
 pub fn has_header(csv: &[u8]) -> bool {
-    verify::header(csv, &COLUMNS).is_ok_and(|(names, _)| verify::place(&names, "as_of").is_some())
+    verify::table(csv, &COLUMNS).is_ok_and(|table| verify::place(&table.names, "as_of").is_some())
 }
 
 fn read(csv: &[u8]) -> Result<Vec<Line>, StatementError> {
-    let (header, records) = verify::header(csv, &COLUMNS)?;
-    let places = COLUMNS.map(|name| verify::place(&header, name));
+    let table = verify::table(csv, &COLUMNS)?;
+    let places = COLUMNS.map(|name| verify::place(&table.names, name));
     match places.iter().position(Option::is_none) {
         Some(column) => Err(StatementError::MissingColumn(COLUMNS[column])),
-        None => verify::lines(records, &places),
+        None => verify::lines(table, &places),
     }
 }
 

@@ -12,7 +12,7 @@ pub enum StatementError {
     #[error("it is not UTF-8 CSV; save it as \"CSV UTF-8\": {0}")]
     Unreadable(#[from] csv::Error),
     #[error(
-        "it is not JSON, and no row near the top has a statement's column names, separated by commas (not semicolons or tabs)"
+        "it is not JSON, and no row near the top has a statement's column names, separated by commas, semicolons or tabs"
     )]
     NoHeader,
     #[error("the column {0:?} is missing")]
@@ -44,6 +44,15 @@ pub(super) struct Line {
     pub number: u64,
     /// The certificate's is the last.
     pub cells: Vec<String>,
+    /// A spreadsheet saves with semicolons where its numbers have a decimal comma.
+    has_decimal_comma: bool,
+}
+
+/// A file's row of column names, and the rows below it.
+pub(super) struct Table<'a> {
+    pub names: csv::StringRecord,
+    records: csv::StringRecordsIntoIter<&'a [u8]>,
+    separator: u8,
 }
 
 impl Line {
@@ -59,7 +68,10 @@ impl Line {
     ) -> Result<(), StatementError> {
         for ((column, certified), found) in columns.iter().zip(certified).zip(&self.cells) {
             // Formats 2 and 3 wrote control characters as they are.
-            let says = |written: &str| cells::same(column, written, found);
+            let says = |written: &str| {
+                cells::same(column, written, found)
+                    || self.has_decimal_comma && cells::same_with_comma(column, written, found)
+            };
             if !says(certified) && !says(&cells::printable(certified)) {
                 let [certified, found] =
                     [*certified, found].map(|cell| cell.chars().take(80).collect());
@@ -83,22 +95,22 @@ pub(super) fn place(header: &csv::StringRecord, name: &str) -> Option<usize> {
     header.iter().position(|cell| cell.eq_ignore_ascii_case(name))
 }
 
-/// The row of column names, and the rows below it.
-pub(super) fn header<'a>(
-    bytes: &'a [u8],
-    columns: &[&str],
-) -> Result<(csv::StringRecord, csv::StringRecordsIntoIter<&'a [u8]>), StatementError> {
-    let mut records = csv::ReaderBuilder::new()
-        .has_headers(false)
-        .flexible(true)
-        .trim(csv::Trim::All)
-        .from_reader(bytes)
-        .into_records();
-    for _ in 0..=MOST_TITLE_ROWS {
-        let record = records.next().ok_or(StatementError::NoHeader)??;
-        if columns.iter().filter(|name| place(&record, name).is_some()).count() > columns.len() / 2
-        {
-            return Ok((record, records));
+/// The table that has most of `columns`, with whichever separator it was saved.
+pub(super) fn table<'a>(bytes: &'a [u8], columns: &[&str]) -> Result<Table<'a>, StatementError> {
+    for separator in *b",;\t" {
+        let mut records = csv::ReaderBuilder::new()
+            .delimiter(separator)
+            .has_headers(false)
+            .flexible(true)
+            .trim(csv::Trim::All)
+            .from_reader(bytes)
+            .into_records();
+        for _ in 0..=MOST_TITLE_ROWS {
+            let Some(names) = records.next().transpose()? else { break };
+            let found = columns.iter().filter(|name| place(&names, name).is_some()).count();
+            if found > columns.len() / 2 {
+                return Ok(Table { names, records, separator });
+            }
         }
     }
     Err(StatementError::NoHeader)
@@ -106,19 +118,19 @@ pub(super) fn header<'a>(
 
 /// Whether `bytes` start as a statement does.
 pub(crate) fn has_header(bytes: &[u8]) -> bool {
-    header(bytes, &COLUMNS).is_ok()
+    table(bytes, &COLUMNS).is_ok()
 }
 
 /// The rows below the header, less blank ones.
 fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
-    let (header, records) = header(bytes, &COLUMNS)?;
-    let places = COLUMNS.map(|name| place(&header, name));
+    let table = table(bytes, &COLUMNS)?;
+    let places = COLUMNS.map(|name| place(&table.names, name));
     let is_first = places[ADDED].iter().all(Option::is_none);
     let is_needed = |column: &usize| !is_first || !ADDED.contains(column);
     if let Some(column) = (0..COLUMNS.len()).filter(is_needed).find(|n| places[*n].is_none()) {
         return Err(StatementError::MissingColumn(COLUMNS[column]));
     }
-    let lines = lines(records, &places)?;
+    let lines = lines(table, &places)?;
     let layout = match lines.iter().any(|line| line.cells[NOTE].starts_with(IN_DOUBT)) {
         _ if is_first => Layout::First,
         true => Layout::Current,
@@ -129,7 +141,7 @@ fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
 
 /// The cells at `places` of each row that is not blank.
 pub(super) fn lines(
-    records: csv::StringRecordsIntoIter<&[u8]>,
+    Table { records, separator, .. }: Table,
     places: &[Option<usize>],
 ) -> Result<Vec<Line>, StatementError> {
     let mut lines = Vec::new();
@@ -137,7 +149,8 @@ pub(super) fn lines(
         let record = record?;
         let cell = |at: &Option<usize>| at.and_then(|at| record.get(at)).unwrap_or("").to_owned();
         let cells = places.iter().map(cell).collect();
-        let line = Line { number: record.position().map_or(0, csv::Position::line), cells };
+        let number = record.position().map_or(0, csv::Position::line);
+        let line = Line { number, cells, has_decimal_comma: separator == b';' };
         if record.iter().enumerate().any(|(n, cell)| !cell.is_empty() && !places.contains(&Some(n)))
         {
             return Err(StatementError::ExtraColumn(line.number));
