@@ -32,8 +32,12 @@ fn order_calls() -> Routes {
     ]
 }
 
+/// HAProxy's default check asks with OPTIONS, and would take a preflight's answer for a yes.
 fn probes() -> Routes {
-    vec![("/health", get(peer::health), &[]), ("/ready", get(peer::ready), &[])]
+    vec![
+        ("/health", get(peer::health).options(peer::health), &[]),
+        ("/ready", get(peer::ready).options(peer::ready), &[]),
+    ]
 }
 
 /// What only the operator should see.

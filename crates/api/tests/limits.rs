@@ -89,6 +89,16 @@ fn assert_refused(answer: &str, status: u16, code: &str) {
 }
 
 #[test]
+fn a_load_balancer_that_asks_with_options_gets_the_same_answer() {
+    let server = Server::start(Limits::default());
+    let check = || answer(server.send("OPTIONS /ready HTTP/1.0\r\n\r\n"));
+    server.is_ready.store(true, Relaxed);
+    assert!(check().starts_with("HTTP/1.0 200 "));
+    server.is_ready.store(false, Relaxed);
+    assert!(check().starts_with("HTTP/1.0 503 "));
+}
+
+#[test]
 fn a_caller_is_not_told_ready_on_a_word_from_before_its_call() {
     let server = Server::start(Limits::default());
     server.is_ready.store(true, Relaxed);
