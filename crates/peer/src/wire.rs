@@ -165,6 +165,8 @@ pub struct DiskReport {
     pub keeps_from: Height,
     /// Whether it has fetched history since it started.
     pub has_fetched: bool,
+    /// It lacks what lies below this height on purpose.
+    pub pruned_below: Height,
 }
 
 /// The messages of an untrusted frame.

@@ -24,6 +24,9 @@ pub struct MemoryDisk {
     history_synced: Height,
     /// History below this height was deleted on purpose.
     pub trimmed_below: Height,
+    /// Whether it wants that back.
+    pub is_retention_raised: bool,
+    written_off_below: Height,
     /// As [`Holdings::is_nearly_full`].
     pub is_nearly_full: bool,
     pub is_packing: bool,
@@ -104,19 +107,24 @@ impl MemoryDisk {
             }
             DiskOp::ReadHistoryDown { .. } => return Some(read_down(&self.history, op)),
             DiskOp::MendHistory { .. } | DiskOp::FindGaps { .. } => {
-                return Some(mend(
-                    &mut self.history,
-                    (self.trimmed_below.max(1), self.is_nearly_full, self.is_packing),
-                    op,
-                ));
+                let wanted_from = if self.is_retention_raised { 1 } else { self.trimmed_below };
+                let notes = Holdings {
+                    is_nearly_full: self.is_nearly_full,
+                    is_packing: self.is_packing,
+                    pruned_below: self.trimmed_below,
+                    written_off_below: self.written_off_below,
+                    ..Holdings::default()
+                };
+                return Some(mend(&mut self.history, (wanted_from.max(1), notes), op));
             }
+            DiskOp::WriteOff(first) => self.written_off_below = first,
             DiskOp::Chronicle(op) if matches!(*op, DiskOp::ReadHistoryDown { .. }) => {
                 let both = (&self.chronicle, &self.history);
                 return Some(chronicle::read_down(both, |it| read_down(it, *op.clone())));
             }
             DiskOp::Chronicle(op) => {
                 return Some(DiskReply::Chronicle(
-                    mend(&mut self.chronicle, (1, false, false), *op).into(),
+                    mend(&mut self.chronicle, (1, Holdings::default()), *op).into(),
                 ));
             }
         }
@@ -197,7 +205,7 @@ fn read_down(kept: &BTreeMap<Height, Bytes>, op: DiskOp) -> DiskReply {
 
 fn mend(
     kept: &mut BTreeMap<Height, Bytes>,
-    (wanted_from, is_nearly_full, is_packing): (Height, bool, bool),
+    (wanted_from, notes): (Height, Holdings),
     op: DiskOp,
 ) -> DiskReply {
     match op {
@@ -207,11 +215,8 @@ fn mend(
         }
         DiskOp::FindGaps { end } => {
             let held = kept.keys().map(|&height| height..height + 1);
-            DiskReply::Gaps(Holdings {
-                is_nearly_full,
-                is_packing,
-                ..Holdings::new(held, wanted_from..end)
-            })
+            let Holdings { first, gaps, unwanted, .. } = Holdings::new(held, wanted_from..end);
+            DiskReply::Gaps(Holdings { first, gaps, unwanted, ..notes })
         }
         _ => unreachable!("{op:?}"),
     }

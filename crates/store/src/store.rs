@@ -382,6 +382,7 @@ fn run_history(
                 DiskOp::MendHistory { .. } | DiskOp::FindGaps { .. } => {
                     notify(Ok(mend(&mut history, op)?))
                 }
+                DiskOp::WriteOff(first) => history.write_off(first),
                 DiskOp::ReadHistory { .. } | DiskOp::ReadHistoryDown { .. } => reader.send(op),
                 DiskOp::IndexHistory { .. } => _ = index.offer(op),
                 DiskOp::ReadMentions { token, .. } => {

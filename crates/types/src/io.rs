@@ -121,6 +121,8 @@ pub enum DiskOp {
     MendHistory { first: Height, packs: Vec<Pack> },
     /// Makes what was mended durable, and looks for gaps below `end`; then [`DiskReply::Gaps`].
     FindGaps { end: Height },
+    /// Remembers that the whole group has pruned its history below this height (K5).
+    WriteOff(Height),
     /// A `ReadHistoryDown`, `MendHistory` or `FindGaps` for the chronicle, whose entries are the
     /// encoded headers of all commits (K11); then [`DiskReply::Chronicle`]. A read that finds nothing
     /// there takes the headers from history.
@@ -253,6 +255,10 @@ pub struct Holdings {
     pub is_nearly_full: bool,
     /// Whether it may have room for more, once the files that it has fetched are packed.
     pub is_packing: bool,
+    /// Below this height it has deleted history on purpose, perhaps under a smaller retention.
+    pub pruned_below: Height,
+    /// As it was last told by [`DiskOp::WriteOff`].
+    pub written_off_below: Height,
 }
 
 impl Holdings {

@@ -1,9 +1,10 @@
 //! How this member's disk is doing, and which members are short of space (K6).
 
 use crate::admission::quota::is_protective;
+use crate::history::repair::Repair;
 use crate::wire::DiskReport;
 use harbourline_types::io::Space;
-use harbourline_types::{Height, Input, Micros, SEATS, Seat};
+use harbourline_types::{Input, Micros, SEATS, Seat};
 use std::collections::VecDeque;
 
 /// A sync that takes this long is more than a group waits for a slot holder.
@@ -92,14 +93,15 @@ impl DiskHealth {
     }
 
     /// This member's report, if it is news.
-    pub fn news(&mut self, me: Seat, keeps_from: Height, has_fetched: bool) -> Option<DiskReport> {
+    pub fn news(&mut self, me: Seat, repair: &Repair) -> Option<DiskReport> {
         let last = &mut self.reports[me.index()];
         let is_sluggish = self.sync_time >= if last.is_sluggish { SLOW / 4 } else { SLOW / 2 };
         let report = DiskReport {
             is_short: self.space.is_some_and(|s| s.is_short),
             is_sluggish,
-            keeps_from,
-            has_fetched,
+            keeps_from: repair.pass.keeps_from(),
+            has_fetched: repair.has_fetched(),
+            pruned_below: repair.pass.pruned_below(),
         };
         (std::mem::replace(last, report) != report).then_some(report)
     }
@@ -141,8 +143,8 @@ mod tests {
         let (mut disk, me) = (DiskHealth::default(), Seat(0));
         disk.sync_asked(0);
         disk.synced(200_000);
-        let report = disk.news(me, 0, false).unwrap();
-        assert!(report.is_sluggish && disk.news(me, 0, false).is_none());
+        let report = disk.news(me, &Repair::new(Seat(0))).unwrap();
+        assert!(report.is_sluggish && disk.news(me, &Repair::new(Seat(0))).is_none());
         let slow_after = [1, 2].map(|other| {
             disk.reports[other] = report;
             disk.is_slow(me, 200_000)

@@ -62,9 +62,18 @@ fn replace_after(net: &mut Net, earlier: &[PeerId], peer: PeerId) {
 }
 
 fn start_empty(net: &mut Net, setup: Setup) {
+    net.disks[setup.id.index()] = MemoryDisk::default();
+    start(net, setup);
+}
+
+fn restart(net: &mut Net, peer: PeerId) {
+    start(net, net.setup(peer, &frequent_checkpoints()));
+}
+
+fn start(net: &mut Net, setup: Setup) {
     let peer = setup.id;
-    net.disks[peer.index()] = MemoryDisk::default();
-    net.peers[peer.index()] = Peer::open(setup, Default::default(), net.now()).unwrap();
+    let disk = net.disks[peer.index()].recover();
+    net.peers[peer.index()] = Peer::open(setup, disk, net.now()).unwrap();
     for other in MEMBERS.into_iter().filter(|other| *other != peer) {
         net.tell(peer, Event::LinkUp(other));
         net.tell(other, Event::LinkUp(peer));
@@ -603,6 +612,29 @@ fn what_all_have_pruned_is_not_missed_by_a_newcomer_whose_retention_is_nearly_us
     await_ready(&mut net, MEMBER);
     let history = status(&net, MEMBER).history;
     assert_eq!((history.first_height, history.missing_commits), (50, 0));
+}
+
+#[test]
+fn what_all_have_pruned_is_neither_missed_nor_awaited_once_the_retention_is_raised() {
+    let mut net = with_a_past();
+    prune(&mut net, &MEMBERS, 50);
+    for (turn, peer) in MEMBERS.into_iter().enumerate() {
+        // Some get their room on a new disk.
+        if turn % 2 == 0 {
+            wipe(&mut net, peer);
+        } else {
+            net.disks[peer.index()].is_retention_raised = true;
+            restart(&mut net, peer);
+        }
+        await_ready(&mut net, peer);
+        let history = status(&net, peer).history;
+        assert_eq!((history.first_height, history.missing_commits), (50, 0), "{peer}");
+    }
+    net.silent.insert(MEMBERS[3]);
+    for peer in &MEMBERS[..3] {
+        restart(&mut net, *peer);
+        await_ready(&mut net, *peer);
+    }
 }
 
 #[test]

@@ -63,6 +63,9 @@ pub struct History {
     mended: Mended,
     /// What lies below this height was deleted on purpose. It is 1 once that is wanted back.
     trimmed_below: Height,
+    /// As in [`Holdings`].
+    pruned_below: Height,
+    written_off_below: Height,
 }
 
 /// What has come for a gap and is not yet in a file, from the top down.
@@ -113,6 +116,7 @@ impl History {
         let (catalog, mended) = (Shared::new(catalog), Mended::default());
         let (open, surplus) = Default::default();
         let trimmed_below = pruned::below(&directory, retention)?;
+        let [pruned_below, written_off_below] = pruned::marks(&directory)?;
         let mut history = History {
             directory,
             archive,
@@ -122,6 +126,8 @@ impl History {
             surplus,
             mended,
             trimmed_below,
+            pruned_below,
+            written_off_below,
         };
         // The disk may be full, so room is made before anything is written.
         history.trim();
@@ -236,7 +242,22 @@ impl History {
         let mut catalog = self.catalog.lock();
         let held = catalog.stretches();
         let unread_from = catalog.unreadable.iter().map(|file| file.heights.start).min();
-        Ok(Holdings { unread_from, is_nearly_full, is_packing, ..Holdings::new(held, wanted) })
+        Ok(Holdings {
+            unread_from,
+            is_nearly_full,
+            is_packing,
+            pruned_below: self.pruned_below.max(self.trimmed_below),
+            written_off_below: self.written_off_below,
+            ..Holdings::new(held, wanted)
+        })
+    }
+
+    /// Remembers that no member keeps anything below `first`.
+    pub fn write_off(&mut self, first: Height) {
+        self.written_off_below = first;
+        if let Err(error) = pruned::write_off(&self.directory, first) {
+            tracing::warn!(%error, "could not note how much history the group has deleted");
+        }
     }
 
     /// Makes all commits so far durable.
@@ -358,7 +379,7 @@ impl History {
 
     /// Wants back what the retention has deleted, since that has counted a file which was not ours.
     fn forget_trimming(&mut self) {
-        self.trimmed_below = 0;
+        (self.trimmed_below, self.pruned_below) = (0, 0);
         if let Err(error) = pruned::forget(&self.directory) {
             tracing::warn!(%error, "could not delete the note of how much history has been deleted");
         }

@@ -614,6 +614,20 @@ fn what_was_pruned_is_not_wanted_after_a_restart_unless_the_retention_has_grown(
 }
 
 #[test]
+fn what_was_pruned_and_written_off_is_known_under_any_later_retention() {
+    let directory = tempdir().unwrap();
+    write_files(directory.path(), &[1..11, 11..31, 31..32]);
+    History::open(directory.path(), Some(25 * SIZE as u64)).unwrap();
+    let notes = |history: &mut History| {
+        history.holdings(32).map(|it| (it.pruned_below, it.written_off_below)).unwrap()
+    };
+    let mut raised = History::open(directory.path(), None).unwrap();
+    assert_eq!(notes(&mut raised), (11, 0));
+    raised.write_off(11);
+    assert_eq!(notes(&mut History::open(directory.path(), None).unwrap()), (11, 11));
+}
+
+#[test]
 fn a_new_retention_keeps_the_newer_part_of_a_file_that_is_too_large_for_it() {
     let directory = tempdir().unwrap();
     let data = directory.path();

@@ -98,6 +98,8 @@ pub struct Pass {
     denials: [Denials; SEATS],
     /// Those that a member gave before it last came back.
     unconfirmed: [Denials; SEATS],
+    /// The height below which each other member says that it has pruned.
+    pub pruned_by: [Height; SEATS],
     /// The largest pack that each member has offered.
     offered: [u64; SEATS],
     token: u64,
@@ -139,6 +141,7 @@ impl Pass {
             paces: Default::default(),
             denials: Default::default(),
             unconfirmed: Default::default(),
+            pruned_by: [0; SEATS],
             offered: [0; SEATS],
             token: 0,
             polled_at: 0,
@@ -173,7 +176,33 @@ impl Pass {
 
     /// Whether the member in `seat` may have something that this one lacks.
     pub fn awaits(&self, seat: Seat) -> bool {
-        self.is_source(seat) && self.gaps().any(|gap| !self.denials[seat.index()].cover(gap))
+        self.is_source(seat) && self.missed().any(|gap| !self.denials[seat.index()].cover(gap))
+    }
+
+    /// The gaps but for what the whole group has pruned. That is still asked for, but not waited for.
+    fn missed(&self) -> impl Iterator<Item = &Range<Height>> {
+        self.gaps().filter(|gap| gap.end > self.holdings.written_off_below)
+    }
+
+    /// As [`crate::wire::DiskReport::pruned_below`].
+    pub fn pruned_below(&self) -> Height {
+        self.holdings.pruned_below.max(self.holdings.written_off_below)
+    }
+
+    /// Writes off all below its first commit, if every member has denied that, and it is gone on
+    /// purpose. One member's word for that could hide a loss, and so could the others' after this one
+    /// has lost a file.
+    fn write_off(&mut self, cx: &mut Context) {
+        let first = self.first();
+        let Some(gap) = self.missed().find(|gap| gap.end == first) else { return };
+        let is_denied = |seat: Seat| !self.is_source(seat) || self.denials[seat.index()].cover(gap);
+        let witnesses = self.pruned_by.iter().filter(|below| **below >= first).count();
+        let is_meant = self.pruned_below() >= first || witnesses >= 2 && self.damaged_files == 0;
+        if is_meant && Seat::ALL.into_iter().all(is_denied) {
+            tracing::info!(first, "every member has pruned the history below this height");
+            self.holdings.written_off_below = first;
+            cx.disk(DiskOp::WriteOff(first));
+        }
     }
 
     fn awaits_any(&self) -> bool {
@@ -212,7 +241,7 @@ impl Pass {
     pub fn status(&self) -> HistoryStatus {
         let unlisted_to = self.holdings.unwanted.last().map_or(0, |hole| hole.end);
         let is_pruned = self.holdings.is_nearly_full && !self.awaits_any();
-        let gaps = || self.gaps().filter(move |gap| !(is_pruned && gap.end <= self.first()));
+        let gaps = || self.missed().filter(move |gap| !(is_pruned && gap.end <= self.first()));
         HistoryStatus {
             first_height: self.first().max(unlisted_to),
             missing_commits: gaps().map(|gap| gap.end - gap.start).sum(),
@@ -252,7 +281,7 @@ impl Pass {
     }
 
     pub fn trimmed(&mut self, first: Height) {
-        self.holdings.first = Some(first);
+        (self.holdings.first, self.holdings.pruned_below) = (Some(first), first);
     }
 
     /// It keeps clear of the reserve, so that fetching never makes the member short.
@@ -332,6 +361,7 @@ impl Pass {
         let written = std::mem::take(&mut self.unsurveyed);
         self.room = self.room.map(|room| room.saturating_sub(written));
         if is_last || self.holdings.gaps.is_empty() {
+            self.write_off(cx);
             let HistoryStatus { missing_commits, missing, .. } = self.status();
             if missing_commits > 0 && !self.is_settled && self.shelf == Shelf::History {
                 tracing::warn!(?missing, "some of the group's history could not be fetched");
