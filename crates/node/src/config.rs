@@ -164,9 +164,12 @@ impl Config {
         let read = || toml::from_str::<Config>(&fs::read_to_string(path)?)?.checked();
         let mut config = read().with_context(|| format!("config file {}", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
-        let always = [&mut config.genesis, &mut config.key, &mut config.data_dir];
-        for path in always.into_iter().chain(&mut config.history_archive).chain(&mut config.asset) {
+        let own = [&mut config.key, &mut config.data_dir];
+        for path in own.into_iter().chain(&mut config.history_archive) {
             *path = base.join(&path);
+        }
+        for path in [&mut config.genesis].into_iter().chain(&mut config.asset) {
+            *path = find_shared(base, path);
         }
         Ok(config)
     }
@@ -204,6 +207,13 @@ impl Config {
         }
         Ok(text)
     }
+}
+
+/// A firm's peers share the network's files in one folder, but a peer that is installed by itself has
+/// copies beside its config. A wrong one is refused, since it would not hold this peer's key or disk.
+fn find_shared(base: &Path, named: &Path) -> PathBuf {
+    let (path, beside) = (base.join(named), named.file_name().map(|name| base.join(name)));
+    beside.filter(|beside| named.is_relative() && !path.exists() && beside.exists()).unwrap_or(path)
 }
 
 fn line(key: &str, value: &Value, default: Option<&Value>) -> String {
