@@ -6,6 +6,7 @@ mod filling;
 mod gateway;
 mod growing;
 mod handing_over;
+mod moving;
 mod privacy;
 mod proxying;
 mod released;
@@ -254,6 +255,19 @@ fn a_peer_starts_in_a_folder_that_has_another_path_as_under_a_containers_mount()
     network.root = moved;
     network.start_all();
     network.trade("fill.json");
+}
+
+#[test]
+fn a_peer_starts_with_all_its_files_in_one_folder_as_the_systemd_unit_has_them() {
+    let mut network = Network::found(17931);
+    fs::create_dir_all(network.path("etc/harbourline")).unwrap();
+    for file in ["BTC-0/node.toml", "BTC-0/peer.key", "genesis.json", "opening.bin"] {
+        let name = file.rsplit('/').next().unwrap();
+        fs::copy(network.path(file), network.path("etc/harbourline").join(name)).unwrap();
+    }
+    network.start("etc/harbourline", "true");
+    founders().skip(1).for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
 }
 
 #[test]

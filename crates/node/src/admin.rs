@@ -1,11 +1,11 @@
 //! Admin calls. They go over a Unix socket in the data directory, so only the peer's own user on
 //! its own machine can make them. A call is one line of JSON each way.
 
-use crate::Handle;
+use crate::handle::{Handle, Message};
 pub use crate::net::greeting::operator_greeting;
 use anyhow::{Context, Result, anyhow};
 use harbourline_peer::sampling::Sighting;
-use harbourline_types::{NetworkId, PeerId, io::Lie};
+use harbourline_types::{Member, NetworkId, PeerId, io::Lie};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -112,6 +112,7 @@ enum Call {
     Status,
     Sightings,
     Inject(Fault),
+    Seek(PeerId, Member),
 }
 
 /// The status of the peer that runs on `data_dir`.
@@ -132,6 +133,11 @@ pub fn sightings(data_dir: &Path) -> Result<Vec<Sighting>> {
 /// Injects a fault into the peer that runs on `data_dir`.
 pub fn inject(data_dir: &Path, fault: Fault) -> Result<()> {
     call(data_dir, &Call::Inject(fault))
+}
+
+/// Has the peer that runs on `data_dir` also dial `seat` where it is `moving`, until it restarts.
+pub fn seek(data_dir: &Path, seat: PeerId, moving: Member) -> Result<()> {
+    call(data_dir, &Call::Seek(seat, moving))
 }
 
 fn call<T: DeserializeOwned>(data_dir: &Path, call: &Call) -> Result<T> {
@@ -169,6 +175,10 @@ fn answer(stream: &UnixStream, handle: &Handle) -> io::Result<()> {
         Ok(Call::Status) => write_line(stream, &handle.status().map_err(text)),
         Ok(Call::Sightings) => write_line(stream, &handle.sightings().map_err(text)),
         Ok(Call::Inject(fault)) => write_line(stream, &handle.inject(fault).map_err(text)),
+        Ok(Call::Seek(seat, moving)) => {
+            handle.send(Message::Seek(seat, moving));
+            write_line(stream, &Ok::<(), String>(()))
+        }
         Err(error) => write_line(stream, &Err::<(), _>(error.to_string())),
     }
 }

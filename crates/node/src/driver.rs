@@ -252,6 +252,7 @@ impl Driver {
                 }
                 Message::Sightings(answer) => drop(answer.send(self.sightings())),
                 Message::Inject(fault, answer) => drop(answer.send(self.inject(fault))),
+                Message::Seek(seat, moving) => self.net.seek(seat, moving),
                 Message::Stage(time) => self.peer.stage_upgrade(time),
                 Message::LeftBehind(_) if self.peer.is_exporting() => {}
                 Message::LeftBehind(export) => self.export = Some(export),

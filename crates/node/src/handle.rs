@@ -20,6 +20,8 @@ pub(crate) enum Message {
     Counted(bool),
     Sightings(Sender<Vec<Sighting>>),
     Inject(Fault, Sender<Result<()>>),
+    /// The operator has approved this seat's move.
+    Seek(harbourline_types::PeerId, harbourline_types::Member),
     /// The time that is staged for the next format.
     Stage(Option<harbourline_types::Millis>),
     /// The group has upgraded, by this export if the mates still have it.

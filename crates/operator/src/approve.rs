@@ -6,7 +6,7 @@ use crate::{check, files, remote};
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_console::eprintln;
 use harbourline_link::keyfile;
-use harbourline_node::{Config, parse_seat, seat_name};
+use harbourline_node::{Config, admin, parse_seat, seat_name};
 use harbourline_peer::Status;
 use harbourline_types::{
     Candidate, Candidates, ClientMessage, Consent, Member, PeerId, QUORUM, Seat, SecretKey, limits,
@@ -55,12 +55,16 @@ pub struct Args {
 
 pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String> {
     let (mut own, descriptor) =
-        (OwnPeer::open(&target.own.config)?, Descriptor::load(&descriptor)?);
+        (OwnPeer::reach(&target.own.config)?, Descriptor::load(&descriptor)?);
     let (seat, member) = (own.fellow(&target.seat)?, descriptor.member());
     let (name, asset) = (own.name(seat.seat()), &descriptor.asset);
     let group = own.network.genesis.find_asset(asset)?.0;
     ensure!(group == seat.group(), "the descriptor is for {asset}, not {name}");
     let is_seated = |own: &OwnPeer| *own.network.member(seat) == member;
+    if own.network.member(seat).key == member.key && !is_seated(&own) {
+        own.follow_move(seat, &member)?;
+    }
+    own.check_works()?;
     while !is_seated(&own) {
         own.check_candidate(seat, &member)?;
         let absence = own.probe(seat, &member).err();
@@ -168,7 +172,8 @@ pub struct OwnPeer {
     pub id: PeerId,
     pub key: SecretKey,
     pub status: Status,
-    address: String,
+    pub address: String,
+    data_dir: PathBuf,
     candidates: Candidates,
     candidates_wait_ms: Vec<u64>,
     is_unheard: bool,
@@ -176,6 +181,12 @@ pub struct OwnPeer {
 
 impl OwnPeer {
     fn open(config: &Path) -> Result<OwnPeer> {
+        let own = OwnPeer::reach(config)?;
+        own.check_works()?;
+        Ok(own)
+    }
+
+    fn reach(config: &Path) -> Result<OwnPeer> {
         let config = Config::load(config)?;
         let (network, key) = (Network::load(&config)?, keyfile::load(&config.key)?);
         let id = config.find_seat(&network.genesis, key.public())?;
@@ -190,18 +201,48 @@ impl OwnPeer {
             id,
             key,
             address,
+            data_dir: config.data_dir,
             candidates,
             candidates_wait_ms,
             is_unheard,
             status,
         };
         own.ask(Vec::new())?;
-        // It need not be ready. It may be waiting for the history of the very member that is to go.
+        Ok(own)
+    }
+
+    /// It need not be ready. It may be waiting for the history of the very member that is to go.
+    fn check_works(&self) -> Result<()> {
         ensure!(
-            own.status.working || !own.is_seated(),
+            self.status.working || !self.is_seated(),
             "your peer is catching up; try again later"
         );
-        Ok(own)
+        Ok(())
+    }
+
+    /// Tells the peer where `seat` has moved, since the group may need that link to approve anything.
+    fn follow_move(&mut self, seat: PeerId, moved: &Member) -> Result<()> {
+        if !self.status.linked.contains(&seat.seat().0) && seat != self.id {
+            if let Err(error) = admin::seek(&self.data_dir, seat, moved.clone()) {
+                eprintln!("warning: your peer was not told the new address: {error:#}");
+            }
+            return self.wait_until(|own| own.status.working);
+        }
+        let has_moved = |other: &PeerId| {
+            self.status.linked.contains(&other.seat().0)
+                && self.network.ask(&self.network.member(*other).address, PROBE_TIMEOUT).is_err()
+        };
+        let seats = Seat::ALL.into_iter().map(|it| PeerId::new(seat.group(), it));
+        let mut others = seats.filter(|it| *it != seat && *it != self.id);
+        let Some(other) = others.find(has_moved) else { return Ok(()) };
+        let report = self.network.ask(&moved.address, PROBE_TIMEOUT);
+        ensure!(
+            !report.is_ok_and(|it| !it.status.linked.contains(&other.seat().0)),
+            "{} and {} have both moved, and must approve each other first, so that their peers meet",
+            self.name(seat.seat()),
+            self.name(other.seat())
+        );
+        Ok(())
     }
 
     /// Sends `messages`, and learns the peer's status.

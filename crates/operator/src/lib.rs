@@ -2,6 +2,7 @@
 
 mod approve;
 mod asset;
+mod auditors;
 mod balances;
 mod cancel_delay;
 mod check;

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use harbourline_types::FENCED;
 use harbourline_types::MarketState::{Delisted, Halted, Open, Unlisted};
 use harbourline_types::{
-    Listing, MAX_LISTINGS, MarketChange, MarketId, MarketState, MarketTerms, Measure, Millis, Pair,
-    QUORUM,
+    GroupId, Listing, MAX_LISTINGS, MarketChange, MarketId, MarketState, MarketTerms, Measure,
+    Millis, Pair, QUORUM, Query, Reading,
 };
 
 #[derive(clap::Subcommand)]
@@ -100,15 +100,16 @@ fn open(OpenArgs { named, size_step, price_step, cancel_delay_ms }: OpenArgs) ->
 fn change(Named { market: name, own }: Named, change: MarketChange) -> Result<String> {
     let mut own = own.open()?;
     let genesis = own.network.genesis.clone();
-    let found = genesis.find_market(&name).map(|(id, _)| id);
-    let is_live = found.as_ref().is_ok_and(|id| genesis.market_state(*id) != Delisted);
     let has_name = |id: &MarketId| {
         genesis.market_name(*id).is_some_and(|it| it.to_uppercase() == name.to_uppercase())
     };
+    own.hear_of_successors(has_name)?;
+    let found = genesis.find_market(&name).map(|(id, _)| id);
+    let is_live = found.as_ref().is_ok_and(|id| genesis.market_state(*id) != Delisted);
     let market = own.unopened_markets().find(has_name).filter(|_| !is_live).map_or(found, Ok)?;
     own.check_holds_half(&name, genesis.pair(market))?;
     let told = own.move_market(market, change)?;
-    // A peer that lags may hear of a successor only as it waits for this motion.
+    // A successor may have opened meanwhile.
     let is_successor = |id: &MarketId| *id != market && genesis.market_state(*id) != Delisted;
     match genesis.find_market(&name).ok().map(|(id, _)| id).filter(is_successor) {
         None => Ok(told),
@@ -120,6 +121,30 @@ fn change(Named { market: name, own }: Named, change: MarketChange) -> Result<St
 }
 
 impl OwnPeer {
+    /// Waits until the peer knows of each market that `has_name`, and that both groups have opened by
+    /// now. It may lag behind its group, and that behind the other's word.
+    fn hear_of_successors(&mut self, has_name: impl Fn(&MarketId) -> bool) -> Result<()> {
+        let (genesis, ours) = (self.network.genesis.clone(), self.id.group());
+        let opened_by = |own: &OwnPeer, group: GroupId| {
+            let Some(Reading::Listings(all)) = own.read(group, Query::Listings) else {
+                return Vec::new();
+            };
+            let is_opened = |it: &Listing| {
+                let is_base = genesis.market(it.market).is_some_and(|pair| pair.base == group);
+                matches!(if is_base { it.base } else { it.quote }, Open | Halted)
+            };
+            all.into_iter().filter(is_opened).map(|it| it.market).filter(&has_name).collect()
+        };
+        for market in opened_by(self, ours) {
+            let partner = genesis.pair(market).partner_of(ours).unwrap_or(ours);
+            let is_known = |own: &OwnPeer| !own.decisions(market).contains(&Unlisted);
+            if !is_known(self) && opened_by(self, partner).contains(&market) {
+                self.wait_until(is_known)?;
+            }
+        }
+        Ok(())
+    }
+
     fn check_holds_half(&self, name: &str, pair: Pair) -> Result<()> {
         let (group, genesis) = (self.id.group(), &self.network.genesis);
         let ours = &genesis[group].symbol;

@@ -2,10 +2,11 @@
 
 use crate::descriptor::Descriptor;
 use crate::files::{self, Readers};
+use crate::network::Network;
 use anyhow::{Context, Result, ensure};
 use harbourline_link::keyfile;
 use harbourline_node::{Config, seat_name};
-use harbourline_types::PublicKey;
+use harbourline_types::{Disclosure, GroupId, PublicKey};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -64,14 +65,16 @@ pub struct ConfigArgs {
     /// Let anyone read this asset's accounts and whole commits, once three of its members say so
     #[arg(long)]
     public_accounts: bool,
-    /// A key that may read them, once three members name it; may be repeated
+    /// A key that may read them, once three members name it; may be repeated [default with --seat:
+    /// those that the group has now]
     #[arg(long = "auditor", value_name = "PUBLIC_KEY")]
     auditors: Vec<PublicKey>,
 }
 
 pub fn config(args: ConfigArgs) -> Result<String> {
     let ConfigArgs { dir, genesis: path, asset, seat, http, public_accounts, auditors } = args;
-    let genesis = Config { asset: asset.clone(), ..Config::new(&path, KEY, "data") }.network()?;
+    let as_given = Config { asset: asset.clone(), ..Config::new(&path, KEY, "data") };
+    let genesis = as_given.network()?;
     let key = keyfile::load(&dir.join(KEY))?.public();
     let mut config = Config {
         seat,
@@ -86,10 +89,31 @@ pub fn config(args: ConfigArgs) -> Result<String> {
         let address = Descriptor::load(&dir.join(DESCRIPTOR))?.address;
         config.listen = Some(harbourline_node::listen_address_for(&address)?);
     }
+    let keeps = config.seat.is_some() && !config.public_accounts && config.auditors.is_empty();
+    let kept = if keeps { keep_auditors(&mut config, &as_given, peer.group()) } else { Vec::new() };
     let path = dir.join(CONFIG);
     files::create(&path, config.to_toml()?.as_bytes(), Readers::Anyone)?;
     let (seat, path) = (seat_name(&genesis, peer), path.display());
-    Ok(format!("Wrote {path} for {seat}. Start the peer with: harbourline-node --config {path}"))
+    let wrote =
+        format!("Wrote {path} for {seat}. Start the peer with: harbourline-node --config {path}");
+    Ok([kept, vec![wrote]].concat().join("\n"))
+}
+
+/// Has a new member show accounts to those to whom its group does now, and says who they are.
+fn keep_auditors(config: &mut Config, as_given: &Config, group: GroupId) -> Vec<String> {
+    let found =
+        Network::load(as_given).and_then(|mut it| crate::auditors::in_force(&mut it, group));
+    let Disclosure { is_public, auditors } = found.unwrap_or_else(|why| {
+        harbourline_console::eprintln!(
+            "warning: the group's auditors are not known, so this names none: {why:#}"
+        );
+        Disclosure::default()
+    });
+    let public = is_public.then(|| "It makes accounts public, as its group does.".to_owned());
+    let named = auditors.iter().map(|key| format!("It names its group's auditor {key}."));
+    let kept = public.into_iter().chain(named).collect();
+    (config.public_accounts, config.auditors) = (is_public, auditors);
+    kept
 }
 
 /// Relative if it was given so or lies inside `dir`, so that the folder can be moved or mounted.

@@ -3,7 +3,8 @@
 use crate::approve::{GAP, OwnPeer, TIMEOUT};
 use anyhow::{Result, ensure};
 use harbourline_types::{
-    ActionId, ClientMessage, MAX_MOTIONS, Measure, Millis, Motion, Query, Read, Seat, Tag,
+    ActionId, ClientMessage, GroupId, MAX_MOTIONS, Measure, Millis, Motion, Query, Read, Reading,
+    Seat, Tag,
 };
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,11 @@ impl OwnPeer {
         let id = ActionId { admit_by: 0, group: self.id.group(), tag };
         self.ask(vec![ClientMessage::Read(Read { id, query: Query::Health })])?;
         self.wait_for_other_group(|own| own.group_time() != before)
+    }
+
+    /// A certified answer, unless `group` gives none at once.
+    pub(crate) fn read(&self, group: GroupId, query: Query) -> Option<Reading> {
+        crate::remote::read(&self.network.genesis, &self.address, (group, query), ROUND_TRIP).ok()
     }
 
     pub(crate) fn supporters(&self, measure: &Measure) -> Vec<Seat> {

@@ -4,9 +4,11 @@ use anyhow::{Result, bail};
 use harbourline_link::blocking::Session;
 use harbourline_peer::Status;
 use harbourline_types::{
-    BrokerMessage, ClientMessage, Genesis, Handover, PublicKey, Reason, SecretKey, codec,
+    ActionId, BrokerMessage, ClientMessage, Extract, Genesis, GroupId, Handover, PublicKey, Query,
+    Read, Reading, Reason, SecretKey, Tag, Verifier, codec,
 };
 use serde::Serialize;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 /// How far a peer's clock is ahead of this machine's, give or take.
@@ -62,6 +64,31 @@ pub fn ask_own(
             converse(session, messages).map_err(|why| why.context(Full))
         }
         report => report,
+    }
+}
+
+/// Has the peer at `address` bring a certified answer to `query` from `group`.
+pub fn read(
+    genesis: &Arc<Genesis>,
+    address: &str,
+    (group, query): (GroupId, Query),
+    timeout: Duration,
+) -> Result<Reading> {
+    let mut session = Session::open(address, genesis.id(), timeout)?;
+    let id = ActionId { admit_by: 0, group, tag: Tag(rand::random()) };
+    session.send(&codec::encode(&vec![ClientMessage::Read(Read { id, query })]))?;
+    let mut verifier = Verifier::new(genesis.clone());
+    loop {
+        for message in codec::decode::<Vec<BrokerMessage>>(&session.receive()?)? {
+            let BrokerMessage::Extracts(extracts) = message else { continue };
+            let valid = extracts.iter().filter(|extract| verifier.all_valid([*extract]));
+            for (at, record) in valid.flat_map(Extract::decoded) {
+                if let Some(answer) = record.reading().filter(|it| it.id == id && at.group == group)
+                {
+                    return Ok(answer.reading.clone());
+                }
+            }
+        }
     }
 }
 

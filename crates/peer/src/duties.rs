@@ -16,7 +16,7 @@ const AGAIN: Micros = 1_000_000;
 
 pub struct Duties {
     pub key: SecretKey,
-    disclosure: Disclosure,
+    pub disclosure: Disclosure,
     /// The ledger's revision and this member's readiness when it last looked, and when that was.
     seen: Option<(u64, bool)>,
     looked_at: Micros,

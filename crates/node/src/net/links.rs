@@ -6,7 +6,7 @@
 
 use super::{Id, Network, Role, Stream, Timer};
 use harbourline_link::{address::subscriber, frame, rustls::ClientConnection, tls, wire::Mismatch};
-use harbourline_types::{PeerId, Seat, io::Event};
+use harbourline_types::{Member, PeerId, Seat, io::Event};
 use mio::Waker;
 use std::fmt::Display;
 use std::io;
@@ -75,6 +75,8 @@ pub struct Link {
     pub rested_at: Instant,
     /// Where its last connection came from, or went to.
     pub source: Option<IpAddr>,
+    /// Where the operator says that it has moved, though its group has yet to record that.
+    moving: Option<Member>,
 }
 
 impl Link {
@@ -91,6 +93,7 @@ impl Link {
             mismatch: None,
             rested_at: now,
             source: None,
+            moving: None,
         }
     }
 }
@@ -174,6 +177,16 @@ impl Network {
         }
     }
 
+    /// Has every other dial to `peer` go where it is `moving`. A handover would tell that, but it needs a
+    /// quorum, and two members that have both moved have no other way to find each other.
+    pub fn seek(&mut self, peer: PeerId, moving: Member) {
+        let Some(link) = self.links.get_mut(peer.index()) else { return };
+        (link.moving, link.failures) = (Some(moving), 0);
+        if link.up.is_empty() && peer != self.settings.id {
+            self.schedule_dial(peer, self.now);
+        }
+    }
+
     /// Says once why `peer` is refused, however often either side dials.
     pub(super) fn note_mismatch(&mut self, peer: PeerId, mismatch: Mismatch) {
         if self.links[peer.index()].mismatch.replace(mismatch.clone()).as_ref() != Some(&mismatch) {
@@ -200,7 +213,10 @@ impl Network {
         link.next_dial = self.now + backoff.mul_f32(rand::random_range(0.5..1.0));
         link.failures = link.failures.saturating_add(1);
         link.dial = Some(Dial::LookingUp);
-        let address = &self.member(peer).address;
+        let (link, member) = (&self.links[peer.index()], self.member(peer));
+        let moving =
+            link.moving.as_ref().filter(|it| it.key == member.key && link.failures % 2 == 1);
+        let address = &moving.unwrap_or(member).address;
         let address = self.settings.addresses.get(address).unwrap_or(address);
         let started = match address.parse() {
             Ok(address) => self.connect(peer, &[address]),
@@ -221,7 +237,8 @@ impl Network {
     /// Each dial takes the next of a name's addresses.
     fn connect(&mut self, peer: PeerId, addresses: &[SocketAddr]) -> io::Result<()> {
         let link = &self.links[peer.index()];
-        let turn = link.failures.saturating_sub(1) as usize % addresses.len().max(1);
+        let dials = link.failures.saturating_sub(1) / (1 + u32::from(link.moving.is_some()));
+        let turn = dials as usize % addresses.len().max(1);
         let address = addresses.get(turn).filter(|_| !self.cut_off_from(peer) && !self.is_held);
         let address = *address.ok_or(io::ErrorKind::HostUnreachable)?;
         let socket = super::tcp::dial(address)?;

@@ -1,9 +1,10 @@
 //! What no one peer can tell: whose clock is wrong, and what keeps a whole group from trading well.
 
 use super::Row;
+use crate::auditors;
 use harbourline_link::wire::Mismatch;
 use harbourline_peer::Status;
-use harbourline_types::{Genesis, GroupId, PeerId, QUORUM};
+use harbourline_types::{Disclosure, Genesis, GroupId, PeerId, QUORUM, Seat};
 use std::time::Duration;
 
 /// A clock that is out by this much can use up a fill's deadline.
@@ -26,6 +27,10 @@ pub fn ahead_or_behind(ms: i64) -> String {
 }
 
 impl Row {
+    fn disclosure(&self) -> Option<&Disclosure> {
+        self.status.as_ref()?.disclosure.as_ref()
+    }
+
     fn program_that_can_ask(&self) -> Option<&'static str> {
         match self.mismatch.as_ref()? {
             Mismatch::Older(_) => Some("`harbourline-format-4 status`"),
@@ -77,6 +82,15 @@ pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i6
     let programs = Vec::from_iter(members.iter().filter_map(Row::program_that_can_ask));
     if counted + programs.len() < QUORUM {
         found.push(format!("fewer than {QUORUM} members are working"));
+        let moved = Seat::ALL.into_iter().filter(|seat| has_moved(members, *seat));
+        let moved = Vec::from_iter(moved.map(|seat| members[seat.index()].seat.as_str()));
+        found.extend((moved.len() >= TOO_MANY).then(|| {
+            format!(
+                "{} seem to have moved, and cannot find each other until one's operator runs \
+                 `member approve` on the other's new member.json",
+                moved.join(" and ")
+            )
+        }));
     } else if counted < QUORUM {
         found.push(format!(
             "this program cannot ask it, and it may be working; run {}",
@@ -129,5 +143,21 @@ pub fn of_peer(genesis: &Genesis, members: &[Row], peer: PeerId, reference: i64)
     let ways = (!symbols.is_empty())
         .then(|| format!("it could not read {}, though other members could", symbols.join(", ")));
     let clock = row.clock_error(reference).map(ahead_or_behind);
-    clock.map(|by| format!("its clock is {by}; check its NTP")).into_iter().chain(ways).collect()
+    let clock = clock.map(|by| format!("its clock is {by}; check its NTP"));
+    let words = Vec::from_iter(members.iter().filter_map(Row::disclosure));
+    let withheld = row.disclosure().into_iter().flat_map(|own| auditors::withheld(own, &words));
+    let moved = has_moved(members, peer.seat()).then(|| {
+        "its mates have a link to it, so it runs at another address, or behind a firewall. If it has \
+         moved, they must `member approve` its new member.json"
+            .to_owned()
+    });
+    clock.into_iter().chain(ways).chain(moved).chain(withheld).collect()
+}
+
+/// Whether `seat` gives no answer at its address, though every mate that does has a link to it.
+fn has_moved(members: &[Row], seat: Seat) -> bool {
+    let row = &members[seat.index()];
+    let mut mates = members.iter().filter_map(|row| row.status.as_ref()).peekable();
+    (row.status.is_none() && !row.is_full && row.mismatch.is_none() && mates.peek().is_some())
+        && mates.all(|status| status.linked.contains(&seat.0))
 }

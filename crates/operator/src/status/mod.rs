@@ -135,7 +135,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// `work` for each item, on threads of their own.
-fn at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+pub fn at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     let some = |items: &[T]| {
         std::thread::scope(|scope| {
             let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| work(item))).collect();
