@@ -60,6 +60,11 @@ impl Exchange {
             let free = self.balance(self.accounts.key(owner)).free;
             assert!(self.endings.successors.promised(owner) <= free, "funds are promised twice");
         }
+        for (id, edit) in self.trading.edits.all() {
+            let free = self.balance(self.accounts.key(edit.owner)).free;
+            assert!(self.trading.edits.promised(edit.owner) <= free, "funds are promised twice");
+            find(&id.id(self.cx.group), Stage::Ending);
+        }
         self.accounts.assert_sound(&self.cx, owed);
         let mut recounted = self.purges.clone();
         recounted.count_all_takers(&self.takers);
@@ -71,7 +76,7 @@ impl Exchange {
         );
         self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
         let ends = self.endings.iter().filter_map(|it| it.end.action());
-        for id in ends.chain(self.endings.early.ids()).chain(self.trading.errands.actions()) {
+        for id in ends.chain(self.trading.early.ids()).chain(self.trading.errands.actions()) {
             find(&id.id(self.cx.group), Stage::Ending);
         }
         for (ForEnd(order), cancel) in self.cx.waits.all() {

@@ -30,6 +30,7 @@ impl Exchange {
             self.cx.waits.next_timer(self.cx.now),
             self.claims.lines.next_timer(),
             self.next_end(),
+            self.trading.early.next_lapse(),
             self.keeper.next_timer(),
             self.sender.next_timer(),
             self.members.next_timer(),

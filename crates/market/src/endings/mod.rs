@@ -7,7 +7,6 @@
 mod ahead;
 mod announced;
 mod clock;
-mod early;
 mod guard;
 mod lapses;
 mod shares;
@@ -22,7 +21,6 @@ use crate::purges::Purge;
 use crate::tables::Key;
 use announced::Announced;
 use clock::{Clock, Fence};
-use early::Early;
 use harbourline_types::{FENCED, Height, Input, MarketId, Millis, Output, Seat};
 use lapses::ShortSetting;
 use serde::{Deserialize, Serialize};
@@ -30,7 +28,6 @@ use shares::Shares;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 use successors::Successors;
 
-pub use early::EarlyReduction;
 pub use guard::Guard;
 pub use shares::Alike;
 
@@ -110,7 +107,6 @@ pub struct Endings {
     #[serde(skip)]
     pub shares: Shares,
     pub successors: Successors,
-    pub early: Early,
     /// The number of each owner's last setting, and when that is to fire, while it is an [`End`].
     settings: BTreeMap<AccountNo, (u64, Millis)>,
     settings_made: u64,

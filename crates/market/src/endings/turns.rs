@@ -171,7 +171,6 @@ impl Exchange {
             behind,
             edits.map(|it| it.fence.time + MEETING_MS).find(|at| *at > self.cx.now),
             endings.next_fence(&self.cx),
-            endings.early.next_lapse(),
             endings.short.keys().next().map(|it| it.0),
         ];
         held.take(1).chain(timers.into_iter().flatten()).min()

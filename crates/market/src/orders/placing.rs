@@ -67,7 +67,7 @@ impl Exchange {
         Ok(())
     }
 
-    pub(super) fn check_expiry(&self, order: &Order) -> Verdict {
+    pub(crate) fn check_expiry(&self, order: &Order) -> Verdict {
         let has_expired = order.expires_at.is_some_and(|time| time <= self.cx.now);
         if has_expired { Err(Reason::Expired) } else { Ok(()) }
     }
@@ -169,7 +169,7 @@ impl Exchange {
         // A receipt cannot say what the replaced order had filled, or a reduction leaves, so a
         // Completed record follows.
         let claiming = takes
-            || !self.endings.early.of(((&party.order).into(), party.owner)).is_empty()
+            || !self.trading.early.of(((&party.order).into(), party.owner)).is_empty()
             || old.is_some_and(|old| !old.was_untouched());
         let Party { order: id, owner } = party;
         let receipt = Escrowed { id, owner, amount, offer: Some(order.limit), claiming };

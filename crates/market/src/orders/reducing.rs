@@ -4,8 +4,9 @@
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
 use crate::bounds::{EARLY, MAX_WAITING};
-use crate::endings::{Alike, EarlyReduction, End};
+use crate::endings::{Alike, End};
 use crate::exchange::Exchange;
+use crate::trading::early::EarlyReduction;
 use harbourline_types::{
     Action, ActionId, Height, Lots, MarketId, Millis, Order, Output, Party, PublicKey, Reason,
     Record, Reduced,
@@ -37,11 +38,17 @@ impl Exchange {
                 return self.keep_reduction(party, order, early);
             }
             Some(waiting) if waiting.is_order() => return self.cancel(party, order, out),
+            _ if self.edit_of(&party.owner, order).is_some_and(|edit| !edit.is_in_book) => {
+                return self.keep_reduction(party, order, early);
+            }
             _ if !self.is_unseen(order)? => {}
             // With no funds it replaces nothing, and history would keep no record of a wait (K9).
             _ if !self.accounts.has_funds(&party.owner) => return self.cancel(party, order, out),
             _ if self.actions.is_barred(order.admit_by, &Party { order: *order, ..party }) => {}
             _ => return self.keep_reduction(party, order, early),
+        }
+        if self.cx.genesis.has_one_book() {
+            return self.reduce_in_book(party, (order, market, lots), out);
         }
         let old = self.replaceable(party, order)?;
         if old.market != market {
@@ -56,7 +63,7 @@ impl Exchange {
 
     /// Has a reduction wait until `order` is placed, or never can be.
     fn keep_reduction(&mut self, party: Party, order: &ActionId, it: EarlyReduction) -> Verdict {
-        let (early, order) = (&mut self.endings.early, (order.into(), party.owner));
+        let (early, order) = (&mut self.trading.early, (order.into(), party.owner));
         let (own, all) = early.held(&party.owner);
         if EARLY.is_used(own, all) || early.of(order).len() >= MAX_WAITING {
             return Err(Reason::Overloaded);
@@ -73,10 +80,10 @@ impl Exchange {
     }
 
     /// Refuses those that have waited for `order`, and whose keys were revoked meanwhile (O5).
-    fn drop_revoked(&mut self, order: Party, out: &mut Output) {
+    pub(crate) fn drop_revoked(&mut self, order: Party, out: &mut Output) {
         for (party, it) in self.take_early(order) {
             if self.standing_of(order, it.signer.map(|(key, _)| key)) == it.signer {
-                self.endings.early.keep(((&order.order).into(), order.owner), it);
+                self.trading.early.keep(((&order.order).into(), order.owner), it);
             } else {
                 self.refuse_alone(party, Reason::NotAuthorised, out);
             }
@@ -85,12 +92,12 @@ impl Exchange {
 
     /// Those that have waited for `order`, each with its own id.
     fn take_early(&mut self, order: Party) -> Vec<(Party, EarlyReduction)> {
-        let all = self.endings.early.take(((&order.order).into(), order.owner)).into_iter();
+        let all = self.trading.early.take(((&order.order).into(), order.owner)).into_iter();
         all.map(|it| (Party { order: it.id.id(self.cx.group), ..order }, it)).collect()
     }
 
     /// Carries them out on an offer that has just been escrowed in `market`, and has yet to claim.
-    pub(super) fn reduce_on_arrival(&mut self, offer: Party, market: MarketId, out: &mut Output) {
+    pub(crate) fn reduce_on_arrival(&mut self, offer: Party, market: MarketId, out: &mut Output) {
         for (party, it) in self.take_early(offer) {
             match it.market == market {
                 true => self.finish_reduction(party, (&offer.order, it.lots), out),
@@ -100,7 +107,7 @@ impl Exchange {
     }
 
     /// An order that never rests cannot shrink, so it does not run if it has been taken back in part.
-    pub(super) fn check_uncut(
+    pub(crate) fn check_uncut(
         &mut self,
         party: Party,
         order: &Action,
@@ -113,7 +120,7 @@ impl Exchange {
         let key = (&party.order).into();
         let mut is_cut =
             matches!(order, Action::Place(it) if self.cancel_unplaced_taker(key, it.limit.lots));
-        for early in self.endings.early.of_mut((key, party.owner)) {
+        for early in self.trading.early.of_mut((key, party.owner)) {
             let legs = order.limits().filter(|it| it.market == early.market);
             early.has_cancelled = early.lots < legs.map(|it| it.lots).fold(0, Lots::saturating_add);
             is_cut |= early.has_cancelled;
@@ -126,9 +133,9 @@ impl Exchange {
         let Party { order: id, owner } = &order;
         let may_be_placed = || match self.actions.stage(&id.into()) {
             Some(Stage::Waiting) => self.waiting_action(owner, id).is_some_and(Action::is_order),
-            _ => self.successor_of(owner, id).is_some(),
+            _ => self.successor_of(owner, id).is_some() || self.edit_of(owner, id).is_some(),
         };
-        if !self.endings.early.of((id.into(), *owner)).is_empty() && !may_be_placed() {
+        if !self.trading.early.of((id.into(), *owner)).is_empty() && !may_be_placed() {
             for (party, it) in self.take_early(order) {
                 let reduction = Action::Reduce { order: *id, market: it.market, lots: it.lots };
                 if it.has_cancelled {
@@ -144,7 +151,7 @@ impl Exchange {
     pub(crate) fn dismiss_lapsed_reductions(&mut self, now: Millis, most: usize, out: &mut Output) {
         let first = out.records().len();
         while out.records().len() - first < most
-            && let Some((order, owner)) = self.endings.early.pop_lapsed(now)
+            && let Some((order, owner)) = self.trading.early.pop_lapsed(now)
         {
             self.dismiss_reductions(Party { order: order.id(self.cx.group), owner }, out);
         }
@@ -185,6 +192,9 @@ impl Exchange {
         self.accounts.unlock(holder, freed);
         self.offers.stir(slot);
         self.promise_again(holder, Party { order, owner });
+        if let Some(&edit) = self.trading.edits.of(&(&order).into()).first() {
+            self.trading.edits.pass_on(&edit, freed);
+        }
         let reduced = Reduced { id, owner, order, size: counted + lots, counted, filled, released };
         self.actions.answer(&id, Record::Reduced(reduced.into()), 0, out);
     }

@@ -123,7 +123,7 @@ impl Exchange {
     pub(crate) fn promised_by(&self, owner: &Account) -> Atoms {
         let successors = &self.endings.successors;
         let promiser = successors.have_promises().then(|| self.accounts.find(owner)).flatten();
-        promiser.map_or(0, |it| successors.promised(it))
+        promiser.map_or(0, |it| successors.promised(it)) + self.promised_to_edits(owner)
     }
 
     fn promise(&mut self, owner: AccountNo, id: Key, needs: Atoms) {
@@ -156,7 +156,7 @@ impl Exchange {
         let old = self.replaceable(party, old_id)?;
         if manner.keeps_size
             && (old.size < order.limit.lots
-                || !self.endings.early.of((old_id.into(), party.owner)).is_empty()
+                || !self.trading.early.of((old_id.into(), party.owner)).is_empty()
                 || self.endings.is_reducing(old_id.into(), out.height()))
         {
             return Err(Reason::Superseded);

@@ -33,7 +33,7 @@ impl Exchange {
     }
 
     /// Refuses an order that a stop has ended, or whose owner's switch is overdue.
-    pub(super) fn check_stops(
+    pub(crate) fn check_stops(
         &mut self,
         owner: &Account,
         order: &Action,

@@ -162,6 +162,7 @@ impl Exchange {
                 && offer.receipt.height() <= height
                 && self.is_about_to_rest(&offer.key)
                 || is_of_one && self.endings.is_reducing(offer.key, height)
+                || is_of_one && self.trading.edits.reductions_of(offer.key, height) > 0
         })
     }
 

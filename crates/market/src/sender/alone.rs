@@ -51,6 +51,7 @@ impl Exchange {
             if self.cx.now < self.alone_at(keeper, entry) {
                 return;
             }
+            let entry = Awaited { effect: self.effect_left(entry.effect), ..entry };
             let link = self.sender.link(keeper);
             link.stop_awaiting(number);
             if let Effect::Reduces(left) | Effect::Replaces { new: left, .. } = entry.effect {
@@ -58,6 +59,16 @@ impl Exchange {
             }
             self.finish_alone((keeper, number), entry.effect, out);
             self.follow_through(out);
+        }
+    }
+
+    /// A replacement that its book has placed is from then on a new order like any other.
+    fn effect_left(&self, effect: Effect) -> Effect {
+        let Effect::Replaces { new, .. } = effect else { return effect };
+        match self.offers.find(&new).map(|slot| self.offers[slot].flags.never_rests()) {
+            Some(true) => Effect::Takes(new),
+            Some(false) => Effect::Offers(new),
+            None => effect,
         }
     }
 

@@ -34,7 +34,7 @@ impl Exchange {
     }
 
     /// Whether a new order could not go now, or would pass those that are unsent (D19).
-    fn holds_back(&self, keeper: GroupId) -> bool {
+    pub(crate) fn holds_back(&self, keeper: GroupId) -> bool {
         self.sender.links.get(&keeper).is_some_and(|link| !link.unsent.is_empty())
             || !self.reaches(keeper)
     }

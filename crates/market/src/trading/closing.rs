@@ -1,11 +1,12 @@
 //! How an order is answered and ends, once it has left its book (O4, D9, D10).
 
+use crate::accounts::AccountNo;
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::Slot;
 use crate::exchange::Exchange;
 use crate::trading::errands::Purpose;
 use harbourline_types::book::Entry;
-use harbourline_types::{ActionId, CloseCause, Output, Party, Reason};
+use harbourline_types::{ActionId, CloseCause, MarketId, Output, Party, Reason};
 
 impl Exchange {
     /// An offer's first cancel goes to its book. Any other waits for that end, as does the cancel of an
@@ -18,18 +19,30 @@ impl Exchange {
     ) -> Verdict {
         let is_own = |slot: &Slot| *self.accounts.key(self.offers[*slot].owner) == party.owner;
         let Some(slot) = self.offers.slot_of(order).filter(is_own) else {
-            return self.cancel_now(party, order, out);
+            return match self.edit_of(&party.owner, order) {
+                Some(_) => self.cancel_edit(party, order, out),
+                None => self.cancel_now(party, order, out),
+            };
         };
         let offer = &self.offers[slot];
         if !offer.is_closable() || offer.flags.is_cancelling() {
             return self.watch_end(party, order);
         }
-        let (owner, entry) = (offer.owner, Entry::End { market: offer.market, order: *order });
+        let (owner, market) = (offer.owner, offer.market);
         self.offers.update(slot, |offer| offer.flags.cancel());
-        self.actions.go_on(&party.order, Stage::Ending);
-        let purpose = Purpose::Cancel { id: (&party.order).into(), order: order.into() };
-        self.submit_for(entry, (owner, purpose), out);
+        self.submit_cancel(party, (owner, market, order), out);
         Ok(())
+    }
+
+    pub(super) fn submit_cancel(
+        &mut self,
+        cancel: Party,
+        (owner, market, order): (AccountNo, MarketId, &ActionId),
+        out: &mut Output,
+    ) {
+        self.actions.go_on(&cancel.order, Stage::Ending);
+        let purpose = Purpose::Cancel { id: (&cancel.order).into(), order: order.into() };
+        self.submit_for(Entry::End { market, order: *order }, (owner, purpose), out);
     }
 
     /// Ends an order that its book will pick no more, unless it has ended. It tells the book nothing.

@@ -7,7 +7,7 @@ use crate::book::offer::Slot;
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use harbourline_types::book::Entry;
-use harbourline_types::{GroupId, Height, Output, Party, Side};
+use harbourline_types::{GroupId, Height, Lots, Output, Party, Side};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,13 +18,18 @@ pub type EntryId = (GroupId, u64);
 pub enum Purpose {
     /// The cancel `id`, which has yet to be answered.
     Cancel { id: Key, order: Key },
+    /// The reduction `id`, likewise.
+    Reduce { id: Key, order: Key, lots: Lots },
+    /// The end of a replacement's old order. The replacement may be placed before this is done.
+    Replace(Key),
 }
 
 impl Purpose {
     /// The action that is [`crate::actions::Stage::Ending`] meanwhile.
     fn action(&self) -> Option<Key> {
         match self {
-            Purpose::Cancel { id, .. } => Some(*id),
+            Purpose::Cancel { id, .. } | Purpose::Reduce { id, .. } => Some(*id),
+            Purpose::Replace(_) => None,
         }
     }
 }
@@ -94,22 +99,38 @@ impl Exchange {
     pub(super) fn end_by_entry(&mut self, entry: EntryId, slot: Slot, out: &mut Output) {
         let Some(errand) = self.trading.errands.get(entry) else { return };
         match errand.purpose {
+            Purpose::Reduce { order, .. } if order == self.offers[slot].key => {
+                self.finish_errand(entry, true, out)
+            }
+            Purpose::Replace(id) => self.vacate_for(id, slot, out),
             Purpose::Cancel { order, .. } if order == self.offers[slot].key => {
                 self.finish_entry(entry.0, entry.1, out)
             }
-            Purpose::Cancel { .. } => {}
+            Purpose::Cancel { .. } | Purpose::Reduce { .. } => {}
         }
     }
 
     /// This group's entry with this number, among those for `keeper`, has taken effect. A keeper numbers
     /// its own entries too.
     pub(crate) fn finish_entry(&mut self, keeper: GroupId, number: u64, out: &mut Output) {
-        let Some(Errand { owner, purpose, .. }) = self.trading.errands.take((keeper, number))
+        self.finish_errand((keeper, number), false, out);
+    }
+
+    /// `has_ended` says that the book has ended the order that the entry names.
+    fn finish_errand(&mut self, (keeper, number): EntryId, has_ended: bool, out: &mut Output) {
+        let Some(Errand { owner: account, purpose, height }) =
+            self.trading.errands.take((keeper, number))
         else {
             return;
         };
-        let (group, owner) = (self.cx.group, *self.accounts.key(owner));
+        let (group, owner) = (self.cx.group, *self.accounts.key(account));
         match purpose {
+            Purpose::Reduce { id, order, lots } => {
+                self.trading.edits.finish_reduction(account, (order, height, id));
+                let party = Party { order: id.id(group), owner };
+                self.answer_reduction(party, (&order.id(group), lots), has_ended, out)
+            }
+            Purpose::Replace(id) => self.finish_edit(id, out),
             Purpose::Cancel { id, order } => {
                 self.finish_cancel(Party { order: id.id(group), owner }, &order.id(group), out)
             }

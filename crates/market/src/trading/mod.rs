@@ -7,15 +7,23 @@
 
 pub mod arrivals;
 mod closing;
+pub mod early;
+pub mod edits;
 pub mod errands;
 mod fills;
 pub mod holds;
 mod placing;
+mod reducing;
+mod replacing;
 mod rulings;
+mod sharing;
+mod succeeding;
 
 pub use holds::Role;
 
 use arrivals::Arrivals;
+use early::Early;
+use edits::Edits;
 use errands::Errands;
 use holds::Holds;
 use serde::{Deserialize, Serialize};
@@ -23,6 +31,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trading {
     pub arrivals: Arrivals,
+    pub early: Early,
+    pub edits: Edits,
     pub errands: Errands,
     pub holds: Holds,
 }

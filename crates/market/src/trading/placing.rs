@@ -19,20 +19,30 @@ impl Exchange {
         (amount, manner): (Atoms, Manner),
         out: &mut Output,
     ) -> Verdict {
-        if order.replaces.is_some() {
-            return Err(Reason::Malformed);
+        if let Some(old) = &order.replaces {
+            return self.replace_in_book(party, (order, old), manner, out);
         }
         let rests = !Flags::arriving(order.tif).never_rests();
         let owner = self.funded(&party.owner, amount)?;
         let bond = if rests { self.room_for_offer(owner, amount)? } else { 0 };
         self.book_admits(&order.limit, rests)?;
-        let slot = self.escrow_order((party, owner), (order, named), (amount, bond), manner, out);
+        self.escrow_order((party, owner), (order, named), (amount, bond), manner, out);
+        if rests {
+            self.reduce_on_arrival(party, order.limit.market, out);
+        }
+        self.enter_order(&party.order, manner.is_quote, out);
+        Ok(())
+    }
+
+    /// Gives its book an order that has just been escrowed, unless a reduction has ended it (O17).
+    pub(super) fn enter_order(&mut self, order: &ActionId, is_quote: bool, out: &mut Output) {
+        let Some(slot) = self.offers.slot_of(order) else { return };
+        let (order, rests) = (self.placing(slot), !self.offers[slot].flags.never_rests());
         let is_sent = order.limit.side == Side::Buy;
-        if manner.is_quote && rests && is_sent && !self.sender.seems_to_cross(&order.limit) {
+        if is_quote && rests && is_sent && !self.sender.seems_to_cross(&order.limit) {
             self.complete_order(slot, order.limit.lots, None, out);
         }
-        self.submit(Entry::Place { order: self.placing(slot), claim: None }, out);
-        Ok(())
+        self.submit(Entry::Place { order, claim: None }, out);
     }
 
     /// Refuses an order for which its book has no room, or which must trade now and cannot (F6, D24).

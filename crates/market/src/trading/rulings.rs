@@ -23,7 +23,9 @@ impl Exchange {
         out: &mut Output,
     ) {
         let is_kept_there = |slot: &Slot| self.cx.market(self.offers[*slot].market).base == keeper;
-        let Some(slot) = self.offers.slot_of(&order).filter(is_kept_there) else { return };
+        let Some(slot) = self.offers.slot_of(&order).filter(is_kept_there) else {
+            return self.rule_edit(keeper, &order, ruling, out);
+        };
         match ruling {
             Ruling::Rests | Ruling::Ended(Ending::Ran) => self.end_taking(slot, None, out),
             Ruling::Sized { .. } => {}

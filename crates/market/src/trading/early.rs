@@ -1,8 +1,7 @@
 //! The reductions that came before their orders could be placed (O17).
 //!
-//! They end no offer yet, so nothing waits for them, and they wait for no turn (J7).
+//! They end no offer yet, so nothing waits for them, and they wait for no fence.
 
-use crate::endings::shift;
 use crate::tables::Key;
 use harbourline_types::{Account, Height, Lots, MarketId, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -28,7 +27,7 @@ pub struct Early {
     by_order: BTreeMap<Of, Vec<EarlyReduction>>,
     /// Those of the orders whose admit-by times have yet to pass, soonest first.
     admissible: BTreeSet<Of>,
-    by_owner: BTreeMap<Account, u128>,
+    by_owner: BTreeMap<Account, usize>,
     all: usize,
 }
 
@@ -36,7 +35,7 @@ impl Early {
     pub fn keep(&mut self, order: Of, reduction: EarlyReduction) {
         self.by_order.entry(order).or_default().push(reduction);
         self.admissible.insert(order);
-        shift(&mut self.by_owner, order.1, (0, 1));
+        *self.by_owner.entry(order.1).or_default() += 1;
         self.all += 1;
     }
 
@@ -51,7 +50,10 @@ impl Early {
     pub fn take(&mut self, order: Of) -> Vec<EarlyReduction> {
         let Some(taken) = self.by_order.remove(&order) else { return Vec::new() };
         self.admissible.remove(&order);
-        shift(&mut self.by_owner, order.1, (taken.len() as u64, 0));
+        match self.held(&order.1).0 - taken.len() {
+            0 => self.by_owner.remove(&order.1),
+            left => self.by_owner.insert(order.1, left),
+        };
         self.all -= taken.len();
         taken
     }
@@ -62,7 +64,7 @@ impl Early {
 
     /// How many `owner` has, and how many all have.
     pub fn held(&self, owner: &Account) -> (usize, usize) {
-        (self.by_owner.get(owner).map_or(0, |it| *it as usize), self.all)
+        (self.by_owner.get(owner).copied().unwrap_or(0), self.all)
     }
 
     /// From when on the next of the orders cannot be admitted.

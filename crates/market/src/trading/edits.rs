@@ -1,0 +1,145 @@
+//! The replacements that have yet to be placed, and the reductions that their books have yet to do.
+//!
+//! An owner's promises are never more than its free balance, and no other action may spend them (O3).
+
+use crate::accounts::AccountNo;
+use crate::bounds::ENDS;
+use crate::orders::placing::Manner;
+use crate::tables::Key;
+use harbourline_types::{Atoms, Height, Order, Replaced};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+
+/// A replacement that has yet to be placed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Edit {
+    pub owner: AccountNo,
+    pub old: Key,
+    pub order: Order,
+    pub manner: Manner,
+    /// Whether what the old order has traded comes off its size.
+    pub counts_picks: bool,
+    /// Whether its book places it in the step that ends the old order. If not, that book knows only
+    /// the end, and this group places it afterwards.
+    pub is_in_book: bool,
+    pub is_cancelling: bool,
+    /// What it may need of its owner's free balance.
+    pub promised: Atoms,
+    pub vacated: Option<Vacated>,
+}
+
+/// The old order as it stood when it ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vacated {
+    /// It counts only the orders before that one.
+    pub old: Replaced,
+    pub bond: Atoms,
+}
+
+/// One owner's, while it has any.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Share {
+    ends: usize,
+    promised: Atoms,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Edits {
+    waiting: BTreeMap<Key, Edit>,
+    /// Those of each order, oldest first. No list is empty.
+    by_old: BTreeMap<Key, Vec<Key>>,
+    /// Each reduction's order, the commit that began it, and its id.
+    reductions: BTreeSet<(Key, Height, Key)>,
+    by_owner: BTreeMap<AccountNo, Share>,
+}
+
+impl Edits {
+    pub fn get(&self, id: &Key) -> Option<&Edit> {
+        self.waiting.get(id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&Key, &Edit)> {
+        self.waiting.iter()
+    }
+
+    /// The replacements of `old`. Only the first can be placed.
+    pub fn of(&self, old: &Key) -> &[Key] {
+        self.by_old.get(old).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn put(&mut self, id: Key, edit: Edit) {
+        self.begin_end(edit.owner, edit.promised);
+        self.by_old.entry(edit.old).or_default().push(id);
+        assert!(self.waiting.insert(id, edit).is_none(), "a replacement is kept once");
+    }
+
+    pub fn take(&mut self, id: &Key) -> Option<Edit> {
+        let edit = self.waiting.remove(id)?;
+        self.finish_end(edit.owner, edit.promised);
+        if let btree_map::Entry::Occupied(mut rivals) = self.by_old.entry(edit.old) {
+            rivals.get_mut().retain(|rival| rival != id);
+            if rivals.get().is_empty() {
+                rivals.remove();
+            }
+        }
+        Some(edit)
+    }
+
+    pub fn cancel(&mut self, id: &Key) {
+        self.waiting.get_mut(id).into_iter().for_each(|edit| edit.is_cancelling = true);
+    }
+
+    pub fn vacate(&mut self, id: &Key, vacated: Vacated) {
+        self.waiting.get_mut(id).into_iter().for_each(|edit| edit.vacated = Some(vacated));
+    }
+
+    /// Promises a replacement the escrow that its old order has just given back.
+    pub fn pass_on(&mut self, id: &Key, freed: Atoms) {
+        if let Some(edit) = self.waiting.get_mut(id) {
+            edit.promised += freed;
+            self.by_owner.entry(edit.owner).or_default().promised += freed;
+        }
+    }
+
+    pub fn promised(&self, owner: AccountNo) -> Atoms {
+        self.by_owner.get(&owner).map_or(0, |share| share.promised)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_owner.is_empty()
+    }
+
+    /// Whether `owner` has all the replacements and reductions under way that it may have (B4).
+    pub fn has_share(&self, owner: AccountNo) -> bool {
+        let own = self.by_owner.get(&owner).map_or(0, |share| share.ends);
+        ENDS.is_used(own, self.waiting.len() + self.reductions.len())
+    }
+
+    pub fn begin_reduction(&mut self, owner: AccountNo, reduction: (Key, Height, Key)) {
+        self.begin_end(owner, 0);
+        self.reductions.insert(reduction);
+    }
+
+    pub fn finish_reduction(&mut self, owner: AccountNo, reduction: (Key, Height, Key)) {
+        self.finish_end(owner, 0);
+        self.reductions.remove(&reduction);
+    }
+
+    /// How many reductions of `order` are under way that began at `height` or before.
+    pub fn reductions_of(&self, order: Key, height: Height) -> usize {
+        self.reductions.range((order, 0, Key::FIRST)..=(order, height, Key::LAST)).count()
+    }
+
+    fn begin_end(&mut self, owner: AccountNo, promised: Atoms) {
+        let share = self.by_owner.entry(owner).or_default();
+        (share.ends, share.promised) = (share.ends + 1, share.promised + promised);
+    }
+
+    fn finish_end(&mut self, owner: AccountNo, promised: Atoms) {
+        let share = self.by_owner.get_mut(&owner).expect("each end is counted for its owner");
+        (share.ends, share.promised) = (share.ends - 1, share.promised - promised);
+        if share.ends == 0 {
+            self.by_owner.remove(&owner);
+        }
+    }
+}
