@@ -361,4 +361,5 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 830 [A FIX change that leaves nothing on the book](830-a-change-that-leaves-nothing.md)
 - 860 [Fewer repeats on starved hosts](860-fewer-repeats-on-starved-hosts.md)
 - 870 [A fourth reading of verdicts and changed checks](870-a-fourth-reading.md)
+- 910 [Client ids that look alike](910-ids-that-look-alike.md)
 - 930 [The standard load](930-the-standard-load.md)

@@ -12,7 +12,10 @@
 
 **Options.** Refusing in the decoder would make old history unreadable. Refusing in the clients would tell a retry that had paid that nothing was sent. Trimming the id would pay again under each id that format 5 took untrimmed.
 
-**Left.** The ledger keeps only a hash of a paid id. So if format 5 paid under such an id, its clean form is still unused. The changelog says to check for those.
+**Ids that formats 5 and 6 paid.** The ledger has only a hash of their bytes. So for a new transfer it also looks up about 15 to 40 usual disguises of its id: line endings, a byte order mark, other spaces and dashes, and the other forms of its accents.
+
+**Open** for any other disguise, such as a Cyrillic letter in a Latin id. A hash tells nothing of texts that are near it, and an id of 20 characters has more look-alikes than can be tried. So the ledger's state is alike whether such an id or an unrelated one paid that payee that amount.
+It could answer `retry_too_old` whenever payee, amount and memo are those of an old transfer, and have the client search history. That would refuse every regular payment for good, wherever history is pruned. The expected failure is `known_issue_the_clean_form_of_an_old_id_in_a_rare_disguise_pays_again`.
 
 The first list had only the usual characters with no width. An independent test paid again with five others, so it now has all that Unicode calls ignorable.
 

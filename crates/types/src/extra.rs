@@ -1,7 +1,6 @@
 //! What a request may say of an action besides its own fields.
 
-use crate::{Digest, Memo, Millis, hidden, limits::MAX_CLIENT_ID};
-use arrayvec::ArrayString;
+use crate::{ClientId, Memo, Millis};
 use serde::{Deserialize, Serialize};
 
 /// An option of one action. A new option is a new variant, so the request keeps its form.
@@ -85,66 +84,5 @@ impl<'a> Extras<'a> {
 
     pub fn is_kept_size(self) -> bool {
         self.0.iter().any(|(_, extra)| *extra == Extra::KeptSize)
-    }
-}
-
-/// A trader's own name for an action.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "ArrayString<MAX_CLIENT_ID>")]
-pub struct ClientId(ArrayString<MAX_CLIENT_ID>);
-
-/// Text that cannot be a [`ClientId`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a client id has 1 to {MAX_CLIENT_ID} bytes")]
-pub struct BadClientId;
-
-impl ClientId {
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-
-    /// Whether a new action may take it. Any other looks like a second id, as one does that was read
-    /// with its file's line ending or byte order mark.
-    pub fn is_plain(&self) -> bool {
-        use hidden::{controls, has_no_width, is_space};
-        !self.0.contains(|it| controls(it) || has_no_width(it))
-            && self.0.trim_matches(is_space) == self.as_str()
-    }
-
-    /// An action's number that follows from this id: a decimal number stands for itself.
-    pub fn number(&self) -> u64 {
-        let hashed = || {
-            let hash = Digest::of(self.0.as_bytes()).0;
-            u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a number"))
-        };
-        self.0.parse().ok().filter(|n| *self == ClientId::from(*n)).unwrap_or_else(hashed)
-    }
-}
-
-impl TryFrom<ArrayString<MAX_CLIENT_ID>> for ClientId {
-    type Error = BadClientId;
-
-    fn try_from(text: ArrayString<MAX_CLIENT_ID>) -> Result<ClientId, BadClientId> {
-        if text.is_empty() { Err(BadClientId) } else { Ok(ClientId(text)) }
-    }
-}
-
-impl std::str::FromStr for ClientId {
-    type Err = BadClientId;
-
-    fn from_str(text: &str) -> Result<ClientId, BadClientId> {
-        ArrayString::from(text).map_err(|_| BadClientId)?.try_into()
-    }
-}
-
-impl From<u64> for ClientId {
-    fn from(number: u64) -> ClientId {
-        number.to_string().parse().expect("a number has 1 to 20 digits")
-    }
-}
-
-impl std::fmt::Display for ClientId {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(&self.0)
     }
 }

@@ -24,10 +24,11 @@ pub(crate) fn has_no_width(character: char) -> bool {
     )
 }
 
+/// Unicode's spaces, and the blank of Braille.
 pub(crate) fn is_space(character: char) -> bool {
     matches!(
         character,
         ' ' | '\u{a0}' | '\u{1680}' | '\u{2000}'
-            ..='\u{200a}' | '\u{202f}' | '\u{205f}' | '\u{3000}'
+            ..='\u{200a}' | '\u{202f}' | '\u{205f}' | '\u{2800}' | '\u{3000}'
     )
 }

@@ -133,7 +133,7 @@ pub enum Reason {
     #[error("the order to reduce is in another market")]
     WrongMarket,
     #[error(
-        "the client id or memo has a character that cannot be seen, such as a file's line ending or byte order mark, or the id has a space at either end"
+        "the client id or memo has a character that cannot be seen, such as a file's line ending or byte order mark, or the id has a space at either end, or only looks like ASCII"
     )]
     HiddenCharacter,
     #[error(

@@ -291,7 +291,8 @@ impl Replay {
                     date: extras.own_date(),
                     memo: extras.memo().copied().map(Box::new),
                     term: name.map(|_| client_ids::terms(self.rules, action, extras, self.time)),
-                    name: name.map(|name| Box::new((request.namer(), *name))),
+                    name: name
+                        .map(|name| Box::new(client_ids::name(self.rules, request.namer(), name))),
                 };
                 match stranger {
                     Some(key) => _ = actions.ungranted.insert(id, (key, admitted)),

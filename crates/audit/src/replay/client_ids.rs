@@ -8,7 +8,7 @@ use crate::{
     violation::{Check, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Extras, Genesis, Height, Millis, Passing, Rules,
+    Account, Action, ActionId, ClientId, Digest, Extras, Genesis, Height, Millis, Passing, Rules,
 };
 
 const MINUTE_MS: Millis = 60_000;
@@ -38,8 +38,13 @@ pub(super) fn terms(rules: Rules, action: &Action, extras: Extras, now: Millis) 
     Terms { keeps, heeds: if heeds_all { DAY_MS } else { MINUTE_MS } }
 }
 
-/// A client id, and whose it is.
-pub(super) type Name = (Account, ClientId);
+/// Whose a client id is, and what stands for it.
+pub(super) type Name = (Account, Digest);
+
+pub(super) fn name(rules: Rules, namer: Account, id: &ClientId) -> Name {
+    let text = if rules.has(Rule::IdsByLook) { id.look() } else { id.as_str().into() };
+    (namer, Digest::of(text.as_bytes()))
+}
 
 #[derive(Default)]
 pub(super) struct ClientIds {
@@ -150,7 +155,7 @@ mod tests {
                 let mut request = Request::new(owner, GroupId(0), now, Vec::new());
                 request.push(1, order.clone(), date.map(Extra::FirstTried));
                 let terms = terms(Rules::NEWEST, &order, request.extras_of(0), now);
-                ids.take((owner, 7.into()), request.id_at(0), (now, terms)).is_ok()
+                ids.take((owner, Digest::ZERO), request.id_at(0), (now, terms)).is_ok()
             })
         };
         assert_eq!([None, Some(0), Some(2 * MINUTE_MS)].map(is_allowed), [false, false, true]);
@@ -169,7 +174,7 @@ mod tests {
             }
             let request = Request::new(owner, GroupId(0), now, vec![(1, action.clone())]);
             let terms = terms(Rules::NEWEST, &action, request.extras_of(0), now);
-            ids.take((owner, 7.into()), request.id_at(0), (now, terms)).is_ok()
+            ids.take((owner, Digest::ZERO), request.id_at(0), (now, terms)).is_ok()
         })
     }
 

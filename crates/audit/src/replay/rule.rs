@@ -49,6 +49,8 @@ pub(super) enum Rule {
     LapsesByMarket,
     /// A switch that has fired stops no market again (O8).
     SingleFirings,
+    /// Client ids that look alike are one (O9).
+    IdsByLook,
 }
 
 pub(super) trait Has {
@@ -65,7 +67,7 @@ impl Has for Rules {
             AbridgedIds | PayersIds => 5,
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
-            SingleFirings => 7,
+            SingleFirings | IdsByLook => 7,
         };
         self >= Rules(since)
     }

@@ -61,8 +61,14 @@ impl Hash for Name {
 }
 
 impl Name {
+    /// Ids that look alike have the same.
     pub fn new(namer: &Account, id: &ClientId) -> Name {
-        Name(shortened(&[&namer.0, id.as_str().as_bytes()]))
+        Name::exact(namer, &id.look())
+    }
+
+    /// Before format 7, every text had its own.
+    pub fn exact(namer: &Account, text: &str) -> Name {
+        Name(shortened(&[&namer.0, text.as_bytes()]))
     }
 }
 
@@ -81,6 +87,14 @@ impl Fingerprint {
         let memo = extras.memo().map_or("", |memo| memo.as_str()).as_bytes();
         let write = |bytes| codec::encode_onto(action, bytes);
         Fingerprint(codec::with_scratch(write, |bytes| shortened(&[bytes, size.as_slice(), memo])))
+    }
+
+    /// As it is kept under `id`. An id that only looks like that may be another, so its action is no retry.
+    pub fn under(self, id: &ClientId) -> Fingerprint {
+        match id.spelling() {
+            spelling if spelling.is_ascii() => self,
+            spelling => Fingerprint(shortened(&[&self.0, spelling.as_bytes()])),
+        }
     }
 
     /// Whether it was taken of `action`, whose own is `new`. Format 5's did not show whether a
@@ -185,6 +199,22 @@ impl Names {
             .or_else(|| self.orders.search(name).filter(|over| now <= over.at + ORDER_ID_MS))
             .or_else(|| self.transfers.search(name))
             .or_else(|| self.inherited.search(name).filter(is_retried))
+    }
+
+    /// Whether any action may hold `name`.
+    pub fn knows(&self, name: &Name) -> bool {
+        self.open.called(name).is_some()
+            || self.lapsing.search(name).is_some()
+            || self.orders.search(name).is_some()
+            || self.transfers.search(name).is_some()
+            || self.inherited.search(name).is_some()
+    }
+
+    /// The name of the key `namer` for `id`, as an earlier format may have filed it.
+    pub fn filed(&self, namer: &Account, id: &ClientId) -> Name {
+        Some(Name::exact(namer, id.as_str()))
+            .filter(|exact| self.knows(exact))
+            .unwrap_or_else(|| Name::new(namer, id))
     }
 
     /// The ids that are held one by one, or may be, for a day.

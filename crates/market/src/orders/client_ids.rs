@@ -56,6 +56,14 @@ impl Exchange {
         let (term, names) = (Term::of(asked), &self.actions.names);
         let action = Fingerprint::of(asked, extras);
         let is_forbidden = term == Term::Ever && !self.may_transfer(request, asked);
+        // An earlier format may have filed its very bytes.
+        let exact =
+            (text.look() != text.as_str()).then(|| Name::exact(&request.namer(), text.as_str()));
+        let is_held = |name: &Name| {
+            names.open.called(name).is_some()
+                || names.lapsing(name, (asked, action), self.cx.now).is_some()
+        };
+        let own = exact.filter(is_held).unwrap_or(own);
         let name = match term {
             Term::Ever => self.name_of_transfer(request, (own, text), (asked, action)),
             Term::Day | Term::Minute => self.name_for_key(request, own, text),
@@ -69,7 +77,7 @@ impl Exchange {
             (key.id(self.cx.group), over.action, fate)
         } else {
             let is_unsure = self.may_have_forgotten(term, extras.first_tried())
-                || [name, own].iter().any(|name| names.traces.has(name, self.cx.now))
+                || [name, own].iter().chain(&exact).any(|name| names.traces.has(name, self.cx.now))
                 || self.may_be_in_range(text, (request, position));
             if self.only_asks(asked) {
                 let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
@@ -77,7 +85,7 @@ impl Exchange {
                 return false;
             }
             let is_plain = text.is_plain() || asked.is_protective();
-            let (key, text) = ((&id).into(), text.as_str().into());
+            let (key, action, text) = ((&id).into(), action.under(text), text.as_str().into());
             let alias = (own != name).then_some(own);
             let mut named =
                 Named { name, alias, key, action, text, term, bonded_until: None, in_range: None };
@@ -100,8 +108,11 @@ impl Exchange {
             self.actions.names.open.insert(named);
             return true;
         };
-        let mut same = held.fits(asked, action);
-        let is_first = |it: &Action| held.fits(it, Fingerprint::of(it, extras));
+        let is_first = |action: &Action| {
+            let new = Fingerprint::of(action, extras);
+            held == new.under(text) || held.fits(action, new)
+        };
+        let mut same = is_first(asked);
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
         // A range bars only orders, so the holder may have come after this one's first try.
@@ -168,9 +179,12 @@ impl Exchange {
             !self.is_ahead(time, DATED_AHEAD_MS) && now + DATED_AHEAD_MS <= time + OTHER_ID_MS
         };
         let is_in_range = || {
-            let (namer, text) = (request.namer(), text.as_str());
-            let places = [Some(Numbered::any(&namer, text)), Numbered::counter(&namer, text)];
-            places.into_iter().flatten().any(|id| names.ranges.may_have(id))
+            let namer = request.namer();
+            let places =
+                |text| [Some(Numbered::any(&namer, text)), Numbered::counter(&namer, text)];
+            let spelling = text.spelling();
+            let places = [text.as_str(), &spelling].into_iter().flat_map(places);
+            places.flatten().any(|id| names.ranges.may_have(id))
         };
         names.ranges.are_any()
             && request.actions[position].1.is_order()
@@ -199,7 +213,9 @@ impl Exchange {
         }
         self.accounts.authorise(&self.cx, request, &request.actions[position].1)?;
         if !is_ahead {
-            named.in_range = self.find_range(request, &named.text, first_tried.is_some());
+            let spelling = request.extras_of(position).client_id().map(ClientId::spelling);
+            named.in_range =
+                spelling.and_then(|text| self.find_range(request, &text, first_tried.is_some()));
         }
         if named.in_range.is_none() && held >= room.free_order_ids {
             named.bonded_until = match self.post_id_bond(party, out) {

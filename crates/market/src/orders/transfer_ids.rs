@@ -29,12 +29,16 @@ impl Exchange {
         request.signer.is_none_or(|key| self.may_read(&request.owner, &key, self.cx.now))
     }
 
-    /// The name under which `owner` has paid with the client id `text`. Before format 5 only an owner
-    /// could pay, but one that named itself as the signer had a name apart.
+    /// The name under which `owner` has paid with the client id `text`. Before format 7 it may have been
+    /// written in another way. Before format 5 only an owner could pay, but one that named itself as the
+    /// signer had a name apart.
     pub(super) fn paid_under(&self, owner: &Account, own: Name, text: &ClientId) -> Option<Name> {
-        let signers = [None, Some(owner)];
-        let names = signers.map(|signer| Name::new(&Request::namer_of(owner, signer), text));
+        let as_signer = Name::exact(&Request::namer_of(owner, Some(owner)), text.as_str());
+        let usual = [own, Name::exact(owner, text.as_str()), Name::new(owner, text), as_signer];
+        // One that hides something is refused anyway, with a reason that says more.
+        let disguises = std::iter::once_with(|| text.is_plain().then(|| text.disguises()));
+        let disguised = disguises.flatten().flatten().map(|odd| Name::exact(owner, &odd));
         let is_paid = |name: &Name| self.actions.names.transfers.search(name).is_some();
-        [own].into_iter().chain(names).find(is_paid)
+        usual.into_iter().chain(disguised).find(is_paid)
     }
 }

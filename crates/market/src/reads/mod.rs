@@ -2,7 +2,6 @@
 
 mod waiting;
 
-use crate::actions::names::Name;
 use crate::book::offer::Slot;
 use crate::book::owners::Pick;
 use crate::exchange::Exchange;
@@ -120,7 +119,8 @@ impl Exchange {
             }
             Which::Id(order) => self.offers.slot_of(order),
             Which::Named { signer, client_id } => {
-                let name = Name::new(&Request::namer_of(owner, signer.as_ref()), client_id);
+                let name =
+                    self.actions.names.filed(&Request::namer_of(owner, signer.as_ref()), client_id);
                 self.actions.names.open.called(&name).and_then(|named| self.offers.find(&named.key))
             }
         };

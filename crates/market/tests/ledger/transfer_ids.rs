@@ -199,15 +199,73 @@ fn an_id_with_its_files_line_ending_or_mark_does_not_pay_again() {
 }
 
 #[test]
-fn such_an_id_that_paid_before_an_upgrade_keeps_its_answer() {
+fn an_id_that_only_looks_different_does_not_pay_again() {
     let mut s = Script::new(2, 4);
-    deposit_as(&mut s, "sepa");
-    let name = *Digest::of(&[&account(OWNER).0[..], b"sepa\r"].concat()).0.first_chunk().unwrap();
+    for text in ["sepa 4711", "Müller 1", "счёт 1"] {
+        assert!(matches!(deposit_as(&mut s, text), Record::Transferred { .. }));
+    }
+    for text in ["sepa\u{a0}4711", "sepa  4711", "Mu\u{308}ller 1", "Müller\u{202f}1", "счёт 1"]
+    {
+        assert!(is_repeat(deposit_as(&mut s, text)), "{text}");
+    }
+    // These may be other ids, so they are not said to have been paid either.
+    for text in ["\u{41c}üller 1", "Müller \u{ff11}", "cчёт 1", "s\u{435}pa 4711"] {
+        match deposit_as(&mut s, text) {
+            Record::Duplicate(used) => assert!(!used.same, "{text}"),
+            other => assert!(is_hidden(other), "{text}"),
+        }
+    }
+    s.finish();
+    assert_eq!(s.holds(PAYEE, QUOTE), (300, 0));
+}
+
+fn is_hidden(answer: Record) -> bool {
+    matches!(answer, Record::Refused { reason: Reason::HiddenCharacter, .. })
+}
+
+/// A ledger that has been upgraded from one which paid under the very bytes of `text`.
+fn paid_by_an_earlier_format(text: &str) -> Script {
+    let mut s = Script::new(2, 4);
+    deposit_as(&mut s, "x");
+    let hash = Digest::of(&[&account(OWNER).0[..], text.as_bytes()].concat());
     s.groups[QUOTE.index()].import(|row| match row {
         Row::EndedId { action, term, answer, at, .. } => {
-            Row::EndedId { name, action, term, answer, at }
+            Row::EndedId { name: *hash.0.first_chunk().unwrap(), action, term, answer, at }
         }
         other => other,
     });
-    assert!(is_repeat(deposit_as(&mut s, "sepa\r")));
+    s
+}
+
+#[test]
+fn such_an_id_that_paid_before_an_upgrade_keeps_its_answer() {
+    for text in ["sepa\r", "sepa\u{a0}1", "Müller 1", "счёт 1", "\u{410}-1"] {
+        assert!(is_repeat(deposit_as(&mut paid_by_an_earlier_format(text), text)), "{text}");
+    }
+}
+
+#[test]
+fn its_clean_form_does_not_pay_again_nor_the_other_way_round() {
+    for (old, new) in [
+        ("sepa 1\r", "sepa 1"),
+        ("\u{feff}sepa 1", "sepa 1"),
+        ("sepa 1\u{a0}2", "sepa 1 2"),
+        ("sepa\u{2013}1", "sepa-1"),
+        ("sepa 1", "sepa\u{a0}1"),
+        ("Mu\u{308}ller 1", "Müller 1"),
+        ("Müller 1", "Mu\u{308}ller 1"),
+    ] {
+        assert!(is_repeat(deposit_as(&mut paid_by_an_earlier_format(old), new)), "{old:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "paid again")]
+fn known_issue_the_clean_form_of_an_old_id_in_a_rare_disguise_pays_again() {
+    let pays = |old| {
+        let answer = deposit_as(&mut paid_by_an_earlier_format(old), "sepa 1");
+        matches!(answer, Record::Transferred { .. })
+    };
+    assert!(!pays("sepa\u{a0}1"));
+    assert!(!pays("s\u{435}pa 1"), "paid again");
 }
