@@ -21,11 +21,6 @@ impl Clocks {
         *heard = header.time.max(*heard);
     }
 
-    /// The latest time at which `other` has said anything.
-    pub fn last_of(&self, other: GroupId) -> Millis {
-        self.heard.get(&other).copied().unwrap_or(0)
-    }
-
     /// `now`, or a later time if that is needed to come after all that `other` has said so far.
     pub fn after(&self, other: GroupId, now: Millis) -> Millis {
         let theirs = self.heard.get(&other).map_or(0, |time| time.saturating_add(1));

@@ -35,7 +35,7 @@ impl Exchange {
             self.sender.next_timer(),
             self.members.next_timer(),
             self.accounts.next_timer(),
-            self.offers.next_expiry().map(|(time, _)| time),
+            self.next_expiry(),
         ];
         due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
     }

@@ -14,6 +14,7 @@ use crate::steps::step;
 use crate::tables::{Key, Mark};
 use crate::takers::{Taker, Takers};
 use allowance::Allowance;
+use harbourline_types::book::Scope;
 use harbourline_types::{
     ActionId, CloseCause, FillId, Finished, Height, Lots, MarketId, Output, Terms,
 };
@@ -51,6 +52,27 @@ pub struct Purge {
     pub has_listed: bool,
     /// What its orders have still traded, in fills that were under way. It is filled in at its end.
     pub finished: BTreeMap<(FillId, ActionId), Lots>,
+    /// The markets in which it has more to do, where each has one book (D13).
+    pub markets: BTreeMap<MarketId, Progress>,
+    /// The replacements that went to their books before it, and got their receipts after it (D12).
+    pub late: BTreeSet<Key>,
+}
+
+/// How far a stop has come in one market.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// Its entry has this number, and has yet to take effect.
+    InBook(u64),
+    /// None of its offers up to this one is in the depth.
+    Withdrawing(Option<Key>),
+    /// It has withdrawn them all, and has closed them up to this one.
+    Closing(Option<Key>),
+}
+
+impl Progress {
+    fn is_in_book(&self) -> bool {
+        matches!(self, Progress::InBook(_))
+    }
 }
 
 /// An escrowed order, as far as a stop needs to know it.
@@ -81,6 +103,8 @@ impl Purge {
             earlier: Vec::new(),
             has_listed: false,
             finished: BTreeMap::new(),
+            markets: BTreeMap::new(),
+            late: BTreeSet::new(),
         }
     }
 
@@ -92,7 +116,26 @@ impl Purge {
     /// Whether it ends this order of its owner's, which is in the markets that `is_in` picks.
     pub fn covers(&self, order: Placed, is_in: impl Fn(MarketId) -> bool) -> bool {
         step();
-        order.receipt < self.began && self.market.is_none_or(is_in) && !self.spares(order)
+        (order.receipt < self.began || self.late.contains(&order.key))
+            && self.market.is_none_or(is_in)
+            && !self.spares(order)
+    }
+
+    pub fn covers_offer(&self, offer: &Offer) -> bool {
+        self.covers(offer.placed(), |market| market == offer.market)
+    }
+
+    /// What it covers, as far as a book can tell.
+    pub fn scope(&self) -> Scope {
+        match self.is_of_session() {
+            true => Scope::SessionThrough(self.signed.serial),
+            false => Scope::AllButFrom(self.signed.serial),
+        }
+    }
+
+    /// `None` if it may end any session's orders.
+    pub fn only_session(&self) -> Option<u32> {
+        self.is_of_session().then(|| self.signed.serial.session())
     }
 
     pub fn is_of_accounts_switch(&self) -> bool {
@@ -130,6 +173,9 @@ impl Purge {
 
     /// Whether a turn would take it any further.
     pub fn has_work(&self, offers: &Offers) -> bool {
+        if !self.markets.is_empty() {
+            return !self.markets.values().all(Progress::is_in_book);
+        }
         self.scanning
             || self.takers == 0 && self.closing.last().is_none_or(|key| offers.find(key).is_none())
     }
@@ -142,6 +188,15 @@ impl Purge {
     /// None of its offers up to this one is in a book.
     pub fn withdrawn_to(&self) -> Option<Key> {
         self.withdrawn_through.max(self.cursor)
+    }
+
+    /// The same for one market, or `None` if it withdraws nothing there now.
+    fn withdraws_after(&self, market: MarketId) -> Option<Option<Key>> {
+        if let Some(Progress::Withdrawing(after)) = self.markets.get(&market) {
+            return Some(*after);
+        }
+        (self.withdrawing && self.market.is_none_or(|own| own == market))
+            .then(|| self.withdrawn_to())
     }
 
     pub fn cause(&self) -> CloseCause {
@@ -189,6 +244,62 @@ impl Purges {
 
     pub fn of(&self, owner: AccountNo) -> &[Purge] {
         self.by_owner.get(&owner).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_mut(&mut self, owner: AccountNo, at: usize) -> &mut Purge {
+        &mut self.by_owner.entry(owner).or_default()[at]
+    }
+
+    /// The markets in which `owner` has stopped offers to withdraw or close.
+    pub fn busy_markets(&self, owner: AccountNo) -> BTreeSet<MarketId> {
+        let all = self.of(owner).iter().flat_map(|purge| &purge.markets);
+        all.filter(|(_, progress)| !progress.is_in_book()).map(|(market, _)| *market).collect()
+    }
+
+    /// How far the owner's stops have come that are furthest in withdrawing a market's offers, and their
+    /// places among its stops.
+    pub fn furthest_pass(
+        &self,
+        owner: AccountNo,
+        market: MarketId,
+    ) -> Option<(Option<Key>, Vec<usize>)> {
+        let reached = self.of(owner).iter().enumerate().filter_map(|(at, purge)| {
+            let Progress::Withdrawing(cursor) = *purge.markets.get(&market)? else { return None };
+            Some((cursor, at))
+        });
+        let (furthest, _) = reached.clone().max()?;
+        Some((
+            furthest,
+            reached.filter(|(cursor, _)| *cursor == furthest).map(|(_, at)| at).collect(),
+        ))
+    }
+
+    /// Shows a replacement that is being placed to the stops that are behind it in its book. Says whether
+    /// any of those will end it.
+    pub fn adopt(
+        &mut self,
+        (owner, market): (AccountNo, MarketId),
+        order: Placed,
+        entered: Mark,
+    ) -> bool {
+        let mut is_covered = false;
+        for purge in self.by_owner.get_mut(&owner).into_iter().flatten() {
+            let is_behind = purge.markets.get(&market).is_some_and(Progress::is_in_book);
+            if is_behind && entered <= purge.began && !purge.spares(order) {
+                purge.late.insert(order.key);
+                is_covered = true;
+            }
+        }
+        is_covered
+    }
+
+    /// Whether a stop has ended an order in its book. It may be some commits until that is closed (O11).
+    pub fn have_ended(&self, offer: &Offer) -> bool {
+        self.of(offer.owner).iter().any(|purge| {
+            purge.covers_offer(offer)
+                && purge.scope().covers(offer.serial)
+                && !purge.markets.get(&offer.market).is_some_and(Progress::is_in_book)
+        })
     }
 
     pub fn owners(&self) -> Vec<AccountNo> {
@@ -251,7 +362,9 @@ impl Purges {
     /// Takes out the owner's purge `at` if its orders have all ended, and this commit has room to say so.
     pub fn conclude(&mut self, owner: AccountNo, at: usize, offers: &Offers) -> Option<Purge> {
         let purges = self.by_owner.get_mut(&owner)?;
-        let purge = purges.get_mut(at).filter(|it| !it.scanning && it.has_work(offers))?;
+        let purge = purges
+            .get_mut(at)
+            .filter(|it| !it.scanning && it.markets.is_empty() && it.has_work(offers))?;
         let (trades, closing) = (self.trades.since(owner, purge).len(), purge.closing.len());
         if !self.ending.has_room(owner, trades + closing) {
             // One that has had some of the room goes last.
@@ -303,11 +416,10 @@ impl Purges {
         }
         let pick = Pick { market: Some(market), skips_stopped: true };
         let since = |(owner, own): (&AccountNo, &Vec<Purge>)| {
-            let its =
-                own.iter().filter(|it| it.withdrawing && it.market.is_none_or(|it| it == market));
-            offers.owned(*owner, pick, its.clone().map(Purge::withdrawn_to).min()?).next()?;
-            its.map(|it| if it.is_of_session() || it.has_spared { it.began.height() } else { 0 })
-                .min()
+            let its = own.iter().filter_map(|purge| Some((purge.withdraws_after(market)?, purge)));
+            offers.owned(*owner, pick, its.clone().map(|(after, _)| after).min()?).next()?;
+            let spares = |purge: &Purge| purge.is_of_session() || purge.has_spared;
+            its.map(|(_, purge)| if spares(purge) { purge.began.height() } else { 0 }).min()
         };
         self.by_owner.iter().filter_map(since).min()
     }
@@ -330,6 +442,9 @@ impl Purges {
 
     /// Whether an offer may still trade. It may be some commits until one that may not is closed.
     pub fn is_live(&self, cx: &Context, accounts: &Accounts, offer: &Offer) -> bool {
+        if cx.genesis.has_one_book() {
+            return offer.is_live(cx.now) && !self.have_ended(offer);
+        }
         let mut purges = self.purges_of((offer.owner, offer.placed()), |it| it == offer.market);
         offer.is_live(cx.now)
             && purges.next().is_none()

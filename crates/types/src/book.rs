@@ -196,6 +196,8 @@ pub struct Replies {
     pub replies: Vec<Reply>,
     /// Asks for [`Entries::heard`]. Questions are numbered from 1.
     pub question: Option<u64>,
+    /// Of the keeper's commit, which dates its picks (D14).
+    pub time: Millis,
 }
 
 impl Replies {

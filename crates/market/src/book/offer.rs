@@ -65,7 +65,7 @@ impl Flags {
     const FOK: u8 = 16;
     /// It has no answer yet (D9).
     const ARRIVING: u8 = 32;
-    /// A cancel of it has gone to its book.
+    /// An end of it has gone to its book.
     const CANCELLING: u8 = 64;
 
     /// Those of an order that has just been escrowed.

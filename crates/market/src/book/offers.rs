@@ -3,7 +3,7 @@
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::half::{Book, Levels, Placed};
 use crate::book::offer::{NEVER, Offer, Slot, Standing};
-use crate::book::owners::{Owners, Pick};
+use crate::book::owners::{Owners, Pick, Shelf};
 use crate::checkpoint::{Section, read_table, table};
 use crate::context::Context;
 use crate::money;
@@ -259,6 +259,16 @@ impl Offers {
         owned.map(|(key, slot)| (key, slot, self[slot].market))
     }
 
+    /// The same for one shelf.
+    pub fn on_shelf(
+        &self,
+        owner: AccountNo,
+        shelf: Shelf,
+        after: Option<Key>,
+    ) -> impl Iterator<Item = (Key, Slot)> {
+        self.by_owner.on_shelf((owner, shelf), after, |slot| self[slot].shelved())
+    }
+
     /// The offers of `owner` that fills hold, in one market or in all.
     pub fn in_fills(
         &self,
@@ -297,6 +307,10 @@ impl Offers {
     /// The offer that expires first, and when.
     pub fn next_expiry(&self) -> Option<(Millis, Slot)> {
         self.by_expiry.first().map(|((time, _), slot)| (time, slot))
+    }
+
+    pub fn expiring_after(&self, after: Option<Expiry>) -> Option<(Expiry, Slot)> {
+        self.by_expiry.after(after).next()
     }
 
     /// The offers that have expired by `now`, and are neither closing nor withdrawn.

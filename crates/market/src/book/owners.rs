@@ -92,20 +92,43 @@ impl Owners {
         after: Option<Key>,
         place_of: impl Fn(Slot) -> (Shelf, Key),
     ) -> impl Iterator<Item = (Key, Slot)> {
-        let list = self.lists.get(owner.0 as usize).copied().unwrap_or_default();
-        let wanted = |slot| {
-            let (shelf, key) = place_of(slot);
-            (pick.has(shelf) && Some(key) > after).then_some((key, slot))
-        };
-        let mut listed: Vec<_> = self.links.iter(list).map(Slot).filter_map(wanted).collect();
-        listed.sort_unstable();
+        let listed =
+            self.listed(owner, |shelf, key| pick.has(shelf) && Some(key) > after, place_of);
         let runs = self.shelves(owner, pick).map(|(_, offers)| offers.after(after).peekable());
         let mut runs: Vec<_> = runs.collect();
         let unlisted = std::iter::from_fn(move || {
             let heads = runs.iter_mut().filter_map(|run| Some((run.peek()?.0, run)));
             heads.min_by_key(|(key, _)| *key)?.1.next()
         });
-        merge(listed.into_iter(), unlisted)
+        merge(listed, unlisted)
+    }
+
+    /// The same for one shelf.
+    pub fn on_shelf(
+        &self,
+        (owner, shelf): (AccountNo, Shelf),
+        after: Option<Key>,
+        place_of: impl Fn(Slot) -> (Shelf, Key),
+    ) -> impl Iterator<Item = (Key, Slot)> {
+        let listed = self.listed(owner, |own, key| own == shelf && Some(key) > after, place_of);
+        let unlisted = self.unlisted.get(&(owner, shelf)).into_iter();
+        merge(listed, unlisted.flat_map(move |offers| offers.after(after)))
+    }
+
+    fn listed(
+        &self,
+        owner: AccountNo,
+        is_wanted: impl Fn(Shelf, Key) -> bool,
+        place_of: impl Fn(Slot) -> (Shelf, Key),
+    ) -> std::vec::IntoIter<(Key, Slot)> {
+        let list = self.lists.get(owner.0 as usize).copied().unwrap_or_default();
+        let wanted = |slot| {
+            let (shelf, key) = place_of(slot);
+            is_wanted(shelf, key).then_some((key, slot))
+        };
+        let mut listed: Vec<_> = self.links.iter(list).map(Slot).filter_map(wanted).collect();
+        listed.sort_unstable();
+        listed.into_iter()
     }
 
     pub fn warm_list(&self, owner: AccountNo) {

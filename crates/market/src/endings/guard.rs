@@ -43,6 +43,9 @@ impl Exchange {
         owner: AccountNo,
         market: Option<MarketId>,
     ) -> Option<Guard> {
+        if self.cx.genesis.has_one_book() {
+            return None;
+        }
         let lacks_room = !self.purges.beginning.has_room(owner, 0);
         self.guard_of_all(owner, market).or_else(|| lacks_room.then(|| self.guard_of(market, [])))
     }

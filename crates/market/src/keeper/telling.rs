@@ -35,10 +35,10 @@ impl Partner {
             self.tell_best_asks();
         }
         let mut parts = in_parts(std::mem::take(&mut self.replies));
-        let last = Replies { replies: parts.pop().unwrap_or_default(), question };
-        let all =
-            parts.into_iter().map(|replies| Replies { replies, question: None }).chain([last]);
-        for replies in all.filter(|replies| *replies != Replies::default()) {
+        let blank = Replies { time: cx.now, ..Replies::default() };
+        let last = Replies { replies: parts.pop().unwrap_or_default(), question, ..blank };
+        let all = parts.into_iter().map(|replies| Replies { replies, ..blank }).chain([last]);
+        for replies in all.filter(|replies| *replies != blank) {
             cx.engine.send_replies(to, replies, out);
         }
         let books = self.books.values().filter_map(|kept| kept.book.next_timer());

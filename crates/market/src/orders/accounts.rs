@@ -8,8 +8,8 @@ use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::{
-    Account, Action, Atoms, Memo, Millis, Output, Party, PublicKey, Reason, Record, Request,
-    Rights, limits,
+    Account, Action, Atoms, KeyMark, Memo, Millis, Output, Party, PublicKey, Reason, Record,
+    Request, Rights, limits,
 };
 
 impl Exchange {
@@ -48,6 +48,9 @@ impl Exchange {
         let action = self.accounts.add_key(&self.cx, account, (key, rights), news, signed);
         self.acknowledge(party, 0, out);
         self.accounts.note(party, action, is_new, out);
+        if !is_new {
+            self.unmark_offers(account, KeyMark::of(key), out);
+        }
         Ok(())
     }
 
@@ -90,7 +93,11 @@ impl Exchange {
             false
         } else {
             let account = self.enter_for_setting(party, false, out)?;
-            self.accounts.remove_key(&self.cx, account, key, signed, out)?
+            let was_granted = self.accounts.remove_key(&self.cx, account, key, signed, out)?;
+            if was_granted {
+                self.unmark_offers(account, KeyMark::of(key), out);
+            }
+            was_granted
         };
         self.acknowledge(party, was_granted.into(), out);
         self.accounts.note(party, Action::RevokeKey { key: *key }, was_granted, out);

@@ -69,6 +69,9 @@ impl Exchange {
     }
 
     pub(crate) fn start_purge(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
+        if self.cx.genesis.has_one_book() {
+            return self.enter_stop(owner, purge, out);
+        }
         self.stop_successors(owner, &purge);
         self.purges.count_takers(owner, &mut purge, &self.takers);
         let at = self.purges.start(owner, purge);
@@ -77,6 +80,9 @@ impl Exchange {
 
     /// Shares what is left of the commit's allowance among the accounts, and then among their purges.
     pub(crate) fn continue_purges(&mut self, out: &mut Output) {
+        if self.cx.genesis.has_one_book() {
+            return self.continue_stops(out);
+        }
         let (owners, left_out) = self.purges.take_turns(&self.offers);
         let (closes, withdrawals) = (self.purges.closes_left, self.withdrawals());
         let closes = self.purges.shares(&owners, closes, |purge| purge.scanning);

@@ -201,6 +201,7 @@ impl Exchange {
         self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
         if !offer.flags.never_rests() {
             self.feeds.list_gone(&self.cx, &offer);
+            self.sender.forget(self.cx.market(offer.market).base, offer.receipt);
             self.accounts.unlock(offer.owner, offer.activity().bond);
             self.accounts.count_offer(offer.owner, -1);
         }
@@ -227,6 +228,9 @@ impl Exchange {
 
     /// A commit with many `actions` may close as many more, or expiry could fall behind without end.
     pub(crate) fn expire(&mut self, actions: usize, out: &mut Output) {
+        if self.cx.genesis.has_one_book() {
+            return self.expire_offers(actions, out);
+        }
         let mut claims = BTreeSet::new();
         for _ in 0..CLOSES_PER_COMMIT + actions {
             let due = self.offers.next_expiry().filter(|(time, _)| *time <= out.time());

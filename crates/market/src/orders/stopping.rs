@@ -67,10 +67,11 @@ impl Exchange {
         fills.into_iter().take(MAX_FINISHED).collect()
     }
 
-    /// Answers a cancel-all whose orders have all ended. A switch has something to add only if it
-    /// has listed fills.
-    pub(super) fn tell_stop_done(&mut self, owner: Account, purge: Purge, out: &mut Output) {
+    /// Answers a cancel-all whose orders have all ended. An account's switch has something to add only if
+    /// it has listed fills, or if its orders have traded since it fired (D13).
+    pub(crate) fn tell_stop_done(&mut self, owner: Account, purge: Purge, out: &mut Output) {
         let list = |((fill, order), lots)| Finished { fill, order, lots };
+        let has_traded = purge.is_of_accounts_switch() && !purge.finished.is_empty();
         let (closed, finished) =
             (purge.closed, Vec::from_iter(purge.finished.into_iter().map(list)));
         match purge.id {
@@ -80,7 +81,7 @@ impl Exchange {
             Some(id) => {
                 self.actions.answer(&id, Record::StopDone { id, owner, closed, finished }, 0, out);
             }
-            None if purge.has_listed => {
+            None if purge.has_listed || has_traded => {
                 let stopped = purge.began.record(self.cx.group);
                 out.push(Record::SwitchDone { owner, stopped, closed, finished });
             }

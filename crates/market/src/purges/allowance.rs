@@ -12,9 +12,12 @@ pub struct Allowance {
 }
 
 impl Allowance {
+    pub fn is_spent(&self) -> bool {
+        self.all >= STOP_WORK_PER_COMMIT
+    }
+
     pub fn has_room(&self, owner: AccountNo, work: usize) -> bool {
-        self.all < STOP_WORK_PER_COMMIT
-            || self.by_owner.get(&owner).unwrap_or(&0) + work <= LEAST_STOP_WORK
+        !self.is_spent() || self.by_owner.get(&owner).unwrap_or(&0) + work <= LEAST_STOP_WORK
     }
 
     /// Whether `owner` has had more than each is sure of.

@@ -91,7 +91,7 @@ impl Exchange {
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
             ),
             Query::Watermark(market) => {
-                let before = self.cx.engine.oldest_opening(*market).unwrap_or(self.cx.now);
+                let before = self.earliest_date(*market);
                 Reading::Watermark(Watermark { before, leads: self.feeds.leads.of(*market) })
             }
             Query::Candles(query) => {

@@ -179,6 +179,8 @@ impl Exchange {
             withdrawing: false,
             withdrawn_through: None,
             has_spared: false,
+            markets: Default::default(),
+            late: Default::default(),
             takers: row.takers,
             has_listed,
             signed: Signing { serial: row.session.into(), seen: row.seen },

@@ -54,6 +54,9 @@ impl Exchange {
             let entry = Awaited { effect: self.effect_left(entry.effect), ..entry };
             let link = self.sender.link(keeper);
             link.stop_awaiting(number);
+            if let Effect::Offers(_) = entry.effect {
+                link.last_unruled = link.last_unruled.max(Some(number));
+            }
             if let Effect::Reduces(left) | Effect::Replaces { new: left, .. } = entry.effect {
                 link.push(Entry::End { market: entry.market, order: left.id(self.cx.group) }, None);
             }

@@ -1,6 +1,7 @@
 //! An entry's way out: with a claim, without one, later, or never (D2, D6, D19).
 
 use crate::actions::Verdict;
+use crate::book::offer::Slot;
 use crate::bounds::{ENTRY_WINDOW, MAX_UNSENT};
 use crate::exchange::Exchange;
 use crate::sender::link::{Awaited, Effect};
@@ -120,11 +121,10 @@ impl Exchange {
         self.sender.link(keeper).unsent.insert(self.offers[slot].receipt, order);
     }
 
-    /// Makes sure that `order` will never be sent, and says whether it was unsent.
-    pub(crate) fn drop_unsent(&mut self, keeper: GroupId, order: &ActionId) -> bool {
-        let link = self.sender.links.get_mut(&keeper).filter(|link| !link.unsent.is_empty());
-        let found = link.and_then(|link| Some((link, self.offers.slot_of(order)?)));
-        found.is_some_and(|(link, slot)| link.unsent.remove(&self.offers[slot].receipt))
+    /// Says whether `order` was unsent.
+    fn drop_unsent(&mut self, keeper: GroupId, order: &ActionId) -> bool {
+        let slot = self.offers.slot_of(order);
+        slot.is_some_and(|slot| self.sender.forget(keeper, self.offers[slot].receipt))
     }
 
     /// Sends a keeper that is in reach its unsent offers, in order, as far as the window allows.
@@ -133,13 +133,23 @@ impl Exchange {
             let unsent = &mut self.sender.link(keeper).unsent;
             let Some((receipt, key)) = unsent.first() else { return };
             unsent.remove(&receipt);
-            if let Some(slot) =
-                self.offers.find(&key).filter(|slot| self.is_live(&self.offers[*slot]))
-            {
-                let entry = Entry::Place { order: self.placing(slot), claim: None };
-                self.sender.link(keeper).push(entry, None);
+            if let Some(slot) = self.offers.find(&key).filter(|slot| self.is_sendable(*slot)) {
+                let order = self.placing(slot);
+                let link = self.sender.link(keeper);
+                link.last_unruled = Some(link.push(Entry::Place { order, claim: None }, None));
+                let (market, owner, key) = (order.limit.market, order.party.owner, order.signer);
+                if !self.may_cancel(&owner, key) {
+                    self.sender.link(keeper).push(Entry::Revoked { market, owner, key }, None);
+                }
             }
         }
+    }
+
+    /// An offer must not follow the stop that is to end it.
+    fn is_sendable(&self, slot: Slot) -> bool {
+        let offer = &self.offers[slot];
+        offer.is_live(self.cx.now)
+            && !self.purges.of(offer.owner).iter().any(|purge| purge.covers_offer(offer))
     }
 
     /// At a commit's end: the messages for each keeper.

@@ -8,7 +8,7 @@ use crate::trading::holds::{Escrow, Role};
 use harbourline_types::book::{Pick, Picks};
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{
-    FillId, FillKind, GroupId, Lots, Open, Output, Reason, Side, TimeInForce, Trade,
+    FillId, FillKind, GroupId, Lots, Millis, Open, Output, Reason, Side, TimeInForce, Trade,
 };
 use std::collections::BTreeSet;
 
@@ -17,12 +17,12 @@ impl Exchange {
     pub(super) fn answer_picks(
         &mut self,
         (keeper, fill): (GroupId, FillId),
-        picks: &Picks,
+        (picks, picked_at): (&Picks, Millis),
         out: &mut Output,
     ) {
         let open = self.cx.engine.wanted_grant(fill).filter(|_| fill.home == keeper);
         let Some(open) = open.filter(|open| open.kind.sweep().is_none()).cloned() else { return };
-        let trades = match self.allowed_trades(keeper, &open, picks) {
+        let trades = match self.allowed_trades(keeper, &open, (picks, picked_at)) {
             Ok(trades) => trades,
             Err(reason) => return self.cx.engine.refuse(fill, reason, out),
         };
@@ -34,7 +34,7 @@ impl Exchange {
                 self.reserve_order((fill, &open), maker, trade.lots, out);
             }
         }
-        self.cx.grant(fill, trades, out);
+        self.grant_picks(fill, trades, out);
     }
 
     /// At least one trade, and all or none for a fok on either side.
@@ -42,7 +42,7 @@ impl Exchange {
         &self,
         keeper: GroupId,
         open: &Open,
-        picks: &Picks,
+        (picks, picked_at): (&Picks, Millis),
     ) -> Result<Vec<Trade>, Reason> {
         if !self.is_kept_by(picks.market, keeper) || !is_fill_of(open, picks) {
             return Err(Reason::Malformed);
@@ -50,8 +50,10 @@ impl Exchange {
         self.cx.check_open(picks.market)?;
         self.cx.check_datable(open)?;
         let trades = match picks.side {
-            Side::Buy => self.trades_of_taker(keeper, open, picks),
-            Side::Sell => self.trades_of_makers(keeper, open, picks),
+            Side::Buy => self.trades_of_taker(open, picks, picked_at),
+            // The ask may have passed a better bid, which has its answer and was not yet in the book.
+            Side::Sell if self.sender.is_ahead_of(keeper) => return Err(Reason::GroupUnreachable),
+            Side::Sell => self.trades_of_makers(open, picks, picked_at),
         };
         if !open.covers(&trades) {
             Err(Reason::Malformed)
@@ -65,26 +67,26 @@ impl Exchange {
     }
 
     /// An ask takes bids, each at the bid's own price.
-    fn trades_of_makers(&self, keeper: GroupId, open: &Open, picks: &Picks) -> Vec<Trade> {
+    fn trades_of_makers(&self, open: &Open, picks: &Picks, picked_at: Millis) -> Vec<Trade> {
         let allowed = |pick: &Pick| {
             let bid = self.escrow_of_order(&pick.maker)?;
             let rests = matches!(bid.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
             let trade = trade((open, 0), pick, &bid, picks);
-            (rests && pick.price == bid.limit.price && self.may_trade(keeper, &bid, &trade))
+            (rests && pick.price == bid.limit.price && may_trade(&bid, &trade, picked_at))
                 .then_some(trade)
         };
         picks.picks.iter().filter_map(allowed).collect()
     }
 
     /// A bid takes asks.
-    fn trades_of_taker(&self, keeper: GroupId, open: &Open, picks: &Picks) -> Vec<Trade> {
+    fn trades_of_taker(&self, open: &Open, picks: &Picks, picked_at: Millis) -> Vec<Trade> {
         let bid = self.escrow_of_order(&picks.taker).filter(|bid| bid.tif != TimeInForce::PostOnly);
         let Some(mut bid) = bid else { return Vec::new() };
         let mut trades = Vec::with_capacity(picks.picks.len());
         for (leg, pick) in (0..).zip(&picks.picks) {
             let trade = trade((open, leg), pick, &bid, picks);
             if bid.named.is_none_or(|named| named == pick.maker)
-                && self.may_trade(keeper, &bid, &trade)
+                && may_trade(&bid, &trade, picked_at)
             {
                 bid.limit.lots -= trade.lots;
                 trades.push(trade);
@@ -92,17 +94,14 @@ impl Exchange {
         }
         if bid.tif == TimeInForce::Fok && bid.limit.lots > 0 { Vec::new() } else { trades }
     }
+}
 
-    fn may_trade(&self, keeper: GroupId, bid: &Escrow, trade: &Trade) -> bool {
-        // The keeper's time dates a pick (D14), but one that holds its clock back gains only so long.
-        let picked_at = self.cx.clocks.last_of(keeper);
-        let picked_at = picked_at.max(self.cx.now.saturating_sub(self.longest_silence()));
-        bid.limit.market == trade.market
-            && (1..=bid.limit.price).contains(&trade.price)
-            && (1..=bid.limit.lots).contains(&trade.lots)
-            && bid.expires_at.is_none_or(|expiry| picked_at < expiry)
-            && bid.party.owner != trade.claimant.owner
-    }
+fn may_trade(bid: &Escrow, trade: &Trade, picked_at: Millis) -> bool {
+    bid.limit.market == trade.market
+        && (1..=bid.limit.price).contains(&trade.price)
+        && (1..=bid.limit.lots).contains(&trade.lots)
+        && bid.expires_at.is_none_or(|expiry| picked_at < expiry)
+        && bid.party.owner != trade.claimant.owner
 }
 
 /// Whether `open` has the legs that `picks` call for (D5), and they name no offer twice.

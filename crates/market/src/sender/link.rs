@@ -47,6 +47,8 @@ pub struct Link {
     pub question: Option<u64>,
     /// The offers that the keeper has yet to hear of, by receipt (D19).
     pub unsent: Sorted<Mark, Key>,
+    /// The entry of the last offer that was answered with no word, until the keeper has come so far.
+    pub last_unruled: Option<u64>,
 }
 
 impl Link {
@@ -80,6 +82,7 @@ impl Link {
     /// The same for one that the keeper calls done. A keeper that miscounts floods only itself.
     pub fn hear_done(&mut self, number: u64) -> Option<Awaited> {
         self.undone = self.undone.saturating_sub(1);
+        self.last_unruled.take_if(|last| *last <= number);
         self.stop_awaiting(number)
     }
 

@@ -5,11 +5,13 @@
 //! says or leaves unsaid.
 
 mod alone;
+mod dating;
 mod entries;
 mod grants;
 mod link;
 
 use crate::exchange::Exchange;
+use crate::tables::Mark;
 use crate::trading::errands::EntryId;
 use harbourline_types::book::{Replies, Reply};
 use harbourline_types::{GroupId, Limit, MarketId, Millis, Output, Side, Ticks};
@@ -40,6 +42,19 @@ impl Sender {
         self.best_asks.get(&limit.market).is_some_and(|ask| *ask <= limit.price)
     }
 
+    /// Makes sure that the offer with this receipt is never sent, and says whether it was unsent (D19).
+    pub fn forget(&mut self, keeper: GroupId, receipt: Mark) -> bool {
+        let link = self.links.get_mut(&keeper).filter(|link| !link.unsent.is_empty());
+        link.is_some_and(|link| link.unsent.remove(&receipt))
+    }
+
+    /// Whether an offer has been answered that `keeper` may have yet to run.
+    fn is_ahead_of(&self, keeper: GroupId) -> bool {
+        self.links
+            .get(&keeper)
+            .is_some_and(|link| !link.unsent.is_empty() || link.last_unruled.is_some())
+    }
+
     fn link(&mut self, keeper: GroupId) -> &mut Link {
         self.links.entry(keeper).or_default()
     }
@@ -52,9 +67,13 @@ impl Exchange {
     }
 
     pub(crate) fn take_replies(&mut self, keeper: GroupId, replies: Replies, out: &mut Output) {
+        // The keeper's time dates a pick (D14), but one that holds its clock back gains only so long.
+        let picked_at = replies.time.max(self.cx.now.saturating_sub(self.longest_silence()));
         for reply in replies.replies {
             match reply {
-                Reply::Picked(fill, picks) => self.answer_picks((keeper, fill), &picks, out),
+                Reply::Picked(fill, picks) => {
+                    self.answer_picks((keeper, fill), (&picks, picked_at), out)
+                }
                 Reply::Ruled(order, ruling) => self.take_ruling(keeper, order, ruling, out),
                 Reply::Done(number) => {
                     if let Some(awaited) = self.sender.link(keeper).hear_done(number) {

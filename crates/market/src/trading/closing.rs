@@ -45,6 +45,19 @@ impl Exchange {
         self.submit_for(Entry::End { market, order: *order }, (owner, purpose), out);
     }
 
+    /// Ends an offer in its book, and then here. Says whether that is its first end.
+    pub(crate) fn end_offer(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) -> bool {
+        let offer = &self.offers[slot];
+        if !offer.is_closable() || offer.flags.is_cancelling() {
+            return false;
+        }
+        let (owner, order) = (offer.owner, offer.key);
+        let entry = Entry::End { market: offer.market, order: order.id(self.cx.group) };
+        self.offers.update(slot, |offer| offer.flags.cancel());
+        self.submit_for(entry, (owner, Purpose::Close { order, cause }), out);
+        true
+    }
+
     /// Ends an order that its book will pick no more, unless it has ended. It tells the book nothing.
     /// An order that never rests is answered when its fills end, and has no record of a close.
     pub(crate) fn close_order(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
@@ -86,6 +99,15 @@ impl Exchange {
 
     /// Answers an order that never rests, and frees the rest of its escrow.
     fn finish_taker(&mut self, slot: Slot, failure: Option<Reason>, out: &mut Output) {
+        // Its owner must not take it for one to try again (O8).
+        let offer = &self.offers[slot];
+        let is_stopped = self.purges.of(offer.owner).iter().any(|purge| purge.covers_offer(offer));
+        let failure = failure.map(|reason| match reason {
+            Reason::Contended | Reason::FillAborted | Reason::GroupUnreachable if is_stopped => {
+                Reason::Stopped
+            }
+            _ => reason,
+        });
         if let Some(reason) = failure.filter(|_| self.is_refusable(slot)) {
             return self.refuse_order(slot, reason, out);
         }

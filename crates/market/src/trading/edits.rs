@@ -5,7 +5,7 @@
 use crate::accounts::AccountNo;
 use crate::bounds::ENDS;
 use crate::orders::placing::Manner;
-use crate::tables::Key;
+use crate::tables::{Key, Mark};
 use harbourline_types::{Atoms, Height, Order, Replaced};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
@@ -17,6 +17,8 @@ pub struct Edit {
     pub old: Key,
     pub order: Order,
     pub manner: Manner,
+    /// Where history stood when it went to its book.
+    pub entered: Mark,
     /// Whether what the old order has traded comes off its size.
     pub counts_picks: bool,
     /// Whether its book places it in the step that ends the old order. If not, that book knows only

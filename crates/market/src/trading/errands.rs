@@ -7,7 +7,7 @@ use crate::book::offer::Slot;
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use harbourline_types::book::Entry;
-use harbourline_types::{GroupId, Height, Lots, Output, Party, Side};
+use harbourline_types::{CloseCause, GroupId, Height, Lots, MarketId, Output, Party, Side};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,10 @@ pub enum Purpose {
     Reduce { id: Key, order: Key, lots: Lots },
     /// The end of a replacement's old order. The replacement may be placed before this is done.
     Replace(Key),
+    /// An end that answers no action of its own.
+    Close { order: Key, cause: CloseCause },
+    /// One market's part of a cancel-all or a fired switch.
+    Stop(MarketId),
 }
 
 impl Purpose {
@@ -29,7 +33,7 @@ impl Purpose {
     fn action(&self) -> Option<Key> {
         match self {
             Purpose::Cancel { id, .. } | Purpose::Reduce { id, .. } => Some(*id),
-            Purpose::Replace(_) => None,
+            Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) => None,
         }
     }
 }
@@ -103,10 +107,15 @@ impl Exchange {
                 self.finish_errand(entry, true, out)
             }
             Purpose::Replace(id) => self.vacate_for(id, slot, out),
-            Purpose::Cancel { order, .. } if order == self.offers[slot].key => {
+            Purpose::Cancel { order, .. } | Purpose::Close { order, .. }
+                if order == self.offers[slot].key =>
+            {
                 self.finish_entry(entry.0, entry.1, out)
             }
-            Purpose::Cancel { .. } | Purpose::Reduce { .. } => {}
+            Purpose::Cancel { .. }
+            | Purpose::Reduce { .. }
+            | Purpose::Close { .. }
+            | Purpose::Stop(_) => {}
         }
     }
 
@@ -134,6 +143,12 @@ impl Exchange {
             Purpose::Cancel { id, order } => {
                 self.finish_cancel(Party { order: id.id(group), owner }, &order.id(group), out)
             }
+            Purpose::Close { order, cause } => self
+                .offers
+                .find(&order)
+                .into_iter()
+                .for_each(|slot| self.close_order(slot, cause, out)),
+            Purpose::Stop(market) => self.finish_stop((account, market), number, out),
         }
     }
 }

@@ -79,7 +79,7 @@ impl Exchange {
         let offer = &self.offers[slot];
         let taking = offer.flags.never_rests().then(|| self.trading.arrivals.get(slot)).flatten();
         let is_open = offer.is_closable() || taking.is_some_and(|arrival| !arrival.is_ruled);
-        is_open.then(|| Escrow {
+        (is_open && !self.purges.have_ended(offer)).then(|| Escrow {
             party: self.party(slot),
             limit: offer.limit(offer.unreserved()),
             tif: offer.flags.tif(),

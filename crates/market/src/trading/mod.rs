@@ -10,17 +10,21 @@ mod closing;
 pub mod early;
 pub mod edits;
 pub mod errands;
+mod expiry;
 mod fills;
 pub mod holds;
 mod placing;
 mod reducing;
 mod replacing;
+mod revoking;
 mod rulings;
 mod sharing;
+mod stops;
 mod succeeding;
 
 pub use holds::Role;
 
+use crate::book::offers::Expiry;
 use arrivals::Arrivals;
 use early::Early;
 use edits::Edits;
@@ -35,4 +39,6 @@ pub struct Trading {
     pub edits: Edits,
     pub errands: Errands,
     pub holds: Holds,
+    /// The last offer that has been ended for its expiry.
+    pub expired_through: Option<Expiry>,
 }

@@ -6,7 +6,7 @@ use crate::actions::{Stage, Verdict};
 use crate::bounds::MAX_REPLACEMENTS;
 use crate::exchange::Exchange;
 use crate::orders::placing::Manner;
-use crate::tables::Key;
+use crate::tables::{Key, Mark};
 use crate::trading::edits::Edit;
 use crate::trading::errands::Purpose;
 use crate::trading::sharing::{Promise, Sharing, Stake};
@@ -123,6 +123,7 @@ impl Exchange {
             old: key,
             order: order.clone(),
             manner,
+            entered: Mark::next(out),
             counts_picks,
             is_in_book: lots.is_some(),
             is_cancelling: false,

@@ -9,7 +9,9 @@ use crate::actions::Verdict;
 use crate::book::offer::{Activity, Slot};
 use crate::exchange::Exchange;
 use crate::money;
-use crate::tables::Key;
+use crate::orders::placing::Manner;
+use crate::purges::Placed;
+use crate::tables::{Key, Mark};
 use crate::takers::SideEffects;
 use crate::trading::edits::{Edit, Vacated};
 use harbourline_types::book::{Ending, Entry, Ruling};
@@ -106,6 +108,13 @@ impl Exchange {
             return Err(Reason::InDoubt);
         } else if self.cx.check_open(edit.order.limit.market) == Err(Reason::MarketDelisted) {
             return Err(Reason::MarketDelisted);
+        }
+        // A stop that came after it ends it in the book. One that has ended can do so no more.
+        let (Manner { serial, seen, .. }, key) = (edit.manner, Key::from(&party.order));
+        let placed = Placed { key, receipt: Mark::next(out), serial };
+        if !self.purges.adopt((edit.owner, edit.order.limit.market), placed, edit.entered) {
+            let action = Action::Place(edit.order.clone());
+            self.check_stops(&party.owner, &action, Signing { serial, seen })?;
         }
         self.escrow_edit(party, edit, Replaced { counted, ..old }, out)
     }

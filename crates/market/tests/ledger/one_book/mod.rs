@@ -1,5 +1,7 @@
 //! The rules of the one book (D), on networks that have it whatever the environment says.
 
+mod false_keeper;
+
 use crate::harness::Conditions;
 use crate::script::{FUNDS, Script};
 use harbourline_types::{Genesis, GenesisFile, Opening, fixture};
