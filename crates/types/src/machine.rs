@@ -89,8 +89,8 @@ impl Output {
     }
 
     /// Adds the record of a fill with any shares of it.
-    pub fn push_filled(&mut self, filled: Filled, sole_claimant: Option<Account>) {
-        let shares = self.secret.map(|_| filled.shares(self.next_index(), sole_claimant));
+    pub fn push_filled(&mut self, filled: Filled, sole_party: Option<Account>) {
+        let shares = self.secret.map(|_| filled.shares(self.next_index(), sole_party));
         self.push_shared(Record::Filled(filled), shares);
     }
 

@@ -66,13 +66,16 @@ impl Open {
 }
 
 impl Filled {
-    /// The shares that follow it, if it stands at the index `whole`. The fill's `sole_claimant` needs
-    /// none, nor does the one maker of a fill of two groups. To anyone else the record, the pledges in
-    /// its proof or its certificate could show a stranger.
-    pub fn shares(&self, whole: u32, sole_claimant: Option<Account>) -> Vec<Record> {
+    /// The shares that follow it, if it stands at the index `whole`. The `sole_party` needs none: it
+    /// owns all of the fill's legs, or is the one taker of a match. Nor does the one maker that a sole
+    /// claimant meets in a fill of two groups. To anyone else the record, the pledges in its proof or
+    /// its certificate could show a stranger.
+    pub fn shares(&self, whole: u32, sole_party: Option<Account>) -> Vec<Record> {
         let Terms { fill, trades, .. } = &self.terms;
-        let has_one_maker = trades.windows(2).all(|two| two[0].offer.owner == two[1].offer.owner);
-        if sole_claimant.is_some() && has_one_maker && self.stage == FillStage::Settled {
+        let is_of_two = |trade: &Trade| {
+            Some(trade.claimant.owner) == sole_party && trade.offer.owner == trades[0].offer.owner
+        };
+        if trades.iter().all(is_of_two) && self.stage == FillStage::Settled {
             return Vec::new();
         }
         let parts = self.terms.numbered().flat_map(|(position, trade)| {
@@ -90,7 +93,7 @@ impl Filled {
             );
             Record::Filled(Filled { share: Some(Share { owner, whole }.into()), ..filled })
         };
-        let shared = parts.filter(|(owner, _)| Some(*owner) != sole_claimant);
+        let shared = parts.filter(|(owner, _)| Some(*owner) != sole_party);
         by_owner(shared).into_iter().map(share).collect()
     }
 }

@@ -7,8 +7,9 @@ use crate::book::offer::Slot;
 use crate::book::offers::Offers;
 use crate::exchange::Exchange;
 use crate::takers::SideEffects;
+use crate::trading::rulings::cause_of;
 use harbourline_types::{
-    ActionId, Completed, Lots, Output, Party, Reason, Record, RecordRef, TimeInForce, Trade,
+    ActionId, Closed, Completed, Lots, Output, Party, Reason, Record, RecordRef, TimeInForce, Trade,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -53,6 +54,10 @@ impl Arrivals {
         self.0.get_mut(&slot)
     }
 
+    pub fn takes(&self) -> impl Iterator<Item = Slot> {
+        self.0.iter().filter(|(_, arrival)| arrival.named.is_some()).map(|(slot, _)| *slot)
+    }
+
     pub fn assert_sound(&self, offers: &Offers) {
         let rows = offers.iter().filter(|(_, offer)| offer.activity().arriving.is_none());
         let arriving = rows.filter(|(_, offer)| offer.is_arriving()).map(|(slot, _)| slot);
@@ -80,10 +85,11 @@ impl Exchange {
 
     /// Whether an arriving order has changed nothing, so that it may still be refused (O10).
     pub(super) fn is_refusable(&self, slot: Slot) -> bool {
-        let (activity, arrival) = (self.offers[slot].activity(), self.trading.arrivals.get(slot));
-        arrival.is_some_and(|arrival| !arrival.effects.is_change())
-            && (activity.filled, activity.reserved, activity.places) == (0, 0, 0)
-            && activity.closing.is_none()
+        let (offer, activity) = (&self.offers[slot], self.offers[slot].activity());
+        self.trading.arrivals.get(slot).is_some_and(|arrival| !arrival.effects.is_change())
+            && (activity.filled, activity.reserved, activity.closing) == (0, 0, None)
+            // Only a close counts an offer's claims.
+            && (offer.flags.never_rests() || activity.places == 0)
     }
 
     /// Answers an order, unless it has its answer. If it rests untouched and its receipt is of this
@@ -121,13 +127,17 @@ impl Exchange {
         });
     }
 
-    /// Frees all the escrow of an order that [`Exchange::is_refusable`], and refuses it.
+    /// Frees all the escrow of an order that [`Exchange::is_refusable`], and refuses it. A refusal is
+    /// in no account's history, so a record that is goes first. Only a close ends an offer there.
     pub(super) fn refuse_order(&mut self, slot: Slot, reason: Reason, out: &mut Output) {
-        let party @ Party { order, owner } = self.party(slot);
+        let (party @ Party { order, owner }, offer) = (self.party(slot), &self.offers[slot]);
         self.trading.arrivals.0.remove(&slot);
-        let amount = self.offers[slot].escrow(&self.cx.genesis);
-        self.accounts.unlock(self.offers[slot].owner, self.escrow_above_reserved(slot));
-        out.push(Record::Released { order, owner, amount });
+        self.accounts.unlock(offer.owner, self.escrow_above_reserved(slot));
+        let (filled, released, claims) = (0, offer.lots, Some(0));
+        out.push(match cause_of(reason).filter(|_| !offer.flags.never_rests()) {
+            Some(cause) => Record::Closed(Closed { order, owner, cause, filled, released, claims }),
+            None => Record::Released { order, owner, amount: offer.escrow(&self.cx.genesis) },
+        });
         self.remove_offer(slot);
         self.actions.admit(&order);
         self.refuse(party, reason, out);

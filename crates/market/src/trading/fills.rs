@@ -54,7 +54,11 @@ impl Exchange {
             self.credit_arrival(slot, at.record(self.cx.group), trades);
         }
         self.end_picks(fill, with, trades);
-        out.push_filled(filled, open.sole_claimant());
+        // A match has one taker, whose answer needs the whole of it (A8).
+        let taker = trades[0].offer;
+        let is_its_own = trades.iter().all(|trade| trade.offer_is_taker && trade.offer == taker);
+        let sole_party = open.sole_claimant().or(is_its_own.then_some(taker.owner));
+        out.push_filled(filled, sole_party);
         fees.for_each(|fee| _ = out.push(fee));
     }
 

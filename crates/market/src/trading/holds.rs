@@ -89,8 +89,9 @@ impl Exchange {
         })
     }
 
-    /// Holds lots that [`Exchange::escrow_of_order`] has shown to be free, until `fill` ends. A maker
-    /// gets its `Claimed` record, and a taker that has no answer yet counts the fill as its own.
+    /// Holds lots that [`Exchange::escrow_of_order`] has shown to be free, until `fill` ends. A taker
+    /// that has no answer yet counts the fill as its own. History shows every reservation: by the Open
+    /// of a taker whose fill this group opens, and by a `Claimed` record for any other order.
     pub(crate) fn reserve_order(
         &mut self,
         (fill, open): (FillId, &Arc<Open>),
@@ -109,14 +110,16 @@ impl Exchange {
         });
         let hold = self.trading.holds.enter(fill, open);
         hold.reserved.push(Reserved { slot, lots });
-        if role == Role::Maker {
-            self.list_claim(fill, slot, ClaimResult::Reserved(lots), out);
-        } else if let Some(arrival) = self.trading.arrivals.get_mut(slot)
+        if let Some(arrival) = self.trading.arrivals.get_mut(slot)
+            && role == Role::Taker
             && !arrival.is_ruled
             && hold.arrival.is_none()
         {
             arrival.open_fills += 1;
             hold.arrival = Some(slot);
+        }
+        if role == Role::Maker || fill.home != self.cx.group {
+            self.list_claim(fill, slot, ClaimResult::Reserved(lots), out);
         }
     }
 

@@ -5,6 +5,7 @@ use crate::actions::Verdict;
 use crate::book::offer::{Flags, NEVER, Offer, Slot};
 use crate::exchange::Exchange;
 use crate::orders::placing::Manner;
+use crate::waiting::exposure::note_take;
 use harbourline_types::book::{Entry, Placing};
 use harbourline_types::{
     ActionId, Atoms, Escrowed, KeyMark, Limit, Order, Output, Party, Reason, Record, Side,
@@ -95,6 +96,9 @@ impl Exchange {
         self.accounts.lock(account, amount);
         self.accounts.count_offer(account, rests.into());
         self.actions.rest(&id);
+        if let Some(all) = self.exposures.as_mut().filter(|_| named.is_some()) {
+            note_take(&self.cx, all, (&owner, &offer));
+        }
         let slot = self.offers.insert(offer);
         self.trading.arrivals.begin(slot, named);
         slot

@@ -13,6 +13,11 @@ use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason};
 const BOOKS_OWN: [CloseCause; 4] =
     [CloseCause::Expired, CloseCause::SelfTrade, CloseCause::WouldTake, CloseCause::Delisted];
 
+/// The one of those that stands for `reason`.
+pub fn cause_of(reason: Reason) -> Option<CloseCause> {
+    BOOKS_OWN.into_iter().find(|cause| cause.reason() == reason)
+}
+
 impl Exchange {
     /// A ruling that names no open order of this group in a book of `keeper` changes nothing.
     pub(crate) fn take_ruling(
@@ -49,7 +54,7 @@ impl Exchange {
 
     /// An order that could not run as signed is refused, if it has changed nothing.
     fn end_by_book(&mut self, slot: Slot, reason: Reason, out: &mut Output) {
-        let cause = BOOKS_OWN.into_iter().find(|cause| cause.reason() == reason);
+        let cause = cause_of(reason);
         let has_rested = self.trading.arrivals.get(slot).is_none_or(|arrival| arrival.is_ruled);
         let is_own_doing = matches!(cause, Some(CloseCause::SelfTrade));
         if self.offers[slot].flags.never_rests() {

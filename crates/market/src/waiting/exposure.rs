@@ -1,6 +1,7 @@
 //! Finds the undecided fills that may change a balance, an order or a book (S1).
 
-use crate::claims::hold::{Age, Hold};
+use crate::book::offer::{Offer, Slot};
+use crate::claims::hold::Age;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::money;
@@ -8,7 +9,7 @@ use crate::tables::Lookup;
 use crate::takers::Taker;
 use harbourline_commit::Undecided;
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Millis, Party, Side,
+    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Millis, Open, Party, Side,
 };
 use std::collections::BTreeSet;
 
@@ -87,6 +88,12 @@ pub fn note_stake(cx: &Context, all: &mut Exposures, taker: &Taker) {
     }
 }
 
+/// The same for a take of `owner` in the table of offers.
+pub fn note_take(cx: &Context, all: &mut Exposures, (owner, take): (&Account, &Offer)) {
+    let (most, staked_at) = (take.escrow(&cx.genesis), Some(take.receipt.height()));
+    all.enter(Subject::Stakes(*owner)).add(&Exposure { most, staked_at, ..Exposure::default() });
+}
+
 impl Exchange {
     /// The undecided fills that may change any of `subjects`.
     pub(crate) fn exposure(&mut self, subjects: impl IntoIterator<Item = Subject>) -> Exposure {
@@ -128,14 +135,16 @@ impl Exchange {
         let (mut all, mut in_doubt) = (Exposures::default(), BTreeSet::new());
         for fill in self.cx.engine.undecided() {
             in_doubt.extend((fill.doubt_at <= self.cx.now).then_some(fill.fill));
-            let Some(hold) = self.claims.holds().get(&fill.fill) else { continue };
             let mut one = Exposure::to(&fill, self.cx.now);
-            let mut note = |subject, most| {
+            self.note_subjects(&fill, &mut |subject, most| {
                 one.most = most;
                 all.enter(subject).add(&one);
-            };
-            self.note_escrow(&fill, hold, &mut note);
-            self.note_payees(&fill, hold, &mut note);
+            });
+        }
+        for take in self.trading.arrivals.takes().map(|slot| &self.offers[slot]) {
+            if !take.activity().holders.iter().any(|fill| in_doubt.contains(fill)) {
+                note_take(&self.cx, &mut all, (self.accounts.key(take.owner), take));
+            }
         }
         for (_, taker) in self.takers.iter() {
             if taker.fill.is_none_or(|fill| !in_doubt.contains(&fill)) {
@@ -164,14 +173,11 @@ impl Exchange {
     pub(crate) fn undecideds(&self) -> Undecideds {
         let mut all = Undecideds::default();
         for fill in self.cx.engine.undecided() {
-            let Some(hold) = self.claims.holds().get(&fill.fill) else { continue };
             let entry = (if fill.doubt_at <= self.cx.now { 0 } else { fill.pledged_at }, fill.fill);
-            let mut note = |subject, _| {
+            self.note_subjects(&fill, &mut |subject, _| {
                 let fills: &mut Vec<_> = all.enter(subject);
                 fills.extend((fills.last() != Some(&entry)).then_some(entry));
-            };
-            self.note_escrow(&fill, hold, &mut note);
-            self.note_payees(&fill, hold, &mut note);
+            });
         }
         for (owner, entry) in self.unpledged_sweeps() {
             all.enter(Subject::Balance(owner)).push(entry);
@@ -179,23 +185,41 @@ impl Exchange {
         all
     }
 
+    /// Calls `note` with all that the fill may change, and with the most that it could add to a balance.
+    fn note_subjects(&self, fill: &Undecided, note: &mut impl FnMut(Subject, Atoms)) {
+        if let Some(hold) = self.trading.holds.get(fill.fill) {
+            let offers = hold.reserved.iter().map(|reserved| reserved.slot);
+            self.note_escrow(fill, (&hold.open, offers), note);
+            self.note_payees(fill, &hold.open, note);
+        } else if let Some(hold) = self.claims.holds().get(&fill.fill) {
+            let evicted = hold.own.iter().filter_map(|key| self.offers.find(key));
+            let offers = hold.reserved.iter().map(|(slot, _)| *slot).chain(evicted);
+            self.note_escrow(fill, (&hold.open, offers), note);
+            self.note_payees(fill, &hold.open, note);
+        }
+    }
+
     /// The orders that the fill holds or will end. Their escrow may come back, or go in part as a fee.
-    fn note_escrow(&self, fill: &Undecided, hold: &Hold, note: &mut impl FnMut(Subject, Atoms)) {
+    fn note_escrow(
+        &self,
+        fill: &Undecided,
+        (open, offers): (&Open, impl Iterator<Item = Slot> + Clone),
+        note: &mut impl FnMut(Subject, Atoms),
+    ) {
         note(Subject::AnyTrade, 0);
         let mut note_funds = |owner: Account, fee: Option<Fee>, escrow| {
             note(Subject::Balance(owner), escrow);
             fee.into_iter().for_each(|fee| note(Subject::Balance(fee.to), escrow));
         };
-        let evicted = hold.own.iter().filter_map(|key| self.offers.find(key));
-        let offers = hold.reserved.iter().map(|(slot, _)| *slot).chain(evicted);
         for slot in offers.clone() {
             let offer = &self.offers[slot];
             let (limit, fee) = (offer.limit(offer.remaining()), offer.activity().fee);
             let escrow = money::escrow(&self.cx.genesis, &limit, fee.as_ref());
             note_funds(*self.accounts.key(offer.owner), fee, escrow + offer.activity().bond);
         }
-        let claimant = hold.first_leg().claimant;
-        if let Some(taker) = self.taker_in(fill.fill).map(|order| &self.takers[&order]) {
+        let claimant = open.legs[0].claimant;
+        let taker = self.takers.get(&claimant.order);
+        if let Some(taker) = taker.filter(|taker| taker.fill == Some(fill.fill)) {
             let escrow = self.cx.stake_of(&taker.open.legs, &taker.staked, &taker.fee);
             note_funds(claimant.owner, taker.fee, escrow.unwrap_or(Atoms::MAX));
             if !taker.answered {
@@ -204,19 +228,20 @@ impl Exchange {
         }
         for slot in offers {
             let Party { order, owner } = self.party(slot);
-            let market = self.offers[slot].market;
-            for subject in [Subject::Order(order), Subject::Orders(owner), Subject::Book(market)] {
-                note(subject, 0);
+            note(Subject::Order(order), 0);
+            if !self.offers[slot].flags.never_rests() {
+                note(Subject::Orders(owner), 0);
+                note(Subject::Book(self.offers[slot].market), 0);
             }
         }
     }
 
     /// Whom the fill may pay here: the claimants of our offers, and the makers of those we claim.
-    fn note_payees(&self, fill: &Undecided, hold: &Hold, note: &mut impl FnMut(Subject, Atoms)) {
+    fn note_payees(&self, fill: &Undecided, open: &Open, note: &mut impl FnMut(Subject, Atoms)) {
         let cost = |Limit { market, price, lots, .. }| {
             self.cx.market(market).cost(self.cx.half(market).0, price, lots).unwrap_or(Atoms::MAX)
         };
-        for (position, leg) in (0..).zip(&hold.open.legs) {
+        for (position, leg) in (0..).zip(&open.legs) {
             let (pays, maker) =
                 (self.cx.payer_of(&leg.limit) == self.cx.group, self.cx.maker_of(leg));
             if !pays && maker != self.cx.group {

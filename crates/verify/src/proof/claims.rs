@@ -122,8 +122,7 @@ fn mark_from_tape(
         let own = tape
             .iter()
             .filter(|it| it.order == claimant && !it.rests && reaches(&it.limit, &offer));
-        let claimed = own.filter_map(|it| it.trade).filter(|trade| trade.is_claimant);
-        fills.extend(claimed.map(|trade| (trade.fill, record.at)));
+        fills.extend(own.filter_map(|entry| entry.trade).map(|trade| (trade.fill, record.at)));
     }
     let mark = |claim: &mut Dated<Claim>| {
         let at = *fills.get(&claim.value.fill)?;
