@@ -203,6 +203,27 @@ paths:
                   record: {$ref: "#/components/schemas/Record"}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/actions/{id}/receipt:
+    get:
+      operationId: receipt
+      summary: The escrow receipt of an order, take or sweep.
+      description: It is there from the order's first commit, and shows that the order is saved. Only its answer shows that it is in its book.
+      parameters:
+        - $ref: "#/components/parameters/ActionId"
+        - {name: wait_ms, in: query, description: How long to wait for it before `not_found`., schema: {type: integer, default: 0, maximum: 5000}}
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: The record.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [record, evidence]
+                properties:
+                  record: {$ref: "#/components/schemas/Record"}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/times:
     get:
       operationId: times
@@ -1017,6 +1038,7 @@ components:
             replaces: {$ref: "#/components/schemas/ActionId", description: "What that order has filled counts toward `size`. Not with `fok`."}
             full_size: {type: boolean, default: false, description: "With `replaces`: the new order has all of `size`, whatever the old one filled."}
             kept_size: {type: boolean, default: false, description: "With `replaces`: `size` is the old order's `total_size`. If that has since been reduced, or is about to be, this is refused as `superseded`."}
+            quote: {type: boolean, default: false, description: "Signs a `gtc` or `post_only` order as a maker's quote. It is not sealed, and its receipt answers it if it seems to cross nothing."}
             fee: {$ref: "#/components/schemas/Fee"}
         - title: cancel
           required: [order]

@@ -56,6 +56,8 @@ enum DraftAction {
         full_size: bool,
         #[serde(default)]
         kept_size: bool,
+        #[serde(default)]
+        quote: bool,
         fee: Option<DraftFee>,
     },
     Cancel {
@@ -321,10 +323,15 @@ impl Draft {
                 first_tried: client_id.and(*first_tried),
                 full_size: draft.is_full_size()?,
                 kept_size: draft.is_kept_size()?,
+                quote: matches!(draft, DraftAction::Place { quote: true, .. }),
                 memo: draft.memo()?,
                 ..Options::default()
             };
-            request.push(rand::random(), action, options.extras());
+            if options.quote && !action.may_rest() {
+                return Err(malformed("only a gtc or post_only order can be a quote"));
+            }
+            let extras = options.extras_for(&action);
+            request.push(rand::random(), action, extras);
         }
         let fits = request.within_limits();
         fits.then_some(request).ok_or_else(|| malformed("a sweep must be a request's only action"))
@@ -417,6 +424,7 @@ mod tests {
             (None, json!([place(json!({ "client_id": "" }))]), Code::Malformed),
             (None, json!([place(json!({ "full_size": true }))]), Code::Malformed),
             (None, json!([place(json!({ "kept_size": true }))]), Code::Malformed),
+            (None, json!([place(json!({ "quote": true, "tif": "ioc" }))]), Code::Malformed),
             (None, json!([]), Code::Malformed),
         ] {
             assert_eq!(build(asset, actions.clone()), Err(code), "{actions}");

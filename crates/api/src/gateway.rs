@@ -352,6 +352,10 @@ impl Gateway {
         Ok(self.fetcher().await?.admission(order).await?)
     }
 
+    pub async fn receipt(&self, order: ActionId) -> Result<Option<Arc<Proven>>> {
+        Ok(self.fetcher().await?.receipt(order).await?.map(|receipt| receipt.proof))
+    }
+
     /// The certificate of the fill that the record `at` lists all or part of.
     pub async fn fill(&self, at: RecordRef) -> Result<Option<Fill>> {
         Ok(self.fetcher().await?.fill(at).await?)

@@ -93,6 +93,7 @@ fn history_calls() -> Routes {
         ("/v1/fills/{at}", get(fills::certificate), &[]),
         ("/v1/fills/{at}/certificate", get(fills::file), &[]),
         ("/v1/actions/{id}/request", get(past::request), &[]),
+        ("/v1/actions/{id}/receipt", get(past::receipt), &["wait_ms"]),
         ("/v1/times", get(past::times), &["asset", "heights"]),
         ("/v1/records/{at}", get(groups::record), &[]),
         ("/v1/commits", get(groups::commits), &["asset", "height", "limit", "records"]),

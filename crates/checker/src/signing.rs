@@ -41,7 +41,10 @@ pub fn action_id(request: &Request) -> Id {
         blake3::keyed_hash(b"harbourline/1 action id.........", &input)
     } else {
         let mut input = [&name.0[..16], &number.to_le_bytes(), &encode(action)].concat();
-        let extras = request.extras.iter().filter(|(position, _)| *position == 0);
+        let extras = request
+            .extras
+            .iter()
+            .filter(|(at, extra)| *at == 0 && *extra != crate::request::Extra::Quote);
         input.extend(extras.flat_map(|(_, extra)| encode(extra)));
         blake3::keyed_hash(b"harbourline/5 action id.........", &input)
     };

@@ -3,7 +3,7 @@
 use crate::{Answer, Fill, GoneProof, Proven, Reply};
 use bytes::Bytes;
 use harbourline_types::{
-    Account, ActionId, ClientId, Extra, GroupId, Member, Millis, PeerId, PublicKey, Reason,
+    Account, Action, ActionId, ClientId, Extra, GroupId, Member, Millis, PeerId, PublicKey, Reason,
     SecretKey, Tag, Topic,
 };
 use std::sync::Arc;
@@ -107,8 +107,9 @@ pub struct Options {
     /// Has a claim on offers that are gone refused by its own group, with a record in that group's
     /// history, and not at once by [`Outcome::OfferGone`].
     pub always_order: bool,
-    /// Marks a gtc order as a maker's quote, which travels plain and so costs less. If it crosses,
-    /// a member can read it and buy first. Any other order that can take is sealed here.
+    /// Marks a gtc or post-only order as a maker's quote. It travels plain and so costs less, and its
+    /// receipt answers it if it seems to cross nothing (D9). If it does cross, a member can read it and
+    /// buy first. Any other order that can take is sealed here.
     pub quote: bool,
     /// Seals any action, and hides the signing key too, which costs each member one more check.
     pub seal: bool,
@@ -118,7 +119,12 @@ pub struct Options {
 }
 
 impl Options {
-    /// What the request must say of these choices.
+    /// All that the request must say of these choices for `action`.
+    pub fn extras_for(&self, action: &Action) -> impl Iterator<Item = Extra> + use<> {
+        self.extras().chain((self.quote && action.may_rest()).then_some(Extra::Quote))
+    }
+
+    /// The part of that which an action's id covers.
     pub fn extras(&self) -> impl Iterator<Item = Extra> + use<> {
         self.client_id
             .map(Extra::ClientId)

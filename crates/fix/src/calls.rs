@@ -231,7 +231,8 @@ impl Line {
 
 /// An order that can take is sealed, so that no member or broker can buy ahead of it (J8).
 pub fn options_for(request: &Request) -> Options {
-    Options { seal: request.actions.iter().any(|it| may_take(&it.1, false)), ..Options::default() }
+    let takes = |at: usize| may_take(&request.actions[at].1, request.extras_of(at).is_quote());
+    Options { seal: (0..request.actions.len()).any(takes), ..Options::default() }
 }
 
 fn is_delisted(outcome: &Outcome) -> bool {

@@ -39,6 +39,8 @@ pub struct SessionConfig {
     pub viewing_key: Option<PathBuf>,
     pub password: Option<String>,
     pub cancel_on_disconnect: bool,
+    /// Marks its gtc and post-only orders as a maker's quotes, as [`harbourline_client::Options::quote`].
+    pub quotes: bool,
 }
 
 impl Config {

@@ -53,6 +53,11 @@ impl Trading {
                     if closed.cause == CloseCause::Expired { End::Expired } else { End::Canceled };
                 let close = Execution::Close { end, why: closed.cause.to_string(), time };
                 let Some(mut order) = wire.state.holding(closed.order) else { return };
+                let was_never_new = wire.state.arriving.contains(&order.number);
+                if closed.cause == CloseCause::WouldTake && was_never_new && closed.filled == 0 {
+                    let why = Cause::Other.because(Reason::WouldTake);
+                    return self.end(wire, order, (End::Rejected, why), time);
+                }
                 // The receipt of the order's own replacement comes next, and says more.
                 let is_awaited = |it: &Replacement| it.id.is_some() && it.awaits_receipt();
                 if closed.cause == CloseCause::Replaced
@@ -281,7 +286,9 @@ impl Trading {
             reason,
             Some(Reason::CancelledFirst | Reason::NotEnoughOffered | Reason::Stopped)
         );
-        match !replaces && (was_killed || order.is_escrowed) {
+        // A post-only order has its receipt before its book finds that it would take.
+        let has_run = order.is_escrowed && reason != Some(Reason::WouldTake);
+        match !replaces && (was_killed || has_run) {
             true => self.end(wire, order, (End::Canceled, refusal), wall_clock()),
             false => self.refuse_placing(wire, order, replaces, refusal),
         }

@@ -90,6 +90,7 @@ impl Gateway {
             let network = (genesis.clone(), config.client());
             let mut trading = Trading::new(network, (role, state.account, key), sender.clone());
             trading.switch = settings.cancel_on_disconnect.then(Switch::default);
+            trading.quotes = settings.quotes;
             let session =
                 Session::new(Wire::new(state, (&config.comp_id, name)), genesis.test_network);
             let desk = Desk::new((session, journal), trading);

@@ -235,6 +235,11 @@ impl Action {
         }
     }
 
+    /// Whether it is a gtc or post-only order.
+    pub fn may_rest(&self) -> bool {
+        matches!(self, Action::Place(_)) && !self.only_takes()
+    }
+
     /// The key that it grants or revokes.
     pub fn changed_key(&self) -> Option<&PublicKey> {
         use Action::{GrantKey, GrantRights, GrantViewingKey, RevokeKey};

@@ -21,6 +21,8 @@ fn append<'a>(
 ) -> Vec<u8> {
     bytes.extend_from_slice(&namer.0[..NAME_BYTES]);
     bytes.extend_from_slice(&number.to_le_bytes());
+    // So a client can leave the mark off for a group that does not know it, and keep the id.
+    let extras = extras.filter(|extra| **extra != Extra::Quote);
     extras.fold(codec::encode_onto(action, bytes), |bytes, extra| codec::encode_onto(extra, bytes))
 }
 

@@ -234,12 +234,14 @@ impl Facts {
         let (owner, effect) = case.effect()?;
         let is_its_request = |signed: &Signed| (signed.id, signed.owner) == (id, owner);
         require(signed.as_ref().is_none_or(is_its_request), Misfit::OtherRequest)?;
-        let trades = told.fills.iter().flat_map(|terms| charged(genesis, action, terms)).collect();
+        let party = Party { order: id, owner };
+        let own_trades = |terms: &&Terms| Vec::from_iter(charged(genesis, (party, action), terms));
+        let trades = told.fills.iter().flat_map(own_trades).collect();
         let (replaced, own_offers_ending) = match told.effects {
             Some(effects) => (effects.replaced, effects.own_offers.clone()),
             None => (None, Vec::new()),
         };
-        case.check_effects(Party { order: id, owner }, signed.as_ref())?;
+        case.check_effects(party, signed.as_ref())?;
         Ok(Facts {
             id,
             owner,
@@ -262,11 +264,11 @@ impl Facts {
     /// The trades of one of the fills that the answer lists, checked as those that it carries are.
     pub fn trades_in(&self, genesis: &Genesis, terms: &Terms) -> Result<Vec<OwnTrade>, Misfit> {
         let party = Party { order: self.id, owner: self.owner };
-        require(terms.trades.iter().all(|trade| trade.claimant == party), Misfit::StrayFill)?;
+        require(terms.trades.iter().all(|trade| *trade.taker() == party), Misfit::StrayFill)?;
         let action = self.signed.as_ref().map(|signed| &signed.action);
         let is_allowed = |action| terms.trades.iter().all(|t| allows(&demands(action), party, t));
         require(action.is_none_or(is_allowed), Misfit::NotAsSigned)?;
-        Ok(charged(genesis, action, terms).collect())
+        Ok(charged(genesis, (party, action), terms).collect())
     }
 
     /// One word for what the action did.
@@ -297,21 +299,27 @@ pub(crate) fn fee_of(action: &Action) -> Option<Fee> {
     }
 }
 
-/// The claimant's trades in a fill, with their fees if its action is known.
+/// The taker's trades in a fill, with their fees if its action is known.
 fn charged(
     genesis: &Genesis,
-    action: Option<&Action>,
+    (taker, action): (Party, Option<&Action>),
     terms: &Terms,
 ) -> impl Iterator<Item = OwnTrade> {
     let fee = move |paid| action.map(|action| fee_of(action).map_or(0, |fee| fee.on(paid)));
-    let trades = OwnTrade::of_claimants(genesis, terms);
-    trades.map(move |(_, trade)| OwnTrade { fee: fee(trade.paid), ..trade })
+    let trades = OwnTrade::all_of(genesis, terms, taker.owner);
+    let trades = trades.filter(move |trade| trade.order == taker.order);
+    trades.map(move |trade| OwnTrade { fee: fee(trade.paid), ..trade })
+}
+
+/// Which of its taker's demands a trade meets. The legs of a match whose taker is the offer are its makers.
+fn demand_of(trade: &Trade) -> u16 {
+    if trade.offer_is_taker { 0 } else { trade.leg }
 }
 
 fn allows(demands: &[Demand], party: Party, trade: &Trade) -> bool {
-    demands.get(usize::from(trade.leg)).is_some_and(|Demand { limit, named, .. }| {
+    demands.get(usize::from(demand_of(trade))).is_some_and(|Demand { limit, named, .. }| {
         keeps_limit(trade, party.order, &party.owner, limit)
-            && (named.is_empty() || named.contains(&trade.offer.order))
+            && (named.is_empty() || named.contains(&trade.maker().order))
     })
 }
 
@@ -320,11 +328,6 @@ fn is_setting(action: &Action) -> bool {
         action,
         Action::CancelAll { .. } | Action::CancelAllAfter { .. } | Action::CancelSessionAt { .. }
     ) || action.changed_key().is_some()
-}
-
-fn may_rest(action: &Action) -> bool {
-    use TimeInForce::{Gtc, PostOnly};
-    matches!(action, Action::Place(order) if matches!(order.tif, Gtc | PostOnly))
 }
 
 /// What an action asks of one market.
@@ -435,7 +438,7 @@ impl Case<'_> {
     fn receipt(&self, receipt: &Escrowed) -> Result<OrderFacts, Misfit> {
         let limit = receipt.offer.ok_or(Misfit::NoAnswer)?;
         require(self.pays_for(&limit), Misfit::WrongGroup)?;
-        self.answers(|action| may_rest(action) && *demands(action)[0].limit == limit)?;
+        self.answers(|action| action.may_rest() && *demands(action)[0].limit == limit)?;
         Ok(OrderFacts {
             status: Status::Resting,
             limit: Some(limit),
@@ -456,7 +459,7 @@ impl Case<'_> {
         let mut fills: Vec<_> = self.told.fills.iter().map(|terms| terms.fill).collect();
         fills.sort_unstable();
         require(fills.is_sorted_by(|a, b| a < b), Misfit::MissingFill)?;
-        let is_own = |trade: &Trade| trade.claimant == Party { order: id, owner };
+        let is_own = |trade: &Trade| *trade.taker() == Party { order: id, owner };
         require(self.trades().all(is_own), Misfit::StrayFill)?;
         // An order that rests can be hit while it arrives, and those fills are not listed.
         let totals = self.told.effects.and_then(|effects| effects.totals);
@@ -465,7 +468,7 @@ impl Case<'_> {
         }
         let traded = totals.map_or_else(|| sum(self.trades()), |_| filled.into());
         let is_exact = traded == filled.into() && resting == 0;
-        let may_rest = self.action.is_none_or(may_rest);
+        let may_rest = self.action.is_none_or(Action::may_rest);
         require(is_exact || may_rest && traded <= filled.into(), Misfit::WrongSize)?;
 
         let released = self.action.map(|action| self.released(action, done)).transpose()?;
@@ -511,7 +514,8 @@ impl Case<'_> {
         require(self.trades().all(allowed), Misfit::NotAsSigned)?;
         let is_met = |(leg, demand): (u16, &Demand)| {
             !demand.is_whole
-                || sum(self.trades().filter(|t| t.leg == leg)) == demand.limit.lots.into()
+                || sum(self.trades().filter(|trade| demand_of(trade) == leg))
+                    == demand.limit.lots.into()
         };
         require((0..).zip(&demands).all(is_met), Misfit::NotAsSigned)?;
         let size: u128 = demands.iter().map(|demand| u128::from(demand.limit.lots)).sum();

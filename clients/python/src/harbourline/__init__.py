@@ -32,6 +32,7 @@ from .fills import certificate_file, verify_certificate
 from .grants import Grant
 from .keys import Key
 from .network import Network
+from .placing import Placing
 from .proofs import Proof
 from .reader import Reader
 from .results import (
@@ -47,6 +48,7 @@ from .results import (
     OrderBook,
     OrderRequest,
     PublicTrade,
+    Receipt,
     Reduction,
     Replaced,
     Swept,
@@ -90,11 +92,13 @@ __all__ = [
     "OrderNotFound",
     "OrderRequest",
     "OutcomeUnknown",
+    "Placing",
     "Private",
     "Proof",
     "PublicTrade",
     "RanAs",
     "Reader",
+    "Receipt",
     "Reduction",
     "Refused",
     "Replaced",

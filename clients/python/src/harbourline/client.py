@@ -43,6 +43,7 @@ from .network import Amount, Asset, Market, Network, OffStep
 from .old_transfers import old_transfer
 from .orders import read_orders
 from .own_offers import own_offers
+from .placing import Placing
 from .reader import Reader
 from .results import (
     TIME_IN_FORCE_NAMES,
@@ -59,7 +60,7 @@ from .results import (
     Unpriced,
     Unsized,
 )
-from .sending import Item, Sender
+from .sending import Item, OnSigned, Sender
 from .shares import Share
 from .stops import Stop
 from .switch import Switch
@@ -91,7 +92,8 @@ class Client(Reader):
     """Trades for the account of `key`, or for `account` if that has granted the key (O7).
 
     An order that can take is sealed, so that nobody can read it before its place is fixed. `quotes`
-    sends GTC orders plain, as a market maker may. `seal` seals every request, and hides its key.
+    marks GTC and PO orders as a market maker's: they travel plain, and their receipts answer them.
+    `seal` seals every request, and hides its key.
     """
 
     def __init__(
@@ -336,7 +338,17 @@ class Client(Reader):
                     results[n] = result
         return results
 
-    async def _create(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
+    def start_order(self, order: OrderRequest) -> Placing:
+        """As `create_order`, but it returns at once, so that the receipt can be awaited first."""
+
+        async def place(on_signed: OnSigned) -> Order:
+            return _raising((await self._create([order], on_signed))[0])
+
+        return Placing(self._brokers, place)
+
+    async def _create(
+        self, orders: Sequence[OrderRequest], on_signed: OnSigned | None = None
+    ) -> list[Order | HarbourlineError]:
         try:
             places = [*map(self._place, orders)]
         except OffStep as error:
@@ -346,7 +358,8 @@ class Client(Reader):
                 if it.client_id and side and market.since and market.symbol == error.market:
                     await self._unless_held(it.client_id, market, side)
             raise
-        results = await self.batch(items := [*map(self._item, orders, places)])
+        with self._sender.telling(places[:1], on_signed):
+            results = await self.batch(items := [*map(self._item, orders, places)])
         times = iter(await self._receipts.times([a for a in results if isinstance(a, Answer)]))
         placed: list[Order | HarbourlineError] = []
         for order, place, result in zip(orders, places, results, strict=True):
@@ -365,7 +378,9 @@ class Client(Reader):
         return [own.of(it) if isinstance(it, Order) else it for it in placed]
 
     def _item(self, order: OrderRequest, place: wire.Place) -> Item:
-        return self._payer(place.limit), place, *_order_extras(order)
+        is_quote = self.quotes and place.tif in (wire.TimeInForce.GTC, wire.TimeInForce.POST_ONLY)
+        extras = _order_extras(order) + ([wire.QuoteMark()] if is_quote else [])
+        return self._payer(place.limit), place, *extras
 
     def _note_placed(self, placed: Sequence[Order | HarbourlineError]) -> list[str]:
         """Remembers those that only rest, and gives the own offers that gave way to any."""

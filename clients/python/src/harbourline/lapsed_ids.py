@@ -50,8 +50,8 @@ async def old_order(
 
 
 def _is_same(request: wire.Request, id: wire.Id, retry: Item) -> bool:
-    """A retry may give another date."""
+    """A retry may give another date, and differ in whether it is a quote."""
     position = action_ids(request).index(id)
     differing = {extra for at, extra in request.extras if at == position} ^ set(retry[2:])
-    only_dates = all(isinstance(it, wire.FirstTried) for it in differing)
-    return only_dates and request.actions[position][1] == retry[1]
+    is_alike = all(isinstance(it, wire.FirstTried | wire.QuoteMark) for it in differing)
+    return is_alike and request.actions[position][1] == retry[1]

@@ -74,7 +74,7 @@ def question_in(network: Network, path: str, parameters: Mapping[str, object]) -
         case ["records" | "fills", place]:
             at = Ref.parse(place)
             return OfCommit(at.group, at.height)
-        case ["actions", order, "request"] | ["proofs", _, order]:
+        case ["actions", order, "request" | "receipt"] | ["proofs", _, order]:
             return OfOrder(Id.parse(order), _id(given.get("claimant")))
     return None
 

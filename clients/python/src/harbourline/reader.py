@@ -37,6 +37,7 @@ from .order_history import OrderHistory
 from .order_pages import read_order_page
 from .orders import read_open_orders, read_orders
 from .paging import Cursor, Trades, page
+from .placing import read_receipt
 from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
 from .results import (
@@ -48,6 +49,7 @@ from .results import (
     Order,
     OrderBook,
     PublicTrade,
+    Receipt,
     Ticker,
     Trade,
 )
@@ -360,6 +362,10 @@ class Reader:
         if order.totals:
             async for trade in paged_trades(self._brokers, self._owner, order):
                 yield trade
+
+    async def fetch_receipt(self, id: str) -> Receipt:
+        """An order's escrow receipt. Raises `NotKept` if history has none."""
+        return await read_receipt(self._brokers, self._action_id(id))
 
     async def prove(self, kind: ProofKind, order: str, claimant: str | None = None) -> Proof:
         """Proof that an order kept to its limit, of the claims on it, or of what its cancel met.

@@ -227,6 +227,16 @@ class Cancellation:
 
 
 @struct
+class Receipt:
+    """The order is saved, with `amount` of `asset` in escrow. It may not be in its book yet."""
+
+    id: str
+    asset: str
+    amount: Decimal
+    timestamp: int
+
+
+@struct
 class Reduction:
     """An order after `reduce_order`. `amount` includes `filled`, and `released` was taken off."""
 

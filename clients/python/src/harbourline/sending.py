@@ -3,15 +3,15 @@
 import asyncio
 import secrets
 from collections import defaultdict
-from collections.abc import Awaitable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache, partial
 from itertools import takewhile
 
 from . import _native, wire
 from ._native import is_usable
-from .answers import Answer, Outcome
+from .answers import Answer, Outcome, action_ids
 from .balances import read_time
 from .brokers import LONGEST_PAUSE, Brokers
 from .clock import Instant
@@ -42,6 +42,8 @@ from .tasks import running
 from .tries import Name, Retry, Tries, names_in
 from .wire import Action, Extra, SignedRequest
 from .withdrawals import Withdrawals
+
+OnSigned = Callable[[wire.Id], None]
 
 _ADMIT_WITHIN_MS = 15_000
 _OTHER_PAYERS_WITHIN = 2.0
@@ -85,12 +87,25 @@ class Sender:
         self._merger, self.withdrawals = Merger(self._run_merged), Withdrawals(self._places)
         # Seconds for which an order or transfer with no client id is followed, though cut off.
         self.follow_for = 0.0
+        # By the identity of an action.
+        self._on_signed = dict[int, OnSigned]()
         self._tries = Tries(lambda signed: Submission(brokers, signed, self.sealers).run())
 
     @cached_property
     def _session(self) -> int:
         """Drawn at first use, so that workers forked before that each have their own."""
         return secrets.randbits(32)
+
+    @contextmanager
+    def telling(self, actions: Sequence[Action], on_signed: OnSigned | None) -> Iterator[None]:
+        """Calls `on_signed` with an action's id whenever it is signed."""
+        watched = {id(action): on_signed for action in actions if on_signed}
+        self._on_signed |= watched
+        try:
+            yield
+        finally:
+            for key in watched:
+                del self._on_signed[key]
 
     async def batch(self, items: Sequence[Item]) -> list[Outcome]:
         for item in items:
@@ -281,6 +296,9 @@ class Sender:
         """Each action's outcome, and whether it may be signed again."""
         try:
             signed, signed_at = await self._sign(items, sequence), Instant.now()
+            for position, item in enumerate(items) if self._on_signed else ():
+                if on_signed := self._on_signed.get(id(item[1])):
+                    on_signed(action_ids(signed.request)[position])
             await self._bar(self.withdrawals.among(signed.request, sequence))
             if not any(_is_cancel(item[1]) for item in items):
                 # It is as if on its way, so a stop or a refusal that comes meanwhile bars it (O8).

@@ -55,9 +55,11 @@ impl Posted {
                 if !request.within_limits() {
                     return Err(SubmitError::Malformed.into());
                 }
-                // The peer seals what only takes. It cannot tell a gtc order from a quote (J8).
+                // The peer seals what only takes, and leaves gtc orders to this (J8).
                 let actions = || request.actions.iter().map(|(_, action)| action);
-                let seal = actions().any(|it| may_take(it, options.quote) && !it.only_takes());
+                let is_quote = |at| options.quote || request.extras_of(at).is_quote();
+                let seal = (actions().enumerate())
+                    .any(|(at, action)| may_take(action, is_quote(at)) && !action.only_takes());
                 let is_sealed = seal || actions().any(Action::only_takes);
                 let slots = if is_sealed { Seal::slots_for(&request) } else { 1 };
                 let place =

@@ -1,28 +1,67 @@
-//! What a record points to but does not say: the request behind an order, and a commit's time.
+//! What a record points to but does not say: an order's request and receipt, and a commit's time.
 
 use crate::bundle::Bundle;
 use crate::call::{Call, malformed, parse};
 use crate::error::{Code, Result};
 use axum::response::Response;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use harbourline_types::{ActionId, Height};
+use harbourline_client::Proven;
+use harbourline_types::{ActionId, Height, Record, RecordRef};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 const MOST_HEIGHTS: usize = 100;
 const AT_ONCE: usize = 16;
+/// The longest wait for a receipt, and the first pause in it.
+const MOST_WAIT_MS: u64 = 5_000;
+const FIRST_GAP: Duration = Duration::from_millis(10);
 
 /// An order that waited has its request in an earlier commit than its receipt.
 pub async fn request(call: Call) -> Result<Response> {
     let (id, app) = (call.required::<ActionId>("id")?, &*call.app);
     let _turn = app.history_turn(Some(id.group)).await?;
-    if let Some((at, proven)) = app.gateway.admission(id).await? {
+    serve(&call, app.gateway.admission(id).await?, "request").await
+}
+
+/// It is there from the order's first commit, so before any answer that needs another group (D9).
+pub async fn receipt(call: Call) -> Result<Response> {
+    let (id, app) = (call.required::<ActionId>("id")?, &*call.app);
+    let wait = call.optional("wait_ms")?.unwrap_or(0).min(MOST_WAIT_MS);
+    let (until, mut gap) = (Instant::now() + Duration::from_millis(wait), FIRST_GAP);
+    let found = loop {
+        let turn = app.history_turn(Some(id.group)).await?;
+        let found = app.gateway.receipt(id).await?;
+        if found.is_some() || Instant::now() + gap > until {
+            break found;
+        }
+        drop(turn);
+        sleep(gap).await;
+        gap = gap * 3 / 2;
+    };
+    let placed = |proven: Arc<Proven>| {
+        let is_it = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == id);
+        let at = proven.records().iter().find(|(_, record)| is_it(record))?.0;
+        Some((at, proven))
+    };
+    serve(&call, found.and_then(placed), "receipt").await
+}
+
+async fn serve(
+    call: &Call,
+    found: Option<(RecordRef, Arc<Proven>)>,
+    what: &str,
+) -> Result<Response> {
+    let app = &*call.app;
+    if let Some((at, proven)) = found {
         let mut bundle = Bundle::default();
         bundle.add(at, &proven);
         return call.proven(json!({ "record": app.render.record(at, &proven) }), bundle).await;
     }
     let unless = if app.genesis.guards_accounts() { ", or it is private to its owner" } else { "" };
-    Err(Code::NotFound.because(format!("history shows no request with that order{unless}")))
+    Err(Code::NotFound.because(format!("history shows no {what} with that order{unless}")))
 }
 
 /// Each header comes with its commit's last public record.

@@ -31,7 +31,7 @@ struct Acting {
     /// Seal any action, and hide your key too. An order that can take is sealed without this
     #[arg(long)]
     seal: bool,
-    /// Send a gtc order unsealed, as a maker's quote. If it crosses, a custodian could buy first
+    /// Send a gtc or post-only order as a maker's quote: unsealed, and answered by its receipt. If it crosses, a custodian could buy first
     #[arg(long, conflicts_with = "seal")]
     quote: bool,
     #[command(flatten)]

@@ -138,7 +138,7 @@ impl Client {
 
     /// The first page of the records that name `order`, as far as its group keeps them. Nothing
     /// proves a page complete, so each member is asked in turn until one has a record that `is_wanted`.
-    async fn first_mentions(
+    pub(super) async fn first_mentions(
         &self,
         order: ActionId,
         is_wanted: impl Fn(&Record) -> bool,

@@ -63,6 +63,8 @@ pub struct Trading {
     pub funds: Funds,
     /// Set if the session's orders must not outlast its client.
     pub switch: Option<Switch>,
+    /// Whether its orders that may rest are marked as quotes.
+    pub quotes: bool,
     pub abandoned: Abandoned,
     /// ClOrdIDs, each with the time at which it is reported as pending if it still is.
     pub to_announce: VecDeque<(Millis, String)>,
@@ -115,6 +117,7 @@ impl Trading {
             role,
             funds: Default::default(),
             switch: None,
+            quotes: false,
             abandoned: Default::default(),
             to_announce: Default::default(),
             account,

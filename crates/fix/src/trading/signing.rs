@@ -6,7 +6,7 @@ use crate::state::{Call, Change, NO_STEP, Task};
 use crate::turns;
 use crate::wire::Wire;
 use harbourline_types::{
-    self as types, Action, ActionId, GroupId, Limit, Request, Seen, Stamp, limits,
+    self as types, Action, ActionId, Extra, GroupId, Limit, Request, Seen, Stamp, limits,
 };
 use std::sync::Arc;
 
@@ -57,6 +57,9 @@ impl Trading {
             request.actions.insert(0, (rand::random(), switch.set(group, stamp)));
             steps.insert(0, NO_STEP);
         }
+        let quotes =
+            (0..=u8::MAX).zip(&request.actions).filter(|(_, it)| self.quotes && it.1.may_rest());
+        request.extras.extend(quotes.map(|(position, _)| (position, Extra::Quote)));
         if !steps.is_empty() {
             let request = Arc::new(request.sign(self.genesis.id(), key));
             let call = Call { request, steps, is_admitted: false };

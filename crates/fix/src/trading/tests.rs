@@ -500,6 +500,21 @@ fn an_order_that_claims_first_is_new_only_once_it_rests() {
 }
 
 #[test]
+fn a_post_only_order_that_its_book_turns_away_is_rejected_whichever_news_comes_first() {
+    for is_history_first in [true, false] {
+        let mut rig = Rig::new();
+        let [sent] = rig.ask(&format!("{}|18=6", order("a", 2, "1", 60))).sign(BASE);
+        let (id, owner, offer) = (sent.1, rig.wire.state.account, sent.2.limits().next().copied());
+        rig.record(Record::Escrowed(Escrowed { id, owner, amount: 1, offer, claiming: true }));
+        if is_history_first {
+            rig.close(&sent, CloseCause::WouldTake);
+        }
+        rig.fail(&sent, FailureKind::Refused(Reason::WouldTake));
+        rig.close(&sent, CloseCause::WouldTake).expect(&["150=8|11=a|39=8"]);
+    }
+}
+
+#[test]
 fn a_replacement_that_is_not_placed_ends_its_order() {
     let (mut rig, old) = Rig::resting();
     let [Sent(_, id, _)] = rig.ask(&replace("b", "a", "0.3", 61)).sign(BASE);
