@@ -53,7 +53,7 @@ impl Signed {
     fn payers_name(&self) -> Option<Name> {
         let is_shared =
             matches!(self.action, Action::Transfer { .. }) && self.rules.has(Rule::PayersIds);
-        self.name.as_deref().filter(|_| is_shared).map(|(_, text)| (self.owner, *text))
+        self.name.as_deref().filter(|_| is_shared).map(|name| name.of(self.owner))
     }
 }
 
@@ -95,10 +95,10 @@ impl Actions {
         if let Some((name, term)) = signed.name.as_deref().zip(signed.term) {
             let held = signed.payers_name().unwrap_or(*name);
             if signed.form == Form::Fifth && !signed.action.is_protective() {
-                self.client_ids.check_try(name, id, signed.seen)?;
-                self.client_ids.check_try(&held, id, signed.seen)?;
+                let mut names = [*name, held].into_iter().flat_map(|name| name.kin(signed.rules));
+                names.try_for_each(|name| self.client_ids.check_try(&name, id, signed.seen))?;
             }
-            self.client_ids.take(held, id, (time, term))?;
+            self.client_ids.take((held, signed.rules), id, (time, term))?;
         }
         Ok(signed)
     }
@@ -292,7 +292,7 @@ impl Replay {
                     memo: extras.memo().copied().map(Box::new),
                     term: name.map(|_| client_ids::terms(self.rules, action, extras, self.time)),
                     name: name
-                        .map(|name| Box::new(client_ids::name(self.rules, request.namer(), name))),
+                        .map(|name| Box::new(Name::new(self.rules, request.namer(), name, action))),
                 };
                 match stranger {
                     Some(key) => _ = actions.ungranted.insert(id, (key, admitted)),

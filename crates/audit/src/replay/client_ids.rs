@@ -38,12 +38,29 @@ pub(super) fn terms(rules: Rules, action: &Action, extras: Extras, now: Millis) 
     Terms { keeps, heeds: if heeds_all { DAY_MS } else { MINUTE_MS } }
 }
 
-/// Whose a client id is, and what stands for it.
-pub(super) type Name = (Account, Digest);
+/// A client id, and whose it is.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Name {
+    namer: Account,
+    text: Digest,
+    is_of_order: bool,
+}
 
-pub(super) fn name(rules: Rules, namer: Account, id: &ClientId) -> Name {
-    let text = if rules.has(Rule::IdsByLook) { id.look() } else { id.as_str().into() };
-    (namer, Digest::of(text.as_bytes()))
+impl Name {
+    pub fn new(rules: Rules, namer: Account, id: &ClientId, action: &Action) -> Name {
+        let text = if rules.has(Rule::IdsByLook) { id.look() } else { id.as_str().into() };
+        Name { namer, text: Digest::of(text.as_bytes()), is_of_order: action.is_order() }
+    }
+
+    pub fn of(self, namer: Account) -> Name {
+        Name { namer, ..self }
+    }
+
+    /// The names that it is one with. Orders and other actions once shared theirs.
+    pub fn kin(self, rules: Rules) -> impl Iterator<Item = Name> {
+        let other = Name { is_of_order: !self.is_of_order, ..self };
+        [self].into_iter().chain((!rules.has(Rule::OrdersApart)).then_some(other))
+    }
 }
 
 #[derive(Default)]
@@ -74,14 +91,20 @@ impl ClientIds {
     }
 
     /// An action has run under `name`. It counts as ended unless it is [`ClientIds::opened`].
-    pub fn take(&mut self, name: Name, id: ActionId, (time, terms): (Millis, Terms)) -> Check {
-        if let Some(first) = self.holders.insert(name, id) {
+    pub fn take(
+        &mut self,
+        (name, rules): (Name, Rules),
+        id: ActionId,
+        (time, terms): (Millis, Terms),
+    ) -> Check {
+        for first in name.kin(rules).filter_map(|name| self.holders.remove(&name)) {
             let is_free = self.held.remove(&first).is_none_or(|it| {
                 let is_cut = it.term == DAY_MS && it.may_be_abridged;
                 has_lapsed(&Held { term: if is_cut { terms.heeds } else { it.term }, ..it }, time)
             });
             require!(is_free, AtMostOnce, "{id} runs under the client id that {first} holds");
         }
+        self.holders.insert(name, id);
         let may_be_abridged = self.crowding.may_be_crowded(time);
         self.crowding.add_ended(1, time);
         self.held.insert(id, Held { name, term: terms.keeps, ended: Some(time), may_be_abridged });
@@ -144,6 +167,11 @@ mod tests {
     use super::*;
     use harbourline_types::{Extra, GroupId, Request, fixture};
 
+    /// Under rules by which all actions share their ids.
+    fn name(owner: Account, request: &Request) -> (Name, Rules) {
+        (Name::new(Rules(6), owner, &7.into(), &request.actions[0].1), Rules(6))
+    }
+
     #[test]
     fn in_a_crowded_group_only_an_order_with_a_fresh_date_may_have_an_id_again() {
         let (owner, order) =
@@ -155,7 +183,7 @@ mod tests {
                 let mut request = Request::new(owner, GroupId(0), now, Vec::new());
                 request.push(1, order.clone(), date.map(Extra::FirstTried));
                 let terms = terms(Rules::NEWEST, &order, request.extras_of(0), now);
-                ids.take((owner, Digest::ZERO), request.id_at(0), (now, terms)).is_ok()
+                ids.take(name(owner, &request), request.id_at(0), (now, terms)).is_ok()
             })
         };
         assert_eq!([None, Some(0), Some(2 * MINUTE_MS)].map(is_allowed), [false, false, true]);
@@ -174,7 +202,7 @@ mod tests {
             }
             let request = Request::new(owner, GroupId(0), now, vec![(1, action.clone())]);
             let terms = terms(Rules::NEWEST, &action, request.extras_of(0), now);
-            ids.take((owner, Digest::ZERO), request.id_at(0), (now, terms)).is_ok()
+            ids.take(name(owner, &request), request.id_at(0), (now, terms)).is_ok()
         })
     }
 

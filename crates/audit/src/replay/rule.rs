@@ -51,6 +51,8 @@ pub(super) enum Rule {
     SingleFirings,
     /// Client ids that look alike are one (O9).
     IdsByLook,
+    /// Orders have client ids of their own (O9).
+    OrdersApart,
 }
 
 pub(super) trait Has {
@@ -67,7 +69,7 @@ impl Has for Rules {
             AbridgedIds | PayersIds => 5,
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
-            SingleFirings | IdsByLook => 7,
+            SingleFirings | IdsByLook | OrdersApart => 7,
         };
         self >= Rules(since)
     }

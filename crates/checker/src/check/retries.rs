@@ -13,7 +13,9 @@ pub fn run_once(view: &View, tally: &mut Tally) {
             // A transfer's client id is the account's.
             let signer =
                 act.request.signer.filter(|_| !matches!(act.action, Action::Transfer { .. }));
-            let key = (act.request.owner, signer, id.group, name);
+            let is_order =
+                matches!(act.action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
+            let key = (act.request.owner, signer, id.group, is_order, name);
             named.entry(key).or_default().push((*id, act));
         }
     }

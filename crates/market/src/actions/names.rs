@@ -70,6 +70,16 @@ impl Name {
     pub fn exact(namer: &Account, text: &str) -> Name {
         Name(shortened(&[&namer.0, text.as_bytes()]))
     }
+
+    /// Orders have ids of their own. Before format 7 they had the plain names that other actions have.
+    /// The two share a trace, which only an order heeds.
+    pub fn of_order(self) -> Name {
+        Name((u128::from_be_bytes(self.0) ^ 1).to_be_bytes())
+    }
+
+    pub fn for_action(self, action: &Action) -> Name {
+        if action.is_order() { self.of_order() } else { self }
+    }
 }
 
 /// Tells a retry from another action under the same client id.
@@ -181,6 +191,8 @@ pub struct Names {
     /// The markets between other groups in which this one's sweeps have traded, and when they last did.
     /// It hears of no listing there.
     pub swept: BTreeMap<MarketId, Millis>,
+    /// During an import, whether its rows give orders names of their own.
+    are_rows_apart: bool,
 }
 
 impl Names {
@@ -199,22 +211,19 @@ impl Names {
             .or_else(|| self.orders.search(name).filter(|over| now <= over.at + ORDER_ID_MS))
             .or_else(|| self.transfers.search(name))
             .or_else(|| self.inherited.search(name).filter(is_retried))
+            .or_else(|| {
+                // A row does not tell an order from another action that was dated ahead.
+                let as_order = (!asked.0.is_order()).then(|| name.of_order())?;
+                let is_held = |over: &&Lapsing| now <= over.at + ORDER_ID_MS;
+                self.orders.search(&as_order).filter(is_held).filter(|it| it.action == asked.1)
+            })
     }
 
-    /// Whether any action may hold `name`.
-    pub fn knows(&self, name: &Name) -> bool {
-        self.open.called(name).is_some()
-            || self.lapsing.search(name).is_some()
-            || self.orders.search(name).is_some()
-            || self.transfers.search(name).is_some()
-            || self.inherited.search(name).is_some()
-    }
-
-    /// The name of the key `namer` for `id`, as an earlier format may have filed it.
-    pub fn filed(&self, namer: &Account, id: &ClientId) -> Name {
-        Some(Name::exact(namer, id.as_str()))
-            .filter(|exact| self.knows(exact))
-            .unwrap_or_else(|| Name::new(namer, id))
+    /// The name that the key `namer` has for the order `id`, as an earlier format may have filed it.
+    pub fn of_order(&self, namer: &Account, id: &ClientId) -> Name {
+        Some(Name::exact(namer, id.as_str()).of_order())
+            .filter(|exact| self.open.called(exact).is_some())
+            .unwrap_or_else(|| Name::new(namer, id).of_order())
     }
 
     /// The ids that are held one by one, or may be, for a day.

@@ -57,8 +57,8 @@ impl Exchange {
         let action = Fingerprint::of(asked, extras);
         let is_forbidden = term == Term::Ever && !self.may_transfer(request, asked);
         // An earlier format may have filed its very bytes.
-        let exact =
-            (text.look() != text.as_str()).then(|| Name::exact(&request.namer(), text.as_str()));
+        let exact = (text.look() != text.as_str())
+            .then(|| Name::exact(&request.namer(), text.as_str()).for_action(asked));
         let is_held = |name: &Name| {
             names.open.called(name).is_some()
                 || names.lapsing(name, (asked, action), self.cx.now).is_some()
@@ -66,7 +66,8 @@ impl Exchange {
         let own = exact.filter(is_held).unwrap_or(own);
         let name = match term {
             Term::Ever => self.name_of_transfer(request, (own, text), (asked, action)),
-            Term::Day | Term::Minute => self.name_for_key(request, own, text),
+            Term::Day => own,
+            Term::Minute => self.name_for_key(request, own, text),
         };
         let (first, held, fate) = if let Some(open) = names.open.called(&name) {
             let first = open.key.id(self.cx.group);
@@ -77,7 +78,8 @@ impl Exchange {
             (key.id(self.cx.group), over.action, fate)
         } else {
             let is_unsure = self.may_have_forgotten(term, extras.first_tried())
-                || [name, own].iter().chain(&exact).any(|name| names.traces.has(name, self.cx.now))
+                || asked.is_order()
+                    && [own].iter().chain(&exact).any(|name| names.traces.has(name, self.cx.now))
                 || self.may_be_in_range(text, (request, position));
             if self.only_asks(asked) {
                 let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
@@ -115,7 +117,7 @@ impl Exchange {
         let mut same = is_first(asked);
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
-        // A range bars only orders, so the holder may have come after this one's first try.
+        // No range bars an order with a fresh date, so the holder may have come after this one's first try.
         let is_question = self.only_asks(asked) || asked.limits().all(|it| it.lots == 0);
         if !same && !is_question && self.may_be_in_range(text, (request, position)) {
             self.actions.tries.note_refusal_under(&self.cx, name, out.height());

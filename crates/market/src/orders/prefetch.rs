@@ -66,8 +66,11 @@ fn client_ids(request: &Request) -> ClientIds<'_> {
         return ClientIds::new();
     }
     let (namer, positions) = (request.namer(), 0..request.actions.len());
-    let named = |text| (Name::new(&namer, text), text);
-    positions.map(|at| request.extras_of(at).client_id().map(named)).collect()
+    let named = |at| {
+        let text = request.extras_of(at).client_id()?;
+        Some((Name::new(&namer, text).for_action(&request.actions[at].1), text))
+    };
+    positions.map(named).collect()
 }
 
 /// The order that an action would close.

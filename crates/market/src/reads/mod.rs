@@ -119,8 +119,10 @@ impl Exchange {
             }
             Which::Id(order) => self.offers.slot_of(order),
             Which::Named { signer, client_id } => {
-                let name =
-                    self.actions.names.filed(&Request::namer_of(owner, signer.as_ref()), client_id);
+                let name = self
+                    .actions
+                    .names
+                    .of_order(&Request::namer_of(owner, signer.as_ref()), client_id);
                 self.actions.names.open.called(&name).and_then(|named| self.offers.find(&named.key))
             }
         };

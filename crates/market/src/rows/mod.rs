@@ -184,6 +184,8 @@ pub enum Row {
     Swept(MarketId, Millis),
     /// The granted key that signed an order whose row came before (O6).
     Signer(ActionId, KeyMark),
+    /// In the rows of client ids that follow, orders have names of their own (O9).
+    OrdersApart,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -126,49 +126,65 @@ fn others() -> [Action; 2] {
     [Action::Transfer { to: account(1), amount: 1 }, Action::CancelAll { market: None }]
 }
 
+/// The first three ids keep their answers, the next a hash each, and the last a range.
 #[test]
-fn no_other_action_runs_under_an_id_of_which_only_a_hash_is_kept() {
+fn an_orders_id_is_its_own_however_the_group_keeps_it() {
+    for action in others() {
+        let mut s = crowded_group();
+        (0..40).for_each(|number| assert_eq!(trade(&mut s, &counted(number), None), Ok(1)));
+        wait(&mut s, 2 * OTHER_ID_MS);
+        for number in [0, 9, 39] {
+            let [other, repeat] = [(); 2].map(|()| named(&mut s, 0, &counted(number), &action));
+            assert_eq!(s.outcome(other), Ok(0), "{number}");
+            assert!(duplicate(&mut s, repeat).is_some_and(|it| it.same && it.first == other));
+            let retry = named(&mut s, 0, &counted(number), &ioc());
+            match number {
+                0 => assert!(duplicate(&mut s, retry).is_some_and(|it| it.same)),
+                _ => assert_eq!(s.outcome(retry), Err(Reason::RetryTooOld)),
+            }
+        }
+        assert_eq!(s.trades, 40);
+    }
+}
+
+#[test]
+fn a_retry_in_a_range_is_not_told_to_take_another_id_because_another_order_has_its_own() {
     let mut s = crowded_group();
-    (0..10).for_each(|number| assert_eq!(trade(&mut s, &random(number), None), Ok(1)));
-    s.act(0, BASE, Action::grant(account(1), Rights { daily_limit: 9, ..Rights::default() }));
+    (0..40).for_each(|number| assert_eq!(trade(&mut s, &counted(number), None), Ok(1)));
     wait(&mut s, 2 * OTHER_ID_MS);
-    for action in others() {
-        let other = named(&mut s, 0, &random(9), &action);
-        assert_eq!(s.outcome(other), Err(Reason::RetryTooOld));
-    }
-    let mut by_key = s.request(0, BASE, others()[..1].to_vec());
-    by_key.signer = Some(account(1));
-    by_key.extras.push((0, Extra::ClientId(random(9).parse().unwrap())));
-    let by_key = s.submit(1, &by_key);
-    assert_eq!(s.outcome(by_key), Err(Reason::RetryTooOld));
-    s.finish();
+    let (now, larger) = (Some(s.now), Action::Place(Order::new(sell(9, 2), Ioc)));
+    let other = dated(&mut s, 0, (&counted(39), now), &larger);
+    assert_eq!(s.outcome(other), Ok(2));
+    assert_eq!(trade(&mut s, &counted(39), None), Err(Reason::RetryTooOld));
 }
 
+/// Format 6 gave an order the name that any action had, and wrote no row to say otherwise.
 #[test]
-fn a_retry_in_a_range_is_not_told_to_take_another_id_because_another_action_has_its_own() {
-    for action in others() {
-        let mut s = crowded_group();
-        (0..40).for_each(|number| assert_eq!(trade(&mut s, &counted(number), None), Ok(1)));
-        wait(&mut s, 2 * OTHER_ID_MS);
-        let now = Some(s.now);
-        let undated = named(&mut s, 0, &counted(38), &action);
-        let other = dated(&mut s, 0, (&counted(39), now), &action);
-        assert_eq!(s.outcome(other), Ok(0));
-        assert_eq!(trade(&mut s, &counted(39), None), Err(Reason::RetryTooOld));
-        assert_eq!(s.outcome(undated), Ok(0), "no range bars a stop or a payment");
+fn ids_hold_across_an_upgrade_from_when_all_actions_shared_them() {
+    use harbourline_market::rows::Row;
+    let mut s = crowded_group();
+    let quote = Action::Place(Order::new(sell(99, 1), Gtc));
+    let [pay, stop] = others();
+    let mut tries = vec![("stop".into(), stop), ("pay".into(), pay), ("quote".to_owned(), quote)];
+    tries.extend((0..40).map(|number| (counted(number), ioc())));
+    let firsts = Vec::from_iter(tries.iter().map(|(id, action)| named(&mut s, 0, id, action)));
+    let plain = Vec::from_iter(tries.iter().map(|(id, _)| {
+        *Digest::of(&[&account(0).0, id.as_bytes()].concat()).0.first_chunk::<16>().unwrap()
+    }));
+    let name_of = |id| plain[firsts.iter().position(|first| *first == id).unwrap()];
+    s.groups[BASE.index()].import(|row| match row {
+        Row::OrdersApart => Row::IdLimits { known_from: None, cut_short_at: None },
+        Row::OpenId(mut open) => {
+            open.name = name_of(open.id);
+            Row::OpenId(open)
+        }
+        Row::EndedId { action, term, answer, at, .. } => {
+            Row::EndedId { name: name_of(answer.id), action, term, answer, at }
+        }
+        other => other,
+    });
+    for ((id, action), first) in tries.iter().zip(firsts) {
+        let retry = named(&mut s, 0, id, action);
+        assert!(duplicate(&mut s, retry).is_some_and(|it| it.same && it.first == first), "{id}");
     }
-}
-
-#[test]
-#[should_panic(expected = "a transfer ran under an order's client id")]
-fn known_issue_another_action_runs_under_an_id_for_which_a_range_stands() {
-    let runs_under = |number| {
-        let mut s = crowded_group();
-        (0..40).for_each(|number| assert_eq!(trade(&mut s, &counted(number), None), Ok(1)));
-        wait(&mut s, 2 * OTHER_ID_MS);
-        let transfer = named(&mut s, 0, &counted(number), &others()[0]);
-        s.outcome(transfer).is_ok()
-    };
-    assert!(!runs_under(9));
-    assert!(!runs_under(39), "a transfer ran under an order's client id");
 }

@@ -150,7 +150,7 @@ fn a_refusal_for_want_of_the_right_bars_that_keys_held_try() {
 }
 
 #[test]
-fn a_transfer_that_waits_for_funds_keeps_its_id_from_its_keys_order() {
+fn a_transfer_that_waits_for_funds_keeps_its_id_from_its_keys_cancel() {
     let mut s = Script::delaying((2, 4), 200);
     grant(&mut s, TELLER, 100);
     grant(&mut s, NEXT_TELLER, 100);
@@ -159,15 +159,14 @@ fn a_transfer_that_waits_for_funds_keeps_its_id_from_its_keys_order() {
     let request = new_try(&mut s, TELLER, pay(100));
     let first = s.submit(TELLER, &request);
     s.run_for(10);
-    let order = Action::Place(Order::new(buy(1, 1), Gtc));
-    let [own, others] = [TELLER, NEXT_TELLER].map(|key| named(&mut s, key, order.clone()));
+    let [own, others] = [TELLER, NEXT_TELLER].map(|key| named(&mut s, key, Action::bar(first)));
     assert!(!s.answers.contains_key(&first));
     assert!(matches!(s.answer(first), Record::Transferred { .. }));
     for key in [TELLER, NEXT_TELLER] {
         assert!(is_repeat(deposit(&mut s, key)), "a retry was called another action");
     }
     assert!(matches!(own, Record::Duplicate(it) if it.first == first && !it.same));
-    assert!(matches!(others, Record::Escrowed(_)));
+    assert!(matches!(others, Record::NothingToCancel { .. }));
     s.finish();
 }
 

@@ -25,7 +25,10 @@ impl Names {
                 at,
             }
         };
-        open.chain(self.lapsing.frozen().map(ended(Some(IdTerm::Minute))))
+        [Row::OrdersApart]
+            .into_iter()
+            .chain(open)
+            .chain(self.lapsing.frozen().map(ended(Some(IdTerm::Minute))))
             .chain(self.orders.frozen().map(ended(Some(IdTerm::Day))))
             .chain(self.transfers.frozen().map(ended(Some(IdTerm::Ever))))
             .chain(self.inherited.frozen().map(ended(None)))
@@ -36,7 +39,9 @@ impl Names {
 
     /// Gives the row back unless it is one of those that [`Names::rows`] gives.
     pub fn import(&mut self, row: Row) -> Option<Row> {
+        let of_order = |name: Name| if self.are_rows_apart { name } else { name.of_order() };
         match row {
+            Row::OrdersApart => self.are_rows_apart = true,
             Row::OpenId(row) => {
                 let OpenIdRow { name, action, term, id, text, bonded_until } = *row;
                 let term = match term {
@@ -46,7 +51,7 @@ impl Names {
                 };
                 let (name, action, key) = (Name(name), Fingerprint(action), (&id).into());
                 self.open.insert(Named {
-                    name,
+                    name: if term == Term::Day { of_order(name) } else { name },
                     alias: None,
                     key,
                     action,
@@ -59,11 +64,17 @@ impl Names {
             Row::EndedId { name, action, term, answer, at } => {
                 let (name, action, ended) = (Name(name), Fingerprint(action), answer.into());
                 let over = Lapsing { name, action, ended, at };
+                // Older rows do not tell which of those with a short term were orders.
+                let either = [name, of_order(name)].map(|name| Lapsing { name, ..over.clone() });
                 match term {
-                    Some(IdTerm::Minute) => self.lapsing.put(at, over),
-                    Some(IdTerm::Day) => self.orders.put(at, over),
+                    Some(IdTerm::Minute) => {
+                        either.into_iter().for_each(|it| self.lapsing.put(at, it))
+                    }
+                    Some(IdTerm::Day) => {
+                        self.orders.put(at, Lapsing { name: of_order(name), ..over })
+                    }
                     Some(IdTerm::Ever) => self.transfers.put(at, over),
-                    None => self.inherited.put(at, over),
+                    None => either.into_iter().for_each(|it| self.inherited.put(at, it)),
                 }
             }
             Row::IdLimits { known_from, cut_short_at } => {
