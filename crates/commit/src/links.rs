@@ -69,6 +69,9 @@ pub(crate) struct Links {
     /// Groups whose streams will soon not be believed. The ledger names them in each commit (T8).
     #[serde(skip)]
     pub doubted: Vec<GroupId>,
+    /// Groups for whose messages the ledger has no room. It names them in each commit too.
+    #[serde(skip)]
+    pub deferred: Vec<GroupId>,
     /// The earliest timer, unless a link may have changed since the last flush. Each turn asks for it.
     #[serde(skip)]
     next_timer: Option<Option<Millis>>,
@@ -93,6 +96,10 @@ impl Links {
 
     pub fn acked(&self, to: GroupId) -> u64 {
         self.each.get(&to).map_or(0, |link| link.outbox.acked())
+    }
+
+    pub fn unacknowledged_bytes(&self, to: GroupId) -> usize {
+        self.each.get(&to).map_or(0, |link| link.outbox.bytes())
     }
 
     pub fn round_trip(&self, to: GroupId) -> Option<Millis> {

@@ -139,6 +139,10 @@ impl Outbox {
         self.unacked.front().is_none_or(|oldest| now < oldest.sent_at + UNREACHABLE_MS)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.bytes >= CROWDED_BYTES
     }

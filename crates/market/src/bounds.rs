@@ -23,6 +23,11 @@ pub struct Room {
     pub id_series: u64,
     /// Transfers of less than a bond that one account's history lists in a day, however small (O15).
     pub listed_dust: u32,
+    /// The entries that may wait for the books of one sender, and the bytes that it may leave
+    /// unacknowledged. Past either its keeper applies no more of its stream (D24). A sound sender never
+    /// has that many bytes to hear, so two groups cannot wait for each other.
+    pub kept_entries: usize,
+    pub unheard_bytes: usize,
 }
 
 impl Room {
@@ -37,6 +42,8 @@ impl Room {
         order_answers: 1_000_000,
         id_series: 8_000_000,
         listed_dust: 256,
+        kept_entries: 1 << 19,
+        unheard_bytes: 3 << 29,
     };
 
     /// Past so many client ids of orders, a range stands for any that it can (O9).

@@ -68,6 +68,7 @@ pub enum Section {
     Retries(Millis),
     Swept,
     Lapsed(Millis),
+    Book(harbourline_types::MarketId),
 }
 
 /// The chunks of a section that holds one value.
@@ -147,7 +148,8 @@ struct Head {
     offers: SavedOffers,
     takers: Takers,
     trading: Trading,
-    keeper: Keeper,
+    /// Encoded already, since its books are too large to clone.
+    keeper: Bytes,
     sender: Sender,
     endings: Endings,
     purges: Purges,
@@ -164,6 +166,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
     let (tidied, account_tables) = ledger.accounts.save();
     let (actions, action_tables) = ledger.actions.save();
     let (offers, offer_tables) = ledger.offers.save();
+    let (keeper, book_tables) = ledger.keeper.save();
     let head = Head {
         now: ledger.cx.now,
         rules: ledger.cx.rules,
@@ -177,7 +180,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         offers,
         takers: ledger.takers.clone(),
         trading: ledger.trading.clone(),
-        keeper: ledger.keeper.clone(),
+        keeper,
         sender: ledger.sender.clone(),
         endings: ledger.endings.clone(),
         purges: ledger.purges.clone(),
@@ -200,6 +203,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
             // These change quickest, and what changes before it is encoded is held twice.
             .chain(action_tables)
             .chain(offer_tables)
+            .chain(book_tables)
             .chain(account_tables),
     )
 }
@@ -210,6 +214,7 @@ pub(crate) struct Parts {
     pub accounts: Accounts,
     pub actions: Actions,
     pub offers: Stored,
+    keeper: Keeper,
     salts: Salts,
 }
 
@@ -217,14 +222,15 @@ impl Parts {
     /// The state at genesis.
     pub fn new(origin: &Origin) -> Parts {
         let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
-        let (head, actions, offers, salts) = Default::default();
-        Parts { head, accounts, actions, offers, salts }
+        let (head, actions, offers, keeper, salts) = Default::default();
+        Parts { head, accounts, actions, offers, keeper, salts }
     }
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
         let (mut parts, mut head) = (Parts::new(origin), Vec::new());
         let mut tidings = None;
         let mut waiters = Vec::new();
+        let mut books = crate::keeper::saving::Tables::default();
         for chunk in chunks {
             let (section, bytes) = postcard::take_from_bytes(chunk)?;
             match section {
@@ -237,8 +243,10 @@ impl Parts {
             parts.accounts.load(section, bytes)?;
             parts.actions.load(section, bytes)?;
             parts.offers.load(section, bytes)?;
+            books.load(section, bytes)?;
         }
         parts.head = codec::decode(&head)?;
+        parts.keeper = Keeper::restore(&parts.head.keeper, books)?;
         parts.head.members.tidings = tidings;
         parts.head.engine.restore_waiters(waiters);
         parts.checked(origin)
@@ -255,8 +263,10 @@ impl Parts {
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
-        let (Parts { head, accounts, actions, offers, salts }, Origin { genesis, group, .. }) =
-            (self, origin);
+        let (
+            Parts { head, accounts, actions, offers, keeper, salts },
+            Origin { genesis, group, .. },
+        ) = (self, origin);
         let genesis = &std::sync::Arc::new(head.listings.admissions.network(genesis, *group));
         head.listings.changed().for_each(|listing| genesis.learn_listing(*group, listing));
         let cx = Context {
@@ -277,7 +287,7 @@ impl Parts {
             offers: Offers::new(&cx, offers, head.offers),
             takers: head.takers.restored(),
             trading: head.trading,
-            keeper: head.keeper,
+            keeper,
             sender: head.sender,
             endings: head.endings.restored(),
             purges: head.purges,

@@ -2,13 +2,13 @@
 //! (D10), and tells them when their markets are down or halted (D17).
 
 use super::BookId;
-use super::partner::Queued;
+use super::partner::{Partner, Queued};
 use crate::actions::Verdict;
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_QUEUED_ORDERS};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use harbourline_book::Wait;
-use harbourline_types::book::{Entries, Entry, Move, Placing, Reply, Ticket};
+use harbourline_types::book::{Ending, Entries, Entry, Move, Placing, Reply, Ruling, Ticket};
 use harbourline_types::{GroupId, Limit, Output, Reason, Side};
 
 impl Context {
@@ -69,9 +69,15 @@ impl Exchange {
         }
     }
 
-    /// Before a commit's inputs: goes on with what the last one had no room for.
+    /// Before a commit's inputs: goes on with what the last one had no room for. A sender that is too far
+    /// ahead of its books, or takes no replies, is not heard meanwhile, and its stream says it all again.
     pub(crate) fn begin_keeping(&mut self, out: &mut Output) {
-        self.keeper.work = 0;
+        let is_ahead = |(sender, partner): &(&GroupId, &Partner)| {
+            partner.backlog() >= self.cx.room.kept_entries
+                || self.cx.engine.unacknowledged_bytes(**sender) >= self.cx.room.unheard_bytes
+        };
+        let ahead = self.keeper.partners.iter().filter(is_ahead).map(|(sender, _)| *sender);
+        self.cx.engine.defer(ahead.collect());
         self.follow_through(out);
     }
 
@@ -132,6 +138,13 @@ impl Exchange {
     fn run_queued(&mut self, sender: GroupId, queued: Queued) {
         let (partner, now) = (self.keeper.partner(sender), self.cx.now);
         match queued {
+            Queued::Entry(Ticket { side: Side::Buy, number }, Entry::Place { order, .. })
+                if partner.has_too_many_bids(self.cx.room.most_orders) =>
+            {
+                let refusal = Ruling::Ended(Ending::Refused(Reason::TooManyOpen));
+                partner.reply(Reply::Ruled(order.party.order, refusal));
+                partner.reply(Reply::Done(number));
+            }
             Queued::Entry(ticket, entry) => {
                 let (book, wait) =
                     (BookId { sender, market: entry.market() }, self.wait_of(ticket, &entry));

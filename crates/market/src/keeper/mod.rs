@@ -8,6 +8,7 @@ mod feeding;
 mod filling;
 mod partner;
 mod questions;
+pub mod saving;
 mod telling;
 
 use crate::bounds::CLAIM_WORK_PER_COMMIT;

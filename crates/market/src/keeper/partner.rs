@@ -1,6 +1,7 @@
 //! All that a keeper has for one sender: their books, and the one queue that feeds those (D24).
 
 use super::questions::Questions;
+use super::saving::{with_no_orders, without_orders};
 use harbourline_book::Book;
 use harbourline_types::book::{Entry, Move, Reply, Ticket};
 use harbourline_types::{MarketId, Side, Ticks};
@@ -23,6 +24,7 @@ pub struct Partner {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
+    #[serde(serialize_with = "without_orders", deserialize_with = "with_no_orders")]
     pub book: Book,
     /// What the book was last told of its market.
     pub down: Option<harbourline_types::Reason>,
@@ -64,6 +66,18 @@ impl Partner {
 
     pub fn has_queue(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    /// The entries that have yet to take effect.
+    pub fn backlog(&self) -> usize {
+        self.queue.len() + self.books.values().map(|kept| kept.book.waiters()).sum::<usize>()
+    }
+
+    /// Whether the sender has more bids here than a sound one could. The books may still hold as many
+    /// that have been stopped, and those whose ends wait.
+    pub fn has_too_many_bids(&self, most_orders: u32) -> bool {
+        let open = |kept: &Kept| kept.book.offers(Side::Buy).saturating_sub(kept.book.waiters());
+        self.books.values().map(open).sum::<usize>() >= 2 * most_orders as usize
     }
 
     pub fn own_orders(&self) -> usize {

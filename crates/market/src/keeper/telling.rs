@@ -28,7 +28,8 @@ impl Partner {
     /// when this partner next needs a commit.
     fn send_replies(&mut self, cx: &mut Context, to: GroupId, out: &mut Output) -> Option<Millis> {
         let verdict = cx.engine.admits(to, cx.now);
-        let (can_trade, is_in_reach) = (verdict.is_ok(), verdict != Err(Reason::GroupUnreachable));
+        let (can_trade, is_in_reach) =
+            (verdict.is_ok() && !self.books.is_empty(), verdict != Err(Reason::GroupUnreachable));
         let question = self.questions.ask(can_trade, cx.now, cx.genesis.timings.longest_fence_ms());
         let question = question.filter(|_| is_in_reach);
         if is_in_reach {
@@ -52,6 +53,6 @@ impl Exchange {
             partner.record_moves(out);
             partner.send_replies(&mut self.cx, *sender, out)
         });
-        self.keeper.wake_at = timers.min();
+        (self.keeper.wake_at, self.keeper.work) = (timers.min(), 0);
     }
 }

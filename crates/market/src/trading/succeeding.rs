@@ -116,6 +116,8 @@ impl Exchange {
             let action = Action::Place(edit.order.clone());
             self.check_stops(&party.owner, &action, Signing { serial, seen })?;
         }
+        // An ioc frees what it does not fill, so it may be larger here than in its book.
+        let counted = if edit.order.tif == TimeInForce::Ioc { old.counted } else { counted };
         self.escrow_edit(party, edit, Replaced { counted, ..old }, out)
     }
 
