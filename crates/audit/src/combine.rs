@@ -2,7 +2,8 @@
 
 use crate::{
     GroupSummary, Map, Report, Set, Violation, Witness,
-    summary::{Overtaking, Packed, Settlement, record_at, short_id, shorten},
+    sides::Sides,
+    summary::{Evidence, Overtaking, Packed, Settlement, record_at, short_id, shorten},
     violation::{Check, fault, require},
     votes::{Vote, certify},
 };
@@ -50,6 +51,7 @@ pub fn combine(
     let may_be_unfinished =
         violations.is_empty() && !found.is_empty() && between_groups(true).is_empty();
     violations.extend(found);
+    let unchecked = whole.unchecked();
     drop(whole);
     let groups: Vec<_> = groups.into_values().map(|summary| summary.report).collect();
     let open: BTreeSet<_> = groups.iter().flat_map(|group| &group.open_fills).collect();
@@ -57,6 +59,7 @@ pub fn combine(
     Report {
         violations,
         may_be_unfinished,
+        unchecked,
         fills,
         open_fills: open.len() as u64,
         damaged: Vec::new(),
@@ -152,9 +155,50 @@ impl Whole<'_> {
             found.extend(self.pairings(group));
             found.extend(self.acknowledgements(group));
         }
+        found.extend(self.books());
         found.extend(self.false_refusal());
         found.extend(witnesses.iter().find_map(|witness| self.witness(witness)));
         found
+    }
+
+    /// The keeper and the sender of each pair that has said anything of a book.
+    fn sides(&self) -> BTreeSet<(GroupId, GroupId)> {
+        let of_group = |(id, group): (&GroupId, &Group)| {
+            let Evidence { kept, sent, .. } = &group.summary.evidence;
+            let as_keeper = kept.keys().map(|sender| (*id, *sender));
+            Vec::from_iter(as_keeper.chain(sent.keys().map(|keeper| (*keeper, *id))))
+        };
+        self.groups.iter().flat_map(of_group).collect()
+    }
+
+    fn books(&self) -> Vec<Violation> {
+        let (none_kept, none_sent) = Default::default();
+        let check = |(keeper, sender)| {
+            let [ours, theirs] = [keeper, sender].map(|id| self.groups.get(&id));
+            let kept = ours?.summary.evidence.kept.get(&sender).unwrap_or(&none_kept);
+            let sent = theirs?.summary.evidence.sent.get(&keeper).unwrap_or(&none_sent);
+            Some(Sides { keeper: (keeper, kept), sender: (sender, sent), live: self.live }.check())
+        };
+        self.sides().into_par_iter().filter_map(check).flatten_iter().collect()
+    }
+
+    /// What a book's one history leaves open.
+    fn unchecked(&self) -> Vec<String> {
+        let name =
+            |id: GroupId| self.genesis.asset(id).map_or(id.to_string(), |it| it.symbol.clone());
+        let open = |(keeper, sender)| {
+            let (base, quote) = (name(keeper), name(sender));
+            match [keeper, sender].map(|id| self.groups.contains_key(&id)) {
+                [true, true] => None,
+                [true, false] => Some(format!(
+                    "whether {base}/{quote} ran all the bids as signed and granted them, which needs {quote}'s history"
+                )),
+                [false, _] => Some(format!(
+                    "the priority of the bids in {base}/{quote}, which needs {base}'s history"
+                )),
+            }
+        };
+        self.sides().into_iter().filter_map(open).collect()
     }
 
     /// Whatever `ours` settled with `theirs`, `theirs` settled alike or still may.

@@ -145,6 +145,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "warning: part of peer {peer}'s history is damaged, or in an archive that is not there"
         );
     }
+    report.unchecked.iter().for_each(|what| println!("not checked: {what}"));
     let lines = |line: fn(&Violation) -> String| {
         Vec::from_iter(report.violations.iter().map(line)).join("\n")
     };

@@ -6,6 +6,7 @@
 //! group's history is; [`audit`] runs both in one place.
 
 mod admissions;
+mod book;
 mod chain;
 mod combine;
 mod command;
@@ -14,6 +15,7 @@ mod pairing;
 mod remote;
 mod replay;
 mod report;
+mod sides;
 mod summary;
 mod violation;
 mod votes;

@@ -10,6 +10,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// Whether all of those would be explained by histories that end at different moments.
     pub may_be_unfinished: bool,
+    /// What could not be checked, for want of another group's history.
+    pub unchecked: Vec<String>,
     /// Trades settled: one for each taker and resting offer.
     pub fills: u64,
     /// Fills for which some group still holds a lock.

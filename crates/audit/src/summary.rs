@@ -1,6 +1,7 @@
 //! What one group's history leaves to be checked against the others'.
 
 use crate::pairing::{Entrant, Grant};
+use crate::sides::{Kept, Sent};
 use crate::{GroupReport, Violation, votes::Vote};
 use harbourline_types::{
     ActionId, Digest, FillId, Filled, GroupId, Header, Height, Millis, NetworkId, Newcomer,
@@ -68,6 +69,9 @@ pub(crate) struct Evidence {
     pub gone: Vec<(ShortId, Millis)>,
     /// The trades of the named claims that this group paid for, each with the claim's admit-by time.
     pub named_trades: Vec<(RecordRef, ActionId, Millis)>,
+    /// By sender, and by keeper.
+    pub kept: BTreeMap<GroupId, Kept>,
+    pub sent: BTreeMap<GroupId, Sent>,
     /// The groups that this one has admitted, and those for which it has spoken before that (L6).
     pub joined: Vec<(RecordRef, Newcomer)>,
     pub approved: Vec<Newcomer>,

@@ -4,6 +4,7 @@ use super::rule::{Has, Rule};
 use super::{
     Replay,
     client_ids::{self, ClientIds, Name},
+    entries::Signing,
     keys::{self, Keys},
 };
 use crate::{
@@ -11,9 +12,10 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, Memo, Millis,
-    PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, MarketId, Memo,
+    Millis, Party, PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
 };
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// How far the time of a sweep's home may be behind that of a group which funds it (C5).
@@ -66,6 +68,8 @@ pub(super) struct Actions {
     ended: Map<ActionId, End>,
     /// How many more times each will end that old rules admitted again.
     repeats: Map<ActionId, u32>,
+    /// Each order with the actions that have been admitted to cancel, reduce or replace it.
+    by_target: Map<ActionId, SmallVec<[ActionId; 1]>>,
     cancelled_first: Set<(ActionId, Account)>,
     pub keys: Keys,
     /// Actions of a key that was not granted when they were admitted. Rules 2 and 3 let them wait.
@@ -114,6 +118,20 @@ impl Actions {
         self.admitted.get(id).filter(|signed| signed.owner == *owner)
     }
 
+    pub fn is_pending(&self, id: &ActionId) -> bool {
+        self.admitted.contains_key(id)
+    }
+
+    /// Whether it is under way, or has ended so lately that it could still be admitted.
+    pub fn is_known(&self, id: &ActionId) -> bool {
+        self.is_pending(id) || self.ended.contains_key(id)
+    }
+
+    /// That of an order that has yet to run.
+    pub fn market_of(&self, id: &ActionId) -> Option<MarketId> {
+        Some(self.admitted.get(id)?.action.limits().next()?.market)
+    }
+
     /// Ends an action that does not run.
     pub fn pass_over(&mut self, id: ActionId) -> Check {
         if self.take_repeat(id) {
@@ -151,11 +169,12 @@ impl Actions {
 
     /// Whether its owner has asked to cancel, reduce or replace `order`, and has no answer yet.
     pub fn is_taking_back(&self, order: ActionId, owner: &Account) -> bool {
-        let mut own = self.admitted.values().filter(|signed| signed.owner == *owner);
-        own.any(|signed| match &signed.action {
-            Action::Place(new) => new.replaces == Some(order),
-            other => other.taken_back() == Some(order),
-        })
+        self.taking_back(order, owner).next().is_some()
+    }
+
+    /// Those actions.
+    pub fn taking_back(&self, order: ActionId, owner: &Account) -> impl Iterator<Item = &Signed> {
+        self.by_target.get(&order).into_iter().flatten().filter_map(|id| self.pending(id, owner))
     }
 
     /// The size that `id` asks for, if it is a reduction that has no answer yet.
@@ -191,6 +210,11 @@ impl Actions {
 
     fn admit(&mut self, id: ActionId, signed: Signed) {
         let (owner, is_stop) = (signed.owner, matches!(signed.action, Action::CancelAll { .. }));
+        let target = match &signed.action {
+            Action::Place(new) => new.replaces,
+            other => other.taken_back(),
+        };
+        target.into_iter().for_each(|order| self.by_target.entry(order).or_default().push(id));
         self.admitted.entry(id).or_insert(signed);
         if is_stop {
             let ids = self.clearing.entry(owner).or_default();
@@ -219,6 +243,7 @@ impl Actions {
             let is_kept =
                 |id: &ActionId| id.admit_by >= time.saturating_sub(grace.saturating_add(skew(id)));
             self.ended.retain(|id, _| is_kept(id));
+            self.by_target.retain(|_, ids| ids.iter().any(|id| self.admitted.contains_key(id)));
             self.cancelled_first.retain(|(id, _)| is_kept(id));
             self.forget_at = (2 * self.ended.len()).max(1 << 16);
         }
@@ -247,6 +272,7 @@ impl Replay {
         if stranger.is_some() && !may_wait || request.admit_by.saturating_add(grace) < self.time {
             return Ok(());
         }
+        let mut edits = Vec::new();
         for (position, (id, action)) in request.identified().enumerate() {
             let is_cancel =
                 action.taken_back().is_some() || matches!(action, Action::CancelAll { .. });
@@ -294,6 +320,8 @@ impl Replay {
                     name: name
                         .map(|name| Box::new(Name::new(self.rules, request.namer(), name, action))),
                 };
+                let party = Party { order: id, owner: request.owner };
+                edits.extend(Signing::of(party, &admitted).filter(Signing::is_edit));
                 match stranger {
                     Some(key) => _ = actions.ungranted.insert(id, (key, admitted)),
                     None => actions.admit(id, admitted),
@@ -303,11 +331,15 @@ impl Replay {
         if stranger.is_none() && !has_expired {
             actions.latest = Some(signed);
         }
+        if self.has_one_book() {
+            edits.into_iter().for_each(|edit| self.expect_edit(edit));
+        }
         Ok(())
     }
 
     pub(super) fn refused(&mut self, id: ActionId, reason: Reason) -> Check {
         self.check_refusal(id)?;
+        self.note_refused(id);
         // An order that has expired only asks who holds its client id.
         let only_asks = |it: &&Signed| matches!(&it.action, Action::Place(order) if order.expires_at.is_some_and(|at| at <= self.time));
         let tried = self.actions.admitted.get(&id).filter(|it| !only_asks(it));

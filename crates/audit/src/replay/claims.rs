@@ -1,6 +1,6 @@
 //! The order of the claims on each offer (C1-C3).
 
-use super::Replay;
+use super::{Replay, orders::Order};
 use crate::violation::{Check, require};
 use harbourline_types::{ClaimResult, Claimed, FillId, Reason, RecordRef, Rules};
 use std::collections::BTreeMap;
@@ -54,7 +54,9 @@ impl Claims {
 impl Replay {
     pub(super) fn claimed(&mut self, claim: &Claimed) -> Check {
         let Claimed { offer, fill, result, .. } = *claim;
-        if !self.orders.get(&offer).is_some_and(|order| order.rests()) {
+        // A bid that takes in a keeper's match stands there as an offer, whatever its time in force (D5).
+        let stands = |order: &Order| order.rests() || self.has_one_book() && order.open;
+        if !self.orders.get(&offer).is_some_and(stands) {
             let serves = matches!(result, ClaimResult::Reserved(_));
             require!(!serves, CancelIsFinal, "{offer} is reserved, but is not in the book");
             // An offer that is gone keeps no sequence, but its end counts the refusals of its last commit.
@@ -66,7 +68,11 @@ impl Replay {
         let waited = self.change(offer, |order| order.claims.push(claim, at))?;
         let ClaimResult::Reserved(lots) = result else { return Ok(()) };
         self.check_markets_open(offer)?;
-        self.note_passed(fill, offer, waited);
+        if !self.has_one_book() {
+            self.note_passed(fill, offer, waited);
+        } else if self.fills.get(fill).is_some_and(|fill| fill.has_leg(offer, lots)) {
+            return Ok(());
+        }
         self.reserve(fill, offer, 0, lots)
     }
 }

@@ -9,7 +9,7 @@ use crate::{
 };
 use harbourline_types::{
     Account, ActionId, Envelope, FillId, FillKind, GroupId, Limit, Lots, MarketId, Message, Millis,
-    Open, RecordRef, Step, Terms, TimeInForce,
+    Open, Reason, RecordRef, Step, Terms, TimeInForce,
 };
 use smallvec::SmallVec;
 
@@ -33,6 +33,8 @@ pub(super) struct Fill {
     /// A sweep's terms, once they are certified.
     pub certified: Option<Terms>,
     opened: bool,
+    /// Whether it began under rules by which a book picks its trades.
+    pub is_picked: bool,
     /// The offers that it has passed and that give way, each with the one claimant who may do so.
     pub unless_its_own: Vec<(Account, Jump)>,
     /// The markets in which this group pays for it, each with the count of orders by then.
@@ -41,6 +43,11 @@ pub(super) struct Fill {
 }
 
 impl Fill {
+    /// Whether it holds just `lots` of `order` for one of its legs.
+    pub fn has_leg(&self, order: ActionId, lots: Lots) -> bool {
+        self.opened && self.reservations.iter().any(|held| (held.order, held.lots) == (order, lots))
+    }
+
     /// Takes `lots` off what the fill holds of one part of an order. False if it holds fewer.
     pub fn use_up(&mut self, order: ActionId, part: usize, mut lots: Lots) -> bool {
         for held in self.reservations.iter_mut().filter(|r| (r.order, r.part) == (order, part)) {
@@ -109,6 +116,17 @@ impl Replay {
         match &envelope.message {
             Message::Fill(fill, Step::Open(open)) if is_new => self.opened(*fill, open),
             Message::Fill(fill, Step::Funded(_)) if is_new => self.funded(*fill),
+            Message::Fill(fill, Step::Granted(trades)) if is_new && self.has_one_book() => {
+                self.note_granted(*fill, trades);
+                self.note_answered(*fill, true);
+                Ok(())
+            }
+            Message::Fill(fill, Step::Refused(Reason::NotEnoughOffered)) if is_new => {
+                self.note_answered(*fill, false);
+                Ok(())
+            }
+            Message::Entries(entries) if is_new => self.sent_entries(envelope.to, entries),
+            Message::Replies(replies) if is_new => self.replied(envelope.to, (**replies).clone()),
             Message::Fill(fill, Step::Granted(trades)) if is_new => {
                 self.granted(*fill, trades);
                 Ok(())
@@ -138,12 +156,14 @@ impl Replay {
     }
 
     pub(super) fn fill(&mut self, id: FillId) -> &mut Fill {
+        let is_picked = self.has_one_book();
         self.fills.open.entry(id).or_insert_with(|| Fill {
             since: self.time,
             reservations: SmallVec::new(),
             readies: SmallVec::new(),
             certified: None,
             opened: false,
+            is_picked,
             unless_its_own: Vec::new(),
             claimed_in: SmallVec::new(),
             elders: SmallVec::new(),
@@ -158,14 +178,13 @@ impl Replay {
         let fresh = fill.home == self.group && fill.sequence >= self.evidence.next_fill;
         require!(fresh, AtMostOnce, "fill {fill} is not this group's next");
         self.evidence.next_fill = fill.sequence.saturating_add(1);
-        if open.kind == FillKind::Match {
+        let pairs_halves = open.kind == FillKind::Match && !self.has_one_book();
+        if pairs_halves {
             self.note_match(fill, open);
         }
         for (position, leg) in open.legs.iter().enumerate() {
             let id = leg.claimant.order;
-            if open.kind == FillKind::Match
-                && let Some(passed) = self.ahead_of(&id)
-            {
+            if pairs_halves && let Some(passed) = self.ahead_of(&id) {
                 return Err(fault!(Priority, "fill {fill} matches {id} ahead of {passed}"));
             }
             let order = self.orders.get(&id).filter(|order| order.open);
@@ -226,6 +245,10 @@ impl Replay {
     ) -> Check {
         let ends = |held: &Reservation| with.is_none_or(|with| with == held.with);
         for held in fill.reservations.iter().filter(|held| ends(held) && held.lots > 0) {
+            self.note_withdrawn(&held.order, fill.since, Some(self.time));
+            if fill.is_picked && !settled {
+                self.note_ended(id, held.with, &[]);
+            }
             self.change(held.order, |order| {
                 let short = settled && order.tif == TimeInForce::Fok;
                 require!(!short, AllOrNone, "fill {id} leaves {} short", held.order);
@@ -272,6 +295,9 @@ impl Replay {
         open.sort_unstable_by_key(|(id, _)| *id);
         for (id, fill) in open {
             self.report.open_fills.push(id);
+            fill.reservations
+                .iter()
+                .for_each(|it| self.note_withdrawn(&it.order, fill.since, None));
             self.end(id, fill);
         }
     }

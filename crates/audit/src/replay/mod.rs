@@ -7,7 +7,9 @@ mod bonds;
 mod claims;
 mod client_ids;
 mod crowding;
+mod entries;
 mod fills;
+mod keeping;
 mod keys;
 mod listings;
 mod orders;
@@ -33,6 +35,7 @@ use crate::{
 use harbourline_types::{
     ActionId, Digest, Genesis, GroupId, Header, Millis, Record, RecordRef, Rules, Shares,
 };
+use rule::{Has, Rule};
 use std::sync::Arc;
 
 pub(crate) struct Replay {
@@ -55,6 +58,8 @@ pub(crate) struct Replay {
     under_way: under_way::UnderWay,
     vacated: crate::Map<ActionId, replacing::Vacated>,
     fills: fills::Fills,
+    unentered: entries::Unentered,
+    keeping: keeping::Keeping,
     awaited: answers::Awaited,
     streams: streams::Streams,
     tape: tape::Tape,
@@ -84,6 +89,8 @@ impl Replay {
             under_way: Default::default(),
             vacated: Default::default(),
             fills: Default::default(),
+            unentered: Default::default(),
+            keeping: Default::default(),
             awaited: Default::default(),
             streams: Default::default(),
             tape: Default::default(),
@@ -119,6 +126,8 @@ impl Replay {
             self.note_answer(&record);
             self.record(record).map_err(|fault| fault.at(self.at))?;
         }
+        self.run_books()?;
+        self.check_causes().map_err(|fault| fault.in_commit(header.group, header.height))?;
         for id in self.orders.end_commit() {
             self.actions.client_ids.ended(&id, self.time);
         }
@@ -226,10 +235,7 @@ impl Replay {
                 order.claims.gives_way = false;
                 Ok(())
             }),
-            Record::Ran(_) => {
-                require!(self.genesis.has_one_book(), Certified, "this network has no keepers");
-                Ok(())
-            }
+            Record::Ran(ran) => self.ran(*ran),
             Record::Rules(rules) => {
                 require!(rules > self.rules, OneHistory, "the rules go back");
                 require!(
@@ -247,6 +253,10 @@ impl Replay {
             // The model works out fees for itself, and the statements must match it.
             Record::FeePaid { .. } | Record::Depth(_) => Ok(()),
         }
+    }
+
+    fn has_one_book(&self) -> bool {
+        self.genesis.has_one_book() && self.rules.has(Rule::OneBook)
     }
 
     /// Notes a fault that another group could have caused, if it is over-faulted.

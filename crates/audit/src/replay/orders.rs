@@ -1,5 +1,6 @@
 //! Open orders, their escrow and their places in the book (O2-O4).
 
+use super::entries::Signing;
 use super::rule::{Has, Rule};
 use super::{Replay, claims::Claims, priority::Elder, replacing::Vacated, stops::Origin};
 use crate::{
@@ -9,8 +10,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, MarketState, Millis, Reason, Reduced, Replaced,
-    Side, TapeEntry, Ticks, TimeInForce, Totals, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, MarketState, Millis, Party, Reason, Reduced,
+    Replaced, Side, TapeEntry, Ticks, TimeInForce, Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -41,6 +42,8 @@ pub(super) struct Order {
     expires_at: Millis,
     /// Counts the group's orders as they are escrowed.
     pub number: u64,
+    /// The number of the entry that gave it to another group's book; 0 until then.
+    pub entry: u64,
     /// Its time in a match. Under rules that did not record that, it is taken to be late (M2).
     pub date: Millis,
     /// How often it has left the book or come back.
@@ -89,6 +92,8 @@ pub(super) struct Orders {
     pub heard: Map<GroupId, Millis>,
     /// Orders that this commit has ended. Its later records may still name them.
     over: Vec<ActionId>,
+    /// Those that this commit has answered as ended by a book, whose close must follow.
+    unexplained: Vec<ActionId>,
 }
 
 impl Order {
@@ -125,6 +130,7 @@ impl Order {
             expires_at: expires_at.unwrap_or(Millis::MAX),
             bond: 0,
             number: 0,
+            entry: 0,
             date: 0,
             moves: 0,
             elder: None,
@@ -164,8 +170,13 @@ impl Order {
         Some(TapeEntry { order, limit, rests, filled, trade: None, time: None, claims: None })
     }
 
-    fn counted(&self) -> Lots {
+    pub fn counted(&self) -> Lots {
         self.replaced.as_ref().map_or(0, |old| old.counted)
+    }
+
+    /// As a reduction counts it (O17).
+    pub fn size(&self) -> Lots {
+        self.counted().saturating_add(self.parts[0].limit.lots)
     }
 
     fn can_shrink_to(&self, size: Lots, is_held: bool) -> bool {
@@ -211,6 +222,10 @@ impl Order {
 impl Orders {
     pub fn get(&self, id: &ActionId) -> Option<&Order> {
         self.open.get(id).map(Box::as_ref)
+    }
+
+    pub fn set_entry(&mut self, id: &ActionId, number: u64) {
+        self.open.get_mut(id).into_iter().for_each(|order| order.entry = number);
     }
 
     pub fn note_elder(&mut self, id: &ActionId, elder: Option<Elder>) {
@@ -307,6 +322,7 @@ impl Replay {
         let Orders { open, servable, giving_way, over, .. } = &mut self.orders;
         let order = open.get_mut(&id).ok_or_else(|| fault!(CancelIsFinal, "{id} is not open"))?;
         let (held, before) = (order.escrow(&self.genesis)?, order.standing());
+        let was_open = order.open;
         let result = change(order)?;
         self.accounts.hold(&order.owner, held, order.escrow(&self.genesis)?)?;
         let (books, after) = ([servable, giving_way], order.standing());
@@ -318,7 +334,32 @@ impl Replay {
         if order.is_over() {
             over.push(id);
         }
+        if was_open && !order.open && self.has_one_book() {
+            self.note_left_book(id);
+        }
         Ok(result)
+    }
+
+    /// An order's escrow no longer stands behind what its book may offer of it.
+    fn note_left_book(&mut self, id: ActionId) {
+        let order = &self.orders.open[&id];
+        let Limit { market, side, .. } = order.parts[0].limit;
+        if side == Side::Buy {
+            let lapsed = self.session_has_lapsed(order).then_some(0);
+            let since = lapsed.or(self.stops.covered_since(order)).unwrap_or(self.time);
+            self.note_withdrawn(&id, since, None);
+        } else if self.genesis.market_state(market) != MarketState::Delisted {
+            self.note_closed_ask(market, id);
+        }
+    }
+
+    pub(super) fn check_causes(&mut self) -> Check {
+        let answered = std::mem::take(&mut self.orders.unexplained);
+        let is_unexplained = |id: &&ActionId| self.orders.get(id).is_some_and(|it| it.owes_cause);
+        match answered.iter().find(is_unexplained) {
+            Some(id) => Err(fault!(StaysFillable, "{id} is answered as ended, but is not closed")),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn escrowed(&mut self, receipt: &Escrowed) -> Check {
@@ -336,6 +377,8 @@ impl Replay {
             }
             self.outdated(fault);
         }
+        let signing = Signing::of(Party { order: id, owner }, &signed);
+        let entry = signing.filter(|_| self.has_one_book()).and_then(|it| self.expect_entry(it));
         let replaced = self.replace(receipt, &mut signed)?;
         let height = if self.rules.has(Rule::CitedHeights) { self.at.height } else { 0 };
         let (origin, cited) =
@@ -366,7 +409,7 @@ impl Replay {
         );
         self.accounts.hold(&owner, 0, amount)?;
         self.orders.arrivals += 1;
-        order.number = self.orders.arrivals;
+        (order.number, order.entry) = (self.orders.arrivals, entry.unwrap_or(0));
         order.date = self.date_of(order.parts[0].limit);
         order.arrival = rests.then_some(self.orders.arrivals);
         if id.group == self.group {
@@ -389,6 +432,8 @@ impl Replay {
         let is_taken_back = self.rules.has(Rule::ReducedClaims)
             && completed.reason == Some(CloseCause::Cancel(id).reason())
             && self.actions.is_taking_back(id, &owner);
+        let is_ruled_out = self.has_one_book() && completed.reason.is_some();
+        self.orders.unexplained.extend(is_ruled_out.then_some(id));
         self.change(id, |order| {
             require!(order.claiming && order.owner == owner, AtMostOnce, "{id} was answered");
             require!(!order.owes_effects, TrueRecords, "{id} hides earlier fills");
@@ -399,13 +444,13 @@ impl Replay {
             let would_take =
                 order.tif == TimeInForce::PostOnly && completed.reason == Some(Reason::WouldTake);
             let is_held_off = order.stops_at_own && completed.reason == Some(Reason::SelfTrade);
-            if (is_dead || would_take || is_held_off || is_taken_back)
+            if (is_dead || would_take || is_held_off || is_taken_back || is_ruled_out)
                 && order.open
                 && resting == 0
                 && left > 0
             {
                 (order.open, order.closing) = (false, true);
-                order.owes_cause = is_taken_back;
+                order.owes_cause = is_taken_back || is_ruled_out;
             }
             let stays = resting == left || (resting == 0 && !order.open);
             require!(stays, StaysFillable, "{id} has {left} left, not {resting}");
@@ -418,8 +463,17 @@ impl Replay {
 
     /// A failed claim gives back its escrow. A sweep of another home may then be funded again (F1).
     pub(super) fn released(&mut self, id: ActionId) -> Check {
+        let is_unanswered = |order: &Order| order.rests() && order.claiming;
+        let is_ruled_out = self.has_one_book() && self.orders.get(&id).is_some_and(is_unanswered);
+        if is_ruled_out {
+            self.note_closed_on_word(id);
+        }
         let untouched = self.change(id, |order| {
-            require!(!order.rests(), StaysFillable, "{id} loses its escrow while it rests");
+            require!(
+                !order.rests() || is_ruled_out,
+                StaysFillable,
+                "{id} loses its escrow while it rests"
+            );
             order.open = false;
             Ok(order.filled() == 0)
         })?;
@@ -456,8 +510,15 @@ impl Replay {
         let order = self.orders.get(&id).filter(|order| order.owner == *owner);
         let order = order.ok_or_else(|| fault!(TrueRecords, "{id} is not open"))?;
         let has_cause = order.closing && !order.owes_cause;
+        let is_on_word = self.has_one_book()
+            && !has_cause
+            && match cause {
+                CloseCause::Expired => (self.time + 1..Millis::MAX).contains(&order.expires_at),
+                CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
+                _ => cause == CloseCause::SelfTrade,
+            };
         let justified = match cause {
-            _ if has_cause => true,
+            _ if has_cause || is_on_word => true,
             CloseCause::Expired => order.expires_at <= self.time,
             CloseCause::DeadMansSwitch if self.session_has_lapsed(order) => true,
             CloseCause::DeadMansSwitch => {
@@ -483,6 +544,9 @@ impl Replay {
         require!(justified, StaysFillable, "{id} is closed without cause: {cause:?}");
         if cause == CloseCause::Replaced && (!has_cause || self.vacated.contains_key(&id)) {
             self.vacated.insert(id, Vacated::of(order));
+        }
+        if is_on_word {
+            self.note_closed_on_word(id);
         }
         self.change(id, |order| {
             (order.open, order.closing, order.owes_cause) = (false, true, false);

@@ -127,7 +127,7 @@ impl Replay {
     }
 
     fn best_older(&mut self, id: ActionId, market: MarketId) -> Option<Elder> {
-        if !self.rules.has(Rule::PairingByEscrow) {
+        if !self.rules.has(Rule::PairingByEscrow) || self.has_one_book() {
             return None;
         }
         let number = self.orders.get(&id)?.number;

@@ -47,6 +47,8 @@ pub(super) enum Rule {
     DatedSwitches,
     /// A switch that one market holds up past its time stops the others (O8).
     LapsesByMarket,
+    /// A market's keeper picks every trade from one book (D4).
+    OneBook,
     /// A switch that has fired stops no market again (O8).
     SingleFirings,
     /// Client ids that look alike are one (O9).
@@ -69,6 +71,7 @@ impl Has for Rules {
             AbridgedIds | PayersIds => 5,
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
+            OneBook => 7,
             SingleFirings | IdsByLook | OrdersApart => 7,
         };
         self >= Rules(since)

@@ -53,6 +53,9 @@ impl Replay {
         } else if filled.stage == FillStage::PairSettled {
             self.irregular(fault!(AllOrNone, "a leg of sweep {id} settles with no certificate"));
         }
+        if fill.is_picked {
+            self.note_ended(id, with, trades);
+        }
         trades.iter().try_for_each(|trade| self.trade(id, fill, trade))?;
         self.release(id, fill, Some(with), true)?;
         let terms = filled.terms.digest(self.genesis.id());

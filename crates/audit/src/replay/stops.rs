@@ -75,6 +75,11 @@ impl Stops {
         self.of(order).any(|stop| stop.covers(order))
     }
 
+    /// The time of the first such stop.
+    pub fn covered_since(&self, order: &Order) -> Option<Millis> {
+        self.of(order).filter(|stop| stop.covers(order)).map(|stop| stop.time).min()
+    }
+
     /// Whether a cancel-all has told the order's owner that it is over.
     pub fn have_ended(&self, order: &Order) -> bool {
         self.of(order).any(|stop| stop.acknowledged && stop.covers(order))

@@ -1,0 +1,241 @@
+//! The audit's own book, which follows the moves that a keeper has recorded (D23).
+//!
+//! The keeper says when each entry arrives and takes effect, and how picks are cut into fills. This book
+//! says whether that was allowed, and works out every pick and ruling for itself.
+
+mod matching;
+mod offers;
+mod rulings;
+mod waits;
+
+pub use rulings::Untold;
+pub use waits::target_of;
+
+use crate::Map;
+use crate::violation::{Check, fault, require};
+use harbourline_types::book::{Ending, Entry, Pick, Picks, Ruling, Ticket};
+use harbourline_types::{ActionId, FillId, Lots, MarketId, Millis, Reason, Side, TimeInForce};
+use matching::Matching;
+use offers::Offer;
+use std::collections::VecDeque;
+use waits::{Waiter, Waits};
+
+/// What an end must wait for (D10).
+#[derive(Clone, Copy, Default)]
+pub struct Wait {
+    pub delayed_until: Millis,
+    /// The first question that it came before, and when that lapses.
+    pub fence: Option<(u64, Millis)>,
+}
+
+/// One taker's picks, each with its bid.
+pub struct Bound {
+    pub picks: Picks,
+    pub bids: Vec<Bid>,
+    /// Whether the taker wants all or none.
+    pub is_whole: bool,
+}
+
+/// A sender's order, as the sender's history can be asked about it.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Bid {
+    pub id: ActionId,
+    /// That of the entry which placed it.
+    pub number: u64,
+    pub may_rest: bool,
+    pub expires_at: Option<Millis>,
+}
+
+impl From<&Offer> for Bid {
+    fn from(offer: &Offer) -> Bid {
+        Bid {
+            id: offer.id(),
+            number: offer.number,
+            may_rest: offer.may_rest(),
+            expires_at: offer.order.expires_at,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Book {
+    matching: Matching,
+    waits: Waits,
+    arrivals: u64,
+    /// The newest entry, while what was due before it still runs.
+    entering: Option<Waiter>,
+    /// The last question that the sender has answered.
+    pub heard: u64,
+    /// The last entry to take effect. It does so again for each further fill.
+    last: Option<Ticket>,
+    pub open: Map<FillId, Bound>,
+    /// Picks that could make no fill, until they come back.
+    unbound: VecDeque<Picks>,
+}
+
+impl Book {
+    pub fn begin_commit(&mut self, now: Millis) {
+        self.matching.expire(now);
+    }
+
+    /// Follows a keeper through all that it does with no move: it ends the offers that cross and cannot
+    /// trade, and has an entry wait that has not taken effect. It stops where a move is due.
+    pub fn come_to_rest(&mut self) -> Check {
+        if !self.is_busy()
+            && let Some(waiter) = self.entering.take()
+        {
+            require!(self.may_wait(&waiter), Priority, "{:?} waits for nothing", waiter.entry);
+            self.waits.push(waiter, &mut self.matching);
+        }
+        Ok(())
+    }
+
+    /// Whether the keeper has something to do before it looks at a new entry.
+    fn is_busy(&mut self) -> bool {
+        let is_overdue = |oldest: &Waiter| oldest.wait.delayed_until == 0 && !self.may_wait(oldest);
+        self.matching.running().is_some()
+            || self.waits.oldest().is_some_and(is_overdue)
+            || self.matching.cross().is_some()
+    }
+
+    pub fn has(&self, order: &ActionId) -> bool {
+        self.matching.offers.get(order).is_some_and(|offer| offer.unpicked() > 0)
+    }
+
+    /// The rulings on bids since the last call.
+    pub fn take_rulings(&mut self) -> impl Iterator<Item = (Bid, Ruling)> {
+        let on_bids = self.matching.rulings.drain(..).filter(|it| it.0.side() == Side::Buy);
+        on_bids.map(|(order, ruling)| (Bid::from(&order), ruling))
+    }
+
+    pub fn set_down(&mut self, why: Option<Reason>) {
+        self.matching.down = why;
+        self.matching.go_on();
+    }
+
+    pub fn enter(&mut self, ticket: Ticket, entry: Entry, wait: Wait) -> Check {
+        require!(self.entering.is_none(), Priority, "{entry:?} passes what is due before it");
+        self.arrivals += 1;
+        self.entering = Some(Waiter { ticket, entry, arrival: self.arrivals, wait });
+        Ok(())
+    }
+
+    /// An end may wait for any earlier entry, and an order only for one that needs an offer of its
+    /// owner's in its way.
+    fn may_wait(&self, waiter: &Waiter) -> bool {
+        let Waiter { entry, arrival, wait, .. } = waiter;
+        let has_elder = self.waits.oldest().is_some_and(|oldest| oldest.arrival < *arrival);
+        let meets_own = |order: Offer| {
+            self.matching.plan(&order).own.iter().any(|own| self.waits.is_needed(*own, *arrival))
+        };
+        self.matching.now < wait.delayed_until
+            || wait.fence.is_some_and(|(question, _)| self.heard < question)
+            || has_elder && (entry.is_end() || waiter.order().is_none_or(meets_own))
+    }
+
+    pub fn release(&mut self, ticket: Ticket) -> Check {
+        if let Some(waiter) = self.entering.take_if(|newest| newest.ticket == ticket) {
+            require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
+            return self.take_effect(waiter);
+        }
+        match self.waits.take(ticket, &mut self.matching) {
+            Some(waiter) => self.take_effect(waiter),
+            None if self.last == Some(ticket) => Ok(()),
+            None => Err(fault!(Priority, "{ticket:?} takes effect, but has not arrived")),
+        }
+    }
+
+    /// A waiter's turn has come, but it must wait once more.
+    pub fn hold_anew(&mut self, ticket: Ticket) -> Check {
+        let waiter = self.waits.take(ticket, &mut self.matching);
+        let waiter =
+            waiter.ok_or_else(|| fault!(Priority, "{ticket:?} holds, but does not wait"))?;
+        require!(self.may_wait(&waiter), Priority, "{:?} waits for nothing", waiter.entry);
+        self.waits.push(waiter, &mut self.matching);
+        Ok(())
+    }
+
+    fn take_effect(&mut self, waiter: Waiter) -> Check {
+        self.check_turn(&waiter)?;
+        let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);
+        self.last = Some(waiter.ticket);
+        if let Some(id) = waiter.order().as_ref().map(Offer::id) {
+            require!(book.offers.get(&id).is_none(), AtMostOnce, "{id} enters its book twice");
+        }
+        match (&waiter.entry, waiter.order()) {
+            (Entry::Replace(edit), Some(new)) => book.replace(edit, new),
+            (_, Some(order)) => book.place(order),
+            (Entry::End { order, .. }, _) => _ = book.end(order, Ending::Entry(number)),
+            (Entry::Reduce { order, lots, .. }, _) => {
+                book.reduce(order, *lots, number);
+                self.waits.cut_holds(*order, book);
+            }
+            (Entry::Stop(stop), _) => {
+                let stopped = book.stop(stop, side, waiter.arrival);
+                let passes = stopped.iter().any(|id| self.waits.is_needed(*id, waiter.arrival));
+                require!(
+                    !passes,
+                    Priority,
+                    "{stop:?} passes an earlier entry that needs its offers"
+                );
+            }
+            (&Entry::Revoked { owner, key, .. }, _) => {
+                book.disown((owner, key), side, waiter.arrival)
+            }
+            (Entry::Place { .. } | Entry::Replace(_), None) => unreachable!("these have an order"),
+        }
+        Ok(())
+    }
+
+    /// D10.
+    fn check_turn(&self, Waiter { entry, arrival, wait, .. }: &Waiter) -> Check {
+        if let Some(taker) = self.matching.running() {
+            return Err(fault!(Priority, "an entry takes effect while {taker} has more to take"));
+        }
+        let now = self.matching.now;
+        require!(now >= wait.delayed_until, Priority, "{entry:?} comes before its delay is over");
+        let is_fenced = |(question, lapses)| self.heard < question && now < lapses;
+        require!(!wait.fence.is_some_and(is_fenced), Priority, "{entry:?} comes before its fence");
+        let is_needed = |id: &ActionId| self.has(id) && self.waits.is_needed(*id, *arrival);
+        let passes = target_of(entry).as_ref().is_some_and(is_needed);
+        require!(!passes, Priority, "{entry:?} passes an earlier entry that needs its offer");
+        Ok(())
+    }
+
+    /// Makes the next `count` picks, which must have one taker.
+    pub fn pick(&mut self, market: MarketId, count: u16) -> Check<Bound> {
+        let mut bound = None;
+        for _ in 0..count {
+            let next = self.matching.pick();
+            let ([taker, maker], pick) =
+                next.ok_or_else(|| fault!(Priority, "the book has fewer than {count} picks"))?;
+            let (id, side) = (taker.id(), taker.side());
+            let picks = Picks { market, taker: id, side, picks: Vec::new() };
+            let none =
+                Bound { picks, bids: Vec::new(), is_whole: taker.order.tif == TimeInForce::Fok };
+            let Bound { picks, bids, .. } = bound.get_or_insert(none);
+            require!(picks.taker == id, Priority, "{} takes in the turn of {id}", picks.taker);
+            picks.picks.push(pick);
+            bids.push(Bid::from(if side == Side::Buy { &taker } else { &maker }));
+        }
+        bound.ok_or_else(|| fault!(Priority, "a fill has no picks"))
+    }
+
+    pub fn leave_unbound(&mut self, picks: Picks) {
+        self.unbound.push_back(picks);
+    }
+
+    pub fn return_unbound(&mut self) -> Check {
+        let picks = self.unbound.pop_front();
+        self.end_picks(&picks.ok_or_else(|| fault!(Priority, "no picks lack a fill"))?, &[]);
+        Ok(())
+    }
+
+    /// The fill of `picks` has ended, and has `settled` so many lots of each.
+    pub fn end_picks(&mut self, picks: &Picks, settled: &[Lots]) {
+        for (position, &Pick { maker, lots, .. }) in picks.picks.iter().enumerate() {
+            let settled = settled.get(position).copied().unwrap_or(0);
+            [picks.taker, maker].iter().for_each(|id| self.matching.end_pick(id, lots, settled));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The orders of one book, by price and then by when they came to rest (D4).
+//!
+//! An offer is in its side's queue exactly while it has lots that are neither picked nor held.
+
+use crate::Map;
+use harbourline_types::book::Placing;
+use harbourline_types::{Account, ActionId, Limit, Lots, Millis, Side, Ticks, TimeInForce};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy)]
+pub struct Offer {
+    /// With the most that it may fill by itself.
+    pub order: Placing,
+    /// What has been picked of it, and the part of that which may yet come back.
+    pub picked: Lots,
+    pub unsettled: Lots,
+    /// What waiting orders would take of it (D12).
+    pub held: Lots,
+    /// What had been picked of the orders that it replaced.
+    pub counted: Lots,
+    /// Counts the book's entries as they arrive.
+    pub arrival: u64,
+    /// The number that its paying group gave that entry.
+    pub number: u64,
+    /// Counts the book's orders as they come to rest.
+    pub rank: u64,
+    /// Whether the key that signed it has been revoked since.
+    pub is_disowned: bool,
+}
+
+impl Offer {
+    pub fn id(&self) -> ActionId {
+        self.order.party.order
+    }
+
+    pub fn side(&self) -> Side {
+        self.order.limit.side
+    }
+
+    pub fn price(&self) -> Ticks {
+        self.order.limit.price
+    }
+
+    pub fn may_rest(&self) -> bool {
+        matches!(self.order.tif, TimeInForce::Gtc | TimeInForce::PostOnly)
+            && self.order.named.is_none()
+    }
+
+    pub fn unpicked(&self) -> Lots {
+        self.order.limit.lots.saturating_sub(self.picked)
+    }
+
+    pub fn free(&self) -> Lots {
+        self.unpicked().saturating_sub(self.held)
+    }
+
+    pub fn is_owners(&self, other: &Offer) -> bool {
+        self.order.party.owner == other.order.party.owner
+    }
+
+    pub fn crosses(&self, other: &Offer) -> bool {
+        self.side() != other.side() && self.side().accepts(self.price(), other.price())
+    }
+
+    /// Lower is better.
+    fn place(&self) -> (Ticks, u64) {
+        let Limit { side, price, .. } = self.order.limit;
+        (if side == Side::Buy { !price } else { price }, self.rank)
+    }
+}
+
+#[derive(Default)]
+pub struct Offers {
+    all: Map<ActionId, Offer>,
+    queues: [BTreeMap<(Ticks, u64), ActionId>; 2],
+    by_owner: Map<(Account, Side), BTreeMap<u64, ActionId>>,
+    expiries: BTreeSet<(Millis, ActionId)>,
+    ranks: u64,
+}
+
+impl Offers {
+    pub fn get(&self, id: &ActionId) -> Option<&Offer> {
+        self.all.get(id)
+    }
+
+    /// Puts an order behind all others at its price.
+    pub fn rest(&mut self, offer: Offer) {
+        self.ranks += 1;
+        let (id, offer) = (offer.id(), Offer { rank: self.ranks, ..offer });
+        if offer.free() > 0 {
+            self.queues[offer.side() as usize].insert(offer.place(), id);
+        }
+        let own = self.by_owner.entry((offer.order.party.owner, offer.side())).or_default();
+        own.insert(offer.rank, id);
+        self.expiries.extend(offer.order.expires_at.map(|time| (time, id)));
+        self.all.insert(id, offer);
+    }
+
+    pub fn remove(&mut self, id: &ActionId) -> Option<Offer> {
+        let offer = self.all.remove(id)?;
+        self.queues[offer.side() as usize].remove(&offer.place());
+        let key = (offer.order.party.owner, offer.side());
+        let own = self.by_owner.get_mut(&key).expect("each offer is listed");
+        own.remove(&offer.rank);
+        if own.is_empty() {
+            self.by_owner.remove(&key);
+        }
+        if let Some(time) = offer.order.expires_at {
+            self.expiries.remove(&(time, *id));
+        }
+        Some(offer)
+    }
+
+    /// Changes an offer, if it is there. One that has settled in full leaves.
+    pub fn change(&mut self, id: &ActionId, change: impl FnOnce(&mut Offer)) {
+        let Some(offer) = self.all.get_mut(id) else { return };
+        change(offer);
+        let queue = &mut self.queues[offer.side() as usize];
+        match offer.free() {
+            0 => queue.remove(&offer.place()),
+            _ => queue.insert(offer.place(), *id),
+        };
+        if offer.unpicked() == 0 && offer.unsettled == 0 {
+            self.remove(id);
+        }
+    }
+
+    pub fn best(&self, side: Side) -> Option<&Offer> {
+        self.queues[side as usize].values().next().map(|id| &self.all[id])
+    }
+
+    /// The offers with free lots that `taker` may trade with, best first.
+    pub fn within<'a>(&'a self, taker: &'a Offer) -> impl Iterator<Item = &'a Offer> {
+        let named = taker.order.named;
+        let queue = self.queues[taker.side().opposite() as usize].values();
+        let ids = named.into_iter().chain(queue.copied().take_while(move |_| named.is_none()));
+        let offers = ids.filter_map(|id| self.all.get(&id));
+        offers.take_while(|offer| offer.free() > 0 && taker.crosses(offer))
+    }
+
+    pub fn of_owner(&self, owner: Account, side: Side) -> impl Iterator<Item = &Offer> {
+        let own = self.by_owner.get(&(owner, side));
+        own.into_iter().flat_map(BTreeMap::values).map(|id| &self.all[id])
+    }
+
+    pub fn first_expired(&self, now: Millis) -> Option<ActionId> {
+        self.expiries.first().filter(|(time, _)| *time <= now).map(|(_, id)| *id)
+    }
+}

@@ -1,0 +1,140 @@
+//! The entries that have arrived and have yet to take effect, and what they hold (D10, D12, D15).
+//!
+//! An offer's held lots are the sum of what is listed here for it.
+
+use super::Wait;
+use super::matching::Matching;
+use super::offers::Offer;
+use crate::Map;
+use harbourline_types::book::{Entry, Ticket};
+use harbourline_types::{ActionId, Lots, TimeInForce};
+use std::collections::BTreeMap;
+
+/// The order that an entry ends, reduces or replaces.
+pub fn target_of(entry: &Entry) -> Option<ActionId> {
+    match entry {
+        Entry::End { order, .. } | Entry::Reduce { order, .. } => Some(*order),
+        Entry::Replace(edit) => Some(edit.old),
+        Entry::Place { .. } | Entry::Stop(_) | Entry::Revoked { .. } => None,
+    }
+}
+
+pub struct Waiter {
+    pub ticket: Ticket,
+    pub entry: Entry,
+    /// Counts the book's entries.
+    pub arrival: u64,
+    pub wait: Wait,
+}
+
+impl Waiter {
+    /// Its new order, as entered.
+    pub fn order(&self) -> Option<Offer> {
+        self.entry.placing().map(|order| Offer {
+            order: *order,
+            picked: 0,
+            unsettled: 0,
+            held: 0,
+            counted: order.counted,
+            arrival: self.arrival,
+            number: self.ticket.number,
+            rank: 0,
+            is_disowned: false,
+        })
+    }
+
+    fn needs(&self) -> impl Iterator<Item = (ActionId, Need)> {
+        let need =
+            if matches!(self.entry, Entry::Reduce { .. }) { Need::Reduces } else { Need::Ends };
+        let new = self.entry.placing().map(|order| (order.party.order, Need::Creates));
+        target_of(&self.entry).map(|old| (old, need)).into_iter().chain(new)
+    }
+}
+
+/// What a waiter has to do with an order.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    Creates,
+    Reduces,
+    Ends,
+    Holds(Lots),
+}
+
+#[derive(Default)]
+pub struct Waits {
+    /// Each with the offers that it holds.
+    by_arrival: BTreeMap<u64, (Waiter, Vec<ActionId>)>,
+    arrivals: Map<Ticket, u64>,
+    needs: BTreeMap<(ActionId, u64), Need>,
+}
+
+impl Waits {
+    /// Has it hold the offers that it would take now.
+    pub fn push(&mut self, waiter: Waiter, book: &mut Matching) {
+        let can_take = |order: &Offer| {
+            order.order.tif != TimeInForce::PostOnly
+                && book.down.is_none()
+                && !book.has_expired(order)
+        };
+        let order = self.as_it_would_run(&waiter, book).filter(can_take);
+        let holds = order.map(|order| book.plan(&order).takes).unwrap_or_default();
+        for &(id, lots) in &holds {
+            book.offers.change(&id, |offer| offer.held += lots);
+            self.needs.insert((id, waiter.arrival), Need::Holds(lots));
+        }
+        self.needs.extend(waiter.needs().map(|(id, need)| ((id, waiter.arrival), need)));
+        self.arrivals.insert(waiter.ticket, waiter.arrival);
+        self.by_arrival
+            .insert(waiter.arrival, (waiter, holds.into_iter().map(|it| it.0).collect()));
+    }
+
+    fn as_it_would_run(&self, waiter: &Waiter, book: &Matching) -> Option<Offer> {
+        let (Entry::Replace(edit), Some(new)) = (&waiter.entry, waiter.order()) else {
+            return waiter.order();
+        };
+        let is_needed = |so: Need| self.earlier(edit.old, waiter.arrival).any(|need| need == so);
+        if is_needed(Need::Ends) {
+            None
+        } else if is_needed(Need::Creates) {
+            Some(new)
+        } else {
+            book.sized(edit, new).ok()
+        }
+    }
+
+    /// Lets go of what it holds.
+    pub fn take(&mut self, ticket: Ticket, book: &mut Matching) -> Option<Waiter> {
+        let (waiter, holds) = self.by_arrival.remove(&self.arrivals.remove(&ticket)?)?;
+        for id in holds.into_iter().chain(waiter.needs().map(|(id, _)| id)) {
+            if let Some(Need::Holds(lots)) = self.needs.remove(&(id, waiter.arrival)) {
+                book.offers.change(&id, |offer| offer.held -= lots);
+            }
+        }
+        Some(waiter)
+    }
+
+    /// After a reduction, the latest holders lose what is no longer there.
+    pub fn cut_holds(&mut self, id: ActionId, book: &mut Matching) {
+        book.offers.change(&id, |offer| {
+            for (_, need) in self.needs.range_mut((id, 0)..=(id, u64::MAX)).rev() {
+                if let Need::Holds(lots) = need {
+                    let cut = offer.held.saturating_sub(offer.unpicked()).min(*lots);
+                    (*lots, offer.held) = (*lots - cut, offer.held - cut);
+                }
+            }
+        });
+    }
+
+    pub fn oldest(&self) -> Option<&Waiter> {
+        self.by_arrival.values().next().map(|(waiter, _)| waiter)
+    }
+
+    fn earlier(&self, order: ActionId, arrival: u64) -> impl Iterator<Item = Need> {
+        self.needs.range((order, 0)..(order, arrival)).map(|(_, need)| *need)
+    }
+
+    /// Whether a waiter from before `arrival` holds, ends, reduces or creates `order`.
+    pub fn is_needed(&self, order: ActionId, arrival: u64) -> bool {
+        self.earlier(order, arrival).any(|need| need != Need::Holds(0))
+    }
+}

@@ -1,0 +1,226 @@
+//! A paying group gives its books the orders that were signed, in order of escrow, and no end that
+//! nobody asked for (D2). A sender also leaves what its keepers' histories must be held against.
+
+use super::{Replay, actions::Signed, orders::Order};
+use crate::Map;
+use crate::sides::{Answer, Sent, Trace};
+use crate::summary::spot;
+use crate::violation::{Check, fault, require};
+use harbourline_types::book::{Entries, Entry, Placing};
+use harbourline_types::{
+    Action, ActionId, FillId, GroupId, KeyMark, Limit, MarketId, MarketState, Millis, Party,
+    Serial, Side, TimeInForce,
+};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The orders that have yet to be entered.
+#[derive(Default)]
+pub(super) struct Unentered {
+    /// Each market's, in order of receipt.
+    new: BTreeMap<MarketId, VecDeque<Signing>>,
+    /// Replacements, which are entered before their receipts, and then their entries' numbers.
+    edits: Map<ActionId, Signing>,
+    numbers: Map<ActionId, u64>,
+    forget_at: usize,
+}
+
+pub(super) struct Signing {
+    order: Placing,
+    /// The order that it replaces in its own market, and whether its size counts that one's picks.
+    replaces: Option<(ActionId, bool)>,
+}
+
+impl Signing {
+    pub fn is_edit(&self) -> bool {
+        self.replaces.is_some()
+    }
+
+    /// `None` for a sweep.
+    pub fn of(party: Party, signed: &Signed) -> Option<Signing> {
+        let (limit, tif, expires_at, named, old) = match signed.action {
+            Action::Place(ref order) => {
+                let rests = matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
+                (order.limit, order.tif, order.expires_at.filter(|_| rests), None, order.replaces)
+            }
+            Action::Take { limit, offer, .. } => (limit, TimeInForce::Ioc, None, Some(offer), None),
+            _ => return None,
+        };
+        let expires_at = expires_at.filter(|time| *time != Millis::MAX);
+        let (signer, serial) =
+            (KeyMark::of_signer(&party.owner, signed.delegate), Serial::of(signed.stamp));
+        let order = Placing { party, signer, serial, limit, tif, expires_at, named, counted: 0 };
+        let counts = signed.stamp.is_some() && !signed.full_size;
+        Some(Signing { order, replaces: old.map(|old| (old, counts)) })
+    }
+}
+
+impl Replay {
+    /// A replacement has been admitted.
+    pub(super) fn expect_edit(&mut self, signing: Signing) {
+        let Unentered { edits, numbers, forget_at, .. } = &mut self.unentered;
+        if edits.len() + numbers.len() >= *forget_at {
+            let is_under_way =
+                |id: &ActionId| self.actions.is_known(id) || self.orders.get(id).is_some();
+            edits.retain(|id, _| is_under_way(id));
+            numbers.retain(|id, _| is_under_way(id));
+            *forget_at = 2 * (edits.len() + numbers.len()).max(1 << 12);
+        }
+        edits.insert(signing.order.party.order, signing);
+    }
+
+    /// An order has its receipt. Gives the number of its entry, if it has had one.
+    pub(super) fn expect_entry(&mut self, signing: Signing) -> Option<u64> {
+        if signing.is_edit() {
+            return self.unentered.numbers.remove(&signing.order.party.order);
+        }
+        self.unentered.new.entry(signing.order.limit.market).or_default().push_back(signing);
+        None
+    }
+
+    /// Checks one of this group's own entries, at the end of the commit in which it is recorded.
+    pub(super) fn check_entry(&mut self, entry: &Entry, number: u64) -> Check {
+        match entry {
+            Entry::Place { order, .. } => self.check_placing(order, None, number),
+            Entry::Replace(edit) => {
+                self.check_placing(&edit.order, Some((edit.old, edit.counts_picks)), number)
+            }
+            Entry::End { order: id, .. } => {
+                let may_end = self.orders.get(id).is_none_or(|order| self.may_end(order));
+                require!(may_end, StaysFillable, "{id} is taken from its book without cause");
+                Ok(())
+            }
+            Entry::Reduce { order: id, lots, .. } => {
+                let is_asked = |order: &Order| {
+                    let asks = |by: &Signed| matches!(by.action, Action::Reduce { lots: size, .. } if size == *lots);
+                    order.size() <= *lots || self.actions.taking_back(*id, &order.owner).any(asks)
+                };
+                let may_reduce =
+                    self.orders.get(id).is_none_or(|order| !order.open || is_asked(order));
+                require!(may_reduce, StaysFillable, "{id} is reduced in its book without cause");
+                Ok(())
+            }
+            Entry::Stop(_) | Entry::Revoked { .. } => Ok(()),
+        }
+    }
+
+    fn may_end(&self, order: &Order) -> bool {
+        !order.rests()
+            || self.may_be_dead(order)
+            || self.actions.is_taking_back(order.origin.id, &order.owner)
+            || self.genesis.market_state(order.parts[0].limit.market) == MarketState::Delisted
+    }
+
+    /// What was signed for `id`, if it is its turn to be entered.
+    fn take_signing(&mut self, id: ActionId, market: MarketId) -> Check<Signing> {
+        if let Some(edit) = self.unentered.edits.remove(&id) {
+            return Ok(edit);
+        }
+        loop {
+            let next = self.unentered.new.entry(market).or_default().pop_front();
+            let next = next.ok_or_else(|| fault!(Signed, "{id} is entered, but has no receipt"))?;
+            let passed = next.order.party.order;
+            if passed == id {
+                return Ok(next);
+            }
+            let is_live = |order: &Order| order.open && !self.may_be_dead(order);
+            let has_ended = !self.orders.get(&passed).is_some_and(is_live);
+            require!(has_ended, Priority, "{id} is entered ahead of {passed}");
+        }
+    }
+
+    fn check_placing(
+        &mut self,
+        entered: &Placing,
+        replaces: Option<(ActionId, bool)>,
+        number: u64,
+    ) -> Check {
+        let (id, Limit { market, side, lots, .. }) = (entered.party.order, entered.limit);
+        let signed = self.take_signing(id, market)?;
+        let escrowed = self.orders.get(&id);
+        // Its size may be less what it counts of another (O3), or a reduction that overtook it (O17).
+        let is_as_escrowed = replaces.is_none()
+            && escrowed.is_some_and(|it| {
+                (it.parts[0].limit.lots, it.counted()) == (lots, entered.counted)
+            });
+        let sized = Placing {
+            limit: Limit { lots, ..signed.order.limit },
+            counted: entered.counted,
+            ..signed.order
+        };
+        let is_signed = *entered == if is_as_escrowed { sized } else { signed.order }
+            && replaces.is_none_or(|_| replaces == signed.replaces);
+        require!(is_signed, Signed, "{id} is entered otherwise than as signed");
+        if side == Side::Buy {
+            if !escrowed.is_some_and(|order| order.open) {
+                self.note_unescrowed(id, market, number);
+            }
+            self.orders.set_entry(&id, number);
+        }
+        Ok(())
+    }
+
+    /// A bid is entered with no escrow: it has ended, or it is a replacement and has yet to be ruled on.
+    fn note_unescrowed(&mut self, id: ActionId, market: MarketId, number: u64) {
+        if self.actions.is_pending(&id) {
+            self.unentered.numbers.insert(id, number);
+        } else {
+            let withdrawn = (number, self.time, None);
+            self.sent_to(self.genesis.pair(market).base).withdrawn.push(withdrawn);
+        }
+    }
+
+    /// A replacement that has been entered ends with no receipt.
+    pub(super) fn note_refused(&mut self, id: ActionId) {
+        let market = self.actions.market_of(&id);
+        if let Some((number, market)) = self.unentered.numbers.remove(&id).zip(market) {
+            let withdrawn = (number, self.time, None);
+            self.sent_to(self.genesis.pair(market).base).withdrawn.push(withdrawn);
+        }
+    }
+
+    fn sent_to(&mut self, keeper: GroupId) -> &mut Sent {
+        self.evidence.sent.entry(keeper).or_default()
+    }
+
+    pub(super) fn sent_entries(&mut self, keeper: GroupId, message: &Entries) -> Check {
+        let follows = message.entries.is_empty() || message.first == self.sent_to(keeper).count + 1;
+        require!(follows, StreamOrder, "its entries for group {keeper} skip a number");
+        for entry in &message.entries {
+            let pair = self.genesis.market(entry.market()).map(|pair| (pair.base, pair.quote));
+            require!(pair == Some((keeper, self.group)), Signed, "{entry:?} is for no book there");
+            let sent = self.sent_to(keeper);
+            sent.count += 1;
+            let trace = Trace::new(sent.count, entry, sent.heard);
+            sent.entries.push(trace);
+            self.check_entry(entry, trace.number)?;
+        }
+        let sent = self.sent_to(keeper);
+        sent.heard = sent.heard.max(message.heard.unwrap_or(0));
+        Ok(())
+    }
+
+    /// This group has granted a fill of a keeper's, or has said that its bids were gone.
+    pub(super) fn note_answered(&mut self, fill: FillId, is_grant: bool) {
+        let answer = Answer { fill: fill.sequence, at: spot(&self.at), time: self.time, is_grant };
+        if let Some(sent) = self.evidence.sent.get_mut(&fill.home) {
+            sent.answers.push(answer);
+        }
+    }
+
+    /// Notes a time in which a bid may have lacked lots that its book offered.
+    pub(super) fn note_withdrawn(&mut self, id: &ActionId, from: Millis, until: Option<Millis>) {
+        let Some(order) = self.orders.get(id).filter(|order| order.entry > 0) else { return };
+        let (keeper, number) = (self.genesis.pair(order.parts[0].limit.market).base, order.entry);
+        self.sent_to(keeper).withdrawn.push((number, from, until));
+    }
+
+    /// Notes that only a ruling could justify the close of `id`.
+    pub(super) fn note_closed_on_word(&mut self, id: ActionId) {
+        let Some(order) = self.orders.get(&id) else { return };
+        let (Limit { market, side, .. }, closed) =
+            (order.parts[0].limit, (spot(&self.at), id, order.entry));
+        if side == Side::Buy {
+            self.sent_to(self.genesis.pair(market).base).closed_on_word.push(closed);
+        }
+    }
+}

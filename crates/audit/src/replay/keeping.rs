@@ -1,0 +1,298 @@
+//! A keeper's books. At each commit's end, its `Ran` records go through the audit's own books, and all
+//! that the commit has granted, picked, ruled or closed is held against those (D23).
+
+use super::Replay;
+use crate::book::{Book, Bound, Untold, Wait};
+use crate::sides::{Shortfall, Trace};
+use crate::violation::{Check, Violation, fault, require};
+use crate::{Map, Set};
+use harbourline_types::book::{
+    Ending, Entry, Move, Pick, Picks, Ran, Replies, Reply, Ruling, Ticket,
+};
+use harbourline_types::{ActionId, FillId, GroupId, Lots, MarketId, RecordRef, Side, Trade};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Keeping {
+    books: BTreeMap<MarketId, Book>,
+    senders: Map<GroupId, Sender>,
+    commit: Said,
+}
+
+#[derive(Default)]
+struct Sender {
+    /// The last question before this commit.
+    asked: u64,
+    untold: Untold,
+    /// The new order of each of its entries that is not done.
+    placed: Map<u64, ActionId>,
+}
+
+/// What one commit has said so far.
+#[derive(Default)]
+struct Said {
+    moves: BTreeMap<MarketId, (RecordRef, Vec<Move>)>,
+    /// The picks that it has granted or sent.
+    picks: BTreeMap<(FillId, MarketId), (RecordRef, Picks)>,
+    replies: Vec<(RecordRef, GroupId, Replies)>,
+    /// The fills that have ended for their legs with a sender, and what they settled.
+    ended: BTreeMap<(FillId, GroupId), (RecordRef, Vec<Trade>)>,
+    /// Those that have gone back to their books.
+    returned: Set<(FillId, MarketId)>,
+    /// The asks that have left their escrow's book.
+    closed: Vec<(RecordRef, MarketId, ActionId)>,
+    arrived: Vec<(GroupId, Trace)>,
+}
+
+fn pick_of(trade: &Trade) -> Pick {
+    Pick { maker: trade.maker().order, price: trade.price, lots: trade.lots }
+}
+
+/// What `trades` have settled of each pick, and whether they are nothing but picks, in order.
+fn settled_of(picks: &Picks, trades: &[&Trade]) -> (Vec<Lots>, bool) {
+    let mut left = trades.iter().peekable();
+    let is_its =
+        |pick: &Pick, trade: &Trade| pick_of(trade) == *pick && trade.taker().order == picks.taker;
+    let lots = |pick| left.next_if(|trade| is_its(pick, trade)).map_or(0, |trade| trade.lots);
+    (picks.picks.iter().map(lots).collect(), left.next().is_none())
+}
+
+impl Replay {
+    /// The sender of `market`, if this group keeps it.
+    pub(super) fn sender_of(&self, market: MarketId) -> Option<GroupId> {
+        self.genesis.market(market).filter(|pair| pair.base == self.group).map(|pair| pair.quote)
+    }
+
+    pub(super) fn ran(&mut self, Ran { market, moves }: Ran) -> Check {
+        let is_kept = self.has_one_book() && self.sender_of(market).is_some();
+        require!(is_kept, Certified, "this group keeps no book of market {market}");
+        self.keeping.commit.moves.entry(market).or_insert((self.at, Vec::new())).1.extend(moves);
+        Ok(())
+    }
+
+    /// Notes the picks in a grant, of the markets that this group keeps.
+    pub(super) fn note_granted(&mut self, fill: FillId, trades: &[Trade]) {
+        for trade in trades {
+            if self.sender_of(trade.market).is_some() {
+                let (market, taker) = (trade.market, trade.claimant.order);
+                let none = Picks { market, taker, side: trade.side, picks: Vec::new() };
+                let said = self.keeping.commit.picks.entry((fill, market));
+                said.or_insert((self.at, none)).1.picks.push(pick_of(trade));
+            }
+        }
+    }
+
+    pub(super) fn replied(&mut self, to: GroupId, replies: Replies) -> Check {
+        for reply in &replies.replies {
+            if let Reply::Picked(fill, picks) = reply {
+                let said = (self.at, picks.clone());
+                let earlier = self.keeping.commit.picks.insert((*fill, picks.market), said);
+                require!(earlier.is_none(), Priority, "fill {fill} is given picks twice");
+            }
+        }
+        self.keeping.commit.replies.push((self.at, to, replies));
+        Ok(())
+    }
+
+    pub(super) fn note_ended(&mut self, fill: FillId, with: GroupId, trades: &[Trade]) {
+        let kept = trades.iter().filter(|trade| self.sender_of(trade.market).is_some());
+        self.keeping.commit.ended.insert((fill, with), (self.at, kept.copied().collect()));
+    }
+
+    pub(super) fn note_closed_ask(&mut self, market: MarketId, ask: ActionId) {
+        self.keeping.commit.closed.push((self.at, market, ask));
+    }
+
+    pub(super) fn run_books(&mut self) -> Result<(), Violation> {
+        let mut said = std::mem::take(&mut self.keeping.commit);
+        let mut books = std::mem::take(&mut self.keeping.books);
+        said.moves.keys().for_each(|market| _ = books.entry(*market).or_default());
+        for (&market, book) in &mut books {
+            let sender = self.genesis.pair(market).quote;
+            book.begin_commit(self.time);
+            let (at, moves) = said.moves.remove(&market).unwrap_or((self.at, Vec::new()));
+            self.at = at;
+            let mut moves = moves.into_iter();
+            let followed =
+                moves.try_for_each(|next| self.follow((market, sender), book, next, &mut said));
+            followed.and_then(|()| book.come_to_rest()).map_err(|fault| fault.at(at))?;
+            self.take_rulings(sender, book);
+        }
+        self.keeping.books = books;
+        self.check_ends(&said)?;
+        said.arrived.sort_unstable_by_key(|(_, trace)| trace.number);
+        for (sender, trace) in said.arrived {
+            self.evidence.kept.entry(sender).or_default().arrived.push(trace);
+        }
+        if let Some(((fill, _), (at, _))) = said.picks.first_key_value() {
+            return Err(fault!(Priority, "no book has picked the trades of fill {fill}").at(*at));
+        }
+        for (at, to, replies) in said.replies {
+            self.check_replies(to, replies).map_err(|fault| fault.at(at))?;
+        }
+        Ok(())
+    }
+
+    fn follow(
+        &mut self,
+        (market, sender): (MarketId, GroupId),
+        book: &mut Book,
+        next: Move,
+        said: &mut Said,
+    ) -> Check {
+        if !matches!(next, Move::Released(_) | Move::Bound { .. }) {
+            book.come_to_rest()?;
+        }
+        match next {
+            Move::Entered(ticket, entry) => {
+                require!(entry.market() == market, Priority, "{entry:?} is in another's book");
+                match ticket.side {
+                    Side::Sell => self.check_entry(&entry, ticket.number)?,
+                    Side::Buy => {
+                        self.check_bid(sender, &entry)?;
+                        said.arrived.push((sender, Trace::new(ticket.number, &entry, book.heard)));
+                        let placed = &mut self.keeping.senders.entry(sender).or_default().placed;
+                        placed.extend(entry.placing().map(|new| (ticket.number, new.party.order)));
+                    }
+                }
+                let wait = self.wait_of(sender, ticket, &entry);
+                book.enter(ticket, entry, wait)?;
+            }
+            Move::Released(ticket) => book.release(ticket)?,
+            Move::Bound { picks, fill: Err(_) } => {
+                let bound = book.pick(market, picks)?;
+                book.leave_unbound(bound.picks);
+            }
+            Move::Bound { picks, fill: Ok(fill) } => {
+                let bound = book.pick(market, picks)?;
+                let stated = said.picks.remove(&(fill, market)).map(|(_, picks)| picks);
+                let due = &bound.picks;
+                let is_same = stated.as_ref() == Some(due);
+                require!(is_same, Priority, "fill {fill} should have {due:?}, but has {stated:?}");
+                book.open.insert(fill, bound);
+            }
+            Move::FillEnded(fill) => {
+                let found = book.open.remove(&fill).zip(said.ended.get(&(fill, sender)));
+                let (bound, (_, trades)) =
+                    found.ok_or_else(|| fault!(Priority, "fill {fill} has not just ended"))?;
+                let settled = self.check_settled((fill, sender), &bound, trades);
+                book.end_picks(&bound.picks, &settled);
+                said.returned.insert((fill, market));
+            }
+            Move::Unbound => book.return_unbound()?,
+            Move::Heard(question) => {
+                let is_asked = question <= self.keeping.senders.entry(sender).or_default().asked;
+                require!(is_asked, Priority, "question {question} is answered before it is asked");
+                book.heard = book.heard.max(question);
+                let kept = self.evidence.kept.entry(sender).or_default();
+                kept.heard = kept.heard.max(question);
+            }
+            Move::Down(reason) => book.set_down(Some(reason)),
+            Move::Up => book.set_down(None),
+        }
+        Ok(())
+    }
+
+    /// Whatever a sender says, its entries concern only its own bids (D20).
+    fn check_bid(&self, sender: GroupId, entry: &Entry) -> Check {
+        let target = crate::book::target_of(entry);
+        let is_bid = |new: &harbourline_types::book::Placing| {
+            new.party.order.group == sender && new.limit.side == Side::Buy
+        };
+        let is_own =
+            target.is_none_or(|id| id.group == sender) && entry.placing().is_none_or(is_bid);
+        require!(is_own, Signed, "{entry:?} is not about a bid of group {sender}");
+        Ok(())
+    }
+
+    /// D10.
+    fn wait_of(&mut self, sender: GroupId, ticket: Ticket, entry: &Entry) -> Wait {
+        if !entry.is_end() {
+            return Wait::default();
+        }
+        let wait = self.genesis.cancel_wait(entry.market());
+        let lapses = self.time.saturating_add(self.genesis.timings.longest_fence_ms());
+        let question = self.keeping.senders.entry(sender).or_default().asked + 1;
+        Wait {
+            delayed_until: if wait.delay > 0 { self.time.saturating_add(wait.delay) } else { 0 },
+            fence: (wait.is_fenced && ticket.side == Side::Sell).then_some((question, lapses)),
+        }
+    }
+
+    /// Gives what has settled of each pick. Only the sender's history can tell why any has not.
+    fn check_settled(
+        &mut self,
+        (fill, sender): (FillId, GroupId),
+        Bound { picks, bids, is_whole }: &Bound,
+        trades: &[Trade],
+    ) -> Vec<Lots> {
+        let trades = Vec::from_iter(trades.iter().filter(|trade| trade.market == picks.market));
+        let (settled, are_picks) = settled_of(picks, &trades);
+        if !are_picks {
+            self.irregular(fault!(Priority, "fill {fill} has settled other trades than its picks"));
+        }
+        let left_out = bids.iter().zip(&settled).filter(|(_, lots)| **lots == 0);
+        let left_out = Vec::from_iter(left_out.map(|(bid, _)| *bid));
+        if !left_out.is_empty() && fill.home == self.group {
+            let short =
+                Shortfall { fill, left_out, is_aborted: trades.is_empty(), is_whole: *is_whole };
+            self.evidence.kept.entry(sender).or_default().shortfalls.push(short);
+        }
+        settled
+    }
+
+    fn take_rulings(&mut self, sender: GroupId, book: &mut Book) {
+        let untold = &mut self.keeping.senders.entry(sender).or_default().untold;
+        for (bid, ruling) in book.take_rulings() {
+            untold.push(bid.id, ruling);
+            if matches!(ruling, Ruling::Ended(Ending::Closed(_) | Ending::Refused(_)))
+                && bid.may_rest
+            {
+                self.evidence.kept.entry(sender).or_default().ruled_out.push(bid.number);
+            }
+        }
+    }
+
+    /// Each fill that has ended has gone back to its book, and each ask that has closed has left that.
+    fn check_ends(&self, said: &Said) -> Result<(), Violation> {
+        let books = &self.keeping.books;
+        for (&(fill, sender), (at, trades)) in &said.ended {
+            let is_withheld = |(market, book): (&MarketId, &Book)| {
+                book.open.contains_key(&fill) && self.sender_of(*market) == Some(sender)
+            };
+            if trades.iter().any(|trade| !said.returned.contains(&(fill, trade.market))) {
+                return Err(fault!(Priority, "fill {fill} settles what no book has picked").at(*at));
+            } else if books.iter().any(is_withheld) {
+                return Err(fault!(Priority, "the lots of fill {fill} do not come back").at(*at));
+            }
+        }
+        let is_offered =
+            |(_, market, ask): &&(_, _, _)| books.get(market).is_some_and(|it| it.has(ask));
+        match said.closed.iter().find(is_offered) {
+            Some((at, _, ask)) => {
+                Err(fault!(StaysFillable, "{ask} is closed, though its book has not ended it")
+                    .at(*at))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn check_replies(&mut self, to: GroupId, Replies { replies, question }: Replies) -> Check {
+        let sender = self.keeping.senders.entry(to).or_default();
+        for reply in replies {
+            match reply {
+                Reply::Ruled(order, ruling) => sender.untold.tell(order, ruling)?,
+                Reply::Done(number) => sender
+                    .placed
+                    .remove(&number)
+                    .map_or(Ok(()), |id| sender.untold.check_told(id))?,
+                Reply::Picked(..) | Reply::BestAsk(..) => {}
+            }
+        }
+        if let Some(question) = question {
+            require!(question > sender.asked, Priority, "question {question} is asked again");
+            sender.asked = question;
+        }
+        Ok(())
+    }
+}
