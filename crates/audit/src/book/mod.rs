@@ -145,16 +145,6 @@ impl Book {
         }
     }
 
-    /// A waiter's turn has come, but it must wait once more.
-    pub fn hold_anew(&mut self, ticket: Ticket) -> Check {
-        let waiter = self.waits.take(ticket, &mut self.matching);
-        let waiter =
-            waiter.ok_or_else(|| fault!(Priority, "{ticket:?} holds, but does not wait"))?;
-        require!(self.may_wait(&waiter), Priority, "{:?} waits for nothing", waiter.entry);
-        self.waits.push(waiter, &mut self.matching);
-        Ok(())
-    }
-
     fn take_effect(&mut self, waiter: Waiter) -> Check {
         self.check_turn(&waiter)?;
         let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);

@@ -6,7 +6,7 @@ use crate::Map;
 use crate::sides::{Answer, Sent, Trace};
 use crate::summary::spot;
 use crate::violation::{Check, fault, require};
-use harbourline_types::book::{Entries, Entry, Placing};
+use harbourline_types::book::{Entries, Entry, Placing, Scope, Stop};
 use harbourline_types::{
     Action, ActionId, FillId, GroupId, KeyMark, Limit, MarketId, MarketState, Millis, Party,
     Serial, Side, TimeInForce,
@@ -18,16 +18,29 @@ use std::collections::{BTreeMap, VecDeque};
 pub(super) struct Unentered {
     /// Each market's, in order of receipt.
     new: BTreeMap<MarketId, VecDeque<Signing>>,
-    /// Replacements, which are entered before their receipts, and then their entries' numbers.
+    /// Replacements, until they are entered, and until their receipts. Either may come first.
     edits: Map<ActionId, Signing>,
-    numbers: Map<ActionId, u64>,
+    numbers: Map<ActionId, Edit>,
     forget_at: usize,
+    /// Which order of this group's was last entered in each market, by their count.
+    last: Map<MarketId, u64>,
+    /// In this commit.
+    picked_in_stops: Vec<ActionId>,
 }
 
 pub(super) struct Signing {
     order: Placing,
     /// The order that it replaces in its own market, and whether its size counts that one's picks.
     replaces: Option<(ActionId, bool)>,
+}
+
+/// What is known of a replacement before its receipt.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Edit {
+    /// Its place in the count of orders, which decides the stops that it came before.
+    pub number: u64,
+    /// That of its entry, if it is a bid and has had one.
+    pub entry: u64,
 }
 
 impl Signing {
@@ -65,11 +78,13 @@ impl Replay {
             numbers.retain(|id, _| is_under_way(id));
             *forget_at = 2 * (edits.len() + numbers.len()).max(1 << 12);
         }
+        self.orders.arrivals += 1;
+        numbers.insert(signing.order.party.order, Edit { number: self.orders.arrivals, entry: 0 });
         edits.insert(signing.order.party.order, signing);
     }
 
-    /// An order has its receipt. Gives the number of its entry, if it has had one.
-    pub(super) fn expect_entry(&mut self, signing: Signing) -> Option<u64> {
+    /// An order has its receipt.
+    pub(super) fn expect_entry(&mut self, signing: Signing) -> Option<Edit> {
         if signing.is_edit() {
             return self.unentered.numbers.remove(&signing.order.party.order);
         }
@@ -87,6 +102,7 @@ impl Replay {
             Entry::End { order: id, .. } => {
                 let may_end = self.orders.get(id).is_none_or(|order| self.may_end(order));
                 require!(may_end, StaysFillable, "{id} is taken from its book without cause");
+                self.orders.note(id, |order| order.is_ending = true);
                 Ok(())
             }
             Entry::Reduce { order: id, lots, .. } => {
@@ -99,8 +115,41 @@ impl Replay {
                 require!(may_reduce, StaysFillable, "{id} is reduced in its book without cause");
                 Ok(())
             }
-            Entry::Stop(_) | Entry::Revoked { .. } => Ok(()),
+            Entry::Stop(stop) => {
+                let Stop { market, owner, scope } = **stop;
+                let is_asked = match scope {
+                    Scope::AllButFrom(_) => self.stops.enter(&owner, market),
+                    Scope::SessionThrough(last) => self.has_lapsed(owner, last),
+                };
+                require!(is_asked, StaysFillable, "{owner}'s offers are stopped without cause");
+                Ok(())
+            }
+            Entry::Revoked { .. } => Ok(()),
         }
+    }
+
+    /// An offer may be picked until its owner's stop takes effect in its book (D13).
+    pub(super) fn note_picked_in_stop(&mut self, id: ActionId) {
+        self.unentered.picked_in_stops.push(id);
+    }
+
+    /// Each such stop has been entered. A keeper's may still be in its queue, but not behind a later order.
+    pub(super) fn check_stops_entered(&mut self) -> Check {
+        for id in std::mem::take(&mut self.unentered.picked_in_stops) {
+            let Some(order) = self.orders.get(&id).filter(|order| !order.is_ending) else {
+                continue;
+            };
+            let Limit { market, side, .. } = order.parts[0].limit;
+            let last = self.unentered.last.get(&market).copied().unwrap_or(0);
+            let is_missing = |through| side == Side::Buy || through < last;
+            let is_passed = self.stops.unentered(order, market).any(is_missing);
+            require!(
+                !is_passed,
+                CancelIsFinal,
+                "{id} is picked, and its owner's stop is not entered"
+            );
+        }
+        Ok(())
     }
 
     fn may_end(&self, order: &Order) -> bool {
@@ -150,19 +199,22 @@ impl Replay {
         let is_signed = *entered == if is_as_escrowed { sized } else { signed.order }
             && replaces.is_none_or(|_| replaces == signed.replaces);
         require!(is_signed, Signed, "{id} is entered otherwise than as signed");
+        self.unentered
+            .last
+            .extend(escrowed.filter(|_| !signed.is_edit()).map(|it| (market, it.number)));
         if side == Side::Buy {
             if !escrowed.is_some_and(|order| order.open) {
                 self.note_unescrowed(id, market, number);
             }
-            self.orders.set_entry(&id, number);
+            self.orders.note(&id, |order| order.entry = number);
         }
         Ok(())
     }
 
     /// A bid is entered with no escrow: it has ended, or it is a replacement and has yet to be ruled on.
     fn note_unescrowed(&mut self, id: ActionId, market: MarketId, number: u64) {
-        if self.actions.is_pending(&id) {
-            self.unentered.numbers.insert(id, number);
+        if let Some(edit) = self.unentered.numbers.get_mut(&id) {
+            edit.entry = number;
         } else {
             let withdrawn = (number, self.time, None);
             self.sent_to(self.genesis.pair(market).base).withdrawn.push(withdrawn);
@@ -172,8 +224,8 @@ impl Replay {
     /// A replacement that has been entered ends with no receipt.
     pub(super) fn note_refused(&mut self, id: ActionId) {
         let market = self.actions.market_of(&id);
-        if let Some((number, market)) = self.unentered.numbers.remove(&id).zip(market) {
-            let withdrawn = (number, self.time, None);
+        if let Some((edit, market)) = self.unentered.numbers.remove(&id).zip(market) {
+            let withdrawn = (edit.entry, self.time, None);
             self.sent_to(self.genesis.pair(market).base).withdrawn.push(withdrawn);
         }
     }

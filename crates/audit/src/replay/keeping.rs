@@ -277,7 +277,12 @@ impl Replay {
         }
     }
 
-    fn check_replies(&mut self, to: GroupId, Replies { replies, question }: Replies) -> Check {
+    fn check_replies(
+        &mut self,
+        to: GroupId,
+        Replies { replies, question, time }: Replies,
+    ) -> Check {
+        require!(time == self.time, TrueRecords, "its replies are dated {time}");
         let sender = self.keeping.senders.entry(to).or_default();
         for reply in replies {
             match reply {

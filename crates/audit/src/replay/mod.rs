@@ -127,7 +127,9 @@ impl Replay {
             self.record(record).map_err(|fault| fault.at(self.at))?;
         }
         self.run_books()?;
-        self.check_causes().map_err(|fault| fault.in_commit(header.group, header.height))?;
+        self.check_causes()
+            .and_then(|()| self.check_stops_entered())
+            .map_err(|fault| fault.in_commit(header.group, header.height))?;
         for id in self.orders.end_commit() {
             self.actions.client_ids.ended(&id, self.time);
         }

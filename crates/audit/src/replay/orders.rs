@@ -39,11 +39,13 @@ pub(super) struct Order {
     pub is_sweep: bool,
     pub fee: Option<Box<Fee>>,
     bond: Atoms,
-    expires_at: Millis,
+    pub expires_at: Millis,
     /// Counts the group's orders as they are escrowed.
     pub number: u64,
     /// The number of the entry that gave it to another group's book; 0 until then.
     pub entry: u64,
+    /// Whether an entry has asked its book to end it.
+    pub is_ending: bool,
     /// Its time in a match. Under rules that did not record that, it is taken to be late (M2).
     pub date: Millis,
     /// How often it has left the book or come back.
@@ -131,6 +133,7 @@ impl Order {
             bond: 0,
             number: 0,
             entry: 0,
+            is_ending: false,
             date: 0,
             moves: 0,
             elder: None,
@@ -151,6 +154,10 @@ impl Order {
 
     pub fn rests(&self) -> bool {
         self.open && self.arrival.is_some() && self.parts[0].filled < self.parts[0].limit.lots
+    }
+
+    pub fn may_rest(&self) -> bool {
+        self.arrival.is_some()
     }
 
     pub fn fee_on(&self, amount: Atoms) -> Atoms {
@@ -224,8 +231,9 @@ impl Orders {
         self.open.get(id).map(Box::as_ref)
     }
 
-    pub fn set_entry(&mut self, id: &ActionId, number: u64) {
-        self.open.get_mut(id).into_iter().for_each(|order| order.entry = number);
+    /// Only for what no escrow depends on.
+    pub fn note(&mut self, id: &ActionId, change: impl FnOnce(&mut Order)) {
+        self.open.get_mut(id).map(Box::as_mut).map(change);
     }
 
     pub fn note_elder(&mut self, id: &ActionId, elder: Option<Elder>) {
@@ -305,9 +313,13 @@ impl Replay {
     }
 
     /// Checks that the order may take on another fill.
-    pub(super) fn check_live(&self, id: &ActionId) -> Check {
+    pub(super) fn check_live(&mut self, id: &ActionId) -> Check {
         let Some(order) = self.orders.get(id) else { return Ok(()) };
         let (is_stopped, is_due) = (self.stops.cover(order), self.switch_is_overdue(&order.owner));
+        if is_stopped && self.has_one_book() {
+            self.note_picked_in_stop(*id);
+            return Ok(());
+        }
         require!(!is_stopped, CancelIsFinal, "{id} takes on a fill after its owner's stop");
         require!(!is_due, CancelIsFinal, "{id} takes on a fill after its owner's switch was due");
         Ok(())
@@ -378,7 +390,7 @@ impl Replay {
             self.outdated(fault);
         }
         let signing = Signing::of(Party { order: id, owner }, &signed);
-        let entry = signing.filter(|_| self.has_one_book()).and_then(|it| self.expect_entry(it));
+        let edit = signing.filter(|_| self.has_one_book()).and_then(|it| self.expect_entry(it));
         let replaced = self.replace(receipt, &mut signed)?;
         let height = if self.rules.has(Rule::CitedHeights) { self.at.height } else { 0 };
         let (origin, cited) =
@@ -386,6 +398,9 @@ impl Replay {
         let order = Order::new((owner, origin), signed.action, &self.genesis, self.group);
         let mut order = order.ok_or_else(|| fault!(Signed, "{id} is no order for this group"))?;
         order.stops_at_own = signed.delegate.is_some() && self.rules.has(Rule::SignedClaims);
+        self.orders.arrivals += 1;
+        order.number = edit.map_or(self.orders.arrivals, |edit| edit.number);
+        order.entry = edit.map_or(0, |edit| edit.entry);
         let is_placed = replaced.is_none() || order.parts[0].limit.lots > 0;
         let is_barred =
             is_placed && (self.is_barred(&order, cited) || self.switch_is_overdue(&owner));
@@ -408,10 +423,8 @@ impl Replay {
             "{id} escrows {amount}, but needs {needed}"
         );
         self.accounts.hold(&owner, 0, amount)?;
-        self.orders.arrivals += 1;
-        (order.number, order.entry) = (self.orders.arrivals, entry.unwrap_or(0));
         order.date = self.date_of(order.parts[0].limit);
-        order.arrival = rests.then_some(self.orders.arrivals);
+        order.arrival = rests.then_some(order.number);
         if id.group == self.group {
             order.claiming = receipt.claiming;
         } else {
@@ -531,11 +544,13 @@ impl Replay {
             CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
             // The owner's other order is in another group's history.
             CloseCause::SelfTrade => true,
+            // A book goes by what it has picked, and a sender that is alone ends the offer (D11, D18).
             CloseCause::Cancel(by)
-                if self
-                    .actions
-                    .reduces_to(&by, owner)
-                    .is_some_and(|it| order.can_shrink_to(it, order.claiming)) =>
+                if !self.has_one_book()
+                    && self
+                        .actions
+                        .reduces_to(&by, owner)
+                        .is_some_and(|it| order.can_shrink_to(it, order.claiming)) =>
             {
                 false
             }

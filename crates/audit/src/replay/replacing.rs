@@ -46,11 +46,21 @@ impl Replay {
         let Vacated { market, earlier, filled, reserved } =
             self.orders.get(&order).map_or(vacated, Vacated::of);
         let counts = signed.stamp.is_some() && !signed.full_size && market == new.limit.market;
-        let counted = if counts { earlier + filled + if waits { 0 } else { reserved } } else { 0 };
+        let counts_picks = !waits || self.genesis.has_one_book();
+        let mut counted =
+            if counts { earlier + filled + reserved * Lots::from(counts_picks) } else { 0 };
+        if let Some(offer) = receipt.offer.filter(|_| counts && self.genesis.has_one_book()) {
+            // D12: its book also counts the picks of a fill that has since failed.
+            counted = counted.max(new.limit.lots.saturating_sub(offer.lots));
+        }
         if waits && receipt.amount == 0 {
             new.limit.lots = 0;
         } else {
-            require!(!waits || reserved == 0, NoOverfill, "{id} is placed while {order} may fill");
+            require!(
+                counts_picks || reserved == 0,
+                NoOverfill,
+                "{id} is placed while {order} may fill"
+            );
             let left = new.limit.lots.checked_sub(counted).filter(|left| *left > 0);
             new.limit.lots = left.ok_or_else(|| fault!(NoOverfill, "{id} has no size left"))?;
         }

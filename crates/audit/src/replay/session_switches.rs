@@ -2,7 +2,7 @@
 
 use super::{Replay, orders::Order};
 use crate::Map;
-use harbourline_types::{Account, Millis, Stamp};
+use harbourline_types::{Account, Millis, Serial, Stamp};
 
 #[derive(Default)]
 struct Switch {
@@ -26,6 +26,13 @@ impl Replay {
         let switch = self.session_switches.0.entry((owner, by.session)).or_default();
         switch.lapsed_through = switch.ends_through(self.time);
         (switch.due, switch.through) = (switch.due.max(at), switch.through.max(Some(by.sequence)));
+    }
+
+    /// Whether a session's switch has been due since it guarded the order with this serial.
+    pub(super) fn has_lapsed(&self, owner: Account, last: Serial) -> bool {
+        let (session, place) = last.into();
+        let switch = self.session_switches.0.get(&(owner, session));
+        switch.is_some_and(|it| place.checked_sub(1) <= it.ends_through(self.time))
     }
 
     /// Whether the switch of the order's session has been due since it guarded that.

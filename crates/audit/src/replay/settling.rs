@@ -112,6 +112,11 @@ impl Replay {
             CancelIsFinal,
             "{order_id} trades after a stop that did not list {id}"
         );
+        let is_late = |order: &Order| {
+            side == Side::Buy && trade.time.is_some_and(|time| time >= order.expires_at)
+        };
+        let has_expired = fill.is_picked && order.is_some_and(|it| it.may_rest() && is_late(it));
+        require!(!has_expired, CancelIsFinal, "{order_id} trades after its expiry");
         let was_held = lots > 0 && fill.use_up(order_id, index, lots);
         require!(was_held, NoOverfill, "fill {id} takes more of {order_id} than it held");
         if order.is_some_and(|order| !order.parts[index].named.is_empty()) {

@@ -42,6 +42,8 @@ struct Stop {
     successors: usize,
     /// The fills that it found under way, if its record has them all.
     listed: Option<Vec<FillId>>,
+    /// The markets whose books have been given it, or a later one (D13).
+    entered: Vec<MarketId>,
 }
 
 impl Stop {
@@ -91,6 +93,29 @@ impl Stops {
         met.next().is_some() && !self.cover(order)
     }
 
+    /// Notes that a stop of `owner` has been given to a book, and says whether it has one there.
+    pub fn enter(&mut self, owner: &Account, market: MarketId) -> bool {
+        let all = self.0.get_mut(owner).into_iter().flatten();
+        let own = Vec::from_iter(all.filter(|stop| stop.market.is_none_or(|only| only == market)));
+        let has_any = !own.is_empty();
+        let is_new = |stop: &&mut Stop| !stop.entered.contains(&market);
+        own.into_iter().filter(is_new).for_each(|stop| stop.entered.push(market));
+        has_any
+    }
+
+    /// For each stop of `order` that its book has not been given, the count of orders before it.
+    pub fn unentered(&self, order: &Order, market: MarketId) -> impl Iterator<Item = u64> {
+        let is_missing = move |stop: &&Stop| stop.covers(order) && !stop.entered.contains(&market);
+        self.of(order).filter(is_missing).map(|stop| stop.through)
+    }
+
+    /// A switch that fired at this height has told its owner that its orders are over.
+    pub fn finish_switch(&mut self, owner: &Account, (height, market): (u64, Option<MarketId>)) {
+        let is_it =
+            |stop: &Stop| stop.stamp.is_none() && (stop.height, stop.market) == (height, market);
+        self.finish(owner, is_it);
+    }
+
     /// Gives the owner's last stop its list of fills.
     pub fn list(&mut self, owner: &Account, fills: Vec<FillId>) {
         if let Some(stop) = self.0.get_mut(owner).and_then(|all| all.last_mut()) {
@@ -105,8 +130,12 @@ impl Stops {
     }
 
     pub fn acknowledge(&mut self, owner: &Account, id: ActionId) {
+        self.finish(owner, |stop| stop.awaited == Some(id));
+    }
+
+    fn finish(&mut self, owner: &Account, is_it: impl Fn(&Stop) -> bool) {
         let Some(stops) = self.0.get_mut(owner) else { return };
-        let Some(at) = stops.iter().position(|stop| stop.awaited == Some(id)) else { return };
+        let Some(at) = stops.iter().position(is_it) else { return };
         (stops[at].awaited, stops[at].acknowledged) = (None, true);
         // It says more than the earlier ones like it, except of its own session's orders, which a
         // switch may still be closing.
@@ -126,7 +155,8 @@ impl Replay {
         // After this time a stop may be forgotten. The fifth form must then cite something later.
         let validity = self.genesis.timings.admit_window_ms.saturating_mul(2);
         let is_kept = |stop: &Stop| self.time < stop.time.saturating_add(validity);
-        self.stops.of(order).filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
+        let earlier = self.stops.of(order).filter(|stop| stop.through < order.number);
+        earlier.filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
             Some(own) if own.session == signed.session => {
                 let is_known = stop.successors < SESSIONS
                     || self.rules.has(Rule::CitedHeights) && seen < stop.height;
@@ -177,6 +207,7 @@ impl Replay {
             earlier,
             successors: 0,
             listed: None,
+            entered: Vec::new(),
         });
         Ok(())
     }

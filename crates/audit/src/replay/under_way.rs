@@ -30,10 +30,11 @@ impl Replay {
         by: Option<ActionId>,
         fills: Vec<FillId>,
     ) {
-        if self.rules >= SINCE && fills.len() < MAX_FINISHED {
+        // Where there is one book, an offer can be picked until the stop has reached that (D13).
+        if self.rules >= SINCE && fills.len() < MAX_FINISHED && !self.has_one_book() {
             self.stops.list(&owner, fills.clone());
         }
-        if by.is_none() && !fills.is_empty() {
+        if by.is_none() && (!fills.is_empty() || self.has_one_book()) {
             self.under_way
                 .0
                 .insert(self.at, Firing { owner, market, fills, through: self.orders.arrivals });
@@ -44,6 +45,9 @@ impl Replay {
         let firing = self.under_way.0.remove(&stopped).filter(|it| it.owner == owner);
         let Firing { market, fills, through, .. } = firing
             .ok_or_else(|| fault!(TrueRecords, "no switch of {owner}'s waits at {stopped}"))?;
+        if self.has_one_book() {
+            self.stops.finish_switch(&owner, (stopped.height, market));
+        }
         for id in fills {
             let Some(fill) = self.fills.get(id) else { continue };
             let mut held = fill.reservations.iter().filter_map(|it| self.orders.get(&it.order));
