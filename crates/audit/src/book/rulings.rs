@@ -46,9 +46,10 @@ impl Untold {
         Ok(())
     }
 
-    /// An entry that is done has had all its rulings.
+    /// An order whose entry is done has had the rulings of its arrival.
     pub fn check_told(&self, order: ActionId) -> Check {
-        let is_awaited = |due: &&Ruling| !matches!(due, Ruling::Ended(Ending::Closed(_)));
+        let is_awaited =
+            |due: &&Ruling| !matches!(due, Ruling::Ended(Ending::Closed(_) | Ending::Entry(_)));
         match self.0.get(&order).and_then(|due| due.iter().find(is_awaited)) {
             Some(due) => Err(fault!(Priority, "{order} is not told its ruling, {due:?}")),
             None => Ok(()),

@@ -12,8 +12,8 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, MarketId, Memo,
-    Millis, Party, PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, Lots, MarketId,
+    Memo, Millis, Party, PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
 };
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -70,6 +70,8 @@ pub(super) struct Actions {
     repeats: Map<ActionId, u32>,
     /// Each order with the actions that have been admitted to cancel, reduce or replace it.
     by_target: Map<ActionId, SmallVec<[ActionId; 1]>>,
+    /// The same for the sizes that reductions have asked for, which are kept a little past their answers.
+    sizes: Set<(ActionId, Account, Lots)>,
     cancelled_first: Set<(ActionId, Account)>,
     pub keys: Keys,
     /// Actions of a key that was not granted when they were admitted. Rules 2 and 3 let them wait.
@@ -169,16 +171,16 @@ impl Actions {
 
     /// Whether its owner has asked to cancel, reduce or replace `order`, and has no answer yet.
     pub fn is_taking_back(&self, order: ActionId, owner: &Account) -> bool {
-        self.taking_back(order, owner).next().is_some()
+        self.by_target.get(&order).into_iter().flatten().any(|id| self.pending(id, owner).is_some())
     }
 
-    /// Those actions.
-    pub fn taking_back(&self, order: ActionId, owner: &Account) -> impl Iterator<Item = &Signed> {
-        self.by_target.get(&order).into_iter().flatten().filter_map(|id| self.pending(id, owner))
+    /// Whether its owner has lately asked to reduce an order to `size`.
+    pub fn has_asked_for(&self, Party { order, owner }: Party, size: Lots) -> bool {
+        self.sizes.contains(&(order, owner, size))
     }
 
     /// The size that `id` asks for, if it is a reduction that has no answer yet.
-    pub fn reduces_to(&self, id: &ActionId, owner: &Account) -> Option<harbourline_types::Lots> {
+    pub fn reduces_to(&self, id: &ActionId, owner: &Account) -> Option<Lots> {
         if let Action::Reduce { lots, .. } = self.pending(id, owner)?.action {
             Some(lots)
         } else {
@@ -215,6 +217,9 @@ impl Actions {
             other => other.taken_back(),
         };
         target.into_iter().for_each(|order| self.by_target.entry(order).or_default().push(id));
+        if let Action::Reduce { order, lots, .. } = signed.action {
+            self.sizes.insert((order, owner, lots));
+        }
         self.admitted.entry(id).or_insert(signed);
         if is_stop {
             let ids = self.clearing.entry(owner).or_default();
@@ -244,6 +249,7 @@ impl Actions {
                 |id: &ActionId| id.admit_by >= time.saturating_sub(grace.saturating_add(skew(id)));
             self.ended.retain(|id, _| is_kept(id));
             self.by_target.retain(|_, ids| ids.iter().any(|id| self.admitted.contains_key(id)));
+            self.sizes.retain(|(order, ..)| self.by_target.contains_key(order));
             self.cancelled_first.retain(|(id, _)| is_kept(id));
             self.forget_at = (2 * self.ended.len()).max(1 << 16);
         }
@@ -321,7 +327,8 @@ impl Replay {
                         .map(|name| Box::new(Name::new(self.rules, request.namer(), name, action))),
                 };
                 let party = Party { order: id, owner: request.owner };
-                edits.extend(Signing::of(party, &admitted).filter(Signing::is_edit));
+                let edit = Signing::of(party, &admitted).filter(Signing::is_edit);
+                edits.extend(edit.map(|edit| (edit, admitted.clone())));
                 match stranger {
                     Some(key) => _ = actions.ungranted.insert(id, (key, admitted)),
                     None => actions.admit(id, admitted),
@@ -332,7 +339,7 @@ impl Replay {
             actions.latest = Some(signed);
         }
         if self.has_one_book() {
-            edits.into_iter().for_each(|edit| self.expect_edit(edit));
+            edits.into_iter().for_each(|(edit, signed)| self.expect_edit(edit, &signed));
         }
         Ok(())
     }

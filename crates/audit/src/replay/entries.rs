@@ -41,6 +41,8 @@ pub(super) struct Edit {
     pub number: u64,
     /// That of its entry, if it is a bid and has had one.
     pub entry: u64,
+    /// Whether its key could sign it when it was admitted.
+    had_rights: bool,
 }
 
 impl Signing {
@@ -69,7 +71,9 @@ impl Signing {
 
 impl Replay {
     /// A replacement has been admitted.
-    pub(super) fn expect_edit(&mut self, signing: Signing) {
+    pub(super) fn expect_edit(&mut self, signing: Signing, signed: &Signed) {
+        let Party { order: id, owner } = signing.order.party;
+        let had_rights = self.check_rights(id, owner, signed).is_ok();
         let Unentered { edits, numbers, forget_at, .. } = &mut self.unentered;
         if edits.len() + numbers.len() >= *forget_at {
             let is_under_way =
@@ -79,8 +83,14 @@ impl Replay {
             *forget_at = 2 * (edits.len() + numbers.len()).max(1 << 12);
         }
         self.orders.arrivals += 1;
-        numbers.insert(signing.order.party.order, Edit { number: self.orders.arrivals, entry: 0 });
-        edits.insert(signing.order.party.order, signing);
+        numbers.insert(id, Edit { number: self.orders.arrivals, entry: 0, had_rights });
+        edits.insert(id, signing);
+    }
+
+    /// Whether `id` is a replacement that was entered by right. It can then no longer fail (D10).
+    pub(super) fn is_entered_by_right(&self, id: &ActionId) -> bool {
+        let Unentered { edits, numbers, .. } = &self.unentered;
+        numbers.get(id).is_some_and(|edit| edit.had_rights) && !edits.contains_key(id)
     }
 
     /// An order has its receipt.
@@ -107,8 +117,8 @@ impl Replay {
             }
             Entry::Reduce { order: id, lots, .. } => {
                 let is_asked = |order: &Order| {
-                    let asks = |by: &Signed| matches!(by.action, Action::Reduce { lots: size, .. } if size == *lots);
-                    order.size() <= *lots || self.actions.taking_back(*id, &order.owner).any(asks)
+                    let party = Party { order: *id, owner: order.owner };
+                    order.size() <= *lots || self.actions.has_asked_for(party, *lots)
                 };
                 let may_reduce =
                     self.orders.get(id).is_none_or(|order| !order.open || is_asked(order));
@@ -187,16 +197,15 @@ impl Replay {
         let signed = self.take_signing(id, market)?;
         let escrowed = self.orders.get(&id);
         // Its size may be less what it counts of another (O3), or a reduction that overtook it (O17).
-        let is_as_escrowed = replaces.is_none()
-            && escrowed.is_some_and(|it| {
-                (it.parts[0].limit.lots, it.counted()) == (lots, entered.counted)
-            });
-        let sized = Placing {
-            limit: Limit { lots, ..signed.order.limit },
-            counted: entered.counted,
-            ..signed.order
-        };
-        let is_signed = *entered == if is_as_escrowed { sized } else { signed.order }
+        let (size, counted) = (lots.saturating_add(entered.counted), entered.counted);
+        let is_reduced = self.actions.has_asked_for(entered.party, size)
+            || escrowed.is_some_and(|order| order.size() == size);
+        let is_sized = (size == signed.order.limit.lots
+            || size < signed.order.limit.lots && is_reduced)
+            && (counted == 0 || escrowed.map_or(signed.is_edit(), |it| it.counted() == counted));
+        let limit = Limit { lots, ..signed.order.limit };
+        let is_signed = is_sized
+            && *entered == Placing { limit, counted, ..signed.order }
             && replaces.is_none_or(|_| replaces == signed.replaces);
         require!(is_signed, Signed, "{id} is entered otherwise than as signed");
         self.unentered
