@@ -223,16 +223,17 @@ impl Matching {
         while self.down.is_none() && self.taker.is_none() {
             let (bid, ask) = (*self.offers.best(Side::Buy)?, *self.offers.best(Side::Sell)?);
             let [newer, older] = if bid.rank > ask.rank { [bid, ask] } else { [ask, bid] };
-            let (ends, cause) = if !bid.crosses(&ask) {
+            if !bid.crosses(&ask) {
                 break;
             } else if newer.order.tif == TimeInForce::PostOnly {
-                (newer, CloseCause::WouldTake)
+                self.end(&newer.id(), Ending::Closed(CloseCause::WouldTake));
             } else if !newer.is_owners(&older) {
                 return Some([newer, older]);
+            } else if may_end(&newer, &older) {
+                self.displace(&newer, &older);
             } else {
-                (if may_end(&newer, &older) { older } else { newer }, CloseCause::SelfTrade)
-            };
-            self.end(&ends.id(), Ending::Closed(cause));
+                self.end(&newer.id(), Ending::Closed(CloseCause::SelfTrade));
+            }
         }
         None
     }
