@@ -70,12 +70,16 @@ plant 'P7: one panel group vouches for a mark' commit/src/leads.rs \
     '.nth(liars)' '.next()'
 plant 'P7: no number of groups vouches for a mark' commit/src/leads.rs \
     '.nth(liars)' '.nth(liars + 9)'
-plant 'V4: an agreement ends before all are heard out' commit/src/carried/crossing.rs \
+plant 'V7: an agreement ends before all are heard out' commit/src/carried/crossing.rs \
     '.find(may_say_more);' '.find(may_say_more).filter(|_| false);' upgrade
-plant "V4: a party's certificate is ignored" commit/src/carried/fill.rs \
+plant "V7: a party's certificate is ignored" commit/src/carried/fill.rs \
     'Word::Committed(its, proof) if *its == digest' 'Word::Committed(_, proof) if false' upgrade
-plant 'V4: a promised stance is not awaited' commit/src/carried/fill.rs \
+plant 'V7: a promised stance is not awaited' commit/src/carried/fill.rs \
     'is_none() && is_promised(*group)' 'is_none() && is_promised(*group) && false' upgrade
-plant "V4: an urged partner's answer is not awaited" commit/src/carried/crossing.rs \
+plant "V7: an urged partner's answer is not awaited" commit/src/carried/crossing.rs \
     '|asked| answered < asked' '|_| false' upgrade
+plant 'V4: a judge forgets its cases' commit/src/protocol/rows.rs \
+    'self.dockets.import(case, docket)?' 'drop((case, docket))' going_on
+plant "V4: another format's marks are ignored" commit/src/carried/crossing.rs \
+    'if self.judges.contains(&from) =>' 'if false =>' going_on
 exit $missed

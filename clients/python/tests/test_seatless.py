@@ -27,7 +27,10 @@ def for_tests(folder: Path, program: str | Path = BINARY) -> Founded:
 
 def from_format_4(folder: Path) -> Founded:
     """It upgrades at its next start."""
-    network = for_tests(folder, Path(BINARY).with_name("harbourline-format-4"))
+    program = Path(BINARY).with_name("harbourline-format-4")
+    if not program.exists():
+        pytest.skip("scripts/check-previous builds format 4, and runs this")
+    network = for_tests(folder, program)
     try:
         network.start(network.members)
         files = "--genesis", network.genesis, "--key", network.key("carol")

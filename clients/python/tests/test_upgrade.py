@@ -11,7 +11,7 @@ from test_founded import MARKET, Founded
 
 @pytest.fixture(scope="module")
 def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
-    program = Path(BINARY).with_name("harbourline-format-6")
+    program = Path(BINARY).with_name("harbourline-released")
     network = Founded(tmp_path_factory.mktemp("upgrade"), program=program)
     try:
         network.start(network.members)

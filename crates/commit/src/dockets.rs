@@ -22,7 +22,7 @@ fn own_turn(world: &impl World, case: &Case, caller: GroupId) -> Option<Millis> 
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Docket {
+pub(crate) struct Docket {
     /// The highest mark, and the highest for the other outcome that came before it.
     top: u64,
     rival: u64,
@@ -163,6 +163,19 @@ impl Dockets {
                 self.charged.remove(&from);
             }
         }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (Case, Docket)> + use<> {
+        self.dockets.clone().into_iter()
+    }
+
+    /// Takes a case that another format kept, unless it cannot have fitted there.
+    pub fn import(&mut self, case: Case, docket: Docket) -> Option<()> {
+        for (&caller, &paid) in docket.callers.iter().filter(|(_, paid)| **paid > 0) {
+            let shares = self.charged.entry(caller).or_default();
+            (paid <= PANEL_BYTES).then(|| shares.replace(share(caller, &case), 0, paid))?;
+        }
+        self.dockets.insert(case, docket).is_none().then_some(())
     }
 
     pub fn cases(&self) -> usize {

@@ -31,4 +31,5 @@ mod world;
 
 pub use engine::{Engine, State};
 pub use event::Event;
+pub use protocol::rows::ProtocolRow;
 pub use undecided::Undecided;

@@ -22,8 +22,10 @@ pub(crate) struct Link {
     pub inbox: Inbox,
     /// The group is out of reach until it has acknowledged this message (T5).
     pub must_hear: u64,
-    /// While the group may run an earlier format, it is out of reach, and the ledger's messages wait here (V4).
+    /// While the group may run an earlier format, the ledger's messages wait here (V4).
     pub held: Option<Vec<Message>>,
+    /// Meanwhile it is out of reach even as a judge, if it may forget its cases or ignore our marks (V7).
+    pub is_off_panel: bool,
     /// The prices that are yet to be sent.
     tops: BTreeMap<MarketId, Option<Ticks>>,
     /// Empty between commits.
@@ -89,7 +91,7 @@ impl Links {
 
     pub fn reach(&self, to: GroupId, now: Millis) -> bool {
         let is_open = |link: &Link| {
-            link.outbox.flows(now) && link.outbox.acked() >= link.must_hear && link.held.is_none()
+            link.outbox.flows(now) && link.outbox.acked() >= link.must_hear && !link.is_off_panel
         };
         self.each.get(&to).is_none_or(is_open) && !self.doubted.contains(&to)
     }
@@ -231,9 +233,12 @@ impl World for Live<'_> {
     }
 
     fn resume(&mut self, with: GroupId) {
-        for message in self.links.with(with).held.take().unwrap_or_default() {
+        let link = self.links.with(with);
+        link.is_off_panel = false;
+        for message in link.held.take().unwrap_or_default() {
             self.send(with, message);
         }
+        self.emit(Event::Upgraded(with));
     }
 
     fn emit(&mut self, event: Event) {

@@ -96,6 +96,13 @@ impl Bookings {
         }
     }
 
+    /// Counts a booking that another format made, unless no fill could have had it.
+    pub fn add(&mut self, mut booking: Booking) -> Option<Booking> {
+        let (pair, wide) = std::mem::take(&mut booking.bytes);
+        (pair.max(wide) <= PANEL_BYTES).then(|| self.resize(&mut booking, (pair, wide)))?;
+        Some(booking)
+    }
+
     /// Gives what is left of a booking for the groups that have yet to hear an outcome, and frees the rest.
     pub fn retain(
         &mut self,

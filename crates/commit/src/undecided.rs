@@ -29,7 +29,7 @@ impl<'a> Undecided<'a> {
         })
     }
 
-    /// A fill from an earlier format is in doubt until it ends (V4).
+    /// A fill from format 4 or 5 is in doubt until it ends (V7).
     pub(crate) fn carried(fill: &'a CarriedFill) -> Undecided<'a> {
         Undecided { fill: fill.fill, pledged_at: 0, doubt_at: 0, grants: Grants::Carried(fill) }
     }

@@ -93,7 +93,6 @@ impl Exchange {
     fn name_rules(&mut self, out: &mut Output) {
         if self.cx.rules.replace(Rules::NEWEST) != Some(Rules::NEWEST) {
             out.push(Record::Rules(Rules::NEWEST));
-            self.resume_admissions(out);
         }
     }
 

@@ -161,7 +161,25 @@ impl Config {
 
     /// Reads a config file.
     pub fn load(path: &Path) -> Result<Config> {
-        let read = || toml::from_str::<Config>(&fs::read_to_string(path)?)?.checked();
+        Config::load_for(path, false)
+    }
+
+    /// If a later program has accepted the file, the settings that this one lacks are passed over.
+    pub(crate) fn load_for(path: &Path, is_accepted: bool) -> Result<Config> {
+        let read = || {
+            let text = fs::read_to_string(path)?;
+            if !is_accepted {
+                return toml::from_str::<Config>(&text)?.checked();
+            }
+            let (mut given, known) =
+                (text.parse::<toml::Table>()?, toml::Table::try_from(Config::new("", "", ""))?);
+            given.retain(|key, value| {
+                key == "addresses"
+                    || NOTES.iter().any(|note| note.0 == key)
+                    || keep_known(value, known.get(key))
+            });
+            given.try_into::<Config>()?.checked()
+        };
         let mut config = read().with_context(|| format!("config file {}", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
         let own = [&mut config.key, &mut config.data_dir];
@@ -214,6 +232,14 @@ impl Config {
 fn find_shared(base: &Path, named: &Path) -> PathBuf {
     let (path, beside) = (base.join(named), named.file_name().map(|name| base.join(name)));
     beside.filter(|beside| named.is_relative() && !path.exists() && beside.exists()).unwrap_or(path)
+}
+
+/// Cuts `value` down to the settings that `known` has, and says whether it is known itself.
+fn keep_known(value: &mut Value, known: Option<&Value>) -> bool {
+    if let Some((table, known)) = value.as_table_mut().zip(known) {
+        table.retain(|key, value| keep_known(value, known.get(key)));
+    }
+    known.is_some()
 }
 
 fn line(key: &str, value: &Value, default: Option<&Value>) -> String {

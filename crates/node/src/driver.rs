@@ -61,6 +61,13 @@ pub struct Driver {
     export: Option<Vec<u8>>,
 }
 
+/// Where a peer stood when its store closed.
+pub struct Stopped {
+    /// The group's signed export, if that is why it has stopped.
+    pub export: Option<Vec<u8>>,
+    pub height: harbourline_types::Height,
+}
+
 impl Driver {
     /// It lowers the config's limits on connections to what the process can have.
     pub fn open(
@@ -143,6 +150,10 @@ impl Driver {
         })
     }
 
+    pub fn export_for(&mut self, format: harbourline_types::Rules) {
+        self.peer.export_for(format);
+    }
+
     pub fn handle(&self) -> Handle {
         self.handle.clone()
     }
@@ -164,8 +175,7 @@ impl Driver {
         Ok(())
     }
 
-    /// Gives the group's signed export, if that is why it has stopped.
-    pub fn run(mut self) -> Result<Option<Vec<u8>>> {
+    pub fn run(mut self) -> Result<Stopped> {
         let served = self.serve();
         drop(self.net);
         self.store.close();
@@ -174,8 +184,10 @@ impl Driver {
             Message::DiskFailed(error) => Err(error).context("the disk failed"),
             _ => Ok(()),
         })?;
+        let height = self.peer.height();
         // The next program is about to take this process's memory, and freeing a ledger takes long.
-        Ok(self.export.filter(|_| !self.stopping).inspect(|_| std::mem::forget(self.peer)))
+        let export = self.export.filter(|_| !self.stopping);
+        Ok(Stopped { export: export.inspect(|_| std::mem::forget(self.peer)), height })
     }
 
     fn serve(&mut self) -> Result<()> {

@@ -36,10 +36,11 @@ pub use handle::Handle;
 pub use mimalloc::MiMalloc as Allocator;
 pub use process::abort_on_panic;
 pub use seats::{AssetFile, listen_address_for, load_genesis, load_opening, parse_seat, seat_name};
+pub use upgrade::{FIRST_TO_EXPORT, exporter_of, format_of_program};
 
 use admin::Fault;
 use anyhow::{Context, Result, bail, ensure};
-use driver::{Driver, SetLie};
+use driver::{Driver, SetLie, Stopped};
 use harbourline_types::{Genesis, Member, PeerId};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -47,7 +48,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 /// The options of `harbourline node` and `harbourline-node`.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Args {
     /// The peer's config file
     #[arg(long, value_name = "FILE")]
@@ -64,7 +65,7 @@ pub struct Args {
     /// Upgrade to this program as soon as the group will; a later format's node passes it
     #[arg(long, value_name = "FILE", hide = true)]
     pub upgrade_to: Vec<PathBuf>,
-    /// Only find out whether the group has upgraded; the format before runs this
+    /// Only find out whether the group has upgraded; an earlier format's node runs this
     #[arg(long, hide = true)]
     pub ask_mates: bool,
 }
@@ -117,14 +118,15 @@ impl Node {
         if args.die_with_parent {
             process::die_with_parent()?;
         }
+        let stop = process::Stop::catch()?;
         process::outlive_stray_signals()?;
         memory::allow_huge_pages(false);
-        let mut config = Config::load(&args.config)?;
+        let mut config = Config::load_for(&args.config, !args.upgrade_to.is_empty())?;
         memory::allow_huge_pages(config.tuning.memory.huge_pages);
         settings::check(&config)
             .with_context(|| format!("config file {}", args.config.display()))?;
         logging::start(&config.log_level)?;
-        let onward = upgrade::Onward::start(&args, &config)?;
+        let onward = upgrade::Onward::start(&args, &config, stop.clone())?;
         let setup = seats::setup(&config)?;
         let (genesis, id, key) = (setup.genesis.clone(), setup.id, setup.key.public());
         ensure!(
@@ -134,6 +136,7 @@ impl Node {
         );
         twin::wait_until_alone(&config, &genesis, (id, key), args.allow_faults)?;
         let (committees, news) = std::sync::mpsc::channel();
+        stop.defer();
         let mut driver = Driver::open(
             &mut config,
             setup,
@@ -141,8 +144,12 @@ impl Node {
             set_lie,
             committees,
         )?;
+        if stop.is_asked() {
+            driver.handle().stop();
+        }
         memory::settle();
         process::use_spare_cores();
+        driver.export_for(onward.format());
         onward.watch(driver.handle())?;
         onward.watch_for_older_group(config.clone(), driver.handle())?;
         for fault in args.fault {
@@ -163,9 +170,9 @@ impl Node {
     pub fn run(self) -> Result<()> {
         let result = self.driver.run();
         self.api.inspect(harbourline_api::Serving::say_goodbye);
-        let result = result.and_then(|export| match export {
+        let result = result.and_then(|Stopped { export, height }| match export {
             Some(export) => self.onward.leave(&export),
-            None => self.onward.go_back_if_ahead(&self.config),
+            None => self.onward.go_back_if_ahead(&self.config, height),
         });
         match &result {
             Ok(()) => tracing::info!("stopped"),

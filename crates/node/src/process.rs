@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use rustix::process::{self, Resource, Rlimit, Signal};
 use std::panic::PanicHookInfo;
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// SIGKILL, because a paused process would not act on anything else.
 pub fn die_with_parent() -> Result<()> {
@@ -20,6 +21,45 @@ pub fn outlive_stray_signals() -> Result<()> {
         signal_hook::flag::register(signal.as_raw(), Arc::new(AtomicBool::new(false)))?;
     }
     Ok(())
+}
+
+/// SIGTERM and SIGINT. They are caught from the start, since process 1 gets no signal that it does not
+/// catch. One ends the process at once, except while the peer has its disk open.
+#[derive(Clone, Default)]
+pub struct Stop {
+    is_asked: Arc<AtomicBool>,
+    is_prompt: Arc<AtomicBool>,
+}
+
+impl Stop {
+    pub fn catch() -> Result<Stop> {
+        let stop = Stop { is_prompt: Arc::new(true.into()), ..Stop::default() };
+        for signal in [Signal::TERM, Signal::INT].map(Signal::as_raw) {
+            signal_hook::flag::register(signal, stop.is_asked.clone())?;
+            signal_hook::flag::register_conditional_shutdown(signal, 0, stop.is_prompt.clone())?;
+        }
+        Ok(stop)
+    }
+
+    /// From now on a signal is only noted.
+    pub fn defer(&self) {
+        self.is_prompt.store(false, SeqCst);
+    }
+
+    pub fn is_asked(&self) -> bool {
+        self.is_asked.load(SeqCst)
+    }
+
+    /// Ends [`Stop::defer`], and says whether no signal has come. `exec` would forget one.
+    pub fn may_go_on(&self) -> bool {
+        self.is_prompt.store(true, SeqCst);
+        !self.is_asked()
+    }
+
+    #[cfg(test)]
+    pub fn asked() -> Stop {
+        Stop { is_asked: Arc::new(true.into()), ..Stop::default() }
+    }
 }
 
 /// Lets large batches of signatures and seals use the cores that the loop and the ledger leave.

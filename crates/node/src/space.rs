@@ -1,7 +1,7 @@
 //! Watches the room that is left on the data directory's file system (K6).
 
 use anyhow::{Result, ensure};
-use harbourline_store::Archive;
+use harbourline_store::{Archive, Room};
 use harbourline_types::io::Space;
 use std::collections::VecDeque;
 use std::io;
@@ -24,20 +24,6 @@ const RESERVE_INODES: u64 = 1024;
 const WARN_EVERY: usize = 600;
 const DAY: u64 = 24 * 3600;
 
-/// Bytes or inodes.
-#[derive(Clone, Copy, Default)]
-struct Room {
-    total: u64,
-    free: u64,
-}
-
-/// The bytes and the inodes of the file system that holds `path`.
-fn rooms(path: &Path) -> io::Result<[Room; 2]> {
-    let found = rustix::fs::statvfs(path)?;
-    let [total, free] = [found.f_blocks, found.f_bavail].map(|blocks| blocks * found.f_frsize);
-    Ok([Room { total, free }, Room { total: found.f_files, free: found.f_favail }])
-}
-
 /// One look at the disk.
 #[derive(Clone, Copy, Default)]
 struct Sample {
@@ -49,7 +35,7 @@ struct Sample {
 
 impl Sample {
     fn take(data: &Path) -> io::Result<Sample> {
-        let [bytes, inodes] = rooms(data)?;
+        let [bytes, inodes] = Room::at(data)?;
         let files = std::fs::read_dir(data.join("checkpoints"))?;
         let sizes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len()));
         Ok(Sample { bytes, inodes, checkpoint: sizes.max().unwrap_or(0) })
@@ -103,7 +89,7 @@ impl Gauge {
             reserve_bytes: reserve,
             is_short: self.is_short,
             seconds_left: left.into_iter().flatten().min(),
-            free_inodes: (inodes.total > 0).then_some(inodes.free),
+            free_inodes: inodes.left(),
             lacks_inodes: self.inodes.is_short,
             ..Space::default()
         };
@@ -144,7 +130,7 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<(Space, Instant)>>> {
     let run = move || {
         let mut level = Level::default();
         loop {
-            let found = rooms(&link).ok();
+            let found = Room::at(&link).ok();
             // One that may not be written has no room for this peer, whatever is free.
             let is_barred = rustix::fs::access(&link, rustix::fs::Access::WRITE_OK).is_err();
             let is_full = |[bytes, inodes]: [Room; 2]| {
@@ -161,7 +147,7 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<(Space, Instant)>>> {
                 tracing::warn!(is_absent, is_full, "the archive's state has changed");
             }
             (seen.archive_is_absent, seen.archive_is_full) = (is_absent, is_full);
-            seen.archive_free_bytes = found.map(|[bytes, _]| bytes.free);
+            seen.archive_free_bytes = found.and_then(|[bytes, _]| bytes.left());
             seen.seconds_left =
                 seen.archive_free_bytes.and_then(|it| level.read(it, Archive::ROOM));
             drop(last);
@@ -185,7 +171,7 @@ pub fn watch(
     reserve: Option<u64>,
     report: impl Fn(Space) + Send + 'static,
 ) -> Result<()> {
-    let [Room { total, .. }, _] = rooms(&data)?;
+    let [Room { total, .. }, _] = Room::at(&data)?;
     ensure!(
         total == 0 || reserve.is_none_or(|reserve| reserve < total),
         "disk_reserve_mb must be less than the size of the data directory's file system, {} MiB",

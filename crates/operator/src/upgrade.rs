@@ -2,17 +2,18 @@
 
 use crate::approve::{GAP, TIMEOUT};
 use anyhow::{Context, Result, ensure};
-use harbourline_node::{Config, admin};
-use harbourline_store::{Upgrade, format_of};
+use harbourline_node::{Config, FIRST_TO_EXPORT, admin, exporter_of, format_of_program};
+use harbourline_store::{Room, Upgrade, format_of};
 use harbourline_types::{AT_ONCE, Millis, Rules, SEATS};
 use jiff::Timestamp;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Instant;
 
-/// Of this format, only `harbourline-format-4` reads what is staged.
-const FIRST_TO_STAGE: Rules = Rules(4);
+/// Its release cannot export all that the next needs, so another program is staged for that (V5).
+const EXPORTED_AGAIN: Rules = Rules(6);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,7 +38,7 @@ pub fn run(args: Args) -> Result<String> {
     let upgrade = Upgrade::after(&data, found);
     let next = upgrade.format();
     ensure!(
-        found >= FIRST_TO_STAGE
+        found >= FIRST_TO_EXPORT
             && admin::status_as_json(&data)
                 .ok()
                 .is_none_or(|it| it["peer"].get("upgrade").is_some()),
@@ -55,30 +56,43 @@ pub fn run(args: Args) -> Result<String> {
         upgrade.withdraw()?;
         return await_withdrawal(&data, &upgrade).map(|()| "Nothing is staged.".into());
     };
-    let size = program.metadata().with_context(|| program.display().to_string())?.len();
-    let disk = rustix::fs::statvfs(&data)?;
+    let exporter = (found == EXPORTED_AGAIN).then(|| exporter_of(found)).transpose();
+    let exporter = exporter.with_context(|| format!("this peer is of format {found}"))?;
+    // A script runs an installed program, which has that beside it.
+    let exporter = exporter.filter(|_| !is_script(&program));
+    let size_of = |file: &PathBuf| {
+        file.metadata().map(|found| found.len()).with_context(|| file.display().to_string())
+    };
+    let size: u64 = exporter.iter().chain([&program]).map(size_of).sum::<Result<_>>()?;
+    let [room, _] = Room::at(&data)?;
     ensure!(
-        disk.f_bavail.saturating_mul(disk.f_frsize) / 2 >= size,
+        room.may_hold(size.saturating_mul(2)),
         "the copy would take over half of the space that is left in {}; free some first",
         data.display()
     );
     let time = Millis::try_from(at.as_millisecond()).ok().filter(|time| *time != AT_ONCE);
     let time = time.context("the time must be after 1970")?;
-    upgrade.stage((&program, time), |copy| {
+    upgrade.stage((&program, time), exporter.as_deref(), |copy| {
         let its = format_of_program(copy).with_context(|| program.display().to_string())?;
         ensure!(
             its == next,
-            "{} is of format {its}, and this peer's format {found} can upgrade only to {next}",
+            "{} is of format {its}, and this peer's format {found} can upgrade only to {next} \
+             while it runs",
             program.display()
         );
         Ok(())
     })?;
     let when = if at <= Timestamp::now() { ", which has passed" } else { "" };
-    let asker = if found == FIRST_TO_STAGE { "harbourline-format-4" } else { "harbourline" };
+    let asker = if found == FIRST_TO_EXPORT { "harbourline-format-4" } else { "harbourline" };
     Ok(format!(
         "Staged format {next} for {at}{when}.\nThe group switches once three members have staged \
          that time. `{asker} status` shows who has."
     ))
+}
+
+fn is_script(program: &Path) -> bool {
+    let mut start = [0; 2];
+    File::open(program).and_then(|mut file| file.read_exact(&mut start)).is_ok() && start == *b"#!"
 }
 
 /// The group goes by the last word that it has ordered, whatever the member's disk says.
@@ -99,13 +113,4 @@ fn await_withdrawal(data: &Path, upgrade: &Upgrade) -> Result<()> {
     }
     ensure!(!upgrade.is_signed(), "too late: the group has upgraded");
     Ok(())
-}
-
-/// Runs it, which also shows that this machine can.
-fn format_of_program(program: &Path) -> Result<Rules> {
-    let output = Command::new(program).arg("--version").output().context("it cannot be run")?;
-    let text = String::from_utf8_lossy(&output.stdout);
-    let rules =
-        text.trim().strip_suffix(')').and_then(|it| it.rsplit_once("rules ")?.1.parse().ok());
-    rules.map(Rules).context("it is not a Harbourline program")
 }

@@ -11,6 +11,8 @@ impl Peer {
         let replica = &self.member.replica;
         if self.broker.seals.wants(self.cx.group(), Rules::NEWEST) && !replica.is_executing() {
             let own = replica.machine().sealing().locks(replica.committee());
+            self.broker.seals.earlier =
+                replica.machine().sealing().earlier_locks(replica.committee());
             own.into_iter().for_each(|signed| self.locks_arrived(self.cx.id, signed));
         }
         self.broker.seals.ask(&mut self.cx);
@@ -19,7 +21,9 @@ impl Peer {
     pub(crate) fn tell_locks(&mut self, to: PeerId, group: GroupId) {
         let (ours, seat) = (self.cx.group(), self.cx.id.seat());
         let is_detour = group != ours && usual_seat(ours, group) != seat;
-        if let Some(signed) = self.broker.seals.locks(group) {
+        let earlier = self.broker.seals.earlier.iter().filter(|_| group == ours);
+        let earlier = earlier.filter(|_| !self.cx.is_mate(to));
+        for signed in Vec::from_iter(self.broker.seals.locks(group).into_iter().chain(earlier)) {
             self.cx.send(to, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
         }
         if self.cx.is_mate(to) && is_detour && self.broker.seals.wants(group, Rules::NEWEST) {

@@ -42,6 +42,8 @@ struct Signing {
 pub struct Upgrader {
     /// The time that its operator has staged.
     staged: Option<Millis>,
+    /// The format that goes on from its export.
+    next: Rules,
     progress: Progress,
     /// Each mate's latest signature, until it is checked.
     heard: [Option<Signature>; SEATS],
@@ -93,6 +95,11 @@ impl Upgrader {
 }
 
 impl Peer {
+    /// Has its export name a later format than the next (V3).
+    pub fn export_for(&mut self, format: Rules) {
+        self.upgrader.next = format;
+    }
+
     /// Sets the time at which this member's operator wants the next format, or withdraws it (V1).
     pub fn stage_upgrade(&mut self, time: Option<Millis>) {
         self.upgrader.staged = time;
@@ -143,7 +150,7 @@ impl Peer {
         let Some(ledger) = ledger.filter(|it| it.upgrade().has_ended()) else { return };
         let export = Export {
             group: self.cx.group(),
-            rules: Rules(Rules::NEWEST.0 + 1),
+            rules: self.upgrader.next.max(Rules(Rules::NEWEST.0 + 1)),
             lineage: replica.committee().lineage().to_vec(),
             height: replica.height(),
             previous: replica.certified_digest(),

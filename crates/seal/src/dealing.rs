@@ -19,9 +19,33 @@ pub struct Dealing {
     /// The seats whose signature has been checked, and those that were good.
     pub has_vouched: [bool; SEATS],
     signatures: Vec<(Seat, Signature)>,
+    /// Those on the same locks that name the rules of an earlier format (V3).
+    earlier: Option<[(Seat, Signature); 2]>,
+}
+
+/// The locks as one format hands them to the next (V3). Its encoding never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dealt {
+    epoch: u32,
+    deals: Vec<(Seat, Deal)>,
+    fixed: [Option<PublicKey>; SEATS],
+    /// Those that name the rules of the format that wrote this.
+    signatures: Option<[(Seat, Signature); 2]>,
+}
+
+impl From<Dealt> for Dealing {
+    /// The members vouch again, which shows clients that the group has upgraded.
+    fn from(Dealt { epoch, deals, fixed, signatures }: Dealt) -> Dealing {
+        Dealing { epoch, deals, fixed, earlier: signatures, ..Dealing::default() }
+    }
 }
 
 impl Dealing {
+    pub fn dealt(&self) -> Dealt {
+        let signatures = self.signatures[..].try_into().ok().or(self.earlier);
+        Dealt { epoch: self.epoch, deals: self.deals.clone(), fixed: self.fixed, signatures }
+    }
+
     pub fn new(epoch: u32) -> Dealing {
         Dealing { epoch, ..Dealing::default() }
     }
@@ -63,6 +87,10 @@ impl Dealing {
 
     pub fn is_done(&self) -> bool {
         self.signatures.len() == 2
+    }
+
+    pub fn signed_earlier(&self, committee: &Committee) -> Option<SignedLocks> {
+        Some(SignedLocks { locks: self.locks(committee)?, signatures: self.earlier? })
     }
 
     pub fn signed(&self, committee: &Committee) -> Option<SignedLocks> {

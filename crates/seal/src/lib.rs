@@ -13,6 +13,7 @@ mod sealer;
 mod sealing;
 
 pub use cipher::decrypt;
+pub use dealing::Dealt;
 pub use keyholder::Keyholder;
 pub use opening::Opening;
 pub use sealer::Sealer;

@@ -1,7 +1,7 @@
 //! The ledger's side: keeps the locks, opens a commit's seals, and puts its inputs in order (J4).
 
 use crate::cipher;
-use crate::dealing::Dealing;
+use crate::dealing::{Dealing, Dealt};
 use harbourline_flow::{crew, warm};
 use harbourline_types::{
     Committee, Digest, Input, Seal, SealForm, Seat, SignedLocks, SignedRequest, SignedSeal,
@@ -50,6 +50,19 @@ impl Sealing {
     /// The locks of `committee`'s epoch, once two members have vouched for them.
     pub fn locks(&self, committee: &Committee) -> Option<SignedLocks> {
         self.dealing.signed(committee).filter(|signed| signed.locks.epoch == committee.epoch())
+    }
+
+    /// The same locks, as they were vouched for before the last upgrade (V3).
+    pub fn earlier_locks(&self, committee: &Committee) -> Option<SignedLocks> {
+        self.dealing.signed_earlier(committee).filter(|it| it.locks.epoch == committee.epoch())
+    }
+
+    pub fn go_on_from(&mut self, dealt: Dealt) {
+        self.dealing = dealt.into();
+    }
+
+    pub fn dealt(&self) -> Dealt {
+        self.dealing.dealt()
     }
 
     /// Takes a commit's inputs, with the keys of its seals last, and gives those that run: other

@@ -31,6 +31,7 @@ mod index;
 mod log;
 mod memory;
 mod priority;
+mod room;
 mod store;
 mod unread;
 mod upgrade;
@@ -42,6 +43,7 @@ pub use history::{Archive, History, HistoryReader, Inspector, IsGenuine, Lookup}
 pub use index::Index;
 pub use memory::MemoryDisk;
 pub use priority::Background;
+pub use room::Room;
 pub use store::{Options, Store};
 pub use upgrade::Upgrade;
 

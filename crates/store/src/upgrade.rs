@@ -1,13 +1,15 @@
-//! The files with which a data directory passes to the next format (V5).
+//! The files with which a data directory passes to a later format (V5).
 //!
-//! They lie in `upgrade/N/`, where N is that format. Two releases read them, so their names last.
+//! They lie in `upgrade/N/`, where N is that format. Later releases read them, so their names last.
 //!
 //! | Path | Holds |
 //! |---|---|
 //! | `program` | The staged program. |
+//! | `harbourline-format-6` | Beside it, the program that exports a directory of format 6. |
 //! | `time` | When to switch, in milliseconds since 1970. It is empty once that is withdrawn. |
 //! | `checkpoints/` | This member's rows, as a checkpoint with no manifest, until format N takes them. |
 //! | `signed` | The group's signed export. From then on the directory is format N's. |
+//! | `whole` | Nothing. It says that release 0.6.0, whose rows lack the panel, did not write `signed`. |
 //! | `before/` | The last format's log and checkpoints, until format N has a checkpoint of its own. |
 
 use crate::checkpoint::{self, Checkpoints};
@@ -24,23 +26,32 @@ use std::path::{Path, PathBuf};
 const PROGRAM: &str = "program";
 const TIME: &str = "time";
 const SIGNED: &str = "signed";
+const WHOLE: &str = "whole";
 const BEFORE: &str = "before";
 
 /// The upgrade of one data directory to one format.
 #[derive(Clone)]
 pub struct Upgrade {
+    data: PathBuf,
     directory: PathBuf,
     format: Rules,
 }
 
 impl Upgrade {
-    fn to(data: &Path, format: Rules) -> Upgrade {
-        Upgrade { directory: data.join("upgrade").join(format.to_string()), format }
+    pub fn to(data: &Path, format: Rules) -> Upgrade {
+        let directory = data.join("upgrade").join(format.to_string());
+        Upgrade { data: data.into(), directory, format }
     }
 
-    /// The upgrade to the format that follows `format`.
+    /// The upgrade that a directory of `format` has been signed over to, or else the one to the latest
+    /// format that has a folder here, or else the one to the next. So an export's format never goes down.
     pub fn after(data: &Path, format: Rules) -> Upgrade {
-        Upgrade::to(data, Rules(format.0.saturating_add(1)))
+        let folders = fs::read_dir(data.join("upgrade")).into_iter().flatten().flatten();
+        let named = folders.filter_map(|folder| folder.file_name().to_str()?.parse().ok());
+        let later = named.map(Rules).filter(|named| *named > format);
+        let upgrades = later.map(|later| Upgrade::to(data, later));
+        let chosen = upgrades.max_by_key(|upgrade| (upgrade.is_signed(), upgrade.format));
+        chosen.unwrap_or_else(|| Upgrade::to(data, Rules(format.0.saturating_add(1))))
     }
 
     /// The upgrade to this program's format.
@@ -60,13 +71,33 @@ impl Upgrade {
         fs::read_to_string(self.directory.join(TIME)).ok()?.trim().parse().ok()
     }
 
-    /// Copies `program` here, and keeps the copy only if `check` accepts it.
+    /// Has the directory's own program export for this upgrade's format, unless a later one is named.
+    pub fn name(&self) -> Result<()> {
+        files::make_directory(&self.directory)
+    }
+
+    /// Copies `program` here, and keeps the copy only if `check` accepts it. The `exporter` that it needs
+    /// comes first.
     pub fn stage<E: From<crate::StoreError>>(
         &self,
         (program, time): (&Path, Millis),
+        exporter: Option<&Path>,
         check: impl FnOnce(&Path) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
-        files::make_directory(&self.directory)?;
+        self.name()?;
+        if let Some((exporter, name)) = exporter.zip(exporter.and_then(Path::file_name)) {
+            self.keep_copy::<E>(exporter, &self.directory.join(name), |_| Ok(()))?;
+        }
+        self.keep_copy(program, &self.program(), check)?;
+        Ok(files::replace(&self.directory.join(TIME), [Ok(format!("{time}\n"))])?)
+    }
+
+    fn keep_copy<E: From<crate::StoreError>>(
+        &self,
+        program: &Path,
+        to: &Path,
+        check: impl FnOnce(&Path) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
         let copy = self.directory.join("unchecked");
         let copy_and_check = || {
             let mut source = File::open(program).at(program)?;
@@ -79,8 +110,7 @@ impl Upgrade {
             check(&copy)
         };
         copy_and_check().inspect_err(|_| drop(fs::remove_file(&copy)))?;
-        files::rename(&copy, &self.program())?;
-        Ok(files::replace(&self.directory.join(TIME), [Ok(format!("{time}\n"))])?)
+        Ok(files::rename(&copy, to)?)
     }
 
     /// The program stays, since the group may have begun without this member's word.
@@ -102,15 +132,19 @@ impl Upgrade {
         saved.save(&SavedCheckpoint { id, manifest, chunks, log_from: 0 })
     }
 
-    /// Whether the directory belongs to the next program.
+    /// Whether the directory belongs to the next program. What release 0.6.0 has signed over is
+    /// exported again, from the log that it has left.
     pub fn is_signed(&self) -> bool {
+        let may_lack_panel = self.format > Rules(6) && self.data.join("format-6").exists();
         self.directory.join(SIGNED).exists()
+            && (!may_lack_panel || self.directory.join(WHOLE).exists())
     }
 
     /// `export` is empty if the member has only its mates' word that they have upgraded.
     pub fn sign_over(&self, export: &[u8]) -> Result<()> {
         files::make_directory(&self.directory)?;
-        files::replace(&self.directory.join(SIGNED), [Ok(export)])
+        files::replace(&self.directory.join(SIGNED), [Ok(export)])?;
+        files::replace(&self.directory.join(WHOLE), [Ok("")])
     }
 
     pub(crate) fn signed_export(&self) -> Result<Option<Bytes>> {
@@ -141,7 +175,7 @@ impl Upgrade {
     }
 
     /// Deletes the earlier formats' files, if checkpoint `id` is one that this format has made.
-    /// A format that was only passed through has made none.
+    /// A format that an earlier release only passed through has made none.
     pub(crate) fn tidy(&self, id: u64) -> Result<()> {
         for format in (1..=self.format.0).filter(|_| id > Export::checkpoint_for(self.format)) {
             let before = self.directory.with_file_name(format.to_string()).join(BEFORE);

@@ -240,6 +240,13 @@ pub struct Space {
     pub archive_is_full: bool,
 }
 
+impl Space {
+    /// `None` if the file system reports no size.
+    pub fn bytes_left(&self) -> Option<u64> {
+        (self.free_bytes > 0 || self.reserve_bytes > 0).then_some(self.free_bytes)
+    }
+}
+
 /// What a disk has of its group's history.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holdings {

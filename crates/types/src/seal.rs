@@ -181,7 +181,7 @@ impl Locks {
         self.message_under(network, Rules::NEWEST)
     }
 
-    /// Each format deals its own, within one epoch. Format 5 did not name its rules.
+    /// The members of each format vouch anew, so this shows a group's rules. Format 5 did not name them.
     fn message_under(&self, network: &NetworkId, rules: Rules) -> Vec<u8> {
         match rules {
             Rules(..=5) => Domain::Locks.message(network, self),

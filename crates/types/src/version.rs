@@ -9,12 +9,13 @@ const FORMAT: u8 = if cfg!(feature = "next-format") { 8 } else { 7 };
 /// The version of the messages, which peers and clients must share. Formats 5 to 7 have the same, so
 /// what passes between groups or to clients may only gain variants. Mates must also share their rules.
 pub const WIRE: u16 = 5;
-/// The layout of a data directory. An older one is left to the program of the format before (V5).
+/// The layout of a data directory. An older one is left to its own format's program (V5).
 pub const DISK: u16 = FORMAT as u16;
 
 /// This build's release and versions, as `--version` shows them. Earlier programs read the last.
+/// Release 0.6.0 cannot, and so does not stage this program without the one that it needs (V5).
 pub fn summary() -> String {
-    format!("{} (wire {WIRE}, disk {DISK}, rules {})", env!("CARGO_PKG_VERSION"), Rules::NEWEST)
+    format!("{} (wire {WIRE}, format {FORMAT})", env!("CARGO_PKG_VERSION"))
 }
 
 /// The version of the rules by which a group orders its inputs and applies them (V1).

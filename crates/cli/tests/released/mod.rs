@@ -1,5 +1,6 @@
 //! Today's peers open the networks that earlier programs stored, trade on, and pass the audit.
-//! `make` says what happened in each.
+//! `make` says what happened in each. All but the last release's start from where `export` has left them.
+//! The ignored tests need older formats' programs, and `scripts/check-previous` runs them.
 
 use crate::*;
 use harbourline_store::format_of;
@@ -16,17 +17,18 @@ struct Stored {
     _turn: UdpSocket,
 }
 
-/// Puts the earlier formats' programs beside those under test, and gives the last. Only the first call takes long.
-pub fn build_previous() -> PathBuf {
-    build("build-previous")
+/// Puts an earlier release's program beside those under test, as `scripts/build-previous` names it.
+/// Only the first call takes long.
+pub fn build_previous(which: &str) -> PathBuf {
+    build("build-previous", &[which])
 }
 
 /// Runs a script that builds a program as those under test were built, and gives that program.
-pub fn build(script: &str) -> PathBuf {
+pub fn build(script: &str, arguments: &[&str]) -> PathBuf {
     let (out, root) = (Path::new(BINARY).parent().unwrap(), env!("CARGO_MANIFEST_DIR"));
     let profile = out.file_name().unwrap().to_str().unwrap().replace("debug", "dev");
     let mut script = Command::new(format!("{root}/../../scripts/{script}"));
-    script.env("PROFILE", profile).env("CARGO_TARGET_DIR", out.parent().unwrap());
+    script.args(arguments).env("PROFILE", profile).env("CARGO_TARGET_DIR", out.parent().unwrap());
     let output = script.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().lines().last().unwrap().into()
@@ -40,7 +42,6 @@ fn confined(name: &str) -> String {
 
 impl Stored {
     fn unpack(commit: &str, port: u16) -> Stored {
-        build_previous();
         let turn = eventually("another run to end", || UdpSocket::bind(("127.0.0.1", port)).ok());
         let root = tempfile::tempdir().unwrap();
         let archive = format!("{}/tests/released/{commit}.tar.xz", env!("CARGO_MANIFEST_DIR"));
@@ -54,10 +55,29 @@ impl Stored {
     }
 
     fn start(commit: &str, port: u16) -> Stored {
-        let mut stored = Stored::unpack(commit, port);
+        let mut stored = Stored::unpack(&format!("exported/{commit}"), port);
         stored.launch("");
         stored.await_all();
         stored
+    }
+
+    /// As it was stored, with its `format`'s program at hand.
+    fn unpack_original((commit, format): (&str, u8), port: u16) -> Stored {
+        build_previous(&format.to_string());
+        Stored { has_tape: true, ..Stored::unpack(commit, port) }
+    }
+
+    /// Kills and starts all peers until they have the newest format, with `is_due` saying when.
+    fn launch_through_crashes(&mut self, is_due: impl Fn(&Path) -> bool) {
+        self.launch("");
+        let folder = format!("EUR-0/data/upgrade/{}", Rules::NEWEST);
+        eventually("a step of the upgrade", || is_due(&self.network.path(&folder)).then_some(()));
+        self.crash();
+        self.launch("");
+        self.await_format("", Rules::NEWEST.0);
+        self.crash();
+        self.launch("");
+        self.await_all();
     }
 
     /// Starts the peers whose names start so.
@@ -198,20 +218,55 @@ fn what_format_4_stored_opens_whole_and_trading_goes_on() {
 }
 
 #[test]
+fn what_e491091_stored_opens_whole_and_trading_goes_on() {
+    trade_on_with_three_assets(Stored { has_tape: true, ..Stored::start("e491091", 17606) });
+}
+
+#[test]
+#[ignore = "needs older formats' programs"]
 fn what_e491091_stored_opens_whole_through_crashes_and_trading_goes_on() {
-    let mut stored = Stored { has_tape: true, ..Stored::unpack("e491091", 17606) };
+    let mut stored = Stored::unpack_original(("e491091", 4), 17606);
     stored.launch("");
     eventually("a drain", || {
         let status = stored.network.run("status --local --config EUR-0/node.toml").ok()?;
         (status.contains("\"draining\"") || !status.contains("\"disk\": 4")).then_some(())
     });
-    for format in [5, 5, 6, 7, 7] {
-        stored.crash();
-        stored.launch("");
-        stored.await_format("", format);
-    }
-    stored.await_all();
+    stored.crash();
+    stored.launch_through_crashes(|upgrade| upgrade.join("signed").exists());
     trade_on_with_three_assets(stored);
+}
+
+#[test]
+#[ignore = "needs older formats' programs"]
+fn each_releases_disks_need_only_their_own_formats_program() {
+    let (tape, no_tape): (fn(_), fn(_)) = (trade_on_with_three_assets, |stored| {
+        trade_on_with_three_assets(Stored { has_tape: false, ..stored })
+    });
+    let first: fn(_) = |stored| {
+        let stored = Stored { has_tape: false, ..stored };
+        stored.trade_on();
+        stored.stop_and_audit(11);
+    };
+    for (release, port, trade_on) in [
+        (("bc3b83e", 4), 17406, first),
+        (("b46d470", 4), 17407, no_tape),
+        (("dd38be1", 4), 17409, tape),
+        (("e491091", 4), 17606, tape),
+        (("d29a487", 5), 17609, trade_on_with_a_joined_asset),
+    ] {
+        let mut stored = Stored::unpack_original(release, port);
+        stored.launch("");
+        stored.await_all();
+        for name in &stored.peers {
+            let log = stored.saved(&format!("{name}/log"));
+            let older = log.matches("harbourline-format-").count();
+            assert!(
+                older == 1 && log.contains(&format!("harbourline-format-{}", release.1)),
+                "{log}"
+            );
+        }
+        trade_on(stored);
+    }
 }
 
 #[test]
@@ -226,7 +281,17 @@ fn what_d29a487_stored_opens_whole_with_its_joined_asset_and_halted_market() {
 
 #[test]
 fn what_05e49989_stored_opens_whole_with_its_joined_asset_and_halted_market() {
-    trade_on_with_a_joined_asset(Stored { has_tape: true, ..Stored::start("05e49989", 17618) });
+    let mut stored = Stored::unpack_original(("05e49989", 6), 17618);
+    stored.launch("");
+    stored.await_all();
+    trade_on_with_a_joined_asset(stored);
+}
+
+#[test]
+fn what_05e49989_stored_opens_whole_through_crashes() {
+    let mut stored = Stored::unpack_original(("05e49989", 6), 17618);
+    stored.launch_through_crashes(|upgrade| upgrade.join("signed").exists());
+    trade_on_with_a_joined_asset(stored);
 }
 
 fn trade_on_with_a_joined_asset(stored: Stored) {
@@ -248,8 +313,9 @@ fn trade_on_with_a_joined_asset(stored: Stored) {
 
 /// BTC finds no other clock on its wire, and is Ready for a fill that EUR's members may have answered.
 #[test]
+#[ignore = "needs older formats' programs"]
 fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill() {
-    let mut stored = Stored::unpack("b46d470", 17407);
+    let mut stored = Stored { has_tape: false, ..Stored::unpack_original(("b46d470", 4), 17407) };
     for asset in ["EUR", "GOLD"] {
         stored.launch(asset);
     }
@@ -261,8 +327,18 @@ fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill(
 
 #[test]
 fn a_damaged_label_and_a_config_with_later_settings_bar_no_upgrade() {
-    for (commit, port) in [("e491091", 17606), ("d29a487", 17609)] {
-        let mut stored = Stored { has_tape: true, ..Stored::unpack(commit, port) };
+    open_with_a_damaged_label(&[(("05e49989", 6), 17618)]);
+}
+
+#[test]
+#[ignore = "needs older formats' programs"]
+fn a_damaged_label_and_a_config_with_later_settings_bar_no_upgrade_of_older_disks() {
+    open_with_a_damaged_label(&[(("e491091", 4), 17606), (("d29a487", 5), 17609)]);
+}
+
+fn open_with_a_damaged_label(releases: &[((&str, u8), u16)]) {
+    for (release, port) in releases {
+        let mut stored = Stored::unpack_original(*release, *port);
         let label = stored.saved("BTC-1/data/identity").replace("network", "metwork");
         fs::write(stored.network.path("BTC-1/data/identity"), label).unwrap();
         fs::remove_file(stored.network.path("EUR-1/node.toml")).unwrap();
@@ -275,8 +351,9 @@ fn a_damaged_label_and_a_config_with_later_settings_bar_no_upgrade() {
 }
 
 #[test]
+#[ignore = "needs older formats' programs"]
 fn a_backup_of_format_1_that_is_restored_without_its_times_is_doubted() {
-    let mut stored = Stored::unpack("bc3b83e", 17406);
+    let mut stored = Stored::unpack_original(("bc3b83e", 4), 17406);
     let restore = "cd BTC-1 && mv data backup && cp -r backup data";
     let mut shell = Command::new("sh");
     assert!(
@@ -315,7 +392,7 @@ fn without_the_previous_program_a_node_changes_nothing_and_says_what_to_run() {
     let refusal = output_of(node.args(["--config", "BTC-0/node.toml"]));
     let text = String::from_utf8(refusal.stderr).unwrap();
     assert!(
-        text.contains("harbourline-format-6") && text.contains("scripts/build-previous"),
+        text.contains("harbourline-format-4") && text.contains("scripts/build-previous 4"),
         "{text}"
     );
     assert!(refusal.status.code() == Some(1) && files() == before);

@@ -4,31 +4,19 @@ use super::rig::{Programs, Rig, everyone, members};
 use crate::*;
 use harbourline_node::Config;
 
-/// Format 4 to 5, the last format to this one, and this one to the next.
-fn each_upgrade() -> [Programs; 3] {
-    let last = Programs::from_the_last_format();
-    let (old, new) =
-        [4, 5].map(|it| last.old.with_file_name(format!("harbourline-format-{it}"))).into();
-    [Programs { old, new, format: 5 }, last, Programs::to_the_next_format()]
+fn each_upgrade() -> [Programs; 2] {
+    [Programs::from_the_last_format(), Programs::to_the_next_format()]
 }
 
 /// Installs the new program with the old one beside it, and gives the new.
 fn install(rig: &Rig) -> PathBuf {
-    let Programs { old, new, format } = &rig.programs;
-    let beside = rig.network.path(&format!("harbourline-format-{}", format - 1));
-    std::os::unix::fs::symlink(old, beside).unwrap();
+    let Programs { new, exporter, formats, .. } = &rig.programs;
+    let beside = rig.network.path(&format!("harbourline-format-{}", formats[0]));
+    std::os::unix::fs::symlink(exporter, beside).unwrap();
     // A file that this process has just written could be busy, since its other threads fork.
     let installed = rig.network.path("harbourline");
     assert!(Command::new("cp").args([new, &installed]).status().unwrap().success());
     installed
-}
-
-#[test]
-fn status_names_the_program_that_can_ask_a_group_of_format_4() {
-    let [programs, ..] = each_upgrade();
-    let said = Rig::start(programs, 17925).network.run("status").unwrap_err();
-    assert!(said.contains("it may be working; run `harbourline-format-4 status`"), "{said}");
-    assert!(!said.contains("fewer than 3 members"), "{said}");
 }
 
 #[test]
@@ -137,17 +125,34 @@ fn a_withdrawal_holds_though_the_service_already_starts_the_new_program() {
 fn a_copy_of_a_running_members_directory_of_the_last_format_waits_for_it() {
     let mut rig = Rig::start(Programs::from_the_last_format(), 17872);
     let installed = install(&rig);
-    let network = &mut rig.network;
+    copy_the_first_member(&rig.network);
+    rig.start_with(&installed, "moved");
+    let log = || fs::read_to_string(rig.network.path("moved/log")).unwrap();
+    eventually("it to find the first", || log().find("a peer with this key runs there"));
+    assert!(!log().contains("handing over"));
+}
+
+#[test]
+fn a_peer_that_is_process_1_obeys_a_stop_while_it_waits_at_its_start() {
+    let mut network = Network::found(17622);
+    network.start_all();
+    copy_the_first_member(&network);
+    network.start("moved", "within='unshare --map-root-user --pid --kill-child'");
+    let log = || fs::read_to_string(network.path("moved/log")).unwrap();
+    eventually("it to find the first", || log().find("a peer with this key runs there"));
+    let outer = network.running.last().unwrap().1.id();
+    network.shell(&format!("kill -TERM $(cat /proc/{outer}/task/{outer}/children)"));
+    assert_eq!(network.await_end("moved").0, Some(0));
+}
+
+/// Into the folder `moved`, with another address to listen on.
+fn copy_the_first_member(network: &Network) {
     fs::create_dir_all(network.path("moved/data")).unwrap();
     fs::copy(network.path("BTC-0/data/identity"), network.path("moved/data/identity")).unwrap();
     let listen = network.address("BTC-0").replace(".1:", ".111:").parse().ok();
     let config = Config::load(&network.path("BTC-0/node.toml")).unwrap();
     let config = Config { listen, data_dir: network.path("moved/data"), ..config };
     config.save(&network.path("moved/node.toml")).unwrap();
-    rig.start_with(&installed, "moved");
-    let log = || fs::read_to_string(rig.network.path("moved/log")).unwrap();
-    eventually("it to find the first", || log().find("a peer with this key runs there"));
-    assert!(!log().contains("handing over"));
 }
 
 #[test]
@@ -161,21 +166,6 @@ fn a_member_that_has_withdrawn_follows_a_group_that_upgraded_while_it_was_down()
     rig.await_ready(&rig.programs.new, [3, 4, 4, 4]);
     rig.start_old("BTC-1");
     rig.await_ready(&rig.programs.new, [4; 4]);
-}
-
-#[test]
-fn a_member_of_format_4_follows_a_group_that_is_two_formats_ahead() {
-    let [programs, last, _] = each_upgrade();
-    let mut rig = Rig::start(programs, 17612);
-    rig.kill(&everyone());
-    rig.programs = last;
-    for (names, ready) in [(&everyone()[1..], 3), (&everyone()[..1], 4)] {
-        names.iter().for_each(|name| rig.start_with(BINARY.as_ref(), name));
-        rig.await_ready(&rig.programs.new, [ready, 4, 4, 4]);
-    }
-    rig.newer("buy BTC/EUR 0.001 60000 --tif fok --key buyer");
-    rig.newer("balances --key maker");
-    rig.stop_and_audit(1);
 }
 
 /// A peer waits half a second for a stream's reader to hang up, after its last look at its signals.
@@ -200,25 +190,6 @@ fn a_stop_that_comes_just_before_the_switch_is_obeyed() {
 }
 
 #[test]
-#[should_panic(expected = "a withdrawal names no payer")]
-fn known_issue_withdrawals_that_format_4_pooled_name_no_payer() {
-    let [programs, last, _] = each_upgrade();
-    let mut rig = Rig::start(programs, 17617);
-    let withdraw = || (0..65).for_each(|_| _ = rig.old("withdraw BTC 0.00000001 --key buyer"));
-    std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(withdraw)));
-    rig.kill(&everyone());
-    rig.programs = last;
-    everyone().iter().for_each(|name| rig.start_with(BINARY.as_ref(), name));
-    rig.await_ready(&rig.programs.new, [4; 4]);
-    rig.newer("statement issuer.csv --asset BTC --key issuer");
-    let payer = rig.newer("key show --key buyer").trim().to_lowercase();
-    let rows = fs::read_to_string(rig.network.path("issuer.csv")).unwrap().to_lowercase();
-    let named = rows.lines().filter(|row| row.contains(&payer)).count();
-    assert!(named >= 256, "{named}");
-    assert!(named >= 260, "a withdrawal names no payer");
-}
-
-#[test]
 fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
     let mut rig = Rig::start(Programs::from_the_last_format(), 17746);
     let (installed, btc) = (install(&rig), members("BTC"));
@@ -232,21 +203,13 @@ fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
     rig.await_ready(&rig.programs.new, [4; 4]);
 }
 
-/// journal/bugs/upgrade-leaves-old-locks-in-use.md
 #[test]
-fn what_the_last_format_seals_for_an_upgraded_group_runs() {
-    let mut rig = Rig::start(Programs::from_the_last_format(), 17748);
-    // A group may by chance deal the same locks again, but none that an absent member had proposed.
-    for asset in ["BTC", "EUR", "GOLD"] {
-        rig.kill(&members(asset)[..1]);
-        rig.stage(&members(asset)[1..], 0);
-        eventually("it to upgrade", || rig.has_upgraded(&members(asset)[1]).then_some(()));
-    }
-    let payee = rig.old("key show --key buyer");
-    for asset in ["BTC", "EUR", "GOLD"] {
-        let pay = format!("transfer {asset} 1 {} --key maker --broker WITNESS/0", payee.trim());
-        let run = |flag| super::rig::run(&rig.programs.old, rig.root(), &format!("{pay}{flag}"));
-        eventually("a plain payment to run", || run("").ok());
-        run(" --seal").expect("its seal is never opened");
-    }
+fn a_copy_of_the_last_release_is_not_taken_for_its_exporter() {
+    let programs = Programs::from_the_last_format();
+    let mut rig = Rig::start(Programs { exporter: programs.old.clone(), ..programs }, 17623);
+    let installed = install(&rig);
+    rig.kill(&["BTC-0".to_owned()]);
+    rig.start_with(&installed, "BTC-0");
+    let (code, log) = rig.network.await_end("BTC-0");
+    assert!(code == Some(1) && log.contains("is another program"), "{log}");
 }

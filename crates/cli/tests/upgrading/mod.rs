@@ -3,6 +3,7 @@
 
 mod load;
 mod mishaps;
+mod older;
 mod rig;
 mod staggered;
 
@@ -25,6 +26,12 @@ fn the_next_format_takes_over_with_members_away_and_a_group_cut_off() {
 #[test]
 fn this_format_takes_over_through_a_power_cut_at_each_step() {
     upgrade_through_power_cuts(Rig::start(Programs::from_the_last_format(), 17603));
+}
+
+/// The release's export is made again, by a program that has its own steps (V5).
+#[test]
+fn this_format_takes_over_through_a_power_cut_at_each_step_of_its_exporter() {
+    upgrade_through_power_cuts(Rig::start(Programs::from_format(6), 17619));
 }
 
 #[test]
@@ -143,6 +150,7 @@ fn upgrade_through_power_cuts(mut rig: Rig) {
     eur.sort_by_key(|name| !has_signed(&rig, name));
     for name in eur[1..].iter().filter(|name| has_signed(&rig, name)) {
         fs::remove_file(rig.file(name, "signed")).unwrap();
+        _ = fs::remove_file(rig.file(name, "whole"));
     }
     eur[..3].iter().for_each(|name| rig.start_old(name));
     as_soon_as("GOLD to sign", || gold.iter().any(|it| rig.file(it, "signed").exists()));
@@ -188,4 +196,32 @@ fn only_a_program_of_the_next_format_can_be_staged() {
         assert!(error.contains(words), "{error}");
     }
     assert_eq!(network.path("BTC-0/data/upgrade/8").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_program_can_be_staged_on_a_file_system_that_reports_no_size() {
+    let network = Network::found(17620);
+    let script = format!(
+        "mkdir -p BTC-0/data && mount -t tmpfs -o size=0 none BTC-0/data && touch BTC-0/data/format-7 && \
+         {BINARY} member upgrade --program /bin/true --at 2030-01-31T02:00:00Z --config BTC-0/node.toml"
+    );
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", &script]).current_dir(&network.root);
+    let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(error.contains("not a Harbourline program"), "it was not even copied: {error}");
+}
+
+#[test]
+fn the_last_release_switches_by_copies_alone_and_cannot_stage_half_of_them() {
+    let rig = Rig::start(Programs::from_the_last_format(), 17621);
+    let stage = |name: &str| {
+        format!(
+            "member upgrade --program {BINARY} --at 2020-01-01T00:00:00Z --config {name}/node.toml"
+        )
+    };
+    assert!(run(&rig.programs.old, rig.root(), &stage("BTC-0")).is_err());
+    members("BTC")[..3].iter().for_each(|name| _ = rig.newer(&stage(name)));
+    eventually("BTC to upgrade", || rig.has_upgraded("BTC-0").then_some(()));
+    let balances = rig.newer("balances --asset BTC --key maker");
+    assert!(balances.contains("50.00000000"), "{balances}");
 }

@@ -25,22 +25,31 @@ size_step = "1"
 price_step = "1"
 "#;
 
-/// Two programs whose formats follow each other.
+/// Two programs, of which the new can take over from the old.
 #[derive(Clone)]
 pub struct Programs {
     pub old: PathBuf,
     pub new: PathBuf,
-    /// The new one's.
-    pub format: u8,
+    /// What the new one runs on a directory of the old one's format.
+    pub exporter: PathBuf,
+    /// The old one's and the new one's.
+    pub formats: [u8; 2],
 }
 
 impl Programs {
+    /// From the last release, just as it was.
     pub fn from_the_last_format() -> Programs {
-        Programs { old: released::build_previous(), new: BINARY.into(), format: 7 }
+        Programs { old: released::build_previous("released"), ..Programs::from_format(6) }
+    }
+
+    pub fn from_format(format: u8) -> Programs {
+        let old = released::build_previous(&format.to_string());
+        Programs { exporter: old.clone(), old, new: BINARY.into(), formats: [format, 7] }
     }
 
     pub fn to_the_next_format() -> Programs {
-        Programs { old: BINARY.into(), new: released::build("build-next-format"), format: 8 }
+        let new = released::build("build-next-format", &[]);
+        Programs { old: BINARY.into(), new, exporter: BINARY.into(), formats: [7, 8] }
     }
 }
 
@@ -148,7 +157,7 @@ impl Rig {
 
     /// Waits until each group has so many members that are ready, and of the program's format.
     pub fn await_ready(&self, program: &Path, ready: [usize; 4]) {
-        let format = self.programs.format - u8::from(program == self.programs.old);
+        let format = self.programs.formats[usize::from(program == self.programs.new)];
         let are_ready = || {
             let text = run(program, self.root(), "status --json").ok()?;
             let groups: Value = serde_json::from_str(&text).ok()?;
@@ -169,7 +178,7 @@ impl Rig {
     pub fn stage(&self, names: &[String], seconds: i64) {
         let time = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(seconds);
         for name in names {
-            self.old(&format!(
+            self.newer(&format!(
                 "member upgrade --program gate --at {time} --config {name}/node.toml"
             ));
         }
@@ -181,11 +190,11 @@ impl Rig {
 
     /// A file of the member's upgrade.
     pub fn file(&self, name: &str, file: &str) -> PathBuf {
-        self.data(name).join(format!("upgrade/{}/{file}", self.programs.format))
+        self.data(name).join(format!("upgrade/{}/{file}", self.programs.formats[1]))
     }
 
     pub fn has_upgraded(&self, name: &str) -> bool {
-        format_of(&self.data(name)).is_some_and(|format| format.0 == self.programs.format)
+        format_of(&self.data(name)).is_some_and(|format| format.0 == self.programs.formats[1])
     }
 
     /// What a running member says of itself, whichever its program.

@@ -3,8 +3,11 @@
 use super::rig::{Programs, Rig, members, run};
 use crate::*;
 use harbourline_client::{Client, Config, Error, Trader};
+use harbourline_link::blocking::Session;
 use harbourline_node::admin::{Fault, Filter};
-use harbourline_types::{Order, PeerId, Reason, Side, TimeInForce};
+use harbourline_types::{
+    BrokerMessage, ClientMessage, Locks, Order, PeerId, Reason, Side, TimeInForce, codec,
+};
 
 #[test]
 fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
@@ -40,7 +43,7 @@ fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
         });
     }
 
-    // Two groups of four are no panel, so they open no fill, but serve all else.
+    // The early groups trade with each other, and serve both formats' clients.
     for broker in ["GOLD/0", "EUR/0"] {
         fs::remove_file(rig.network.path("genesis.roster.json")).unwrap();
         let bid = rig
@@ -48,8 +51,6 @@ fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
             .json(&format!("buy BTC/EUR 0.001 100 --key buyer --broker {broker} --json"));
         rig.old(&format!("cancel {} --key buyer", bid["id"].as_str().unwrap()));
     }
-    rig.network.fails("buy BTC/EUR 0.001 60000 --tif fok --key buyer --json", "group_unreachable");
-    rig.stage(&members("WITNESS"), 0);
     eventually("the early groups to trade", || {
         let answer = runtime.block_on(client.place(&trader, Order::new(limit, TimeInForce::Fok)));
         let is_early =
@@ -66,9 +67,85 @@ fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
         rig.network.fails(&format!("{order} --tif fok --key buyer --json"), "group_unreachable");
     }
 
-    rig.stage(&members("GOLD"), 0);
+    rig.stage(&[members("GOLD"), members("WITNESS")].concat(), 0);
     rig.await_ready(&rig.programs.new, [4; 4]);
     rig.newer("sell GOLD/EUR 1 10 --tif fok --key buyer --broker EUR/0");
     rig.newer("balances --key maker");
     rig.stop_and_audit(5);
+}
+
+#[test]
+fn the_groups_that_have_upgraded_are_the_panel_of_those_that_have_not() {
+    let rig = Rig::start(Programs::from_the_last_format(), 17626);
+    let early = [members("BTC"), members("WITNESS")].concat();
+    rig.stage(&early, 0);
+    early.iter().for_each(|name| await_work(&rig, name));
+
+    // GOLD hears nothing more, and EUR has a fill with it that only the panel can end.
+    let open_fills = || rig.status("EUR-0").map(|status| status["open_fills"].clone());
+    let gold = Vec::from_iter((8..12).map(PeerId));
+    rig.inject(&members("EUR"), Fault::Filter(Filter { mute_to: gold, ..Filter::default() }));
+    std::thread::scope(|scope| {
+        let order = "buy GOLD/EUR 1 20 --tif ioc --key buyer --broker EUR/0 --timeout 5s";
+        scope.spawn(|| run(&rig.programs.old, rig.root(), order));
+        eventually("a fill to open", || open_fills().filter(|open| *open == 1));
+        let others = (0..16).filter(|peer| peer / 4 != 2).map(PeerId).collect();
+        rig.inject(
+            &members("GOLD"),
+            Fault::Filter(Filter { deaf_to: others, ..Filter::default() }),
+        );
+        let opened = Instant::now();
+        eventually("the panel to end it", || open_fills().filter(|open| *open == 0));
+        assert!(opened.elapsed() < Duration::from_secs(10));
+    });
+}
+
+#[test]
+fn a_broker_of_the_last_format_has_the_locks_that_an_upgraded_group_opens() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17748);
+    let all_locks = |rig: &Rig, name: &str| {
+        eventually("a broker to have all locks", || {
+            locks_at(rig, name).filter(|all| all.len() == 4)
+        })
+    };
+    let before = all_locks(&rig, "WITNESS-0");
+    // A group may by chance deal the same locks again, but none that an absent member had proposed.
+    for asset in ["BTC", "EUR", "GOLD"] {
+        rig.kill(&members(asset)[..1]);
+        rig.stage(&members(asset)[1..], 0);
+        await_work(&rig, &members(asset)[1]);
+    }
+    assert_eq!(all_locks(&rig, "BTC-1"), before);
+    rig.kill(&members("WITNESS"));
+    members("WITNESS").iter().for_each(|name| rig.start_old(name));
+    assert_eq!(all_locks(&rig, "WITNESS-0"), before);
+    let payee = rig.old("key show --key buyer");
+    for asset in ["BTC", "EUR", "GOLD"] {
+        rig.old(&format!(
+            "transfer {asset} 1 {} --key maker --broker WITNESS/0 --seal",
+            payee.trim()
+        ));
+    }
+}
+
+fn await_work(rig: &Rig, name: &str) {
+    eventually("a member to work in the new format", || {
+        let status =
+            rig.status(name).filter(|it| it["versions"]["rules"] == rig.programs.formats[1])?;
+        (status["working"] == true).then_some(())
+    });
+}
+
+/// Those that the member `name` would seal with.
+fn locks_at(rig: &Rig, name: &str) -> Option<Vec<Locks>> {
+    let genesis = harbourline_node::load_genesis(&rig.network.path("genesis.json")).unwrap();
+    let mut session = Session::open(&rig.network.address(name), genesis.id(), PATIENCE).ok()?;
+    session.send(&codec::encode(&[ClientMessage::Locks][..])).ok()?;
+    loop {
+        for message in codec::decode::<Vec<BrokerMessage>>(&session.receive().ok()?).ok()? {
+            if let BrokerMessage::Locks(all) = message {
+                return Some(all.into_iter().map(|signed| signed.locks).collect());
+            }
+        }
+    }
 }

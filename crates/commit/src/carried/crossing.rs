@@ -1,8 +1,11 @@
-//! How a group deals with those that may still run an earlier format, and ends the fills which that
-//! format left undecided, with no panel (V4).
+//! How a group deals with those that may still run an earlier format (V4), and ends the fills which
+//! formats 4 and 5 left undecided, with no panel (V7).
 //!
 //! A group's streams go on. It hails every other, and until it knows that one to have upgraded, it says
-//! only what the format before may hear. Then it gives its notice, an [`Upgraded`]. Whoever had an outcome
+//! only what the format before may hear. Then it gives its notice, an [`Upgraded`].
+//!
+//! Formats 4 and 5 exported no cases. So no mark passes to or from a group that may still run one of
+//! them, and a fill of theirs is carried by all its parties, which never appeal it. Whoever had an outcome
 //! has told it before its notice. So once all are in, an agreement commits if some party says that it
 //! has, or if all are Ready. Otherwise no certificate exists, and none can be made.
 
@@ -29,6 +32,8 @@ pub(crate) struct Crossing {
     /// The groups whose streams still bring what they said under an earlier format, each with the last
     /// question that it has answered.
     awaited: BTreeMap<GroupId, Height>,
+    /// Those of them that are known to keep their cases as they upgrade, and know that of this group.
+    judges: BTreeSet<GroupId>,
     /// Those that this group has yet to hail, and to give its notice.
     unhailed: Vec<GroupId>,
     untold: BTreeSet<GroupId>,
@@ -56,10 +61,25 @@ impl Crossing {
         &self.fills
     }
 
-    /// Whether a quorum is known to run this format. Until then nobody could end a new fill whose partner
-    /// fails, since a group forgets its cases as it upgrades.
+    pub fn keep_judge(&mut self, group: GroupId) {
+        self.judges.insert(group);
+    }
+
+    /// Whether `group` may still run an earlier format, so that no fill with it opens.
+    pub fn awaits(&self, group: GroupId) -> bool {
+        self.awaited.contains_key(&group)
+    }
+
+    /// Whether this group and that one answer each other's marks.
+    pub fn shares_panel(&self, group: GroupId) -> bool {
+        !self.awaits(group) || self.judges.contains(&group)
+    }
+
+    /// Whether a quorum would answer this group's marks. Without one, nobody could end a new fill whose
+    /// partner fails.
     pub fn has_panel(&self, genesis: &Genesis) -> bool {
-        let late = self.awaited.keys().filter(|group| genesis.is_founder(**group)).count();
+        let is_late = |group: &&GroupId| genesis.is_founder(**group) && !self.shares_panel(**group);
+        let late = self.awaited.keys().filter(is_late).count();
         late == 0 || late <= Panel::full(genesis).may_be_away()
     }
 
@@ -91,13 +111,15 @@ impl Crossing {
         world.send(to, Message::Upgraded(notice.into()));
     }
 
-    /// Takes the next message of a stream, and gives it back unless it is for an earlier format's fills.
+    /// Takes the next message of a stream. Of an earlier format's, it gives back only those for the panel,
+    /// and for a fill that `is_open` here.
     #[inline]
     pub fn hear(
         &mut self,
         world: &mut impl World,
         origin: Origin<'_>,
         message: Message,
+        is_open: impl Fn(FillId) -> bool,
     ) -> Option<Message> {
         let from = origin.sender();
         match message {
@@ -111,6 +133,12 @@ impl Crossing {
                 return Some(message);
             }
             Message::Fill(id, Step::Open(open)) if id.home == from => refuse(world, id, &open),
+            Message::Panel(_) | Message::Appeals(_) if self.judges.contains(&from) => {
+                return Some(message);
+            }
+            Message::Fill(id, _) | Message::Pair(id, _) | Message::Note(id, _) if is_open(id) => {
+                return Some(message);
+            }
             Message::FreshTop { height, .. } if height > QUESTIONS_FROM => {
                 self.awaited.entry(from).and_modify(|last| *last = height.max(*last));
                 self.advance_all(world);
@@ -137,6 +165,7 @@ impl Crossing {
             self.promised.extend(known.map(|id| (id, from)));
             if notice.is_last {
                 self.awaited.remove(&from);
+                self.judges.remove(&from);
                 world.resume(from);
             }
         }
@@ -202,7 +231,7 @@ impl Crossing {
     }
 }
 
-/// Groups of different formats do not trade. The old one would wait for a panel that may be gone.
+/// Groups of different formats do not trade, so the rules of a market may change between them.
 fn refuse(world: &mut impl World, id: FillId, open: &Open) {
     let markets = open.legs.iter().map(|leg| leg.limit.market);
     for to in participants(world.genesis(), markets).unwrap_or_default() {

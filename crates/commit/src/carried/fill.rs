@@ -1,4 +1,4 @@
-//! What the parties' words mean for one fill that an earlier format left undecided (V4).
+//! What the parties' words mean for one fill that format 4 or 5 left undecided (V7).
 
 use super::{Agreement, CarriedFill, Word};
 use crate::{

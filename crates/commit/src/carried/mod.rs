@@ -1,6 +1,6 @@
-//! The streams and the undecided fills, as one format hands them to the next (V4).
+//! The streams as one format hands them to the next (V4), and the undecided fills of formats 4 and 5 (V7).
 //!
-//! Two releases read these types, so their encoding never changes.
+//! Later releases read these types, so their encoding never changes.
 
 mod crossing;
 mod fill;

@@ -2,7 +2,7 @@
 
 use super::Engine;
 use crate::carried::{CarriedFill, StreamEnds};
-use crate::{fill::Fill, inbox::Inbox, outbox::Outbox};
+use crate::{ProtocolRow, inbox::Inbox, outbox::Outbox};
 use harbourline_types::{GroupId, Message, Millis, Output};
 
 impl Engine {
@@ -45,9 +45,14 @@ impl Engine {
         self.state.links.all().map(carry).filter(is_used).collect()
     }
 
+    /// Those that are left from format 5 or before.
     pub fn fills_to_carry(&self) -> Vec<CarriedFill> {
-        let earlier = self.state.protocol.crossing.fills().values().cloned();
-        earlier.chain(self.state.protocol.fills().map(Fill::carried)).collect()
+        self.state.protocol.crossing.fills().values().cloned().collect()
+    }
+
+    pub fn rows_to_carry(&self) -> Vec<ProtocolRow> {
+        let others = self.verifier.genesis().groups().filter(|group| *group != self.me);
+        self.state.protocol.rows(others)
     }
 
     pub fn carry_last_fill(&mut self, number: u64) {
@@ -71,6 +76,11 @@ impl Engine {
         self.state.protocol.crossing.insert(fill);
     }
 
+    /// `None` if the row makes no sense.
+    pub fn carry_row(&mut self, row: ProtocolRow) -> Option<()> {
+        self.state.protocol.import(self.verifier.genesis(), self.me, row)
+    }
+
     /// Comes once all has been carried over, or as a group starts that joins a running network.
     pub fn begin_crossing(&mut self) {
         let (me, genesis) = (self.me, self.verifier.genesis().clone());
@@ -79,8 +89,10 @@ impl Engine {
 
     /// Opens no fill with `group` until each knows that the other runs this format.
     pub fn meet(&mut self, group: GroupId) {
-        self.state.protocol.crossing.meet(group);
-        self.state.links.with(group).held.get_or_insert_default();
+        let (crossing, link) = (&mut self.state.protocol.crossing, self.state.links.with(group));
+        crossing.meet(group);
+        link.held.get_or_insert_default();
+        link.is_off_panel = !crossing.shares_panel(group);
     }
 
     /// The ledger calls it first in each commit.

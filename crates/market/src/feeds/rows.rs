@@ -1,9 +1,10 @@
 //! Where the feeds stand, as the rows of an upgrade (V3).
 
 use crate::feeds::Feeds;
+use crate::feeds::charts::Charts;
 use crate::feeds::depth::Feed;
 use crate::rows::Row;
-use harbourline_types::GroupId;
+use harbourline_types::{GroupId, Millis};
 
 impl Feeds {
     /// Every change must have been published.
@@ -25,10 +26,12 @@ impl Feeds {
             .chain([Row::NamedUntil { offer: None, time: self.named.floor }])
     }
 
-    pub fn import(&mut self, row: Row) {
+    pub fn import(&mut self, row: Row, now: Millis) {
         match row {
             Row::Feed { market, sequence, last } => {
-                self.markets.insert(market, Feed { sequence, last, ..Feed::default() });
+                // Format 4 kept no charts, so no row of them may follow.
+                let charts = Charts::kept_from(if sequence > 0 { now + 1 } else { 0 });
+                self.markets.insert(market, Feed { sequence, last, charts, ..Feed::default() });
             }
             Row::Charts(market, charts) => self.markets.entry(market).or_default().charts = *charts,
             Row::NamedUntil { offer: Some(offer), time } => {

@@ -156,16 +156,30 @@ impl Exchange {
         }
     }
 
-    /// Rows hold only the digests of what other founders have approved, so after an upgrade each says
-    /// its own again.
-    pub(crate) fn resume_admissions(&mut self, out: &mut Output) {
-        for newcomer in self.cx.listings.admissions.approved.clone() {
-            if !self.cx.listings.admissions.has_given_up(self.cx.group, newcomer.group) {
-                self.speak_for(&newcomer, self.cx.genesis.founders(), out);
-                self.cx.listings.proposed.insert(newcomer.digest(), newcomer);
-            }
+    /// Format 5 kept only the digests of what other founders had approved, and passed over their giving up.
+    /// So each says both again to a founder that has upgraded.
+    pub(crate) fn resume_admissions(&mut self, founder: GroupId, out: &mut Output) {
+        let (own, admissions) = (self.cx.group, &self.cx.listings.admissions);
+        if !self.cx.genesis.is_founder(founder) {
+            return;
+        }
+        let has_given_up = |number: &GroupId| admissions.has_given_up(own, *number);
+        let given_up = Vec::from_iter(admissions.heard.keys().copied().filter(has_given_up));
+        let approved = admissions.approved.iter().filter(|own| !has_given_up(&own.group));
+        for newcomer in Vec::from_iter(approved.cloned()) {
+            self.speak_for(&newcomer, [founder], out);
+            self.cx.listings.proposed.insert(newcomer.digest(), newcomer);
+        }
+        for number in given_up {
+            self.speak_for(&self.nobody(number), [founder], out);
         }
         self.give_up_split_numbers(out);
+    }
+
+    /// What this group speaks for to give `number` up.
+    fn nobody(&self, number: GroupId) -> Newcomer {
+        let asset = Asset { symbol: String::new(), ..self.cx.genesis[self.cx.group].clone() };
+        Newcomer { group: number, asset }
     }
 
     fn give_up_split_numbers(&mut self, out: &mut Output) {
@@ -183,8 +197,7 @@ impl Exchange {
             && !admissions.has_given_up(own, number)
             && admissions.is_split(genesis, number, barred)
         {
-            let asset = Asset { symbol: String::new(), ..genesis[own].clone() };
-            let nobody = Newcomer { group: number, asset };
+            let nobody = self.nobody(number);
             self.speak_for(&nobody, genesis.founders(), out);
             self.hear_of_newcomer(own, &nobody, out);
         }

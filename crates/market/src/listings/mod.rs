@@ -20,7 +20,7 @@ pub struct Listings {
     changed: BTreeMap<MarketId, Listing>,
     motions: Motions,
     pub(crate) admissions: Admissions,
-    /// The newcomers that founders' words in `admissions` name, as far as they were heard in this format.
+    /// The newcomers that founders' words in `admissions` name, but for those heard in format 5.
     proposed: BTreeMap<Digest, Newcomer>,
     /// The next position in the table of offers that may hold one of a delisted market (L4).
     clearing_from: Option<u32>,
@@ -48,7 +48,9 @@ impl Listings {
         let motions = (self.motions != Motions::default()).then(|| self.motions.clone());
         let admissions = (self.admissions != Admissions::default())
             .then(|| Row::Admissions(self.admissions.clone()));
-        self.changed().map(Row::Listing).chain(motions.map(Row::Motions)).chain(admissions)
+        let proposed = self.proposed.values().map(|known| Row::Proposed(known.clone().into()));
+        let listings = self.changed().map(Row::Listing);
+        listings.chain(motions.map(Row::Motions)).chain(admissions).chain(proposed)
     }
 }
 
@@ -119,6 +121,7 @@ impl Context {
                 self.genesis.market(listing.market)?.partner_of(self.group)?;
                 self.keep_listing(listing);
             }
+            Row::Proposed(known) => _ = self.listings.proposed.insert(known.digest(), *known),
             Row::Motions(motions) => self.listings.motions = motions,
             _ => return None,
         }

@@ -43,6 +43,7 @@ impl Exchange {
         rest.extend(self.salts.0.map(Row::Salt));
         rest.extend(self.cx.clocks.rows());
         rest.extend(self.members.rows());
+        rest.push(Row::Locks(self.sealing.dealt().into()));
         rest.extend(self.cx.listings.rows());
         rest.extend(self.feeds.rows(group));
         rest.extend(self.rows_of_fills());
@@ -58,6 +59,7 @@ impl Exchange {
             rows.extend(unacknowledged.into_iter().map(row));
         }
         rows.extend(engine.fills_to_carry().into_iter().map(|fill| Row::Fill(fill.into())));
+        rows.extend(engine.rows_to_carry().into_iter().map(|row| Row::Protocol(row.into())));
         rows.extend(self.takers.iter().map(|(_, taker)| taker_row(group, taker)));
         rows.extend(self.takers.iter().filter_map(|(order, it)| signer_row(*order, it.signer)));
         rows.extend(self.takers.effects().map(|(order, effects)| effects_row(*order, effects)));

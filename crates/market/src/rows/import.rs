@@ -1,4 +1,4 @@
-//! Builds a ledger from the rows that the format before has exported.
+//! Builds a ledger from the rows that any earlier format has exported.
 
 use super::{ActivityRow, EffectsRow, HoldRow, Holder, MAGIC, OfferRow, Row, StopRow, TakerRow};
 use crate::accounts::AccountNo;
@@ -78,18 +78,21 @@ impl Exchange {
             Row::Time(now) => self.cx.now = now,
             Row::Salt(salt) => self.salts.0 = Some(salt),
             Row::Clock { group, time } => self.cx.clocks.import(group, time),
+            Row::ClocksSince(_) => {}
+            Row::Locks(dealt) => self.sealing.go_on_from(*dealt),
             Row::Horizon(_) => _ = self.actions.import(row),
             Row::Feed { .. } | Row::Lead { .. } | Row::NamedUntil { .. } | Row::Charts(..) => {
-                self.feeds.import(row)
+                self.feeds.import(row, self.cx.now)
             }
             Row::Lineage(_) | Row::Election(_) | Row::Disclosure(..) => {
                 self.members.import(self.cx.group, row)?
             }
-            Row::Listing(_) | Row::Motions(_) => self.cx.import_listing(row)?,
+            Row::Listing(_) | Row::Motions(_) | Row::Proposed(_) => self.cx.import_listing(row)?,
             Row::LastFill(number) => engine.carry_last_fill(number),
             Row::Stream(ends) => engine.carry_stream(ends),
             Row::Unacknowledged(to, message) => engine.carry_message(to, *message, self.cx.now),
             Row::Fill(fill) => engine.carry_fill(*fill),
+            Row::Protocol(row) => engine.carry_row(*row)?,
             Row::Taker(row) => self.import_taker(*row)?,
             Row::Effects(row) => {
                 let EffectsRow { order, replaced, own_offers, fills, totals } = *row;

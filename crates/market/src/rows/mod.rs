@@ -1,7 +1,7 @@
-//! A ledger's state as plain rows, which one format writes and the next reads (V3).
+//! A ledger's state as plain rows, which one format writes and any later one reads (V3).
 //!
-//! Two releases read these bytes. So a row never changes, and a new one goes at the end. Rows hold
-//! only numbers and the types that history holds, whose encodings last.
+//! So a row never changes and stays importable for good, and a new one goes at the end. Rows hold
+//! only types whose encodings last.
 
 mod export;
 mod import;
@@ -112,6 +112,7 @@ pub enum Row {
     Stream(StreamEnds),
     /// The next message to a group that it has not acknowledged.
     Unacknowledged(GroupId, Box<Message>),
+    /// An undecided fill from format 4 or 5 (V7).
     Fill(Box<CarriedFill>),
     /// The number of the last fill that this group opened.
     LastFill(u64),
@@ -184,6 +185,11 @@ pub enum Row {
     Swept(MarketId, Millis),
     /// The granted key that signed an order whose row came before (O6).
     Signer(ActionId, KeyMark),
+    /// An open fill, a case of the panel, or the like (V4).
+    Protocol(Box<harbourline_commit::ProtocolRow>),
+    Locks(Box<harbourline_seal::Dealt>),
+    /// A newcomer that some founder has spoken for (L6).
+    Proposed(Box<harbourline_types::Newcomer>),
     /// In the rows of client ids that follow, orders have names of their own (O9).
     OrdersApart,
 }

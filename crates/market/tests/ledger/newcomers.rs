@@ -280,6 +280,30 @@ fn founders_that_split_between_two_numbers_for_one_symbol_give_the_higher_up() {
 }
 
 #[test]
+fn such_a_split_from_format_5_ends_though_the_founders_upgrade_in_turn() {
+    use harbourline_market::{Admissions, rows::Row};
+    let (mut s, files) = (network(), [TIN, LEAD].map(|number| newcomer(number, "TIN")));
+    let words = |file: &Newcomer, by: [u16; 2]| {
+        (file.group, by.map(|founder| (GroupId(founder), file.digest())).into())
+    };
+    let heard = [words(&files[0], [0, 1]), words(&files[1], [2, 3])];
+    s.approve(&[0], &files[0]);
+    for founder in 0..usize::from(FOUNDERS) {
+        // That format has kept only digests, and has passed over all that came since.
+        let approved = vec![files[founder / 2].clone()];
+        let kept = Admissions { joined: Vec::new(), approved, heard: heard.clone().into() };
+        s.groups[founder].import_some(|row| match row {
+            Row::Admissions(_) => Some(Row::Admissions(kept.clone())),
+            Row::Proposed(_) => None,
+            row => Some(row),
+        });
+        s.run_for(3_000);
+    }
+    s.approve(&[3], &files[0]);
+    assert!(s.joined(0) == ["TIN"], "the last founder has not given its number up");
+}
+
+#[test]
 fn one_founder_that_proposes_a_pending_symbol_again_uses_up_no_number() {
     for (pending, again) in [(TIN, LEAD), (LEAD, TIN)] {
         let mut s = network();

@@ -179,8 +179,9 @@ fn every_promise_holds_in_random_runs() {
 
 /// Each group upgrades at a time of its own, while some are cut off with fills open. Gives how many
 /// undecided fills were carried over.
-fn run_with_an_upgrade(seed: u64) -> u64 {
+fn run_with_an_upgrade(seed: u64, is_from_format_5: bool) -> u64 {
     let (mut run, groups) = start(seed);
+    is_from_format_5.then(|| run.s.export_as_format_5());
     for step in 0..500 {
         if step == 150 {
             let latest = [1, 300, 6_000][run.s.rng.random_range(0..3)];
@@ -214,13 +215,20 @@ fn run_with_an_upgrade(seed: u64) -> u64 {
     run.s.groups.iter().map(|group| group.carried).sum()
 }
 
+fn run_upgrades(is_from_format_5: bool) {
+    let run = |seed| run_with_an_upgrade(seed, is_from_format_5);
+    assert!(run(1_000) + run(1_001) > 0, "no fill was carried over");
+    for_each_seed("0..14", |seed| _ = run(seed));
+}
+
 #[test]
 fn every_promise_holds_across_an_upgrade() {
-    assert!(
-        run_with_an_upgrade(1_000) + run_with_an_upgrade(1_001) > 0,
-        "no fill was carried over"
-    );
-    for_each_seed("0..14", |seed| _ = run_with_an_upgrade(seed));
+    run_upgrades(false);
+}
+
+#[test]
+fn every_promise_holds_across_an_upgrade_from_format_5() {
+    run_upgrades(true);
 }
 
 #[test]

@@ -115,7 +115,12 @@ fn the_panel_stays_for_a_fill_whose_home_is_cut_off_and_the_home_settles_it_late
 
 #[test]
 fn a_fill_that_no_panel_could_end_is_aborted_after_the_upgrade_and_a_stop_waits_for_it() {
+    [false, true].into_iter().for_each(abort_after_the_upgrade);
+}
+
+fn abort_after_the_upgrade(is_from_format_5: bool) {
     let (mut s, ioc) = cut_off_with_a_claim_out(2);
+    is_from_format_5.then(|| s.export_as_format_5());
     s.run_for(100);
     let stop = s.act(0, BASE, Action::CancelAll { market: None });
     upgrade_all(&mut s);
@@ -174,8 +179,9 @@ fn a_halt_that_is_on_its_way_at_the_upgrade_still_arrives() {
 
 #[test]
 fn a_fill_ends_though_only_one_of_its_two_groups_has_upgraded() {
-    for early in [BASE, QUOTE] {
+    for (early, is_from_format_5) in [(BASE, false), (QUOTE, false), (BASE, true), (QUOTE, true)] {
         let (mut s, ioc) = cut_off_with_a_claim_out(2);
+        is_from_format_5.then(|| s.export_as_format_5());
         upgrade_only(&mut s, &[early]);
         assert_eq!(s.groups[early.index()].carried, 1);
         s.finish();
@@ -227,9 +233,26 @@ fn an_offer_still_gives_way_to_its_owners_order_that_crosses_the_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "it still holds the taker's funds")]
-fn known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel() {
+fn the_panel_ends_a_fill_that_crosses_an_upgrade() {
     let (mut s, _) = cut_off_with_a_claim_out(5);
+    upgrade_all(&mut s);
+    s.cut = [BASE].into();
+    s.run_for(10_000);
+    assert_eq!(s.holds(1, QUOTE).1, 0, "it still holds the taker's funds");
+    assert_eq!(s.settled(QUOTE), s.settled(BASE), "the panel must remember what it accepted");
+    assert_eq!(s.settled(QUOTE).len(), 1);
+    s.finish();
+    for group in &s.groups {
+        let kept = group.exchange.rows_to_export().filter(|row| matches!(row, Row::Protocol(_)));
+        assert_eq!(kept.count(), 4, "all but a row for each other judge must be forgotten");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it still holds the taker's funds")]
+fn known_issue_the_panel_cannot_end_a_fill_from_format_5() {
+    let (mut s, _) = cut_off_with_a_claim_out(5);
+    s.export_as_format_5();
     upgrade_all(&mut s);
     s.cut = [BASE].into();
     s.run_for(10_000);
@@ -237,8 +260,23 @@ fn known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel() {
 }
 
 #[test]
-fn upgraded_groups_trade_only_once_they_have_a_panel() {
+fn two_upgraded_groups_trade_at_once_and_the_others_are_their_panel() {
+    let mut s = Script::new(5, 2);
+    s.rest(0, sell(100, 3));
+    upgrade_only(&mut s, &[BASE, QUOTE]);
+    let first = s.place(1, buy(100, 1), Ioc);
+    assert_eq!(s.outcome(first), Ok(1));
+    s.cut = [BASE].into();
+    let second = s.place(1, buy(100, 1), Ioc);
+    s.run_for(10_000);
+    assert_eq!((s.outcome(second), s.holds(1, QUOTE).1), (Err(Reason::FillAborted), 0));
+    s.finish();
+}
+
+#[test]
+fn groups_that_come_from_format_5_trade_only_once_they_have_a_panel() {
     let mut s = Script::new(5, 3);
+    s.export_as_format_5();
     s.rest(0, sell(100, 3));
     upgrade_only(&mut s, &[BASE, QUOTE, GroupId(2)]);
     s.run_for(3_000);
@@ -261,8 +299,7 @@ fn upgraded_groups_trade_only_once_they_have_a_panel() {
 }
 
 #[test]
-#[should_panic(expected = "it still holds the taker's funds")]
-fn known_issue_the_last_groups_of_the_old_format_have_no_panel() {
+fn the_last_groups_of_the_old_format_keep_their_panel() {
     let mut s = Script::new(4, 2);
     s.rest(0, sell(100, 2));
     upgrade_only(&mut s, &[GroupId(2), GroupId(3)]);
@@ -274,8 +311,13 @@ fn known_issue_the_last_groups_of_the_old_format_have_no_panel() {
 
 /// A sweep of three groups that are cut apart so many milliseconds into it, until the `early` have upgraded.
 /// Gives whether the fill has ended once they reach each other.
-fn sweep_ends_before_all_upgrade(groups: u16, early: &[GroupId], cut_after: Millis) -> bool {
+fn sweep_ends_before_all_upgrade(
+    (groups, is_from_format_5): (u16, bool),
+    early: &[GroupId],
+    cut_after: Millis,
+) -> bool {
     let mut s = Script::new(groups, 2);
+    is_from_format_5.then(|| s.export_as_format_5());
     s.conditions.repeats = 0.0;
     [sell(100, 1), on(1, sell(100, 1))].into_iter().for_each(|limit| _ = s.rest(0, limit));
     s.sweep(1, &[(buy(100, 1), &[]), (on(1, buy(100, 1)), &[])]);
@@ -295,10 +337,10 @@ fn sweep_ends_before_all_upgrade(groups: u16, early: &[GroupId], cut_after: Mill
 #[test]
 fn a_sweep_that_crosses_an_upgrade_ends_while_the_old_format_has_a_quorum() {
     for (early, cut_after) in (0..3).flat_map(|it| (7..40).step_by(5).map(move |ms| (it, ms))) {
-        assert!(
-            sweep_ends_before_all_upgrade(3, &[GroupId(early)], cut_after),
-            "{early} {cut_after}"
-        );
+        for network in [(3, false), (3, true)] {
+            let has_ended = sweep_ends_before_all_upgrade(network, &[GroupId(early)], cut_after);
+            assert!(has_ended, "{network:?} {early} {cut_after}");
+        }
     }
 }
 
@@ -306,14 +348,25 @@ fn a_sweep_that_crosses_an_upgrade_ends_while_the_old_format_has_a_quorum() {
 fn a_sweep_that_crosses_an_upgrade_ends_without_waiting_for_its_last_group() {
     for (late, cut_after) in (0..3).flat_map(|it| (7..40).step_by(5).map(move |ms| (it, ms))) {
         let early = Vec::from_iter((0..3).filter(|it| *it != late).map(GroupId));
-        assert!(sweep_ends_before_all_upgrade(3, &early, cut_after), "{late} {cut_after}");
+        for network in [(3, false), (3, true)] {
+            let has_ended = sweep_ends_before_all_upgrade(network, &early, cut_after);
+            assert!(has_ended, "{network:?} {late} {cut_after}");
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "it waits for a second group")]
-fn known_issue_a_sweep_that_crosses_an_upgrade_can_wait_while_two_of_its_groups_have_no_panel() {
+fn a_sweep_that_crosses_an_upgrade_ends_while_half_of_the_groups_have_upgraded() {
     let early = [QUOTE, GroupId(3)];
-    let ends = (7..40).step_by(5).map(|ms| sweep_ends_before_all_upgrade(4, &early, ms));
+    let ends = (7..40).step_by(5).map(|ms| sweep_ends_before_all_upgrade((4, false), &early, ms));
     assert!(!Vec::from_iter(ends).contains(&false), "it waits for a second group");
+}
+
+/// The file has each kind of such row, as format 6 encodes it. It must never be made again.
+#[test]
+fn open_fills_and_cases_keep_the_encoding_of_format_6() {
+    let stored = include_bytes!("format-6-fills.rows");
+    let rows: Vec<Row> = codec::decode(stored).unwrap();
+    assert!(rows.iter().all(|row| matches!(row, Row::Protocol(_))));
+    assert!(codec::encode(&rows) == stored);
 }

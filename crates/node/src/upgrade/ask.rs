@@ -1,4 +1,4 @@
-//! Finds out, for a member that still runs the format before, whether its group has upgraded (V6).
+//! Finds out, for a member that still runs an earlier format, whether its group has upgraded (V6).
 
 use crate::Config;
 use anyhow::{Result, ensure};
@@ -26,6 +26,9 @@ struct Asker<'a> {
 /// Succeeds if the group has upgraded, and prints its signed export if a mate still has that.
 /// One mate can prove it by the export. Otherwise it takes two, of whom one is honest.
 pub fn ask_mates(config: &Config) -> Result<()> {
+    if has_ended_in_release_6(config) {
+        return Ok(());
+    }
     let (mut asker, me, answers) = survey_mates(config)?;
     // A mate may run any format from this one on, so only these fields of its status are read.
     let statuses = || answers.iter();
@@ -39,6 +42,15 @@ pub fn ask_mates(config: &Config) -> Result<()> {
     };
     ensure!(statuses().filter(has_upgraded).count() >= 2, "the group has not upgraded");
     Ok(())
+}
+
+/// That release's export is made again (V5), so it need not wait for signatures. Mates that have
+/// handed over would give it none.
+fn has_ended_in_release_6(config: &Config) -> bool {
+    crate::admin::status_as_json(&config.data_dir).is_ok_and(|status| {
+        let (rules, upgrade) = (&status["peer"]["versions"]["rules"], &status["peer"]["upgrade"]);
+        rules == 6 && upgrade["phase"] == "ended" && upgrade["exports_panel"] != true
+    })
 }
 
 /// The statuses of the present mates that answer.

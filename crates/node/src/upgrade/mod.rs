@@ -4,22 +4,22 @@
 
 mod ask;
 mod first_start;
+mod programs;
 
 pub use ask::{ask_mates, roster_by};
+pub use programs::{FIRST_TO_EXPORT, exporter_of, format_of_program};
 
 use crate::admin::Status;
 use crate::handle::{Handle, Message};
-use crate::{Args, Config, logging};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use crate::process::Stop;
+use crate::{Args, Config};
+use anyhow::{Context, Result, bail};
 use harbourline_store::{Upgrade, format_of, unlabel};
-use harbourline_types::{AT_ONCE, Millis, Rules};
-use rustix::process::Signal;
-use signal_hook::flag;
+use harbourline_types::{AT_ONCE, Height, Millis, Rules};
+use programs::{own_file, run};
 use std::convert::Infallible;
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -29,37 +29,33 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const FIRST_GAP: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(4);
 
-/// The way to the next format.
+/// The way to a later format.
 #[derive(Clone)]
 pub struct Onward {
     files: Upgrade,
     args: Args,
     /// Set if a later program has started this one, which then agrees to any time, unless its operator has spoken.
     caller: Option<PathBuf>,
-    /// Whether a signal has asked this process to stop, and whether the next one ends it at once.
-    is_stopped: Arc<AtomicBool>,
-    is_leaving: Arc<AtomicBool>,
+    stop: Stop,
     /// The format of its group, once that has turned out to be older than its own empty directory's.
     older: Arc<OnceLock<Rules>>,
 }
 
 impl Onward {
     /// Returns only if the data directory is for this program.
-    pub fn start(args: &Args, config: &Config) -> Result<Onward> {
+    pub fn start(args: &Args, config: &Config, stop: Stop) -> Result<Onward> {
         let mut args = args.clone();
         let (caller, files) =
             (args.upgrade_to.pop(), Upgrade::after(&config.data_dir, Rules::NEWEST));
-        let (is_stopped, is_leaving, older) = Default::default();
-        let onward = Onward { files, args, caller, is_stopped, is_leaving, older };
+        let onward = Onward { files, args, caller, stop, older: Arc::default() };
         let found = format_of(&config.data_dir);
         let is_newer = found.is_some_and(|found| found > Rules::NEWEST);
         if onward.files.is_signed() || is_newer && onward.program().exists() {
             onward.go()?;
         }
-        let is_ours = Upgrade::to_this(&config.data_dir).is_signed();
-        let found = if found.is_some() { found } else { format_for_empty_disk(config)? };
-        if let Some(found) = found.filter(|found| *found < Rules::NEWEST && !is_ours) {
-            run_previous(onward.all_args(), config, found)?;
+        let needed = format_to_run(config)?;
+        if needed < Rules::NEWEST {
+            run_older(onward.all_args(), config, needed)?;
         }
         Ok(onward)
     }
@@ -70,6 +66,11 @@ impl Onward {
         args
     }
 
+    /// The format that the directory is to go on in.
+    pub fn format(&self) -> Rules {
+        self.files.format()
+    }
+
     fn program(&self) -> PathBuf {
         self.caller.clone().unwrap_or_else(|| self.files.program())
     }
@@ -78,9 +79,7 @@ impl Onward {
     /// The store must have been closed.
     pub fn leave(&self, export: &[u8]) -> Result<()> {
         self.files.sign_over(export)?;
-        // `exec` would forget a signal that a handler had only noted.
-        self.is_leaving.store(true, SeqCst);
-        if self.is_stopped.load(SeqCst) { Ok(()) } else { match self.go()? {} }
+        if self.stop.may_go_on() { match self.go()? {} } else { Ok(()) }
     }
 
     fn go(&self) -> Result<Infallible> {
@@ -102,10 +101,6 @@ impl Onward {
     /// Tells the peer of each change in what is staged. If its group may have gone on without it, it has
     /// the next program ask the mates now and then, since they would no longer link with this one.
     pub fn watch(&self, handle: Handle) -> Result<()> {
-        for signal in [Signal::TERM, Signal::INT].map(Signal::as_raw) {
-            flag::register(signal, self.is_stopped.clone())?;
-            flag::register_conditional_shutdown(signal, 0, self.is_leaving.clone())?;
-        }
         if self.caller.is_some() && self.staged().is_none() {
             tracing::warn!(
                 "no upgrade is staged here, so it waits for `harbourline member upgrade`"
@@ -158,8 +153,6 @@ impl Onward {
                 } else if peer.phase != "replaying"
                     && let Ok(Some(format)) = first_start::format_of_mates(&config)
                     && format < Rules::NEWEST
-                    // A silent mate makes that answer seconds old, and the group may have upgraded since.
-                    && handle.status().is_ok_and(|it| it.peer.height == 0)
                 {
                     older.get_or_init(|| format);
                     return handle.stop();
@@ -170,15 +163,18 @@ impl Onward {
     }
 
     /// Starts afresh in the group's format, if that is why the peer has stopped. The store must have been closed.
-    pub fn go_back_if_ahead(&self, config: &Config) -> Result<()> {
+    /// One that reached a `height` as it stopped has seen its group upgrade, and starts again as it is.
+    pub fn go_back_if_ahead(&self, config: &Config, height: Height) -> Result<()> {
         let Some(format) = self.older.get() else { return Ok(()) };
-        withhold_consent(config)?;
-        unlabel(&config.data_dir)?;
-        self.is_leaving.store(true, SeqCst);
-        if !self.is_stopped.load(SeqCst) {
-            run_previous(self.all_args(), config, *format)?;
+        if height == 0 {
+            withhold_consent(config)?;
+            unlabel(&config.data_dir)?;
         }
-        Ok(())
+        match (self.stop.may_go_on(), height) {
+            (false, _) => Ok(()),
+            (true, 0) => match run_older(self.all_args(), config, *format)? {},
+            (true, _) => match run(&own_file()?, &self.all_args())? {},
+        }
     }
 
     fn ask_mates(&self) -> Option<Vec<u8>> {
@@ -189,13 +185,13 @@ impl Onward {
     }
 }
 
-fn format_for_empty_disk(config: &Config) -> Result<Option<Rules>> {
+fn format_for_empty_disk(config: &Config) -> Result<Rules> {
     first_start::await_admission(config)?;
     let older = first_start::format_of_mates(config)?.filter(|it| *it < Rules::NEWEST);
     if older.is_some() {
         withhold_consent(config)?;
     }
-    Ok(older)
+    Ok(older.unwrap_or(Rules::NEWEST))
 }
 
 /// Its operator's word went with the disk, so starting this program is no consent.
@@ -207,19 +203,34 @@ fn withhold_consent(config: &Config) -> Result<()> {
     Ok(())
 }
 
-/// Has the program of the format before finish with a directory of the format `found`.
-fn run_previous(mut args: Args, config: &Config, found: Rules) -> Result<Infallible> {
-    let own = std::env::current_exe().context("finding this program's own file")?;
-    let previous = own.with_file_name(format!("harbourline-format-{}", Rules::PREVIOUS));
-    ensure!(
-        previous.is_file(),
-        "the data directory {}, or its group, is of format {found}, and upgrading it takes the program {}. \
-         Copy that from the release archive, or build it in a clone of the source with \
-         `scripts/build-previous`, and start this again. Nothing has been changed",
-        config.data_dir.display(),
-        previous.display(),
-    );
-    // That program does not look for a twin.
+/// The format whose program the directory needs. An empty one is for that of its group.
+fn format_to_run(config: &Config) -> Result<Rules> {
+    let data = &config.data_dir;
+    if Upgrade::to_this(data).is_signed() {
+        return Ok(Rules::NEWEST);
+    }
+    let Some(labelled) = format_of(data) else { return format_for_empty_disk(config) };
+    let onward = Upgrade::after(data, labelled);
+    let own = if onward.is_signed() { onward.format() } else { labelled };
+    // It may have missed an upgrade that is not the last (V6).
+    if own < Rules::PREVIOUS
+        && let Some(theirs) = first_start::format_of_mates(config)?
+        && (own.max(FIRST_TO_EXPORT) < theirs && theirs < Rules::NEWEST)
+    {
+        exporter_of(theirs).with_context(|| format!("this peer's group is of format {theirs}"))?;
+        Upgrade::to(data, theirs).sign_over(&[])?;
+        return Ok(theirs);
+    }
+    Ok(own)
+}
+
+/// Has the program of the format `found` export the directory for this one, in one hop.
+fn run_older(mut args: Args, config: &Config, found: Rules) -> Result<Infallible> {
+    let data = &config.data_dir;
+    let older = exporter_of(found).with_context(|| {
+        format!("the data directory {}, or its group, is of format {found}", data.display())
+    })?;
+    // Those before format 6 do not look for a twin.
     let setup = crate::seats::setup(config)?;
     crate::twin::wait_until_alone(
         config,
@@ -227,27 +238,29 @@ fn run_previous(mut args: Args, config: &Config, found: Rules) -> Result<Infalli
         (setup.id, setup.key.public()),
         args.allow_faults,
     )?;
-    args.upgrade_to.push(own);
-    run(&previous, &args)
+    Upgrade::to_this(data).name()?;
+    args.upgrade_to.push(own_file()?);
+    run(&older, &args)
 }
 
 fn wall_clock() -> Millis {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
 }
 
-/// Replaces this process with a node of `program`.
-fn run(program: &Path, args: &Args) -> Result<Infallible> {
-    let mut command = Command::new(program);
-    command.args(["node", "--config"]).arg(&args.config);
-    command.args(args.allow_faults.then_some("--allow-faults"));
-    command.args(args.die_with_parent.then_some("--die-with-parent"));
-    for fault in &args.fault {
-        command.arg("--fault").arg(serde_json::to_string(fault)?);
+#[test]
+fn a_peer_that_commits_as_it_stops_for_an_older_group_keeps_its_directory() {
+    for height in [0, 1] {
+        let data = tempfile::tempdir().unwrap();
+        std::fs::write(data.path().join(format!("format-{}", Rules::NEWEST)), "").unwrap();
+        let onward = Onward {
+            files: Upgrade::after(data.path(), Rules::NEWEST),
+            args: Args::default(),
+            caller: None,
+            stop: Stop::asked(),
+            older: Arc::new(Rules::PREVIOUS.into()),
+        };
+        let config = Config { data_dir: data.path().into(), ..Config::new("", "", "") };
+        onward.go_back_if_ahead(&config, height).unwrap();
+        assert_eq!(format_of(data.path()), (height > 0).then_some(Rules::NEWEST));
     }
-    for later in &args.upgrade_to {
-        command.arg("--upgrade-to").arg(later);
-    }
-    tracing::info!(program = %program.display(), "handing over to another program");
-    logging::say_last("");
-    Err(anyhow!(command.exec()).context(format!("running {}", program.display())))
 }

@@ -271,7 +271,7 @@ impl Group {
             troubles,
             rules: findings::rules(&peers),
             missing_commits: most(|status| status.history.missing_commits),
-            disk_free_bytes: reports().filter_map(|status| Some(status.disk?.free_bytes)).min(),
+            disk_free_bytes: reports().filter_map(|status| status.disk?.bytes_left()).min(),
             disk_seconds_left: reports().filter_map(|status| status.disk?.seconds_left).min(),
             height: most(|status| status.height),
             lag: most(|status| status.lag),

@@ -25,6 +25,8 @@ pub struct Seals {
     seed: [u8; 32],
     /// By group.
     known: Vec<Option<Known>>,
+    /// Its own group's, in the form that a broker of the format before can check (V3).
+    pub earlier: Option<SignedLocks>,
     /// The requests that wait for locks.
     kept: BTreeMap<GroupId, VecDeque<Outgoing>>,
     tries: usize,
@@ -35,7 +37,7 @@ impl Seals {
     pub fn new(cx: &Context, seed: [u8; 32]) -> Seals {
         let known = std::iter::repeat_with(|| None).take(cx.genesis.group_span()).collect();
         let (network, ask_at) = (*cx.genesis.id(), Some(cx.now.monotonic + LONGEST_GAP));
-        Seals { network, seed, known, kept: BTreeMap::new(), tries: 0, ask_at }
+        Seals { network, seed, known, earlier: None, kept: BTreeMap::new(), tries: 0, ask_at }
     }
 
     pub fn grow(&mut self, groups: usize) {
@@ -51,7 +53,7 @@ impl Seals {
         self.known.get(group.index()).is_some_and(Option::is_none)
     }
 
-    /// Whether locks of these `rules` would be news. An upgrade ends those of the format before (V3).
+    /// Whether locks of these `rules` would be news. An upgrade has them signed anew (V3).
     pub fn wants(&self, group: GroupId, rules: Rules) -> bool {
         let known = self.known.get(group.index());
         known.is_some_and(|known| known.as_ref().is_none_or(|(.., its)| *its < rules))

@@ -242,16 +242,13 @@ impl Index {
     /// A run covers at most a quarter of history, since a retention deletes only whole ones.
     fn next_merge(&self) -> Option<&[ClosedRun]> {
         let most = self.held.iter().map(|part| part.end - part.start).sum::<u64>() / 4;
-        let free = std::cell::LazyCell::new(|| {
-            rustix::fs::statvfs(&self.directory)
-                .map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize))
-        });
+        let room = std::cell::LazyCell::new(|| crate::Room::at(&self.directory).ok());
         merge::choose(&self.closed, |Range { start, end }, bytes| {
             let is_apart = |it: &Merge| end <= it.heights.start || it.heights.end <= start;
             self.merges.len() < MAX_MERGES
                 && end - start <= most
                 && self.merges.iter().all(|it| is_apart(it) && 2 * bytes < it.bytes)
-                && 2 * bytes + self.spare_bytes <= *free
+                && room.is_some_and(|[room, _]| room.may_hold(2 * bytes + self.spare_bytes))
         })
     }
 

@@ -73,6 +73,8 @@ pub struct Group {
     pub actions: u64,
     /// Its last height before it upgraded, and how many fills were then undecided.
     pub upgraded_at: Option<Height>,
+    /// Whether it exports only what format 5 did.
+    pub is_of_format_5: bool,
     pub carried: u64,
 }
 
@@ -119,6 +121,7 @@ impl Net {
             Group {
                 ahead: 0,
                 upgraded_at: None,
+                is_of_format_5: false,
                 carried: 0,
                 room: Room::STANDARD,
                 origin,
@@ -356,8 +359,12 @@ impl Group {
     }
 
     /// Goes on from its own rows, after `edit`, as after an upgrade.
-    pub fn import(&mut self, edit: impl FnMut(Row) -> Row) {
-        let rows = self.exchange.rows_to_export().map(edit);
+    pub fn import(&mut self, mut edit: impl FnMut(Row) -> Row) {
+        self.import_some(|row| Some(edit(row)));
+    }
+
+    pub fn import_some(&mut self, edit: impl FnMut(Row) -> Option<Row>) {
+        let rows = self.exchange.rows_to_export().filter_map(edit);
         let bytes = rows.fold(rows::MAGIC.to_vec(), |bytes, row| codec::encode_onto(&row, bytes));
         self.exchange = Exchange::restore(&self.origin, &[bytes.into()]).expect("rows import");
         self.twin = None;

@@ -1,10 +1,14 @@
 //! Upgrades a group to the format that it has, which stands for the next.
 
 use super::{Group, Net};
-use harbourline_market::Exchange;
+use harbourline_market::{Exchange, rows::Row};
 use harbourline_types::*;
 
 impl Net {
+    pub fn export_as_format_5(&mut self) {
+        self.groups.iter_mut().for_each(|group| group.is_of_format_5 = true);
+    }
+
     /// Has the members in `seats` stage an upgrade for `time`.
     pub fn stage(&mut self, group: GroupId, seats: &[u8], time: Option<Millis>) {
         for seat in seats {
@@ -14,11 +18,23 @@ impl Net {
     }
 }
 
+fn as_in_format_5(row: Row) -> Option<Row> {
+    match row {
+        Row::Protocol(row) => row.as_in_format_5().map(|fill| Row::Fill(fill.into())),
+        Row::Locks(_) | Row::Proposed(_) => None,
+        row => Some(row),
+    }
+}
+
 impl Group {
     /// Goes on from its own rows, once its ledger has ended. They must come out again as they went in.
     pub(super) fn upgrade_if_ended(&mut self) {
         if self.exchange.upgrade().has_ended() {
-            let (chunks, counts) = (Vec::from_iter(self.exchange.export()), self.exchange.counts());
+            let counts = self.exchange.counts();
+            if self.is_of_format_5 {
+                self.import_some(as_in_format_5);
+            }
+            let chunks = Vec::from_iter(self.exchange.export());
             let rows = Vec::from_iter(self.exchange.rows_to_export());
             self.exchange = Exchange::restore(&self.origin, &chunks).expect("rows can be imported");
             self.exchange.set_room(self.room);

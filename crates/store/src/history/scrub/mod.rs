@@ -84,8 +84,7 @@ impl Findings {
 }
 
 fn lacks_room(path: &Path, bytes: u64) -> bool {
-    let disk = rustix::fs::statvfs(path);
-    disk.is_ok_and(|it| it.f_blocks > 0 && it.f_bavail.saturating_mul(it.f_frsize) < bytes)
+    crate::Room::at(path).is_ok_and(|[room, _]| !room.may_hold(bytes))
 }
 
 pub struct Scrubber {
