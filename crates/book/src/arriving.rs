@@ -4,14 +4,12 @@ use crate::ends::successor;
 use crate::order::Order;
 use crate::orders::Slot;
 use crate::taking::{Halt, Plan, Running};
+use crate::ties::Tied;
 use crate::waiting::{Need, Subject, Waiter};
 use crate::{Book, Event, VISIT, Wait};
 use harbourline_types::book::{Entry, Placing, Ticket};
 use harbourline_types::{Account, ActionId, Lots, Side};
 use serde::{Deserialize, Serialize};
-
-/// Past this many plain orders that wait, the next does not (D24).
-const MOST_WAITING_ORDERS: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arrival {
@@ -45,60 +43,64 @@ impl Book {
             return self.emit(Event::Done(arrival.ticket));
         }
         let number = self.next_number();
-        let need = self.need_of(&arrival, number);
-        let has_room = self.state.waiting.orders() < MOST_WAITING_ORDERS;
-        let may_wait = need.is_some()
-            || (has_room || arrival.entry.is_end()) && self.may_be_held_up(&arrival, number);
-        let plan = if may_wait { self.plan_of(&arrival, number) } else { Plan::default() };
-        if plan.halt == Some(Halt::DeadOffers) {
-            self.state.arrivals.push_front(arrival);
-        } else if let Some(need) = need.or_else(|| self.held_up_by(&plan, number)) {
-            self.keep_waiting(number, arrival, &plan);
-            self.state.waiting.park(number, need);
-        } else {
-            self.apply(&arrival, number);
-        }
+        self.decide(number, arrival, false);
     }
 
-    /// Looks at a waiter whose last need has been met.
+    /// Looks at a waiter one of whose needs has been met.
     pub(crate) fn review(&mut self, number: u64) {
         self.state.looks += VISIT;
         let Some(waiter) = self.state.waiting.get(number) else { return };
-        if let Some(need) = self.need_of(&waiter.arrival, number) {
-            return self.state.waiting.park(number, need);
-        }
-        let Some(Waiter { arrival, holding, .. }) = self.state.waiting.remove(number) else {
-            return;
-        };
-        self.let_go(number, &holding);
-        let may_wait = self.may_be_held_up(&arrival, number);
-        let plan = if may_wait { self.plan_of(&arrival, number) } else { Plan::default() };
-        if plan.halt == Some(Halt::DeadOffers) {
-            self.keep_waiting(number, arrival, &plan);
-            self.state.waiting.make_due(number);
-        } else if let Some(need) = self.held_up_by(&plan, number) {
-            self.keep_waiting(number, arrival, &plan);
+        if let Some(need) =
+            self.need_of(&waiter.arrival, number).filter(|_| waiter.needs.len() == 1)
+        {
             self.state.waiting.park(number, need);
-        } else {
-            self.apply(&arrival, number);
+        } else if let Some(Waiter { arrival, holding, .. }) = self.state.waiting.remove(number) {
+            self.let_go(number, &holding);
+            self.decide(number, arrival, true);
         }
+    }
+
+    fn decide(&mut self, number: u64, arrival: Arrival, has_waited: bool) {
+        if let Entry::Sweep(sweep) = &arrival.entry {
+            return self.try_sweep(number, (arrival.ticket, sweep), has_waited);
+        }
+        let need = self.need_of(&arrival, number);
+        let may_wait = need.is_some() || self.may_be_held_up(&arrival, number);
+        let (plan, tied) =
+            may_wait.then(|| self.plan_of(&arrival, number)).flatten().unwrap_or_default();
+        let mut needs = Vec::from_iter(need.or_else(|| self.held_up_by(&plan, number)));
+        if let Some(until) = tied.iter().map(|tied| tied.until).min() {
+            needs.extend([Need::Sweeps, Need::Time(until)]);
+        }
+        if needs.is_empty() && plan.halt != Some(Halt::DeadOffers) {
+            return self.apply(&arrival, number);
+        } else if let Some(order) = placing(&arrival.entry) {
+            let first = Event::Waits(order.limit.side, order.party.order);
+            self.emit(if has_waited { Event::Holds(arrival.ticket) } else { first });
+        }
+        // One that has met too many dead offers is due again at once.
+        needs.retain(|_| plan.halt != Some(Halt::DeadOffers));
+        self.note_hindrances(&tied);
+        let mut waiter =
+            Waiter { subjects: self.subjects_of(&arrival), arrival, holding: Vec::new(), needs };
+        self.hold(number, &mut waiter, &plan);
+        waiter.subjects.extend(tied.iter().flat_map(|tied| self.uses(tied.slot)));
+        self.state.waiting.insert(number, waiter);
     }
 
     fn apply(&mut self, &Arrival { ticket, ref entry, .. }: &Arrival, number: u64) {
         self.emit(Event::Released(ticket));
         match entry {
             Entry::Place { order, .. } => {
-                self.run(Running {
-                    ticket,
-                    order: Order::new(order, number, order.counted),
-                    named: order.named,
-                });
+                let (named, order) = (order.named, Order::new(order, number, order.counted));
+                self.run(Running { ticket, order, named });
             }
             Entry::End { order, .. } => self.end(ticket, order),
             Entry::Reduce { order, lots, .. } => self.reduce(ticket, order, *lots),
             Entry::Replace(replacing) => self.replace(ticket, replacing, number),
             Entry::Stop(stop) => self.stop(ticket, (stop.owner, stop.scope), number),
             Entry::Revoked { owner, key, .. } => self.revoke(ticket, (*owner, *key), number),
+            Entry::Sweep(_) => unreachable!("a sweep is tried instead"),
         }
     }
 
@@ -113,14 +115,18 @@ impl Book {
                 || self.orders.find(limit.side, &party.order).is_some()
                 || self.state.waiting.has(Subject::Creates(limit.side, party.order))
         };
-        entry.market() != self.state.market || placing(entry).is_some_and(is_unsound)
+        let is_senders_sweep = matches!(entry, Entry::Sweep(_)) && ticket.side == Side::Buy;
+        entry.market() != self.state.market
+            || is_senders_sweep
+            || placing(entry).is_some_and(is_unsound)
     }
 
-    /// A quick test of whether [`Book::held_up_by`] could find anything.
+    /// A quick test of whether an order could have to wait for its owner's offers, or for sweeps.
     fn may_be_held_up(&self, arrival: &Arrival, number: u64) -> bool {
-        placing(&arrival.entry).is_some_and(|order| {
+        let has_room = self.state.waiting.has_room() || arrival.entry.is_end();
+        placing(&arrival.entry).filter(|_| has_room).is_some_and(|order| {
             let own = Subject::Owner(order.limit.side.opposite(), order.party.owner);
-            self.state.waiting.last_before(own, number).is_some()
+            self.state.waiting.last_before(own, number).is_some() || !self.state.ties.is_empty()
         })
     }
 
@@ -181,6 +187,7 @@ impl Book {
             }
             Entry::Stop(stop) => (Some(Subject::Stops(side, stop.owner)), Some(stop.owner)),
             Entry::Revoked { owner, .. } => (None, Some(*owner)),
+            Entry::Sweep(_) => (None, None),
         };
         let created = placing(entry).map(|order| Subject::Creates(side, order.party.order));
         subject
@@ -190,10 +197,14 @@ impl Book {
             .collect()
     }
 
-    /// What an entry would do if it took effect now. A replacement whose old order is waiting to be
+    /// What an entry would do if it took effect now, and the sweeps' picks that it would rather have. A replacement whose old order is waiting to be
     /// placed counts with its whole size, and one whose old order will have gone does nothing.
-    fn plan_of(&mut self, Arrival { ticket, entry, .. }: &Arrival, number: u64) -> Plan {
-        let Some(new) = placing(entry) else { return Plan::default() };
+    fn plan_of(
+        &mut self,
+        Arrival { ticket, entry, .. }: &Arrival,
+        number: u64,
+    ) -> Option<(Plan, Vec<Tied>)> {
+        let new = placing(entry)?;
         let follows = |subject| self.state.waiting.last_before(subject, number).is_some();
         let order = match entry {
             Entry::Replace(replacing) if follows(Subject::Ends(ticket.side, replacing.old)) => None,
@@ -205,25 +216,28 @@ impl Book {
             }
             _ => Some(Order::new(new, number, new.counted)),
         };
-        let Some(order) = order.filter(|order| !self.is_dead(order)) else {
-            return Plan::default();
-        };
+        let order = order.filter(|order| !self.is_dead(order))?;
         let plan = self.plan(&order, new.named.as_slice());
-        if self.can_take(&order) { plan } else { Plan { takes: Vec::new(), ..plan } }
+        if !self.can_take(&order) || plan.halt == Some(Halt::DeadOffers) {
+            return Some((Plan { takes: Vec::new(), ..plan }, Vec::new()));
+        }
+        let tied = self.awaited_ties(&order, new.named.as_slice(), &plan, number);
+        Some((plan, tied))
     }
 
-    /// Files a waiter, which holds what it would take.
-    fn keep_waiting(&mut self, number: u64, arrival: Arrival, plan: &Plan) {
-        let mut waiter =
-            Waiter { subjects: self.subjects_of(&arrival), arrival, holding: Vec::new() };
+    /// The subjects of a waiter that holds or wants an offer.
+    pub(crate) fn uses(&self, slot: Slot) -> [Subject; 2] {
+        let Order { side, id, owner, .. } = self.orders[slot];
+        [Subject::Uses(side, id), Subject::Owner(side, owner)]
+    }
+
+    fn hold(&mut self, number: u64, waiter: &mut Waiter, plan: &Plan) {
         for &(slot, lots) in &plan.takes {
             self.orders.change(slot, |offer| offer.held += lots);
             self.state.waiting.holds.insert((slot, number), lots);
-            let Order { side, id, owner, .. } = self.orders[slot];
-            waiter.subjects.extend([Subject::Uses(side, id), Subject::Owner(side, owner)]);
+            waiter.subjects.extend(self.uses(slot));
             waiter.holding.push(slot);
         }
-        self.state.waiting.insert(number, waiter);
     }
 
     fn let_go(&mut self, number: u64, slots: &[Slot]) {

@@ -49,7 +49,7 @@ impl Book {
     }
 
     /// An order that is dead ends first, for its own cause.
-    fn find_live(&mut self, side: Side, id: &ActionId) -> Option<Slot> {
+    pub(crate) fn find_live(&mut self, side: Side, id: &ActionId) -> Option<Slot> {
         self.orders.find(side, id).filter(|slot| !self.close_if_dead(*slot))
     }
 
@@ -61,6 +61,9 @@ impl Book {
 
     pub(crate) fn forget(&mut self, slot: Slot) -> Order {
         self.trim_holds(slot, 0);
+        if self.state.ties.forget_offer(&self.orders[slot]) {
+            self.state.waiting.wake_for_sweeps();
+        }
         self.orders.remove(slot)
     }
 }

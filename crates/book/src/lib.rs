@@ -5,7 +5,7 @@
 //! Each call does a bounded amount of work, in this order of urgency:
 //!
 //! 1. the rest of an order that has met too many offers for one step;
-//! 2. the entries whose wait is over, oldest first;
+//! 2. the entries whose wait is over, oldest first, and sweeps after all others;
 //! 3. the best bid and ask, while they cross (D16);
 //! 4. the entries that have arrived.
 //!
@@ -14,14 +14,18 @@
 mod arriving;
 mod dead;
 mod ends;
+pub mod fitting;
 mod order;
 mod orders;
 mod saving;
+mod sweeps;
 mod taking;
+mod ties;
 mod waiting;
 
 pub use orders::Cell;
 pub use saving::Saved;
+pub use sweeps::Swept;
 
 use arriving::Arrival;
 use dead::Dead;
@@ -31,6 +35,7 @@ use orders::Orders;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use taking::Running;
+use ties::Ties;
 use waiting::Waiting;
 
 /// The offers that an order meets in one step, so that its picks fit one fill.
@@ -59,8 +64,16 @@ pub enum Event {
     Picked(Picks),
     /// Of an order on this side.
     Ruled(Side, ActionId, Ruling),
-    /// The entry has had all its picks and rulings. Each entry is done once.
+    /// The entry has had all its picks and rulings. Each entry but a sweep is done once.
     Done(Ticket),
+    /// This order does not run as it arrives.
+    Waits(Side, ActionId),
+    /// A waiting order has let go of what it held, and holds anew.
+    Holds(Ticket),
+    /// Unless it is refused or dies, the sweep must be given to [`Book::sweep_ended`].
+    Swept(Ticket, Swept),
+    /// This sweep's picks have kept another order from offers that it would have had, for the first time.
+    Hinders(Ticket),
 }
 
 #[derive(Clone, Debug)]
@@ -84,6 +97,7 @@ struct State {
     running: Option<Running>,
     waiting: Waiting,
     dead: Dead,
+    ties: Ties,
     events: VecDeque<Event>,
     /// Those that the caller has yet to count.
     looks: usize,
@@ -101,6 +115,7 @@ impl Book {
             running: None,
             waiting: Waiting::default(),
             dead: Dead::default(),
+            ties: Ties::default(),
             events: VecDeque::new(),
             looks: 0,
         };
@@ -122,6 +137,14 @@ impl Book {
     /// Some picks have ended. The lots that are not among `settled` go back to their orders.
     pub fn picks_ended(&mut self, picks: &Picks, settled: &[Pick], now: Millis) {
         self.give_back(picks, settled);
+        self.work(now);
+    }
+
+    /// Ends a sweep, whether it has picked or still waits. If it has settled, so end the offers of its
+    /// owner's that it passed. Otherwise its lots go back.
+    pub fn sweep_ended(&mut self, ticket: Ticket, has_settled: bool, now: Millis) {
+        self.state.now = self.state.now.max(now);
+        self.end_sweep(ticket, has_settled);
         self.work(now);
     }
 

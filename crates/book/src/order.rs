@@ -1,8 +1,8 @@
 //! An order, as the book counts it.
 
-use harbourline_types::book::Placing;
+use harbourline_types::book::{Placing, Sweeping};
 use harbourline_types::{
-    Account, ActionId, KeyMark, Lots, Millis, Serial, Side, Ticks, TimeInForce,
+    Account, ActionId, KeyMark, Limit, Lots, Millis, Serial, Side, Ticks, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,21 @@ impl Order {
             is_unmarked: false,
         };
         Order { expires_at: placing.expires_at.filter(|_| order.rests()).unwrap_or(NEVER), ..order }
+    }
+
+    /// Legs of a sweep, as one order.
+    pub fn of_sweep(sweep: &Sweeping, price: Ticks, lots: Lots) -> Order {
+        let placing = Placing {
+            party: sweep.party,
+            signer: sweep.signer,
+            serial: Serial::default(),
+            limit: Limit { market: sweep.market, side: sweep.side, price, lots },
+            counted: 0,
+            tif: TimeInForce::Fok,
+            expires_at: None,
+            named: None,
+        };
+        Order::new(&placing, 0, 0)
     }
 
     pub fn rests(&self) -> bool {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The offers of its owner's that an order of all or none may find in its way.
-const MOST_OWN: usize = 256;
+pub const MOST_OWN: usize = 256;
 
 /// An order that is taking on arrival. No other entry takes effect until it has finished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,12 +152,7 @@ impl Book {
     }
 
     /// Refuses a take that would do nothing, and an order of all or none that would not get all.
-    pub(crate) fn check(
-        &self,
-        order: &Order,
-        named: &[ActionId],
-        plan: &Plan,
-    ) -> Result<(), Reason> {
+    fn check(&self, order: &Order, named: &[ActionId], plan: &Plan) -> Result<(), Reason> {
         let (is_whole, other) = (order.tif == TimeInForce::Fok, order.side.opposite());
         let is_offered =
             |slot| self.orders[slot].is_on_offer() && !self.is_dead(&self.orders[slot]);
@@ -175,12 +170,12 @@ impl Book {
         }
     }
 
-    pub(crate) fn pick(&mut self, order: &mut Order, plan: &Plan) -> Vec<Pick> {
+    fn pick(&mut self, order: &mut Order, plan: &Plan) -> Vec<Pick> {
         order.pick(order.unpicked() - plan.left);
         plan.takes.iter().map(|(slot, lots)| self.pick_offer(*slot, *lots)).collect()
     }
 
-    fn pick_offer(&mut self, slot: Slot, lots: Lots) -> Pick {
+    pub(crate) fn pick_offer(&mut self, slot: Slot, lots: Lots) -> Pick {
         self.orders.change(slot, |offer| offer.pick(lots));
         Pick { maker: self.orders[slot].id, price: self.orders[slot].price, lots }
     }
@@ -249,18 +244,22 @@ impl Book {
         self.end_pick(picks.side, &picks.taker, (all, all_back));
     }
 
-    /// An order that is filled leaves with no ruling, since its group has seen it settle.
-    pub(crate) fn end_pick(&mut self, side: Side, id: &ActionId, (lots, back): (Lots, Lots)) {
+    fn end_pick(&mut self, side: Side, id: &ActionId, (lots, back): (Lots, Lots)) {
         if let Some(slot) = self.orders.find(side, id) {
-            self.orders.change(slot, |order| order.end_pick(lots, back));
-            if self.orders[slot].is_filled() {
-                self.forget(slot);
-            }
+            self.end_pick_of(slot, (lots, back));
         } else if let Some(Running { order, .. }) = &mut self.state.running
             && (order.side, order.id) == (side, *id)
             && order.rests()
         {
             order.end_pick(lots, back);
+        }
+    }
+
+    /// An order that is filled leaves with no ruling, since its group has seen it settle.
+    pub(crate) fn end_pick_of(&mut self, slot: Slot, (lots, back): (Lots, Lots)) {
+        self.orders.change(slot, |order| order.end_pick(lots, back));
+        if self.orders[slot].is_filled() {
+            self.forget(slot);
         }
     }
 }

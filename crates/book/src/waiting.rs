@@ -1,13 +1,16 @@
 //! The entries that wait, by the numbers of their arrivals, and what each waits for.
 //!
-//! Each is either due for a look, or parked under the thing that it was last found to need. So none is
+//! Each is either due for a look, or parked under what it was last found to need. So none is
 //! looked at until that has happened. An entry waits only for earlier ones, so no ring can form (D10).
 
 use crate::arriving::Arrival;
 use crate::orders::Slot;
+use harbourline_types::book::Entry;
 use harbourline_types::{Account, ActionId, Lots, Millis, Side};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+
+const MOST_ORDERS: usize = 1024;
 
 /// What a waiting entry has to do with, so that later entries can find it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub enum Need {
     Fence(u64),
     /// That this waiter has gone.
     Waiter(u64),
+    /// That a sweep has ended, or an offer that one has picked.
+    Sweeps,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +40,8 @@ pub struct Waiter {
     pub subjects: Vec<Subject>,
     /// The offers that it has held lots of.
     pub holding: Vec<Slot>,
+    /// It is parked under these, and is due once any is met.
+    pub needs: Vec<Need>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,16 +49,21 @@ pub struct Waiting {
     waiters: BTreeMap<u64, Waiter>,
     by_subject: BTreeSet<(Subject, u64)>,
     parked: BTreeSet<(Need, u64)>,
-    due: BTreeSet<u64>,
+    /// Sweeps come last, so that no chain of failing ones can keep lots from an order.
+    due: BTreeSet<(bool, u64)>,
     /// The lots of each offer that each waiter holds. They add up to its `held`.
     pub holds: BTreeMap<(Slot, u64), Lots>,
-    /// The waiters that are plain orders.
+    /// The waiters that are plain orders or sweeps.
     orders: usize,
 }
 
 impl Waiter {
     fn is_order(&self) -> bool {
-        matches!(self.arrival.entry, harbourline_types::book::Entry::Place { .. })
+        matches!(self.arrival.entry, Entry::Place { .. } | Entry::Sweep(_))
+    }
+
+    fn turn(&self, number: u64) -> (bool, u64) {
+        (matches!(self.arrival.entry, Entry::Sweep(_)), number)
     }
 }
 
@@ -60,27 +72,35 @@ impl Waiting {
         self.waiters.len()
     }
 
-    pub fn orders(&self) -> usize {
-        self.orders
+    /// Whether another plain order or sweep may wait (D24).
+    pub fn has_room(&self) -> bool {
+        self.orders < MOST_ORDERS
     }
 
     pub fn get(&self, number: u64) -> Option<&Waiter> {
         self.waiters.get(&number)
     }
 
+    /// One that needs nothing is due at once.
     pub fn insert(&mut self, number: u64, waiter: Waiter) {
         self.by_subject.extend(waiter.subjects.iter().map(|subject| (*subject, number)));
+        self.parked.extend(waiter.needs.iter().map(|need| (*need, number)));
+        self.due.extend(waiter.needs.is_empty().then(|| waiter.turn(number)));
         self.orders += usize::from(waiter.is_order());
         self.waiters.insert(number, waiter);
     }
 
+    /// Parks again one that had a single need.
     pub fn park(&mut self, number: u64, need: Need) {
         self.parked.insert((need, number));
+        self.waiters.entry(number).and_modify(|waiter| waiter.needs.fill(need));
     }
 
-    /// Takes out one that is not parked. Those that waited for it become due.
+    /// Those that waited for it become due.
     pub fn remove(&mut self, number: u64) -> Option<Waiter> {
         let waiter = self.waiters.remove(&number)?;
+        self.due.remove(&waiter.turn(number));
+        waiter.needs.iter().for_each(|need| _ = self.parked.remove(&(*need, number)));
         waiter.subjects.iter().for_each(|subject| _ = self.by_subject.remove(&(*subject, number)));
         self.orders -= usize::from(waiter.is_order());
         self.wake_between(Need::Waiter(number), Need::Waiter(number));
@@ -110,13 +130,14 @@ impl Waiting {
         self.wake_between(Need::Fence(0), Need::Fence(fence));
     }
 
-    fn wake_between(&mut self, first: Need, last: Need) {
-        let met = self.parked.extract_if((first, 0)..=(last, u64::MAX), |_| true);
-        self.due.extend(met.map(|(_, number)| number));
+    pub fn wake_for_sweeps(&mut self) {
+        self.wake_between(Need::Sweeps, Need::Sweeps);
     }
 
-    pub fn make_due(&mut self, number: u64) {
-        self.due.insert(number);
+    fn wake_between(&mut self, first: Need, last: Need) {
+        let met = self.parked.extract_if((first, 0)..=(last, u64::MAX), |_| true);
+        self.due
+            .extend(met.filter_map(|(_, number)| Some(self.waiters.get(&number)?.turn(number))));
     }
 
     pub fn has_due(&self) -> bool {
@@ -124,7 +145,7 @@ impl Waiting {
     }
 
     pub fn pop_due(&mut self) -> Option<u64> {
-        self.due.pop_first()
+        self.due.pop_first().map(|(_, number)| number)
     }
 
     pub fn next_timer(&self) -> Option<Millis> {

@@ -19,6 +19,8 @@ use crate::members::Members;
 use crate::purges::Purges;
 use crate::salts::Salts;
 use crate::sender::Sender;
+use crate::sweeps::Sweeps;
+use crate::sweeps::rivals::Rivals;
 use crate::tables::{Expiring, Keyed, Paged};
 use crate::takers::Takers;
 use crate::trading::Trading;
@@ -151,6 +153,8 @@ struct Head {
     /// Encoded already, since its books are too large to clone.
     keeper: Bytes,
     sender: Sender,
+    sweeps: Sweeps,
+    rivals: Rivals,
     endings: Endings,
     purges: Purges,
     unlisted: Unlisted,
@@ -182,6 +186,8 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         trading: ledger.trading.clone(),
         keeper,
         sender: ledger.sender.clone(),
+        sweeps: ledger.sweeps.clone(),
+        rivals: ledger.rivals.clone(),
         endings: ledger.endings.clone(),
         purges: ledger.purges.clone(),
         unlisted: ledger.unlisted.clone(),
@@ -289,6 +295,8 @@ impl Parts {
             trading: head.trading,
             keeper,
             sender: head.sender,
+            sweeps: head.sweeps,
+            rivals: head.rivals,
             endings: head.endings.restored(),
             purges: head.purges,
             unlisted: head.unlisted,

@@ -17,6 +17,8 @@ use crate::purges::Purges;
 use crate::salts::Salts;
 use crate::sender::Sender;
 use crate::settlement::Settlement;
+use crate::sweeps::Sweeps;
+use crate::sweeps::rivals::Rivals;
 use crate::takers::Takers;
 use crate::trading::Trading;
 use crate::upgrade::Upgrade;
@@ -47,6 +49,8 @@ pub struct Exchange {
     pub(crate) trading: Trading,
     pub(crate) keeper: Keeper,
     pub(crate) sender: Sender,
+    pub(crate) sweeps: Sweeps,
+    pub(crate) rivals: Rivals,
     pub(crate) endings: Endings,
     pub(crate) purges: Purges,
     pub(crate) claims: Claims,
@@ -114,9 +118,9 @@ impl Exchange {
     }
 
     pub(crate) fn desk(&mut self) -> Desk<'_> {
-        let Exchange { cx, accounts, actions, offers, takers, purges, claims, tops, feeds, .. } =
+        let Exchange { cx, accounts, actions, offers, purges, claims, rivals, tops, feeds, .. } =
             self;
-        Desk { cx, claims, offers, tops, feeds, accounts, actions, takers, purges }
+        Desk { cx, claims, rivals, offers, tops, feeds, accounts, actions, purges }
     }
 
     pub(crate) fn settlement(&mut self) -> Settlement<'_> {

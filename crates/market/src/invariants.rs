@@ -29,7 +29,13 @@ impl Exchange {
         for (slot, lots) in self.claims.holds().values().flat_map(|hold| &hold.reserved) {
             *reserved.entry(*slot).or_default() += lots;
         }
-        for held in self.trading.holds.all().flat_map(|hold| &hold.reserved) {
+        for held in self
+            .trading
+            .holds
+            .all()
+            .flat_map(|hold| &hold.reserved)
+            .chain(self.sweeps.batches.reserved())
+        {
             *reserved.entry(held.slot).or_default() += held.lots;
         }
         self.trading.arrivals.assert_sound(&self.offers);

@@ -33,6 +33,7 @@ impl Exchange {
             self.trading.early.next_lapse(),
             self.keeper.next_timer(),
             self.sender.next_timer(),
+            self.sweeps.next_timer(),
             self.members.next_timer(),
             self.accounts.next_timer(),
             self.next_expiry(),
@@ -166,6 +167,7 @@ impl Exchange {
         }
         self.cx.engine.on_time(out);
         self.follow_through(out);
+        self.drop_lapsed_batches(out);
         self.end_idle_takers(out);
         self.fire_timers(out);
         self.dismiss_lapsed_reductions(self.cx.now, crate::bounds::CLOSES_PER_COMMIT, out);

@@ -53,6 +53,45 @@ pub enum Entry {
         owner: Account,
         key: KeyMark,
     },
+    /// Only a keeper makes these, for either side.
+    Sweep(Box<Sweeping>),
+}
+
+/// Orders rival sweeps: the time of escrow, which retries keep, and then the id (C5).
+pub type Age = (Millis, ActionId);
+
+/// The legs of one attempt at a sweep that are on one side of one market. They get all or none (D15).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sweeping {
+    pub fill: FillId,
+    pub market: MarketId,
+    pub side: Side,
+    pub party: Party,
+    pub signer: KeyMark,
+    pub escrowed_at: Millis,
+    pub legs: Vec<SweepingLeg>,
+    /// Whether these are all its legs, so that it has picked nothing while it waits.
+    pub is_alone: bool,
+    /// How long it may wait for other sweeps.
+    pub waits_ms: Millis,
+    /// How long after it has picked an order may still wait for it.
+    pub awaited_ms: Millis,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SweepingLeg {
+    /// In its fill's Open.
+    pub position: u16,
+    pub price: Ticks,
+    pub lots: Lots,
+    /// The only offers that it may take, if it names any.
+    pub named: Vec<ActionId>,
+}
+
+impl Sweeping {
+    pub fn age(&self) -> Age {
+        (self.escrowed_at, self.party.order)
+    }
 }
 
 /// Ends one offer and runs another order, in one step.
@@ -103,6 +142,7 @@ impl Entry {
             | Entry::Revoked { market, .. } => *market,
             Entry::Replace(replacing) => replacing.order.limit.market,
             Entry::Stop(stop) => stop.market,
+            Entry::Sweep(sweep) => sweep.market,
         }
     }
 
@@ -117,7 +157,7 @@ impl Entry {
 
     /// Whether it takes an offer back, and so waits for the market's delay and any fence.
     pub fn is_end(&self) -> bool {
-        !matches!(self, Entry::Place { .. } | Entry::Revoked { .. })
+        !matches!(self, Entry::Place { .. } | Entry::Revoked { .. } | Entry::Sweep(_))
     }
 }
 
@@ -177,6 +217,17 @@ pub enum Ending {
     Refused(Reason),
 }
 
+/// What a sweep has picked in one book. Its fill's Open may be yet to reach the group that hears this.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Swept {
+    pub fill: FillId,
+    pub party: Party,
+    /// Each with its leg's position.
+    pub picks: Vec<(u16, Pick)>,
+    /// The offers of its owner's that it has passed. They end if it settles.
+    pub own_offers: Vec<ActionId>,
+}
+
 /// One thing that a keeper tells a paying group, which may be itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
@@ -187,6 +238,9 @@ pub enum Reply {
     Done(u64),
     /// The lowest price that is on offer.
     BestAsk(MarketId, Option<Ticks>),
+    Swept(Box<Swept>),
+    /// The sweep has no picks in this sender's markets, or those that it had are on offer again.
+    Unswept(FillId, Reason),
 }
 
 /// What a keeper says to one sender at the end of a commit.
@@ -244,6 +298,13 @@ pub enum Move {
     /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
     Down(Reason),
     Up,
+    /// A waiting order has let go of what it held, and holds anew.
+    Holds(Ticket),
+    /// The sweep with this ticket has ended, or has ceased to wait. Its lots come back unless it has settled.
+    SweepEnded {
+        ticket: Ticket,
+        has_settled: bool,
+    },
 }
 
 /// The most bytes of entries, replies or moves in one record.

@@ -137,6 +137,12 @@ impl Timings {
         self.fill_deadline_ms.max(FENCED)
     }
 
+    /// When a sweep's other groups give up, so that a home that gathers just in time finds them (F8).
+    pub fn longest_star_ms(&self) -> Millis {
+        let more = self.appeal_after_ms.saturating_sub(self.fill_deadline_ms) / 2;
+        self.fill_deadline_ms.saturating_add(more)
+    }
+
     /// How long an offer's end can take in all (J7).
     pub fn longest_end_ms(&self) -> Millis {
         FENCED.saturating_add(self.longest_hold_ms())

@@ -172,6 +172,7 @@ impl Book {
             (&Entry::Revoked { owner, key, .. }, _) => {
                 book.disown((owner, key), side, waiter.arrival)
             }
+            (Entry::Sweep(_), _) => {}
             (Entry::Place { .. } | Entry::Replace(_), None) => unreachable!("these have an order"),
         }
         Ok(())

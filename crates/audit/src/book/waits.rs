@@ -15,7 +15,7 @@ pub fn target_of(entry: &Entry) -> Option<ActionId> {
     match entry {
         Entry::End { order, .. } | Entry::Reduce { order, .. } => Some(*order),
         Entry::Replace(edit) => Some(edit.old),
-        Entry::Place { .. } | Entry::Stop(_) | Entry::Revoked { .. } => None,
+        Entry::Place { .. } | Entry::Stop(_) | Entry::Revoked { .. } | Entry::Sweep(_) => None,
     }
 }
 

@@ -134,7 +134,7 @@ impl Replay {
                 require!(is_asked, StaysFillable, "{owner}'s offers are stopped without cause");
                 Ok(())
             }
-            Entry::Revoked { .. } => Ok(()),
+            Entry::Revoked { .. } | Entry::Sweep(_) => Ok(()),
         }
     }
 

@@ -189,6 +189,7 @@ impl Replay {
             }
             Move::Down(reason) => book.set_down(Some(reason)),
             Move::Up => book.set_down(None),
+            Move::Holds(_) | Move::SweepEnded { .. } => {}
         }
         Ok(())
     }
@@ -291,7 +292,7 @@ impl Replay {
                     .placed
                     .remove(&number)
                     .map_or(Ok(()), |id| sender.untold.check_told(id))?,
-                Reply::Picked(..) | Reply::BestAsk(..) => {}
+                Reply::Picked(..) | Reply::BestAsk(..) | Reply::Swept(_) | Reply::Unswept(..) => {}
             }
         }
         if let Some(question) = question {

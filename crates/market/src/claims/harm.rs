@@ -1,37 +1,14 @@
-//! Rations sweeps that keep others from offers and then fail (C6).
-//!
-//! A stale sweep and one that is built to fail look alike, so neither pays for failing. A sweep
-//! pays for the time in which it stood in another claim's way, in the group where it did.
-//! Honest firms run up debts too, so a debt bars a trader only from offers that are contested.
+//! Finds the sweeps that keep others from offers, which pay for that if they fail (C6).
 
 use crate::book::offer::{Slot, rank};
 use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
-use crate::context::Context;
+use crate::sweeps::debts::CONTESTED_FOR_MS;
 use crate::tables::Key;
-use harbourline_types::{Account, FillId, GroupId, Lots, MarketId, Millis, Reason};
+use harbourline_types::{FillId, Lots, MarketId, Millis, Reason};
 use std::collections::BTreeSet;
 
-/// A trader owes this many times what it kept another claim waiting.
-const COST: Millis = 10;
-/// The debt past which its sweeps are refused, and the most that it can owe.
-const LIMIT_MS: Millis = 30_000;
-const MOST_DEBT_MS: Millis = 2 * LIMIT_MS;
-/// How long an offer stays contested. A debtor can tie it up once in this time.
-const CONTESTED_FOR_MS: Millis = 30_000;
-const PRUNE_EVERY_MS: Millis = 1_000;
-
-fn is_network_failure(reason: Reason) -> bool {
-    matches!(reason, Reason::GroupUnreachable | Reason::FillAborted | Reason::Overloaded)
-}
-
 impl Claims {
-    /// Whether the sweeps that `home` opens for `owner` have done too much harm here.
-    pub fn is_in_debt(&self, cx: &Context, home: GroupId, owner: Account) -> bool {
-        let until = self.rivals.debts.get(&(home, owner));
-        until.is_some_and(|until| *until > cx.now + LIMIT_MS)
-    }
-
     /// Gives the time since which a sweep has been in another's way, if it has. It may come to be again.
     fn stop_charge(&mut self, fill: FillId) -> Option<Millis> {
         self.hold_mut(fill).in_the_way_since.take().inspect(|_| self.set_harmless(fill, true))
@@ -44,27 +21,6 @@ impl Claims {
             self.shelters.entry(market).and_modify(|it| it.ties.set_harmless(fill, is_harmless));
         }
     }
-
-    pub fn charge_harm(
-        &mut self,
-        cx: &Context,
-        debtor: (GroupId, Account),
-        kept: Millis,
-        why: Reason,
-    ) {
-        if kept == 0 || is_network_failure(why) {
-            return;
-        }
-        // No claim waits for longer, and the rest is the network's doing.
-        let kept = kept.min(cx.genesis.timings.claim_wait_ms);
-        let (now, rivals) = (cx.now, &mut self.rivals);
-        if now >= rivals.debts_pruned_at + PRUNE_EVERY_MS {
-            rivals.debts.retain(|_, until| *until > now);
-            rivals.debts_pruned_at = now;
-        }
-        let until = rivals.debts.entry(debtor).or_default();
-        *until = (now.max(*until) + COST * kept).min(now + MOST_DEBT_MS);
-    }
 }
 
 impl Desk<'_> {
@@ -74,7 +30,7 @@ impl Desk<'_> {
         let is_contested =
             |(slot, _): &(Slot, _)| self.cx.now < self.offers[*slot].activity().contested_until;
         self.cx.is_spanning(&hold.open)
-            && self.claims.is_in_debt(self.cx, fill.home, hold.first_leg().claimant.owner)
+            && self.rivals.is_in_debt(self.cx, fill.home, hold.first_leg().claimant.owner)
             && (decision == Decision::Queue || plan.offers.iter().any(is_contested))
     }
 
@@ -82,7 +38,7 @@ impl Desk<'_> {
     pub fn charge_hold(&mut self, fill: FillId, reason: Reason) {
         if let Some(since) = self.claims.stop_charge(fill) {
             let debtor = (fill.home, self.claims.holds[&fill].first_leg().claimant.owner);
-            self.claims.charge_harm(self.cx, debtor, self.cx.now - since, reason);
+            self.rivals.charge_harm(self.cx, debtor, self.cx.now - since, reason);
         }
     }
 

@@ -3,7 +3,6 @@
 mod allowance;
 mod border;
 pub mod coming;
-mod fitting;
 mod harm;
 pub mod hold;
 mod kept;
@@ -15,12 +14,10 @@ mod own_offers;
 mod pairing;
 pub mod places;
 mod plan;
-pub mod precedence;
 mod queue;
 mod reserving;
 mod rings;
 mod rival_sweeps;
-mod rivals;
 mod seniority;
 pub mod serving;
 mod sharing;
@@ -38,7 +35,6 @@ use crate::claims::allowance::ClaimWork;
 use crate::claims::coming::Coming;
 use crate::claims::hold::Hold;
 use crate::claims::line::Lines;
-use crate::claims::rivals::Rivals;
 use crate::claims::shelter::Shelter;
 use crate::claims::yielding::{Bearing, OwnClaim};
 use crate::context::Context;
@@ -46,8 +42,8 @@ use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
 use crate::purges::Purges;
 use crate::steps::step;
+use crate::sweeps::rivals::Rivals;
 use crate::tables::{Key, Mark};
-use crate::takers::Takers;
 use harbourline_types::{
     FillId, FillKind, Filled, GroupId, Limit, Lots, MarketId, Note, Open, Output, Party, limits,
 };
@@ -72,7 +68,6 @@ pub struct Claims {
     /// The replacements that wait to be placed, by market and the rank of their price.
     coming: BTreeMap<(MarketId, u64, Key), Coming>,
     shelters: BTreeMap<MarketId, Shelter>,
-    rivals: Rivals,
     places: places::OwnPlaces,
     #[serde(skip)]
     work: ClaimWork,
@@ -95,12 +90,12 @@ struct Wanted {
 pub struct Desk<'a> {
     pub cx: &'a mut Context,
     pub claims: &'a mut Claims,
+    pub rivals: &'a mut Rivals,
     pub offers: &'a mut Offers,
     pub tops: &'a mut Tops,
     pub feeds: &'a mut Feeds,
     pub accounts: &'a Accounts,
     pub actions: &'a Actions,
-    pub takers: &'a Takers,
     pub purges: &'a Purges,
 }
 

@@ -1,93 +1,23 @@
-//! Rival sweeps wait in line at their home, and a claim that is bound to lose never leaves it (C8).
-//!
-//! A sweep in line holds no offer and waits only for earlier ones, so it is in no cycle. The line
-//! saves messages and decides nothing: a sweep that has waited for too long goes on regardless.
+//! What the makers' word on their offers does to a home's other claims (C8, C9).
 
-use crate::claims::rivals::Turn;
-use crate::claims::{Claims, Desk};
-use crate::waits::Timer;
+use crate::claims::Desk;
+use crate::claims::plan::{Decision, Plan};
 use harbourline_types::limits::MAX_NAMED_OFFERS;
 use harbourline_types::{
-    ActionId, FillId, FillKind, Filled, GroupId, Leg, Lots, Millis, Note, Open, Output, Reason,
+    ActionId, FillId, FillKind, Filled, GroupId, MarketId, Note, Output, Reason,
 };
 
 /// The later fills among which the home looks for a race's losers. Any others wait for their answer.
 const MAX_LOSERS: usize = 4096;
 
-impl Claims {
-    /// Why the claim can never be granted, if its makers have told as much.
-    pub fn doom(&self, open: &Open) -> Option<Reason> {
-        let least = |leg: &Leg| if open.kind == FillKind::Partial { 1 } else { leg.limit.lots };
-        self.rivals.sizes.doom(&open.legs, least)
-    }
-
-    /// Whether a sweep is in line for an offer that `open` names, or was lately kept waiting for one.
-    pub fn has_rival(&self, open: &Open) -> bool {
-        open.legs.iter().flat_map(|leg| &leg.offers).any(|it| self.rivals.is_contested(it))
-    }
-}
-
 impl Desk<'_> {
-    /// Whether `order` may open a fill now. If not, it has a timer. It keeps its turn through its
-    /// retries.
-    pub fn has_turn(&mut self, order: ActionId, open: &Open) -> bool {
-        if !self.cx.is_spanning(open) {
-            return true;
-        }
-        let owes = self.claims.is_in_debt(self.cx, self.cx.group, open.legs[0].claimant.owner);
-        let (now, rivals) = (self.cx.now, &mut self.claims.rivals);
-        match rivals.turns.get(&order) {
-            Some(Turn::Claims { .. }) => return true,
-            Some(Turn::Waits { .. }) => {}
-            // It was admitted since its lines are empty, and may keep nobody waiting there (C6).
-            None if owes => {}
-            None => rivals.join(order, &open.legs),
-        }
-        let until = open.legs[0].escrowed_at.saturating_add(self.cx.genesis.timings.claim_wait_ms);
-        let waits = now < until && rivals.wait_for_rivals(order, &open.legs);
-        rivals
-            .turns
-            .insert(order, if waits { Turn::Waits { until } } else { Turn::Claims { since: now } });
-        if waits {
-            self.cx.waits.set_timer(until, Timer::Retry(order));
-        }
-        !waits
-    }
-
-    /// Takes a sweep out of line. Gives the longest that it kept one waiting which may yet fill.
-    pub fn leave_line(&mut self, order: &ActionId, open: &Open) -> Millis {
-        let Some(turn) = self.claims.rivals.turns.remove(order) else { return 0 };
-        let mut kept = 0;
-        for (offer, next) in self.claims.rivals.leave(order, &open.legs) {
-            if self.wake_sweep(next)
-                && let (Turn::Claims { since }, theirs) = (turn, &self.takers[&next].open)
-                && self.claims.doom(theirs).is_none()
-            {
-                kept = kept.max(self.cx.now - since.max(theirs.legs[0].escrowed_at));
-                self.claims.rivals.sizes.note_contest(&offer);
-            }
-        }
-        kept
-    }
-
-    /// Has a sweep look again in this commit, and says whether it was waiting.
-    fn wake_sweep(&mut self, sweep: ActionId) -> bool {
-        let now = self.cx.now;
-        let Some(Turn::Waits { until }) = self.claims.rivals.turns.get_mut(&sweep) else {
-            return false;
-        };
-        if *until > now {
-            self.cx.waits.clear_timer(std::mem::replace(until, now), Timer::Retry(sweep));
-            self.cx.waits.set_timer(now, Timer::Retry(sweep));
-        }
-        true
-    }
-
-    fn learn_size(&mut self, offer: ActionId, lots: Lots) -> Lots {
-        for sweep in self.claims.rivals.waiting_for(&offer) {
-            self.wake_sweep(sweep);
-        }
-        self.claims.rivals.sizes.learn(self.cx.now, offer, lots)
+    /// Whether a sweep's late attempt must leave what it wants to an older one (C5).
+    pub(super) fn cedes(&mut self, fill: FillId, decision: Decision, plan: &Plan) -> bool {
+        let open = &self.claims.holds[&fill].open;
+        let wanted = plan.offers.iter().map(|(slot, _)| self.offers[*slot].key.id(self.cx.group));
+        matches!(decision, Decision::Grant | Decision::Queue)
+            && self.cx.is_spanning(open)
+            && self.rivals.precedence.cedes(self.cx, (open, MarketId(0)), &Vec::from_iter(wanted))
     }
 
     /// Takes a maker group's word on its own offers.
@@ -104,8 +34,8 @@ impl Desk<'_> {
         }
         let theirs = note.left.iter().take(MAX_NAMED_OFFERS).filter(|(id, _)| id.group == from);
         for &(offer, lots) in theirs {
-            let was_gone = self.claims.rivals.sizes.of(&offer) == Some(0);
-            let lots = self.learn_size(offer, lots);
+            let was_gone = self.rivals.sizes.of(&offer) == Some(0);
+            let lots = self.rivals.learn_size(self.cx, offer, lots);
             let hold = self.claims.hold_mut(fill);
             if note.counting_from.is_none() {
                 let room = hold.noted.left.len() < MAX_NAMED_OFFERS;
@@ -119,10 +49,8 @@ impl Desk<'_> {
     /// A sweep has its certificate, so what it takes comes off the sizes that it met.
     pub fn use_up_sizes(&mut self, filled: &Filled) {
         let hold = self.claims.holds.get_mut(&filled.terms.fill);
-        for (offer, lots) in hold.map(|it| std::mem::take(&mut it.noted.left)).unwrap_or_default() {
-            let trades = filled.terms.trades.iter().filter(|trade| trade.offer.order == offer);
-            self.learn_size(offer, trades.fold(lots, |left, it| left.saturating_sub(it.lots)));
-        }
+        let met = hold.map(|it| std::mem::take(&mut it.noted.left)).unwrap_or_default();
+        self.rivals.use_up_sizes(self.cx, met, &filled.terms.trades);
     }
 
     /// Refuses the takes from `first` on that name an offer of which nothing can come back (C9).

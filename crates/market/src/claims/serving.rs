@@ -75,7 +75,8 @@ impl Desk<'_> {
             self.tell_rank(fill, out);
             return Judged::Out;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
-            let is_held_up = decision == Decision::Queue || self.claims.is_expected_back(fill);
+            let is_held_up = decision == Decision::Queue
+                || self.rivals.precedence.expects(&self.claims.holds[&fill].open);
             if is_held_up && self.may_wait(fill, &plan).is_some() {
                 self.tell_rank(fill, out);
             }

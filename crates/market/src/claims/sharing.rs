@@ -1,9 +1,9 @@
 //! Plans again for a sweep whose legs got in each other's way in one market (C4).
 
 use crate::book::offer::Slot;
-use crate::claims::fitting::{Need, fit};
 use crate::claims::own_offers::MAX_ASIDE;
 use crate::claims::plan::{Plan, Planner};
+use harbourline_book::fitting::{Need, fit};
 use harbourline_types::{CloseCause, Leg, Lots};
 use std::collections::{BTreeMap, BTreeSet};
 

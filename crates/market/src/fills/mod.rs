@@ -10,8 +10,7 @@ use crate::exchange::Exchange;
 use crate::tables::Mark;
 use harbourline_commit::Event;
 use harbourline_types::{
-    ActionId, FillId, FillKind, FillStage, Filled, GroupId, Output, Reason, Record, RecordRef,
-    participants,
+    ActionId, FillId, FillKind, Filled, GroupId, Output, Reason, Record, RecordRef, participants,
 };
 
 impl Exchange {
@@ -73,24 +72,7 @@ impl Exchange {
             (&filled.terms, at.into()),
         );
         if let Some(order) = self.taker_in(fill) {
-            let taker = self.takers.get_mut(&order);
-            if filled.stage == FillStage::Certified {
-                (taker.fills, taker.filled) = (Vec::new(), 0);
-            }
-            if !taker.answered {
-                if order.group == self.cx.group && filled.stage != FillStage::PairSettled {
-                    self.feeds.tape.taker_traded(taker, &filled.terms);
-                }
-                taker.fills.push(at);
-                taker.filled += filled.terms.trades.iter().map(|trade| trade.lots).sum::<u64>();
-            }
-            if filled.stage == FillStage::Certified {
-                self.purges.note_end_of(taker);
-                taker.answered = true;
-            }
-            if taker.open.kind == FillKind::Partial {
-                self.takers.add_to_totals(&self.cx, order, &filled.terms.trades);
-            }
+            self.credit_taker(order, filled, at);
         } else if let Some(slot) = self.arrival_in(fill) {
             self.offers
                 .update(slot, |o| o.activity_mut().arriving.get_or_insert_default().push(at));
@@ -107,8 +89,7 @@ impl Exchange {
         out.push_filled(filled, claimant);
         if let Some(order) = self.taker_in(fill).filter(|order| order.group == self.cx.group) {
             self.complete(&order, None, out);
-            let open = self.takers[&order].open.clone();
-            self.desk().leave_line(&order, &open);
+            self.rivals.leave_line(&mut self.cx, &self.takers, &self.takers[&order].open);
         }
     }
 
@@ -164,13 +145,18 @@ impl Exchange {
         self.claims.credit_closed_offers(&mut self.takers, fill);
         let arrival = arrival.map(|it| (it, self.claims.own(self.offers[it].market, fill)));
         let Some(hold) = self.claims.end(fill) else { return };
-        self.claims.end_precedence(&hold, aborted);
+        self.rivals.precedence.end(&hold.open, aborted);
         if aborted.is_some() && hold.locked {
             out.push(Record::Aborted { fill, held_ms });
         }
         match (taker, arrival) {
             (Some(order), _) if order.group == self.cx.group => {
-                self.after_attempt(order, &hold, (aborted, held_ms), out);
+                self.after_attempt(
+                    order,
+                    (hold.noted.more, hold.brimming),
+                    (aborted, held_ms),
+                    out,
+                );
             }
             (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
             (None, Some(arrival)) => self.after_claim(arrival, aborted, hold.brimming, out),

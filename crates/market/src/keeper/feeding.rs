@@ -25,6 +25,7 @@ impl Context {
                 Entry::End { order, .. } | Entry::Reduce { order, .. } => order.group == sender,
                 Entry::Replace(edit) => edit.old.group == sender && is_bid(&edit.order),
                 Entry::Stop(_) | Entry::Revoked { .. } => true,
+                Entry::Sweep(_) => false,
             }
     }
 }
@@ -146,6 +147,9 @@ impl Exchange {
                 partner.reply(Reply::Done(number));
             }
             Queued::Entry(ticket, entry) => {
+                if matches!(entry, Entry::Sweep(_)) && !self.keeper.sweeps.enter(ticket) {
+                    return;
+                }
                 let (book, wait) =
                     (BookId { sender, market: entry.market() }, self.wait_of(ticket, &entry));
                 self.keeper.fills.begin_arrival((sender, ticket), &entry);

@@ -148,6 +148,14 @@ impl Exchange {
         (open.kind.sweep().is_none() && open.legs[0].claimant.order == *order).then_some(open)
     }
 
+    /// Gives more time to the claim of an order that waits in its book (C10).
+    pub(super) fn allow_claim_to_wait(&mut self, order: &ActionId, out: &mut Output) {
+        let claim = self.keeper.fills.arrivals.get(order).copied().flatten();
+        if let Some(claim) = claim.filter(|claim| self.awaited_claim(*claim, order).is_some()) {
+            self.cx.engine.allow_for_wait(claim, out);
+        }
+    }
+
     /// Grants the taker's claim, if it has one.
     fn grant_claim(&mut self, picks: &Picks, out: &mut Output) -> Option<FillId> {
         let claim = self.keeper.fills.arrivals.get_mut(&picks.taker)?.take()?;

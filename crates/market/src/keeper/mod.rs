@@ -9,6 +9,7 @@ mod filling;
 mod partner;
 mod questions;
 pub mod saving;
+mod sweeping;
 mod telling;
 
 use crate::bounds::CLAIM_WORK_PER_COMMIT;
@@ -30,6 +31,7 @@ pub struct Keeper {
     /// The partners that have anything queued. They take turns (D24).
     turns: VecDeque<GroupId>,
     fills: Fills,
+    sweeps: sweeping::Parts,
     wake_at: Option<Millis>,
     /// The book that was called last, while it may have more to report.
     #[serde(skip)]
@@ -48,7 +50,11 @@ struct BookId {
 
 impl Keeper {
     pub fn next_timer(&self) -> Option<Millis> {
-        if self.turns.is_empty() && !self.fills.has_ended() { self.wake_at } else { Some(0) }
+        if self.turns.is_empty() && !self.fills.has_ended() && !self.sweeps.has_ended() {
+            self.wake_at
+        } else {
+            Some(0)
+        }
     }
 
     fn partner(&mut self, sender: GroupId) -> &mut Partner {
@@ -99,12 +105,17 @@ impl Exchange {
             self.take_book_event(book, event, out);
             return true;
         }
-        self.keeper.work < CLAIM_WORK_PER_COMMIT && (self.return_picks() || self.run_next())
+        self.keeper.work < CLAIM_WORK_PER_COMMIT
+            && (self.return_picks() || self.return_swept() || self.run_next())
     }
 
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
         match event {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
+            Event::Waits(_, order) => self.allow_claim_to_wait(&order, out),
+            Event::Holds(ticket) => self.keeper.kept(book).moves.push(Move::Holds(ticket)),
+            Event::Swept(ticket, outcome) => self.take_sweep_outcome(ticket.number, outcome, out),
+            Event::Hinders(ticket) => self.note_hindrance(ticket.number),
             Event::Picked(picks) => self.fill_picks(book, picks, out),
             Event::Ruled(side, order, ruling) => {
                 self.refuse_unused_claim(&order, ruling, out);

@@ -1,7 +1,7 @@
 //! When a fok or sweep that has died or timed out tries again (C5).
 
-use crate::claims::precedence::ceding_ages;
 use crate::context::Context;
+use crate::sweeps::precedence::ceding_ages;
 use crate::takers::Taker;
 use harbourline_types::{Millis, Reason, Timings};
 

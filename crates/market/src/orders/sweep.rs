@@ -30,8 +30,8 @@ impl Exchange {
         others.try_for_each(|group| self.cx.engine.admits(group, self.cx.now))?;
         // Only a sweep that one group can fail while another has granted costs others anything.
         if self.cx.is_spanning(&open)
-            && self.claims.is_in_debt(&self.cx, self.cx.group, party.owner)
-            && self.claims.has_rival(&open)
+            && self.rivals.is_in_debt(&self.cx, self.cx.group, party.owner)
+            && self.rivals.has_rival(&open)
         {
             return Err(Reason::AbortBudget);
         }
@@ -82,8 +82,12 @@ impl Exchange {
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);
-        self.desk().go_ahead_of(&open, out);
-        self.claims.hold_funds(&self.cx, fill, open, out);
+        if self.cx.genesis.has_one_book() {
+            self.pay_for_attempt(fill, &open);
+        } else {
+            self.desk().go_ahead_of(&open, out);
+            self.claims.hold_funds(&self.cx, fill, open, out);
+        }
         self.cx.engine.fund(fill, out);
         Ok(())
     }

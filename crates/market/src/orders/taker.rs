@@ -3,15 +3,14 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
 use crate::actions::Stage;
-use crate::claims::hold::Hold;
 use crate::exchange::Exchange;
 use crate::orders::retries::retry_at;
 use crate::takers::Taker;
 use crate::waiting::exposure::note_stake;
 use crate::waits::{ForEnd, Timer};
 use harbourline_types::{
-    ActionId, Completed, Escrowed, Fee, FillKind, KeyMark, Millis, Open, Output, Party, Reason,
-    Record,
+    ActionId, Completed, Escrowed, Fee, FillId, FillKind, FillStage, Filled, KeyMark, Millis, Open,
+    Output, Party, Reason, Record, RecordRef,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -65,31 +64,69 @@ impl Exchange {
         }
         let open = self.takers[&order].open.clone();
         if let Some(reason) =
-            self.cx.check_all_open(&open).err().or_else(|| self.claims.doom(&open))
+            self.cx.check_all_open(&open).err().or_else(|| self.rivals.doom(&open))
         {
             return self.finish(&order, Some(reason), out);
-        } else if !self.desk().has_turn(order, &open) {
+        } else if !self.rivals.has_turn(&mut self.cx, &open) {
             return;
         }
-        let signer = self.takers[&order].signer;
-        let is_announced = self.desk().announce_signers(&open, &[signer]);
         if self.takers[&order].attempts == 1 && open.kind.sweep().is_some() {
             self.unblock_own_sweep(&open, out);
         }
-        self.desk().go_ahead_of(&open, out);
-        match self.cx.engine.open(open.clone(), out) {
+        let opened = match self.cx.genesis.has_one_book() {
+            true => self
+                .cx
+                .engine
+                .open(open.clone(), out)
+                .inspect(|fill| self.pay_for_attempt(*fill, &open)),
+            false => self.open_half_claim(open, self.takers[&order].signer, out),
+        };
+        match opened {
             Ok(fill) => {
-                self.claims.hold_funds(&self.cx, fill, open, out);
                 let taker = self.takers.get_mut(&order);
                 taker.fill = Some(fill);
                 taker.attempts += 1;
             }
-            Err(reason) => {
-                if is_announced {
-                    self.desk().retract_signers(&open);
-                }
-                self.finish(&order, Some(reason), out)
+            Err(reason) => self.finish(&order, Some(reason), out),
+        }
+    }
+
+    fn open_half_claim(
+        &mut self,
+        open: Arc<Open>,
+        signer: KeyMark,
+        out: &mut Output,
+    ) -> Result<FillId, Reason> {
+        let is_announced = self.desk().announce_signers(&open, &[signer]);
+        self.desk().go_ahead_of(&open, out);
+        let opened = self.cx.engine.open(open.clone(), out);
+        match opened {
+            Ok(fill) => self.claims.hold_funds(&self.cx, fill, open, out),
+            Err(_) if is_announced => self.desk().retract_signers(&open),
+            Err(_) => {}
+        }
+        opened
+    }
+
+    /// Adds a Filled record to the answer of the taker that the fill is for.
+    pub(crate) fn credit_taker(&mut self, order: ActionId, filled: &Filled, at: RecordRef) {
+        let taker = self.takers.get_mut(&order);
+        if filled.stage == FillStage::Certified {
+            (taker.fills, taker.filled) = (Vec::new(), 0);
+        }
+        if !taker.answered {
+            if order.group == self.cx.group && filled.stage != FillStage::PairSettled {
+                self.feeds.tape.taker_traded(taker, &filled.terms);
             }
+            taker.fills.push(at);
+            taker.filled += filled.terms.trades.iter().map(|trade| trade.lots).sum::<u64>();
+        }
+        if filled.stage == FillStage::Certified {
+            self.purges.note_end_of(taker);
+            taker.answered = true;
+        }
+        if taker.open.kind == FillKind::Partial {
+            self.takers.add_to_totals(&self.cx, order, &filled.terms.trades);
         }
     }
 
@@ -103,6 +140,7 @@ impl Exchange {
         for (fill, order) in ending.collect::<BTreeSet<_>>() {
             match fill {
                 None => self.attempt(order, out),
+                Some(_) if self.cx.genesis.has_one_book() => {}
                 Some(fill) => self.desk().tell_last(fill, out),
             }
             self.follow_through(out);
@@ -122,7 +160,7 @@ impl Exchange {
     pub(crate) fn after_attempt(
         &mut self,
         order: ActionId,
-        hold: &Hold,
+        (has_outranked, is_brimming): (bool, bool),
         (aborted, held_ms): (Option<Reason>, Millis),
         out: &mut Output,
     ) {
@@ -130,12 +168,12 @@ impl Exchange {
         let taker = self.takers.get_mut(&order);
         taker.fill = None;
         let is_partial = taker.open.kind == FillKind::Partial;
-        let again = retry_at(&self.cx, taker, (aborted, held_ms), hold.noted.more);
+        let again = retry_at(&self.cx, taker, (aborted, held_ms), has_outranked);
         // A rival may have given way to this order, so running out of time is worth a retry too.
         let died = matches!(aborted, Some(Reason::Contended | Reason::FillAborted));
         if died && is_stopped {
             self.finish(&order, Some(Reason::Stopped), out);
-        } else if is_partial && hold.brimming && taker.staked[0] > 0 {
+        } else if is_partial && is_brimming && taker.staked[0] > 0 {
             Arc::make_mut(&mut taker.open).legs[0].limit.lots = taker.staked[0];
             self.attempt(order, out);
         } else if let Some(again) = again.filter(|_| !is_partial && died && !taker.answered) {
@@ -163,10 +201,10 @@ impl Exchange {
         }
         // A Completed record stands for the release too, except a sweep's.
         let taker = self.unstake(order, refusal.is_some() || !is_partial, out);
-        let kept = self.desk().leave_line(order, &taker.open);
+        let kept = self.rivals.leave_line(&mut self.cx, &self.takers, &taker.open);
         if let Some(reason) = refusal {
             let debtor = (self.cx.group, taker.party().owner);
-            self.claims.charge_harm(&self.cx, debtor, kept, reason);
+            self.rivals.charge_harm(&self.cx, debtor, kept, reason);
             self.takers.drop_effects(order);
             self.refuse(taker.party(), reason, out);
             self.answer_watchers(order, out);

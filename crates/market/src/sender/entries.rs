@@ -24,7 +24,9 @@ fn effect_of(entry: &Entry) -> Effect {
             old: (&replacing.old).into(),
             new: (&replacing.order.party.order).into(),
         },
-        Entry::End { .. } | Entry::Stop(_) | Entry::Revoked { .. } => Effect::Ends,
+        Entry::End { .. } | Entry::Stop(_) | Entry::Revoked { .. } | Entry::Sweep(_) => {
+            Effect::Ends
+        }
     }
 }
 
@@ -76,7 +78,7 @@ impl Exchange {
                 entry = Entry::End { market, order };
                 self.drop_unsent(keeper, &order)
             }
-            Entry::Replace(_) | Entry::Stop(_) | Entry::Revoked { .. } => false,
+            Entry::Replace(_) | Entry::Stop(_) | Entry::Revoked { .. } | Entry::Sweep(_) => false,
         };
         if is_kept_back {
             self.sender.kept_back += 1;

@@ -14,7 +14,7 @@ use crate::exchange::Exchange;
 use crate::tables::Mark;
 use crate::trading::errands::EntryId;
 use harbourline_types::book::{Replies, Reply};
-use harbourline_types::{GroupId, Limit, MarketId, Millis, Output, Side, Ticks};
+use harbourline_types::{GroupId, Limit, MarketId, Millis, Output, Reason, Side, Ticks};
 use link::{Effect, Link};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -74,6 +74,12 @@ impl Exchange {
                 Reply::Picked(fill, picks) => {
                     self.answer_picks((keeper, fill), (&picks, picked_at), out)
                 }
+                // It may have passed a better bid, which has its answer and was not yet in the book.
+                Reply::Swept(swept) if self.sender.is_ahead_of(keeper) => {
+                    self.take_unswept(keeper, swept.fill, Reason::GroupUnreachable, out)
+                }
+                Reply::Swept(swept) => self.take_swept((Side::Buy, keeper), *swept, out),
+                Reply::Unswept(fill, reason) => self.take_unswept(keeper, fill, reason, out),
                 Reply::Ruled(order, ruling) => self.take_ruling(keeper, order, ruling, out),
                 Reply::Done(number) => {
                     if let Some(awaited) = self.sender.link(keeper).hear_done(number) {

@@ -4,11 +4,12 @@ use crate::exchange::Exchange;
 use crate::tables::Mark;
 use harbourline_commit::Event;
 use harbourline_types::{
-    FillId, FillKind, Filled, GroupId, Lots, Output, Reason, Record, Side, Trade,
+    FillId, FillKind, Filled, GroupId, Lots, Millis, Output, Reason, Record, Side, Trade,
 };
 
 impl Exchange {
     pub(crate) fn take_fill_event(&mut self, event: Event, out: &mut Output) {
+        let Some(event) = self.take_sweep_event(event, out) else { return };
         match event {
             Event::Entries { from, entries } => self.take_entries(from, *entries),
             Event::Replies { from, replies } => self.take_replies(from, *replies, out),
@@ -24,16 +25,25 @@ impl Exchange {
                 self.end_picks(fill, with, &[]);
             }
             Event::Ended { fill, aborted, held_ms, .. } => {
-                let has_held = self.trading.holds.end(fill).is_some();
-                if has_held && aborted.is_some() {
-                    out.push(Record::Aborted { fill, held_ms });
-                }
+                self.end_hold(fill, (aborted, held_ms), out)
             }
             _ => {}
         }
     }
 
-    fn settle_fill(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
+    pub(crate) fn end_hold(
+        &mut self,
+        fill: FillId,
+        (aborted, held_ms): (Option<Reason>, Millis),
+        out: &mut Output,
+    ) {
+        let has_held = self.trading.holds.end(fill).is_some();
+        if has_held && aborted.is_some() {
+            out.push(Record::Aborted { fill, held_ms });
+        }
+    }
+
+    pub(crate) fn settle_fill(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
         let (fill, trades) = (filled.terms.fill, &filled.terms.trades);
         let hold = self.trading.holds.get(fill).map(|hold| (hold.open.clone(), hold.arrival));
         self.note_shortfall(fill, Ok(trades));

@@ -102,14 +102,10 @@ impl Exchange {
         let slot = self.offers.slot_of(order).expect("the order has its escrow");
         self.offers.update(slot, |offer| {
             assert!(lots <= offer.unreserved(), "fills never exceed an offer's size");
-            let activity = offer.activity_mut();
-            activity.reserved += lots;
-            if let Err(at) = activity.holders.binary_search(&fill) {
-                activity.holders.insert(at, fill);
-            }
+            offer.activity_mut().reserved += lots;
         });
+        self.hold_reserved((fill, open), Reserved { slot, lots });
         let hold = self.trading.holds.enter(fill, open);
-        hold.reserved.push(Reserved { slot, lots });
         if let Some(arrival) = self.trading.arrivals.get_mut(slot)
             && role == Role::Taker
             && !arrival.is_ruled
@@ -121,6 +117,17 @@ impl Exchange {
         if role == Role::Maker || fill.home != self.cx.group {
             self.list_claim(fill, slot, ClaimResult::Reserved(lots), out);
         }
+    }
+
+    /// Files under `fill` lots that are already counted as reserved.
+    pub(crate) fn hold_reserved(&mut self, (fill, open): (FillId, &Arc<Open>), reserved: Reserved) {
+        self.offers.update(reserved.slot, |offer| {
+            let holders = &mut offer.activity_mut().holders;
+            if let Err(at) = holders.binary_search(&fill) {
+                holders.insert(at, fill);
+            }
+        });
+        self.trading.holds.enter(fill, open).reserved.push(reserved);
     }
 
     /// Adds to an offer's chain of claims, at its next place (C1).
@@ -143,7 +150,7 @@ impl Exchange {
 
     /// Ends the fill's reservations in the markets shared `with` one other group. Each of those orders
     /// is reviewed once the engine has nothing more to report.
-    pub(super) fn unreserve_orders(&mut self, fill: FillId, with: GroupId) {
+    pub(crate) fn unreserve_orders(&mut self, fill: FillId, with: GroupId) {
         let Some(hold) = self.trading.holds.0.get_mut(&fill) else { return };
         hold.reserved.retain(|&Reserved { slot, lots }| {
             if self.cx.half(self.offers[slot].market).1 != with {

@@ -1,7 +1,8 @@
 //! What a paying group knows of the offers that its traders name, and who is after them (C6, C8).
 
-use crate::claims::precedence::Precedence;
-use harbourline_types::{Account, ActionId, GroupId, Leg, Lots, Millis, Reason};
+use crate::sweeps::debts::Debts;
+use crate::sweeps::precedence::Precedence;
+use harbourline_types::{ActionId, Leg, Lots, Millis, Reason};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -17,10 +18,7 @@ pub struct Rivals {
     /// For each named offer, the sweeps that are after it, in order of arrival.
     lines: BTreeMap<ActionId, Vec<Place>>,
     pub turns: BTreeMap<ActionId, Turn>,
-    /// When each trader will have paid for the harm of its sweeps. An over-faulted home can put any
-    /// name on a sweep, so each home's word is counted apart.
-    pub debts: BTreeMap<(GroupId, Account), Millis>,
-    pub debts_pruned_at: Millis,
+    pub debts: Debts,
     pub precedence: Precedence,
 }
 

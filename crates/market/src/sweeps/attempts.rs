@@ -1,0 +1,149 @@
+//! One attempt at a sweep in one of its groups, from its funds to its answer or its retry (F7, C5).
+
+use crate::exchange::Exchange;
+use crate::tables::Mark;
+use crate::takers::list_own_offers;
+use harbourline_commit::Event;
+use harbourline_types::limits::MAX_NAMED_OFFERS;
+use harbourline_types::{
+    ActionId, FillId, Filled, GroupId, Leg, Millis, Note, Open, Output, Reason, Record, Side,
+    participants,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub open: Arc<Open>,
+    /// Whether the engine has asked for this group's grant.
+    pub is_asked: bool,
+    /// In the home, what the other groups have said of it.
+    noted: Note,
+}
+
+impl Exchange {
+    pub(super) fn enter_attempt(&mut self, fill: FillId, open: &Arc<Open>) -> &mut Attempt {
+        let new = || Attempt { open: open.clone(), is_asked: false, noted: Note::default() };
+        self.sweeps.attempts.entry(fill).or_insert_with(new)
+    }
+
+    /// This group has locked the funds for its legs. It picks for those that it also keeps.
+    pub(crate) fn pay_for_attempt(&mut self, fill: FillId, open: &Arc<Open>) {
+        self.enter_attempt(fill, open);
+        self.trading.holds.enter(fill, open);
+        self.pick_for_sweep(fill, open, Side::Sell);
+    }
+
+    /// Acts on an event of a sweep, or gives back any other.
+    pub(crate) fn take_sweep_event(&mut self, event: Event, out: &mut Output) -> Option<Event> {
+        let is_sweep = |fill: &FillId| self.sweeps.attempts.contains_key(fill);
+        match event {
+            Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
+            Event::GrantWanted { fill, open } if open.kind.sweep().is_some() => {
+                self.seek_grant(fill, &open, out);
+            }
+            Event::Note { from, fill, note } => self.take_sweep_note(from, fill, note),
+            Event::Certified(filled) => self.certify_sweep(filled, out),
+            Event::Settle { with, filled } if is_sweep(&filled.terms.fill) => {
+                self.settle_sweep(with, filled, out);
+            }
+            Event::Release { fill, with, reason } if is_sweep(&fill) => {
+                self.release_sweep(fill, with, reason, out);
+            }
+            Event::Ended { fill, aborted, held_ms, .. } if is_sweep(&fill) => {
+                self.end_attempt(fill, (aborted, held_ms), out);
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// Tells the home what a sweep has met here, which its trades will not show.
+    pub(crate) fn send_sweep_note(&mut self, fill: FillId, note: Note, out: &mut Output) {
+        if fill.home == self.cx.group {
+            self.take_sweep_note(fill.home, fill, note);
+        } else if note != Note::default() {
+            self.cx.engine.send_note(fill, note, out);
+        }
+    }
+
+    /// A group may speak only of its own offers, and only if it makes a leg. One that pays may also say
+    /// that no older rival is in the sweep's way.
+    fn take_sweep_note(&mut self, from: GroupId, fill: FillId, note: Note) {
+        let attempt = self.sweeps.attempts.get_mut(&fill).filter(|_| fill.home == self.cx.group);
+        let Some(Attempt { open, noted, .. }) = attempt else { return };
+        let makes = open.legs.iter().any(|leg| self.cx.maker_of(leg) == from);
+        let pays = |leg: &Leg| self.cx.payer_of(&leg.limit) == from;
+        noted.more |= note.more && (makes || open.legs.iter().any(pays));
+        let is_its_own = |offer: &ActionId| makes && offer.group == from;
+        list_own_offers(&mut noted.own_offers, note.own_offers.into_iter().filter(is_its_own));
+        let left = note.left.into_iter().filter(|(offer, _)| is_its_own(offer));
+        for (offer, lots) in left.take(MAX_NAMED_OFFERS - noted.left.len()) {
+            noted.left.push((offer, self.rivals.learn_size(&mut self.cx, offer, lots)));
+        }
+    }
+
+    /// The sweep whose escrow this group has staked on `fill`.
+    fn sweep_in(&self, fill: FillId) -> Option<ActionId> {
+        let order = self.sweeps.attempts.get(&fill)?.open.legs[0].claimant.order;
+        self.takers.get(&order).is_some_and(|taker| taker.fill == Some(fill)).then_some(order)
+    }
+
+    /// Counts the Filled record that comes next toward its sweep's answer, and the sizes that it met.
+    fn credit_sweep(&mut self, filled: &Filled, out: &Output) {
+        let (fill, at) = (filled.terms.fill, Mark::next(out));
+        let order = self.sweep_in(fill);
+        let Some((order, attempt)) = order.zip(self.sweeps.attempts.get_mut(&fill)) else { return };
+        let Note { own_offers, left, .. } = std::mem::take(&mut attempt.noted);
+        self.rivals.use_up_sizes(&mut self.cx, left, &filled.terms.trades);
+        self.takers.add_own_offers(&order, own_offers);
+        self.credit_taker(order, filled, at.record(self.cx.group));
+    }
+
+    /// A sweep of three or more groups is answered by its certificate, before it settles (F7).
+    fn certify_sweep(&mut self, filled: Filled, out: &mut Output) {
+        let order = self.sweep_in(filled.terms.fill).filter(|order| order.group == self.cx.group);
+        self.settlement().tally_certified(&filled.terms);
+        let terms = (&filled.terms, Mark::next(out));
+        self.purges.note_finished(&self.cx, (&self.offers, &self.takers), terms);
+        self.credit_sweep(&filled, out);
+        let claimant = filled.terms.trades.first().map(|trade| trade.claimant.owner);
+        out.push_filled(filled, claimant);
+        if let Some(order) = order {
+            self.complete(&order, None, out);
+            self.rivals.leave_line(&mut self.cx, &self.takers, &self.takers[&order].open);
+        }
+    }
+
+    fn settle_sweep(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
+        self.end_sweeping(filled.terms.fill, with, Ok(()));
+        if !filled.terms.trades.is_empty() {
+            self.credit_sweep(&filled, out);
+        }
+        self.settle_fill(with, filled, out);
+    }
+
+    fn release_sweep(&mut self, fill: FillId, with: GroupId, reason: Reason, out: &mut Output) {
+        let markets = self.sweeps.attempts[&fill].open.legs.iter().map(|leg| leg.limit.market);
+        let is_wide = participants(&self.cx.genesis, markets).is_some_and(|all| all.len() > 2);
+        if self.drop_batch(fill, with) || is_wide && self.trading.holds.get(fill).is_some() {
+            out.push(Record::PairAborted { fill, with });
+        }
+        self.unreserve_orders(fill, with);
+        self.end_sweeping(fill, with, Err(reason));
+    }
+
+    fn end_attempt(&mut self, fill: FillId, outcome: (Option<Reason>, Millis), out: &mut Output) {
+        let order = self.sweep_in(fill);
+        let Some(Attempt { open, noted, .. }) = self.sweeps.attempts.remove(&fill) else { return };
+        self.rivals.precedence.end(&open, outcome.0);
+        self.end_hold(fill, outcome, out);
+        match order {
+            Some(order) if order.group == self.cx.group => {
+                self.after_attempt(order, (noted.more, false), outcome, out);
+            }
+            Some(_) => self.after_funding(open.legs[0].claimant, out),
+            None => {}
+        }
+    }
+}
