@@ -18,14 +18,6 @@ pub struct Arrival {
     pub wait: Wait,
 }
 
-fn placing(entry: &Entry) -> Option<&Placing> {
-    match entry {
-        Entry::Place { order, .. } => Some(order),
-        Entry::Replace(replacing) => Some(&replacing.order),
-        _ => None,
-    }
-}
-
 /// The one order that an end names.
 fn target(entry: &Entry) -> Option<ActionId> {
     match entry {
@@ -74,7 +66,7 @@ impl Book {
         }
         if needs.is_empty() && plan.halt != Some(Halt::DeadOffers) {
             return self.apply(&arrival, number);
-        } else if let Some(order) = placing(&arrival.entry) {
+        } else if let Some(order) = arrival.entry.placing() {
             let first = Event::Waits(order.limit.side, order.party.order);
             self.emit(if has_waited { Event::Holds(arrival.ticket) } else { first });
         }
@@ -118,13 +110,13 @@ impl Book {
         let is_senders_sweep = matches!(entry, Entry::Sweep(_)) && ticket.side == Side::Buy;
         entry.market() != self.state.market
             || is_senders_sweep
-            || placing(entry).is_some_and(is_unsound)
+            || entry.placing().is_some_and(is_unsound)
     }
 
     /// A quick test of whether an order could have to wait for its owner's offers, or for sweeps.
     fn may_be_held_up(&self, arrival: &Arrival, number: u64) -> bool {
         let has_room = self.state.waiting.has_room() || arrival.entry.is_end();
-        placing(&arrival.entry).filter(|_| has_room).is_some_and(|order| {
+        arrival.entry.placing().filter(|_| has_room).is_some_and(|order| {
             let own = Subject::Owner(order.limit.side.opposite(), order.party.owner);
             self.state.waiting.last_before(own, number).is_some() || !self.state.ties.is_empty()
         })
@@ -168,8 +160,15 @@ impl Book {
         earlier.map(Need::Waiter)
     }
 
+    /// Of an order that is in the book, or waits to be placed.
     fn owner_of(&self, side: Side, id: &ActionId) -> Option<Account> {
-        self.orders.find(side, id).map(|slot| self.orders[slot].owner)
+        let waiting = &self.state.waiting;
+        let to_come = || {
+            let creator =
+                waiting.get(waiting.last_before(Subject::Creates(side, *id), u64::MAX)?)?;
+            Some(creator.arrival.entry.placing()?.party.owner)
+        };
+        self.orders.find(side, id).map(|slot| self.orders[slot].owner).or_else(to_come)
     }
 
     fn subjects_of(&self, Arrival { ticket, entry, .. }: &Arrival) -> Vec<Subject> {
@@ -189,7 +188,7 @@ impl Book {
             Entry::Revoked { owner, .. } => (None, Some(*owner)),
             Entry::Sweep(_) => (None, None),
         };
-        let created = placing(entry).map(|order| Subject::Creates(side, order.party.order));
+        let created = entry.placing().map(|order| Subject::Creates(side, order.party.order));
         subject
             .into_iter()
             .chain(created)
@@ -204,7 +203,7 @@ impl Book {
         Arrival { ticket, entry, .. }: &Arrival,
         number: u64,
     ) -> Option<(Plan, Vec<Tied>)> {
-        let new = placing(entry)?;
+        let new = entry.placing()?;
         let follows = |subject| self.state.waiting.last_before(subject, number).is_some();
         let order = match entry {
             Entry::Replace(replacing) if follows(Subject::Ends(ticket.side, replacing.old)) => None,
@@ -232,6 +231,7 @@ impl Book {
     }
 
     fn hold(&mut self, number: u64, waiter: &mut Waiter, plan: &Plan) {
+        self.state.looks += plan.takes.len() * VISIT;
         for &(slot, lots) in &plan.takes {
             self.orders.change(slot, |offer| offer.held += lots);
             self.state.waiting.holds.insert((slot, number), lots);

@@ -17,6 +17,7 @@ mod ends;
 pub mod fitting;
 mod order;
 mod orders;
+mod reach;
 mod saving;
 mod sweeps;
 mod taking;
@@ -92,7 +93,7 @@ struct State {
     down: Option<Reason>,
     /// The last number given to an arrival or as a rank.
     numbered: u64,
-    /// The entries that came while the book was busy.
+    /// The entries that have yet to be looked at.
     arrivals: VecDeque<Arrival>,
     running: Option<Running>,
     waiting: Waiting,
@@ -124,14 +125,8 @@ impl Book {
 
     /// Runs `entry`, or has it wait. One that is nonsense changes nothing, and is done at once.
     pub fn enter(&mut self, ticket: Ticket, entry: &Entry, wait: Wait, now: Millis) {
+        self.state.arrivals.push_back(Arrival { ticket, entry: entry.clone(), wait });
         self.work(now);
-        let arrival = Arrival { ticket, entry: entry.clone(), wait };
-        if self.is_busy() {
-            self.state.arrivals.push_back(arrival);
-        } else {
-            self.admit(arrival);
-            self.work(now);
-        }
     }
 
     /// Some picks have ended. The lots that are not among `settled` go back to their orders.
@@ -182,7 +177,9 @@ impl Book {
 
     /// The work done since this was last asked, in offers visited (D24).
     pub fn take_visits(&mut self) -> usize {
-        std::mem::take(&mut self.state.looks).div_ceil(VISIT)
+        let visits = self.state.looks / VISIT;
+        self.state.looks %= VISIT;
+        visits
     }
 
     /// The orders of one side that the book holds, dead ones included.

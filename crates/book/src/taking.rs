@@ -72,7 +72,7 @@ impl Book {
                 plan.halt = Some(Halt::Portion);
             }
         }
-        self.state.looks += (plan.takes.len() + plan.own.len()) * VISIT;
+        self.state.looks += plan.takes.len() + plan.own.len();
         dead.into_iter().for_each(|slot| self.withdraw(slot));
         plan
     }
@@ -176,6 +176,7 @@ impl Book {
     }
 
     pub(crate) fn pick_offer(&mut self, slot: Slot, lots: Lots) -> Pick {
+        self.state.looks += VISIT;
         self.orders.change(slot, |offer| offer.pick(lots));
         Pick { maker: self.orders[slot].id, price: self.orders[slot].price, lots }
     }
@@ -213,17 +214,19 @@ impl Book {
         } else if taker.owner == offer.owner {
             return self.close(newer, Ending::Closed(CloseCause::SelfTrade));
         }
-        let mut picks = Vec::new();
-        while let Some((_, older)) = self.crossing().filter(|pair| pair.0 == newer)
-            && self.orders[older].owner != taker.owner
-            && !self.is_dead(&self.orders[older])
-            && picks.len() < PORTION
-        {
+        let (mut picks, most_looks) = (Vec::new(), self.state.looks + 2 * CALL);
+        while picks.len() < PORTION && self.state.looks < most_looks {
+            if let Some(dead) = self.dead_top() {
+                self.withdraw(dead);
+                continue;
+            }
+            let is_next =
+                |pair: &(Slot, Slot)| pair.0 == newer && self.orders[pair.1].owner != taker.owner;
+            let Some((_, older)) = self.crossing().filter(is_next) else { break };
             let lots = self.orders[newer].free().min(self.orders[older].free());
             self.orders.change(newer, |order| order.pick(lots));
             picks.push(self.pick_offer(older, lots));
         }
-        self.state.looks += picks.len() * VISIT;
         self.emit_picks(&taker, picks);
     }
 

@@ -1,0 +1,601 @@
+//! An instant exchange that scans a list for everything, and shares no code with the book.
+//!
+//! It follows the book only in *when* a waiting entry runs or holds anew, and judges each such moment:
+//! none runs while it has cause to wait, and none waits without one. All else it works out itself.
+
+use crate::rig::MARKET;
+use harbourline_book::{Event, Swept, Wait};
+use harbourline_types::book::*;
+use harbourline_types::*;
+use std::collections::VecDeque;
+
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    order: Placing,
+    arrival: u64,
+    left: Lots,
+    picked: Lots,
+    counted: Lots,
+    open: Lots,
+    is_marked: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Waiter {
+    ticket: Ticket,
+    entry: Entry,
+    wait: Wait,
+    arrival: u64,
+    holds: Vec<(ActionId, Lots)>,
+    /// The offers that it has held, or wanted of sweeps, each with its side and owner.
+    uses: Vec<(Side, Party)>,
+    /// That of the order which it ends, as it was when it last began to wait.
+    owner: Option<Account>,
+}
+
+struct Tie {
+    ticket: Ticket,
+    /// The last arrival before it.
+    after: u64,
+    until: Millis,
+    picks: Vec<Pick>,
+    own: Vec<ActionId>,
+}
+
+#[derive(Default)]
+struct Walk {
+    picks: Vec<Pick>,
+    own: Vec<ActionId>,
+    left: Lots,
+    is_stopped: bool,
+}
+
+#[derive(Default)]
+pub struct Naive {
+    /// In the order in which they came to rest.
+    offers: Vec<Offer>,
+    waiters: Vec<Waiter>,
+    ties: Vec<Tie>,
+    arrivals: u64,
+    expected: VecDeque<Event>,
+    pub now: Millis,
+    pub fence: u64,
+    pub down: Option<Reason>,
+}
+
+fn rests(order: &Placing) -> bool {
+    matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly)
+}
+
+fn is_better(side: Side, price: Ticks, than: Ticks) -> bool {
+    if side == Side::Sell { price < than } else { price > than }
+}
+
+fn may_end(order: &Placing, offer: &Offer) -> bool {
+    order.signer == KeyMark::OWNER || offer.is_marked && offer.order.signer == order.signer
+}
+
+fn ended(entry: &Entry) -> Option<ActionId> {
+    match entry {
+        Entry::End { order, .. } => Some(*order),
+        Entry::Replace(replacing) => Some(replacing.old),
+        _ => None,
+    }
+}
+
+fn target(entry: &Entry) -> Option<ActionId> {
+    if let Entry::Reduce { order, .. } = entry { Some(*order) } else { ended(entry) }
+}
+
+fn creates(waiter: &Waiter, id: ActionId) -> bool {
+    waiter.entry.placing().is_some_and(|order| order.party.order == id)
+}
+
+impl Naive {
+    fn find(&self, id: ActionId) -> Option<usize> {
+        self.offers.iter().position(|offer| offer.order.party.order == id)
+    }
+
+    fn has_expired(&self, order: &Placing) -> bool {
+        rests(order) && order.expires_at.is_some_and(|time| time <= self.now)
+    }
+
+    fn live(&self, id: ActionId) -> Option<usize> {
+        self.find(id).filter(|at| !self.has_expired(&self.offers[*at].order))
+    }
+
+    fn free(&self, offer: &Offer) -> Lots {
+        let holds = self.waiters.iter().flat_map(|waiter| &waiter.holds);
+        let held: Lots =
+            holds.filter(|hold| hold.0 == offer.order.party.order).map(|hold| hold.1).sum();
+        offer.left - held
+    }
+
+    /// Best first.
+    fn on_offer(&self, side: Side) -> Vec<Offer> {
+        let mut offers = self.offers.clone();
+        offers.retain(|offer| {
+            offer.order.limit.side == side
+                && self.free(offer) > 0
+                && !self.has_expired(&offer.order)
+        });
+        let sign = if side == Side::Sell { 1 } else { -1 };
+        offers.sort_by_key(|offer| sign * i128::from(offer.order.limit.price));
+        offers
+    }
+
+    pub fn best(&self, side: Side) -> Option<Ticks> {
+        self.on_offer(side).first().map(|offer| offer.order.limit.price)
+    }
+
+    /// The orders that rest or wait to.
+    pub fn orders(&self) -> Vec<Placing> {
+        let to_come = self.waiters.iter().filter_map(|waiter| waiter.entry.placing());
+        self.offers.iter().map(|offer| &offer.order).chain(to_come).copied().collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.offers.is_empty() && self.waiters.is_empty()
+    }
+
+    pub fn has_expired_offers(&self) -> bool {
+        self.offers.iter().any(|offer| self.has_expired(&offer.order))
+    }
+
+    fn walk(&self, order: &Placing, lots: Lots) -> Walk {
+        let mut walk = Walk { left: lots, ..Walk::default() };
+        for offer in self.on_offer(order.limit.side.opposite()) {
+            let (Party { order: maker, owner }, price) =
+                (offer.order.party, offer.order.limit.price);
+            if walk.left == 0
+                || walk.is_stopped
+                || !order.limit.side.accepts(order.limit.price, price)
+            {
+                break;
+            } else if order.named.is_some_and(|named| named != maker) {
+                continue;
+            } else if owner != order.party.owner {
+                let lots = walk.left.min(self.free(&offer));
+                walk.picks.push(Pick { maker, price, lots });
+                walk.left -= lots;
+            } else if may_end(order, &offer) {
+                walk.own.push(maker);
+            } else {
+                walk.is_stopped = true;
+            }
+        }
+        walk
+    }
+
+    fn rule(&mut self, order: &Placing, ruling: Ruling) {
+        self.expected.push_back(Event::Ruled(order.limit.side, order.party.order, ruling));
+    }
+
+    fn remove(&mut self, at: usize) -> Offer {
+        let offer = self.offers.remove(at);
+        for waiter in &mut self.waiters {
+            waiter.holds.retain(|hold| hold.0 != offer.order.party.order);
+        }
+        offer
+    }
+
+    fn close(&mut self, id: ActionId, ending: Ending) -> Option<Offer> {
+        let offer = self.remove(self.live(id)?);
+        self.rule(&offer.order, Ruling::Ended(ending));
+        Some(offer)
+    }
+
+    fn pick(&mut self, id: ActionId, lots: Lots) {
+        let at = self.find(id).unwrap();
+        assert!(lots <= self.free(&self.offers[at]) && self.live(id).is_some());
+        let offer = &mut self.offers[at];
+        (offer.left, offer.picked, offer.open) =
+            (offer.left - lots, offer.picked + lots, offer.open + lots);
+    }
+
+    fn tell_picks(&mut self, taker: &Placing, picks: Vec<Pick>) {
+        let (taker, side) = (taker.party.order, taker.limit.side);
+        let picks = Picks { market: MARKET, taker, side, picks };
+        self.expected.extend((!picks.picks.is_empty()).then_some(Event::Picked(picks)));
+    }
+
+    fn displace(&mut self, taker: &Placing, offer: ActionId) {
+        self.close(offer, Ending::Closed(CloseCause::SelfTrade));
+        self.rule(taker, Ruling::Displaced(offer));
+    }
+
+    fn refusal(&self, order: &Placing) -> Option<Reason> {
+        let best = self.best(order.limit.side.opposite());
+        let crosses = best.is_some_and(|price| order.limit.side.accepts(order.limit.price, price));
+        match order.tif {
+            _ if self.has_expired(order) => Some(Reason::Expired),
+            TimeInForce::PostOnly => crosses.then_some(Reason::WouldTake),
+            TimeInForce::Gtc => None,
+            TimeInForce::Ioc | TimeInForce::Fok => self.down,
+        }
+    }
+
+    fn run(&mut self, order: &Placing, arrival: u64, (lots, counted): (Lots, Lots)) {
+        let takes = order.tif != TimeInForce::PostOnly && self.down.is_none();
+        let walk =
+            if takes { self.walk(order, lots) } else { Walk { left: lots, ..Walk::default() } };
+        let is_offered = |id| {
+            self.on_offer(order.limit.side.opposite())
+                .iter()
+                .any(|offer| offer.order.party.order == id)
+        };
+        let meets_none = walk.picks.is_empty() && walk.own.is_empty();
+        let is_short =
+            order.tif == TimeInForce::Fok && walk.left > 0 || order.named.is_some() && meets_none;
+        let refusal = self.refusal(order).or(is_short.then(|| match order.named {
+            _ if walk.is_stopped => Reason::SelfTrade,
+            Some(named) if !is_offered(named) => Reason::OfferGone,
+            _ => Reason::NotEnoughOffered,
+        }));
+        if let Some(reason) = refusal {
+            let expired =
+                (reason == Reason::Expired).then_some(Ending::Closed(CloseCause::Expired));
+            return self.rule(order, Ruling::Ended(expired.unwrap_or(Ending::Refused(reason))));
+        }
+        walk.picks.iter().for_each(|pick| self.pick(pick.maker, pick.lots));
+        self.tell_picks(order, walk.picks);
+        walk.own.into_iter().for_each(|own| self.displace(order, own));
+        if walk.is_stopped {
+            self.rule(order, Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)));
+        } else if rests(order) {
+            let (left, open, order) = (walk.left, lots - walk.left, *order);
+            self.offers.push(Offer {
+                order,
+                arrival,
+                left,
+                picked: counted + open,
+                counted,
+                open,
+                is_marked: true,
+            });
+            self.rule(&order, Ruling::Rests);
+        } else {
+            self.rule(order, Ruling::Ended(Ending::Ran));
+        }
+    }
+
+    /// The lots of a replacement, and what it counts.
+    fn size(old: Option<Offer>, new: &Replacing) -> Result<(Lots, Lots), Reason> {
+        let old = old.filter(|old| old.left > 0).ok_or(Reason::NothingToReplace)?;
+        let counted = if new.counts_picks { old.picked } else { 0 };
+        match new.order.limit.lots.saturating_sub(counted) {
+            0 => Err(Reason::AlreadyFilled),
+            _ if old.picked > new.most_picked => Err(Reason::InsufficientFunds),
+            lots => Ok((lots, counted)),
+        }
+    }
+
+    fn reduce(&mut self, at: usize, lots: Lots) {
+        let offer = &mut self.offers[at];
+        offer.left = offer.left.min(lots - offer.picked);
+        let (offer, mut room) = (*offer, offer.left);
+        let holds = self.waiters.iter_mut().flat_map(|waiter| &mut waiter.holds);
+        for hold in holds.filter(|hold| hold.0 == offer.order.party.order) {
+            hold.1 = hold.1.min(room);
+            room -= hold.1;
+        }
+        let Offer { left, picked, counted, .. } = offer;
+        self.rule(&offer.order, Ruling::Sized { lots: left + picked - counted, counted });
+    }
+
+    fn apply(&mut self, Waiter { ticket, entry, arrival, .. }: Waiter) {
+        let by_entry = Ending::Entry(ticket.number);
+        let is_earlier = |offer: &Offer, owner| {
+            (offer.order.limit.side, offer.order.party.owner) == (ticket.side, owner)
+                && offer.arrival < arrival
+        };
+        match entry {
+            Entry::Place { order, .. } => {
+                self.run(&order, arrival, (order.limit.lots, order.counted))
+            }
+            Entry::End { order, .. } => _ = self.close(order, by_entry),
+            Entry::Reduce { order, lots, .. } => match self.live(order) {
+                Some(at) if self.offers[at].picked < lots => self.reduce(at, lots),
+                _ => _ = self.close(order, by_entry),
+            },
+            Entry::Replace(new) => {
+                let size = Naive::size(self.close(new.old, by_entry), &new);
+                match size.and_then(|size| self.refusal(&new.order).map_or(Ok(size), Err)) {
+                    Ok((lots, counted)) => {
+                        self.rule(&new.order, Ruling::Sized { lots, counted });
+                        self.run(&new.order, arrival, (lots, counted));
+                    }
+                    Err(reason) => self.rule(&new.order, Ruling::Ended(Ending::Refused(reason))),
+                }
+            }
+            Entry::Stop(stop) => {
+                let is_covered = |offer: &Offer| {
+                    is_earlier(offer, stop.owner) && stop.scope.covers(offer.order.serial)
+                };
+                while let Some(at) = self.offers.iter().position(is_covered) {
+                    self.remove(at);
+                }
+            }
+            Entry::Revoked { owner, key, .. } => {
+                for offer in &mut self.offers {
+                    offer.is_marked &= !(is_earlier(offer, owner) && offer.order.signer == key);
+                }
+            }
+            Entry::Sweep(_) => unreachable!(),
+        }
+        self.expected.push_back(Event::Done(ticket));
+    }
+
+    /// The newer and the older of the best bid and ask, if they cross.
+    fn cross(&self) -> Option<(Offer, Offer)> {
+        let (bid, ask) = (*self.on_offer(Side::Buy).first()?, *self.on_offer(Side::Sell).first()?);
+        let is_newer = self.find(bid.order.party.order) > self.find(ask.order.party.order);
+        let crosses = bid.order.limit.price >= ask.order.limit.price && self.down.is_none();
+        crosses.then_some(if is_newer { (bid, ask) } else { (ask, bid) })
+    }
+
+    fn uncross(&mut self) {
+        let (Offer { order: taker, .. }, older) =
+            self.cross().expect("the book has acted for no cause");
+        let is_own = taker.party.owner == older.order.party.owner;
+        if taker.tif == TimeInForce::PostOnly {
+            self.close(taker.party.order, Ending::Closed(CloseCause::WouldTake));
+        } else if is_own && may_end(&taker, &older) {
+            self.displace(&taker, older.order.party.order);
+        } else if is_own {
+            self.close(taker.party.order, Ending::Closed(CloseCause::SelfTrade));
+        } else {
+            let mut picks = Vec::new();
+            while let Some((newer, older)) = self.cross()
+                && newer.order == taker
+                && older.order.party.owner != taker.party.owner
+            {
+                let (lots, maker) =
+                    (self.free(&newer).min(self.free(&older)), older.order.party.order);
+                [taker.party.order, maker].into_iter().for_each(|id| self.pick(id, lots));
+                picks.push(Pick { maker, price: older.order.limit.price, lots });
+            }
+            self.tell_picks(&taker, picks);
+        }
+    }
+
+    pub fn end_pick(&mut self, id: ActionId, lots: Lots, back: Lots) {
+        let Some(at) = self.find(id) else { return };
+        let offer = &mut self.offers[at];
+        (offer.left, offer.picked, offer.open) =
+            (offer.left + back, offer.picked - back, offer.open - lots);
+        if offer.left + offer.open == 0 {
+            self.remove(at);
+        }
+    }
+
+    pub fn end_sweep(&mut self, ticket: Ticket, has_settled: bool) {
+        self.waiters.retain(|waiter| waiter.ticket != ticket);
+        let Some(tie) = self.ties.extract_if(.., |tie| tie.ticket == ticket).next() else { return };
+        for pick in tie.picks {
+            self.end_pick(pick.maker, pick.lots, if has_settled { 0 } else { pick.lots });
+        }
+        for own in tie.own.into_iter().filter(|_| has_settled) {
+            self.close(own, Ending::Closed(CloseCause::SelfTrade));
+        }
+    }
+
+    pub fn arrive(&mut self, ticket: Ticket, entry: Entry, wait: Wait) {
+        self.arrivals += 1;
+        let (arrival, holds, uses, owner) =
+            (self.arrivals, Vec::new(), Vec::new(), self.owner_in(&entry));
+        self.waiters.push(Waiter { ticket, entry, wait, arrival, holds, uses, owner });
+    }
+
+    fn owner_in(&self, entry: &Entry) -> Option<Account> {
+        match entry {
+            Entry::Stop(stop) => Some(stop.owner),
+            Entry::Revoked { owner, .. } => Some(*owner),
+            Entry::Place { order, .. } => Some(order.party.owner),
+            Entry::Replace(new) => Some(new.order.party.owner),
+            _ => {
+                let to_come = self.waiters.iter().filter_map(|waiter| waiter.entry.placing());
+                let mut orders = self.offers.iter().map(|offer| &offer.order).chain(to_come);
+                orders
+                    .find(|order| Some(order.party.order) == target(entry))
+                    .map(|order| order.party.owner)
+            }
+        }
+    }
+
+    /// What the waiter at `at` would do if it ran now, with no holds of its own, and the offers for which
+    /// it should wait since sweeps have picked them.
+    fn outlook(&self, at: usize) -> (Walk, Vec<ActionId>) {
+        let (waiter, earlier) = (&self.waiters[at], &self.waiters[..at]);
+        let Some(order) = waiter.entry.placing() else { return Default::default() };
+        let lots = match &waiter.entry {
+            Entry::Replace(new)
+                if earlier.iter().any(|other| ended(&other.entry) == Some(new.old)) =>
+            {
+                0
+            }
+            Entry::Replace(new) if !earlier.iter().any(|other| creates(other, new.old)) => {
+                Naive::size(self.live(new.old).map(|at| self.offers[at]), new)
+                    .map_or(0, |size| size.0)
+            }
+            _ => order.limit.lots,
+        };
+        let mut walk = self.walk(order, if self.has_expired(order) { 0 } else { lots });
+        if order.tif == TimeInForce::PostOnly
+            || self.down.is_some()
+            || walk.picks.is_empty() && walk.left == 0
+        {
+            walk.picks.clear();
+            return (walk, Vec::new());
+        }
+        let helps = |pick: &&Pick| {
+            let offer = self.live(pick.maker).map(|at| self.offers[at].order);
+            let side = order.limit.side.opposite();
+            offer.is_some_and(|offer| {
+                offer.limit.side == side && offer.party.owner != order.party.owner
+            }) && order.named.is_none_or(|named| named == pick.maker)
+                && match walk.picks.last().filter(|_| walk.left == 0) {
+                    Some(worst) => is_better(side, pick.price, worst.price),
+                    None => order.limit.side.accepts(order.limit.price, pick.price),
+                }
+        };
+        let ties =
+            self.ties.iter().filter(|tie| tie.after < waiter.arrival && self.now < tie.until);
+        let mut tied = Vec::from_iter(ties.flat_map(|tie| &tie.picks).filter(helps));
+        if order.tif == TimeInForce::Fok
+            && tied.iter().map(|pick| pick.lots).sum::<Lots>() < walk.left
+        {
+            tied.clear();
+        }
+        (walk, tied.iter().map(|pick| pick.maker).collect())
+    }
+
+    /// Whether an entry must wait for its fence, its delay or an earlier entry. An earlier sweep's wants
+    /// are not known here.
+    fn is_held_back(&self, at: usize) -> bool {
+        let (Waiter { ticket, entry, wait, .. }, earlier) =
+            (&self.waiters[at], &self.waiters[..at]);
+        let owner = self.owner_in(entry);
+        let concerns = |other: &Waiter| match (entry, target(entry)) {
+            (_, Some(id)) => {
+                let is_stop =
+                    matches!(other.entry, Entry::Stop(_)) && other.ticket.side == ticket.side;
+                let owner = self.find(id).map(|at| self.offers[at].order.party.owner);
+                target(&other.entry) == Some(id)
+                    || creates(other, id)
+                    || other.uses.iter().any(|(_, party)| party.order == id)
+                    || is_stop && other.owner == owner
+            }
+            (Entry::Stop(_) | Entry::Revoked { .. }, _) => {
+                (other.ticket.side, other.owner) == (ticket.side, owner)
+                    || other
+                        .uses
+                        .iter()
+                        .any(|(side, party)| (*side, Some(party.owner)) == (ticket.side, owner))
+            }
+            _ => false,
+        };
+        entry.is_end() && (wait.fence > self.fence || wait.until > self.now)
+            || earlier.iter().any(concerns)
+    }
+
+    fn has_cause_to_wait(&self, at: usize) -> bool {
+        let (walk, tied) = self.outlook(at);
+        let concerns = |other: &Waiter, own: &ActionId| {
+            target(&other.entry) == Some(*own)
+                || other.uses.iter().any(|(_, party)| party.order == *own)
+        };
+        self.is_held_back(at)
+            || !tied.is_empty()
+            || self.waiters[..at]
+                .iter()
+                .any(|other| walk.own.iter().any(|own| concerns(other, own)))
+    }
+
+    fn follows_a_sweep(&self, at: usize) -> bool {
+        self.waiters[..at].iter().any(|waiter| matches!(waiter.entry, Entry::Sweep(_)))
+    }
+
+    fn hold(&mut self, at: usize) {
+        self.waiters[at].holds.clear();
+        assert!(self.has_cause_to_wait(at) || self.follows_a_sweep(at), "it waits for nothing");
+        let (walk, tied) = self.outlook(at);
+        let used = walk.picks.iter().map(|pick| pick.maker).chain(tied);
+        let used = used.map(|id| self.offers[self.find(id).unwrap()].order);
+        self.waiters[at].uses = used.map(|order| (order.limit.side, order.party)).collect();
+        self.waiters[at].holds = walk.picks.iter().map(|pick| (pick.maker, pick.lots)).collect();
+    }
+
+    /// Every leg must be whole and keep to its terms. One leg with no rival gets what a fok would.
+    fn judge_sweep(&mut self, at: usize, swept: &Swept) {
+        let Waiter { ticket, entry: Entry::Sweep(sweep), .. } = self.waiters.remove(at) else {
+            panic!()
+        };
+        let has_rival = self.follows_a_sweep(self.waiters.len());
+        let as_order = |leg: &SweepingLeg| Placing {
+            signer: sweep.signer,
+            named: leg.named.first().copied(),
+            party: sweep.party,
+            ..crate::rig::order(0, 0, (sweep.side, leg.price, leg.lots))
+        };
+        let walk = self.walk(&as_order(&sweep.legs[0]), sweep.legs[0].lots);
+        let is_plain = sweep.legs.len() == 1 && !has_rival && self.down.is_none();
+        let Swept::Picked(picks, own) = swept else {
+            return assert!(!is_plain || walk.left > 0, "it could have filled");
+        };
+        for leg in &sweep.legs {
+            let picks = Vec::from_iter(
+                picks.iter().filter(|pick| pick.0 == leg.position).map(|pick| pick.1),
+            );
+            assert_eq!(picks.iter().map(|pick| pick.lots).sum::<Lots>(), leg.lots);
+            for pick in &picks {
+                let offer = self.offers[self.find(pick.maker).unwrap()].order;
+                assert_eq!(
+                    (offer.limit.side, offer.limit.price),
+                    (sweep.side.opposite(), pick.price)
+                );
+                assert!(
+                    sweep.side.accepts(leg.price, pick.price)
+                        && offer.party.owner != sweep.party.owner
+                );
+                assert!(
+                    self.down.is_none()
+                        && (leg.named.is_empty() || leg.named.contains(&pick.maker))
+                );
+            }
+            assert!(!is_plain || !self.ties.is_empty() || picks == walk.picks);
+        }
+        picks.iter().for_each(|(_, pick)| self.pick(pick.maker, pick.lots));
+        let (picks, until) =
+            (picks.iter().map(|pick| pick.1).collect(), self.now + sweep.awaited_ms);
+        self.ties.push(Tie { ticket, after: self.arrivals, until, picks, own: own.clone() });
+    }
+
+    /// Judges all that a book has done in one call.
+    pub fn follow(&mut self, events: &[Event]) {
+        for event in events {
+            let of = |ticket: &Ticket| {
+                self.waiters.iter().position(|waiter| waiter.ticket == *ticket).unwrap()
+            };
+            match event {
+                _ if self.expected.front() == Some(event) => _ = self.expected.pop_front(),
+                Event::Ruled(_, id, Ruling::Ended(Ending::Closed(CloseCause::Expired))) => {
+                    let offer = self.remove(self.find(*id).unwrap());
+                    assert!(self.has_expired(&offer.order));
+                }
+                _ if !self.expected.is_empty() => panic!("{event:?}, and not {:?}", self.expected),
+                Event::Hinders(_) | Event::Swept(_, Swept::Waits(_)) => {}
+                Event::Waits(..) => self.hold(self.waiters.len() - 1),
+                Event::Holds(ticket) => self.hold(of(ticket)),
+                Event::Swept(ticket, swept) => self.judge_sweep(of(ticket), swept),
+                Event::Released(ticket)
+                    if matches!(self.waiters[of(ticket)].entry, Entry::Sweep(_)) => {}
+                Event::Released(ticket) => {
+                    let at = of(ticket);
+                    self.waiters[at].holds.clear();
+                    assert!(
+                        !self.has_cause_to_wait(at),
+                        "the last has run too soon: {:?}",
+                        &self.waiters[..=at]
+                    );
+                    let waiter = self.waiters.remove(at);
+                    self.apply(waiter);
+                }
+                _ => {
+                    self.uncross();
+                    assert_eq!(self.expected.pop_front().as_ref(), Some(event));
+                }
+            }
+        }
+        assert!(
+            self.expected.is_empty() && self.cross().is_none(),
+            "{:?} is missing",
+            self.expected
+        );
+        for (at, waiter) in self.waiters.iter().enumerate() {
+            let is_order =
+                waiter.entry.placing().is_some() || matches!(waiter.entry, Entry::Sweep(_));
+            assert!(is_order || self.is_held_back(at) || at > 0, "{waiter:?} waits for nothing");
+        }
+    }
+}

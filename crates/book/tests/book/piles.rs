@@ -1,0 +1,181 @@
+//! No call's work grows with the offers in the book, and what one leaves over is done by the next (D24).
+
+use crate::rig::*;
+use harbourline_book::Event;
+use harbourline_types::book::{Scope, *};
+use harbourline_types::*;
+use rand::{Rng, SeedableRng};
+
+const PILE: u64 = 60_000;
+/// A call begins no step past a portion of visits, and one step meets at most a portion each of dead,
+/// own and other offers, twice.
+const MOST_VISITS: usize = 4 * limits::MAX_TRADES;
+
+/// Owner 1's asks, numbered from 1.
+fn pile(ask: impl Fn(Placing) -> Placing) -> Rig {
+    let mut rig = Rig::new();
+    (1..=PILE).for_each(|number| _ = rig.place(ask(order(number, 1, (Side::Sell, 100, 1)))));
+    rig.book.take_visits();
+    rig
+}
+
+/// Gives all the events until the book is idle, and how many more calls that took.
+fn drain(rig: &mut Rig, mut events: Vec<Event>) -> (Vec<Event>, usize) {
+    for calls in 0.. {
+        assert!(rig.book.clone().take_visits() <= MOST_VISITS);
+        rig.call(|book, _| _ = book.take_visits());
+        if !rig.book.is_busy() {
+            return (events, calls);
+        } else if calls == 1 {
+            rig.restore();
+        }
+        events.extend(rig.pass(0));
+    }
+    unreachable!()
+}
+
+fn ioc(number: u64, owner: u8, lots: Lots) -> Placing {
+    Placing { tif: TimeInForce::Ioc, ..order(number, owner, (Side::Buy, 200, lots)) }
+}
+
+#[test]
+fn a_large_order_takes_in_portions_and_no_later_entry_passes_it() {
+    let mut rig = pile(|ask| ask);
+    let mut events = rig.place(ioc(PILE + 1, 2, PILE - 1));
+    events.extend(rig.place(ioc(PILE + 2, 3, 5)));
+    let (events, calls) = drain(&mut rig, events);
+    let taker = |maker| if maker < PILE { PILE + 1 } else { PILE + 2 };
+    assert!(trades(&events).into_iter().eq((1..=PILE).map(|maker| (taker(maker), maker, 1))));
+    let fits = |event: &Event| !matches!(event, Event::Picked(all) if all.picks.len() > limits::MAX_TRADES);
+    assert!(calls > 50 && events.iter().all(fits));
+}
+
+#[test]
+fn so_does_one_that_ends_a_pile_of_its_owners_offers() {
+    let mut rig = pile(|ask| ask);
+    let events = rig.place(ioc(PILE + 1, 1, 1));
+    let (events, _) = drain(&mut rig, events);
+    assert_eq!(ruling(&events, PILE + 1), Some(Ruling::Ended(Ending::Ran)));
+    assert_eq!(rig.book.offers(Side::Sell), 0);
+}
+
+#[test]
+fn a_fok_of_more_offers_than_one_fill_has_is_refused() {
+    let mut rig = pile(|ask| ask);
+    let fok = |number, lots| Placing { tif: TimeInForce::Fok, ..ioc(number, 2, lots) };
+    let refusal = Ruling::Ended(Ending::Refused(Reason::TooManyOffers));
+    assert_eq!(ruling(&rig.place(fok(0, 1_025)), 0), Some(refusal));
+    assert_eq!(trades(&rig.place(fok(0, 1_024))).len(), 1_024);
+}
+
+#[test]
+fn a_refusal_costs_a_fraction_of_a_fill_however_many_legs_it_has() {
+    let mut rig = pile(|ask| ask);
+    let order = Placing { tif: TimeInForce::Fok, ..ioc(0, 2, PILE) };
+    let sweep = sweeping(order, 0);
+    rig.place(order);
+    assert!(rig.book.take_visits() < 70);
+    rig.sweep(Sweeping { legs: vec![sweep.legs[0].clone(); limits::MAX_LEGS], ..sweep });
+    assert!(rig.book.take_visits() < 400);
+}
+
+#[test]
+fn dead_offers_cost_nothing_until_they_are_in_the_way_and_are_closed_at_the_callers_pace() {
+    for (is_stop, tif) in
+        [true, false].into_iter().flat_map(|way| [(way, TimeInForce::Ioc), (way, TimeInForce::Fok)])
+    {
+        let mut rig = pile(|ask| Placing { expires_at: Some(50).filter(|_| !is_stop), ..ask });
+        rig.place(order(PILE + 1, 2, (Side::Sell, 99, 1)));
+        rig.place(order(PILE + 2, 2, (Side::Sell, 101, 1)));
+        rig.now = 50;
+        let events = rig.enter(
+            Side::Sell,
+            &stop(u8::from(is_stop), Scope::AllButFrom(Serial::default())),
+            0,
+        );
+        assert_eq!((events.len(), drain(&mut rig, Vec::new()).1), (2, 0));
+
+        let events = rig.place(Placing { tif, ..ioc(0, 3, 2) });
+        let (events, calls) = drain(&mut rig, events);
+        assert_eq!(trades(&events), [(0, PILE + 1, 1), (0, PILE + 2, 1)]);
+        assert!((2..8).contains(&calls), "{calls}");
+
+        let (mut rulings, mut calls) = (0, 0);
+        while rig.book.next_timer().is_some() {
+            rulings += rig.call(|book, now| assert!(book.close_dead(1_024, now) <= 1_024)).len();
+            calls += 1;
+        }
+        assert_eq!((rulings, calls), (if is_stop { 0 } else { PILE as usize }, 59));
+        assert_eq!(rig.book.offers(Side::Sell), 2);
+    }
+}
+
+#[test]
+fn many_stops_and_revocations_under_way_end_exactly_what_each_covers_and_are_then_forgotten() {
+    for_each_seed(200, |seed| {
+        let (mut rng, mut rig) = (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Rig::new());
+        let mut live = Vec::<Placing>::new();
+        for number in 1..1_500 {
+            let serial: Serial = (rng.random_range(0..3), rng.random_range(0..30)).into();
+            let scope = match rng.random_range(0..200) {
+                0 => Scope::AllButFrom(serial),
+                1..4 => Scope::SessionThrough(serial),
+                4 => {
+                    rig.call(|book, now| _ = book.close_dead(1, now));
+                    continue;
+                }
+                _ => {
+                    live.push(Placing { serial, ..order(number, 1, (Side::Sell, 100, 1)) });
+                    rig.place(live[live.len() - 1]);
+                    continue;
+                }
+            };
+            rig.enter(Side::Sell, &stop(1, scope), 0);
+            live.retain(|order| !scope.covers(order.serial));
+        }
+        let mut closed = Rig::new();
+        closed.book = rig.book.clone();
+        closed.call(|book, now| _ = book.close_dead(usize::MAX, now));
+        assert_eq!((closed.book.offers(Side::Sell), closed.book.next_timer()), (live.len(), None));
+        let events = rig.place(ioc(0, 2, Lots::MAX));
+        rig.book.take_visits();
+        let makers = trades(&drain(&mut rig, events).0).into_iter().map(|(_, maker, _)| id(maker));
+        assert!(makers.eq(live.iter().map(|order| order.party.order)));
+    });
+}
+
+#[test]
+fn a_revocation_holds_for_offers_that_its_pass_has_yet_to_reach() {
+    let mut rig = pile(|ask| Placing { signer: key(1), ..ask });
+    rig.enter(Side::Sell, &Entry::Revoked { market: MARKET, owner: account(1), key: key(1) }, 0);
+    let take = Placing { signer: key(1), named: Some(id(PILE)), ..ioc(0, 1, 1) };
+    let refusal = Some(Ruling::Ended(Ending::Refused(Reason::SelfTrade)));
+    assert_eq!(ruling(&rig.place(take), 0), refusal);
+    rig.call(|book, now| _ = book.close_dead(usize::MAX, now));
+    assert_eq!((ruling(&rig.place(take), 0), rig.book.next_timer()), (refusal, None));
+}
+
+#[test]
+fn a_pile_of_waiting_ends_costs_other_entries_nothing() {
+    let mut rig = pile(|ask| ask);
+    (1..=PILE).for_each(|number| _ = rig.enter(Side::Sell, &end(number), 1));
+    rig.book.take_visits();
+    assert_eq!(trades(&rig.place(ioc(0, 2, 1))), [(0, 1, 1)]);
+    assert!(rig.book.take_visits() <= 2);
+    let events = rig.pass(1);
+    let done = drain(&mut rig, events).0.into_iter().filter_map(|event| match event {
+        Event::Done(ticket) => Some(ticket.number),
+        _ => None,
+    });
+    assert!(done.eq(PILE + 1..=2 * PILE));
+}
+
+#[test]
+fn past_the_room_for_waiters_an_order_passes_a_sweep() {
+    let mut rig = Rig::new();
+    rig.place(order(1, 1, (Side::Sell, 100, 1)));
+    rig.place(order(2, 1, (Side::Sell, 101, 2_000)));
+    rig.sweep(sweeping(order(3, 2, (Side::Buy, 100, 1)), 0));
+    let taken = (4..).map(|number| trades(&rig.place(ioc(number, 3, 1))));
+    assert_eq!(taken.take_while(Vec::is_empty).count(), 1_024);
+}

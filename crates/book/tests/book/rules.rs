@@ -1,0 +1,141 @@
+//! The races that waits and holds are for, one by one.
+
+use crate::rig::*;
+use harbourline_book::{Event, Swept};
+use harbourline_types::Side::{Buy, Sell};
+use harbourline_types::book::{Scope, *};
+use harbourline_types::*;
+
+fn book_of(orders: &[Placing]) -> Rig {
+    let mut rig = Rig::new();
+    orders.iter().for_each(|order| _ = rig.place(*order));
+    rig.restore();
+    rig
+}
+
+fn ioc(number: u64, owner: u8, limit: (Side, Ticks, Lots)) -> Placing {
+    Placing { tif: TimeInForce::Ioc, ..order(number, owner, limit) }
+}
+
+fn outcome(events: &[Event], sweep: Ticket) -> Option<&'static str> {
+    events.iter().rev().find_map(|event| match event {
+        Event::Swept(ticket, swept) if *ticket == sweep => Some(match swept {
+            Swept::Picked(..) => "picked",
+            Swept::Waits(_) => "waits",
+            Swept::Dies(_) => "dies",
+            Swept::Refused(_) => "refused",
+        }),
+        _ => None,
+    })
+}
+
+fn fail(rig: &mut Rig, sweep: Ticket) -> Vec<Event> {
+    rig.call(|book, now| book.sweep_ended(sweep, false, now))
+}
+
+#[test]
+fn nobody_sells_cancels_stops_or_self_trades_ahead_of_a_replacement_that_takes() {
+    let rivals = [
+        (Sell, place(ioc(4, 3, (Sell, 99, 9)))),
+        (Buy, end(1)),
+        (Buy, Entry::Reduce { market: MARKET, order: id(1), lots: 1 }),
+        (Buy, stop(1, Scope::AllButFrom(Serial::default()))),
+        (Sell, place(ioc(4, 1, (Sell, 99, 1)))),
+    ];
+    for (side, rival) in rivals {
+        let mut rig = book_of(&[order(1, 1, (Buy, 99, 6)), order(2, 2, (Sell, 101, 5))]);
+        rig.enter(Sell, &replace(2, order(3, 2, (Sell, 99, 5))), 1);
+        rig.enter(side, &rival, 0);
+        assert_eq!(trades(&rig.pass(1)), [(3, 1, 5)], "{rival:?}");
+        assert_eq!((rig.book.waiters(), rig.book.best(Buy)), (0, None), "{rival:?}");
+    }
+}
+
+#[test]
+fn a_maker_that_moves_both_quotes_past_its_spread_keeps_both() {
+    for tif in [TimeInForce::Gtc, TimeInForce::PostOnly] {
+        let mut rig = book_of(&[order(1, 1, (Buy, 99, 5)), order(2, 1, (Sell, 101, 5))]);
+        rig.enter(Sell, &replace(2, Placing { tif, ..order(3, 1, (Sell, 106, 5)) }), 1);
+        rig.enter(Buy, &replace(1, Placing { tif, ..order(4, 1, (Buy, 104, 5)) }), 0);
+        rig.pass(1);
+        assert_eq!([Buy, Sell].map(|side| rig.book.best(side)), [Some(104), Some(106)]);
+    }
+}
+
+#[test]
+fn a_second_replacement_of_one_order_holds_nothing() {
+    let mut rig = book_of(&[order(1, 1, (Buy, 99, 5)), order(2, 2, (Sell, 101, 5))]);
+    rig.enter(Sell, &replace(2, order(3, 2, (Sell, 102, 5))), 1);
+    rig.enter(Sell, &replace(2, order(4, 2, (Sell, 99, 5))), 1);
+    assert_eq!(trades(&rig.place(ioc(5, 3, (Sell, 99, 5)))), [(5, 1, 5)]);
+}
+
+#[test]
+fn a_failing_sweep_neither_keeps_an_offer_from_a_taker_nor_shields_it_from_one() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, 101, 1))]);
+    let (sweep, _) = rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 0));
+    assert!(rig.place(ioc(4, 3, (Buy, 101, 1))).contains(&Event::Hinders(sweep)));
+    rig.enter(Sell, &end(1), 0);
+    assert_eq!(trades(&fail(&mut rig, sweep)), [(4, 1, 1)]);
+    assert_eq!(rig.book.best(Sell), Some(101));
+}
+
+#[test]
+fn an_order_that_still_waits_for_one_sweep_keeps_what_another_gives_back() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, 101, 1))]);
+    let [first, second] =
+        [3, 4].map(|number| rig.sweep(sweeping(order(number, 2, (Buy, 101, 1)), 0)).0);
+    rig.place(ioc(5, 3, (Buy, 101, 1)));
+    fail(&mut rig, second);
+    rig.place(Placing { named: Some(id(2)), ..ioc(6, 4, (Buy, 101, 1)) });
+    assert_eq!(trades(&rig.call(|book, now| book.sweep_ended(first, true, now))), [(5, 2, 1)]);
+}
+
+#[test]
+fn no_order_waits_for_a_sweep_whose_time_is_up() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, 101, 2))]);
+    rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 0));
+    rig.place(ioc(4, 3, (Buy, 101, 1)));
+    rig.now = rig.book.next_timer().unwrap();
+    assert_eq!((rig.now, trades(&rig.pass(0))), (2_251, vec![(4, 2, 1)]));
+    assert_eq!(trades(&rig.place(ioc(5, 3, (Buy, 101, 1)))), [(5, 2, 1)]);
+}
+
+#[test]
+fn a_sweep_waits_only_for_younger_ones_and_for_a_second_at_most() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 1))]);
+    let mut sweep = |age| rig.sweep(sweeping(order(10 + age, 2, (Buy, 100, 1)), age));
+    let [holder, younger, older] = [5, 6, 4].map(&mut sweep);
+    let outcomes = [&holder, &younger, &older].map(|(ticket, events)| outcome(events, *ticket));
+    assert_eq!(outcomes, ["picked", "dies", "waits"].map(Some));
+    rig.now = rig.book.next_timer().unwrap();
+    assert_eq!((rig.now, outcome(&rig.pass(0), older.0)), (1_001, Some("dies")));
+}
+
+#[test]
+fn a_waiting_sweep_keeps_its_offers_from_younger_sweeps_but_from_no_order() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, 101, 1))]);
+    let (holder, _) = rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 5));
+    let (older, _) = rig.sweep(sweeping(order(4, 2, (Buy, 101, 2)), 4));
+    let (younger, events) = rig.sweep(sweeping(order(5, 2, (Buy, 101, 1)), 6));
+    assert_eq!(outcome(&events, younger), Some("dies"));
+    let mut alone = Rig::new();
+    alone.book = rig.book.clone();
+    assert_eq!(outcome(&fail(&mut alone, holder), older), Some("picked"));
+
+    rig.place(ioc(6, 3, (Buy, 100, 1)));
+    let events = fail(&mut rig, holder);
+    assert_eq!((trades(&events), outcome(&events, older)), (vec![(6, 1, 1)], Some("refused")));
+}
+
+#[test]
+fn a_sweep_ends_its_owners_offers_only_if_it_settles() {
+    for has_settled in [false, true] {
+        let asks = [(1, 1, 100), (2, 2, 101), (3, 1, 102)];
+        let mut rig =
+            book_of(&asks.map(|(number, owner, price)| order(number, owner, (Sell, price, 1))));
+        let (sweep, _) = rig.sweep(sweeping(order(4, 1, (Buy, 110, 1)), 0));
+        rig.call(|book, now| book.sweep_ended(sweep, has_settled, now));
+        assert_eq!(rig.book.best(Sell), Some(if has_settled { 102 } else { 100 }));
+    }
+}
