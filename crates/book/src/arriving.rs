@@ -16,6 +16,14 @@ pub struct Arrival {
     pub ticket: Ticket,
     pub entry: Entry,
     pub wait: Wait,
+    /// The last arrival before its fence passed, or 0 until then.
+    pub fenced_through: u64,
+}
+
+impl Arrival {
+    pub fn new(ticket: Ticket, entry: Entry, wait: Wait) -> Arrival {
+        Arrival { ticket, entry, wait, fenced_through: 0 }
+    }
 }
 
 /// The one order that an end names.
@@ -29,18 +37,20 @@ fn target(entry: &Entry) -> Option<ActionId> {
 
 impl Book {
     /// Runs an entry that has come, or has it wait.
-    pub(crate) fn admit(&mut self, arrival: Arrival) {
+    pub(crate) fn admit(&mut self, mut arrival: Arrival) {
         self.state.looks += VISIT;
         if self.is_nonsense(&arrival) {
             return self.emit(Event::Done(arrival.ticket));
         }
         let number = self.next_number();
+        arrival.fenced_through = if arrival.wait.fence <= self.state.fence { number } else { 0 };
         self.decide(number, arrival, false);
     }
 
     /// Looks at a waiter one of whose needs has been met.
     pub(crate) fn review(&mut self, number: u64) {
         self.state.looks += VISIT;
+        self.state.waiting.note_fence(number, self.state.fence, self.state.numbered);
         let Some(waiter) = self.state.waiting.get(number) else { return };
         if let Some(need) =
             self.need_of(&waiter.arrival, number).filter(|_| waiter.needs.len() == 1)
@@ -136,7 +146,8 @@ impl Book {
     }
 
     /// The first thing that an end or a revocation still has to wait for.
-    fn need_of(&self, Arrival { ticket, entry, wait }: &Arrival, number: u64) -> Option<Need> {
+    fn need_of(&self, arrival: &Arrival, number: u64) -> Option<Need> {
+        let Arrival { ticket, entry, wait, .. } = arrival;
         if entry.is_end() && wait.fence > self.state.fence {
             return Some(Need::Fence(wait.fence));
         } else if entry.is_end() && wait.until > self.state.now {
@@ -157,7 +168,27 @@ impl Book {
                 subjects.into_iter().chain(stops).filter_map(before).max()
             }
         };
-        earlier.map(Need::Waiter)
+        earlier.or_else(|| self.let_in_by_fence(arrival, number)).map(Need::Waiter)
+    }
+
+    /// An order that arrives before an end's fence has passed may have been read before that end was sent.
+    /// So the end waits for it too, if it holds or wants the offer, and waits for no entry itself.
+    fn let_in_by_fence(&self, end: &Arrival, number: u64) -> Option<u64> {
+        let (side, waiting) = (end.ticket.side, &self.state.waiting);
+        let subject = match &end.entry {
+            Entry::Stop(stop) => Subject::Owner(side, stop.owner),
+            entry => Subject::Uses(side, target(entry)?),
+        };
+        let is_entry = |need: &Need| matches!(*need, Need::Waiter(other) if other == number || waiting.get(other).is_some());
+        waiting.after(subject, number).take_while(|later| *later <= end.fenced_through).find(
+            |later| {
+                waiting.get(*later).is_some_and(|Waiter { arrival, needs, .. }| {
+                    let takes =
+                        arrival.ticket.side != side || matches!(arrival.entry, Entry::Sweep(_));
+                    takes && !needs.iter().any(is_entry)
+                })
+            },
+        )
     }
 
     /// Of an order that is in the book, or waits to be placed.

@@ -125,7 +125,7 @@ impl Book {
 
     /// Runs `entry`, or has it wait. One that is nonsense changes nothing, and is done at once.
     pub fn enter(&mut self, ticket: Ticket, entry: &Entry, wait: Wait, now: Millis) {
-        self.state.arrivals.push_back(Arrival { ticket, entry: entry.clone(), wait });
+        self.state.arrivals.push_back(Arrival::new(ticket, entry.clone(), wait));
         self.work(now);
     }
 

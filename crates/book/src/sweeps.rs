@@ -130,8 +130,7 @@ impl Book {
         let waiting =
             Sweep { age: sweep.age(), stage: Stage::Waits, number, until, places: Vec::new() };
         self.file_sweep(ticket, waiting, wanted);
-        let arrival =
-            Arrival { ticket, entry: Entry::Sweep(sweep.clone().into()), wait: Wait::default() };
+        let arrival = Arrival::new(ticket, Entry::Sweep(sweep.clone().into()), Wait::default());
         let subjects = wanted.iter().flat_map(|(_, slot, _)| self.uses(*slot)).collect();
         self.state.waiting.insert(number, Waiter { arrival, subjects, holding: Vec::new(), needs });
     }

@@ -1,7 +1,8 @@
 //! The entries that wait, by the numbers of their arrivals, and what each waits for.
 //!
 //! Each is either due for a look, or parked under what it was last found to need. So none is
-//! looked at until that has happened. An entry waits only for earlier ones, so no ring can form (D10).
+//! looked at until that has happened. No ring can form (D10): an entry waits for a later one only while
+//! that waits for no entry.
 
 use crate::arriving::Arrival;
 use crate::orders::Slot;
@@ -9,6 +10,7 @@ use harbourline_types::book::Entry;
 use harbourline_types::{Account, ActionId, Lots, Millis, Side};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 const MOST_ORDERS: usize = 1024;
 
@@ -94,6 +96,19 @@ impl Waiting {
     pub fn park(&mut self, number: u64, need: Need) {
         self.parked.insert((need, number));
         self.waiters.entry(number).and_modify(|waiter| waiter.needs.fill(need));
+        if let Need::Waiter(_) = need {
+            self.wake_range((Need::Waiter(number), 0)..=(Need::Waiter(number), number));
+        }
+    }
+
+    /// Notes the last arrival so far, if this waiter's fence has just passed.
+    pub fn note_fence(&mut self, number: u64, passed: u64, last: u64) {
+        if let Some(Waiter { arrival, .. }) = self.waiters.get_mut(&number)
+            && arrival.wait.fence <= passed
+            && arrival.fenced_through == 0
+        {
+            arrival.fenced_through = last;
+        }
     }
 
     /// Those that waited for it become due.
@@ -113,6 +128,11 @@ impl Waiting {
             .range((subject, 0)..(subject, number))
             .next_back()
             .map(|(_, earlier)| *earlier)
+    }
+
+    /// The waiters after `number` that have this subject.
+    pub fn after(&self, subject: Subject, number: u64) -> impl Iterator<Item = u64> {
+        self.by_subject.range((subject, number + 1)..=(subject, u64::MAX)).map(|(_, later)| *later)
     }
 
     pub fn has(&self, subject: Subject) -> bool {
@@ -135,7 +155,11 @@ impl Waiting {
     }
 
     fn wake_between(&mut self, first: Need, last: Need) {
-        let met = self.parked.extract_if((first, 0)..=(last, u64::MAX), |_| true);
+        self.wake_range((first, 0)..=(last, u64::MAX));
+    }
+
+    fn wake_range(&mut self, range: RangeInclusive<(Need, u64)>) {
+        let met = self.parked.extract_if(range, |_| true);
         self.due
             .extend(met.filter_map(|(_, number)| Some(self.waiters.get(&number)?.turn(number))));
     }

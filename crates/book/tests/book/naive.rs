@@ -26,6 +26,8 @@ struct Waiter {
     entry: Entry,
     wait: Wait,
     arrival: u64,
+    /// The last arrival while its fence had yet to pass.
+    fenced_through: u64,
     holds: Vec<(ActionId, Lots)>,
     /// The offers that it has held, or wanted of sweeps, each with its side and owner.
     uses: Vec<(Side, Party)>,
@@ -384,7 +386,19 @@ impl Naive {
         self.arrivals += 1;
         let (arrival, holds, uses, owner) =
             (self.arrivals, Vec::new(), Vec::new(), self.owner_in(&entry));
-        self.waiters.push(Waiter { ticket, entry, wait, arrival, holds, uses, owner });
+        self.waiters.push(Waiter {
+            ticket,
+            entry,
+            wait,
+            arrival,
+            fenced_through: 0,
+            holds,
+            uses,
+            owner,
+        });
+        for waiter in self.waiters.iter_mut().filter(|waiter| waiter.wait.fence > self.fence) {
+            waiter.fenced_through = arrival;
+        }
     }
 
     fn owner_in(&self, entry: &Entry) -> Option<Account> {
@@ -479,6 +493,20 @@ impl Naive {
             || earlier.iter().any(concerns)
     }
 
+    /// The orders that came before an end's fence had passed, and hold or want what it would end.
+    fn let_in(&self, at: usize) -> impl Iterator<Item = &Waiter> {
+        let end = &self.waiters[at];
+        let is_ended = |(side, party): &(Side, Party)| match &end.entry {
+            Entry::Stop(stop) => (*side, party.owner) == (end.ticket.side, stop.owner),
+            entry => target(entry) == Some(party.order),
+        };
+        let later =
+            self.waiters[at + 1..].iter().filter(|later| later.arrival <= end.fenced_through);
+        later.filter(move |later| {
+            later.uses.iter().any(is_ended) || matches!(later.entry, Entry::Sweep(_))
+        })
+    }
+
     fn has_cause_to_wait(&self, at: usize) -> bool {
         let (walk, tied) = self.outlook(at);
         let concerns = |other: &Waiter, own: &ActionId| {
@@ -486,6 +514,9 @@ impl Naive {
                 || other.uses.iter().any(|(_, party)| party.order == *own)
         };
         self.is_held_back(at)
+            || self
+                .let_in(at)
+                .any(|later| later.wait.fence > self.fence || later.wait.until > self.now)
             || !tied.is_empty()
             || self.waiters[..at]
                 .iter()
@@ -498,7 +529,12 @@ impl Naive {
 
     fn hold(&mut self, at: usize) {
         self.waiters[at].holds.clear();
-        assert!(self.has_cause_to_wait(at) || self.follows_a_sweep(at), "it waits for nothing");
+        assert!(
+            self.has_cause_to_wait(at)
+                || self.follows_a_sweep(at)
+                || self.let_in(at).next().is_some(),
+            "it waits for nothing"
+        );
         let (walk, tied) = self.outlook(at);
         let used = walk.picks.iter().map(|pick| pick.maker).chain(tied);
         let used = used.map(|id| self.offers[self.find(id).unwrap()].order);
@@ -595,7 +631,10 @@ impl Naive {
         for (at, waiter) in self.waiters.iter().enumerate() {
             let is_order =
                 waiter.entry.placing().is_some() || matches!(waiter.entry, Entry::Sweep(_));
-            assert!(is_order || self.is_held_back(at) || at > 0, "{waiter:?} waits for nothing");
+            assert!(
+                is_order || self.is_held_back(at) || at > 0 || self.let_in(at).next().is_some(),
+                "{waiter:?} waits for nothing"
+            );
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The races that waits and holds are for, one by one.
 
 use crate::rig::*;
-use harbourline_book::{Event, Swept};
+use harbourline_book::{Event, Swept, Wait};
 use harbourline_types::Side::{Buy, Sell};
 use harbourline_types::book::{Scope, *};
 use harbourline_types::*;
@@ -48,6 +48,24 @@ fn nobody_sells_cancels_stops_or_self_trades_ahead_of_a_replacement_that_takes()
         rig.enter(side, &rival, 0);
         assert_eq!(trades(&rig.pass(1)), [(3, 1, 5)], "{rival:?}");
         assert_eq!((rig.book.waiters(), rig.book.best(Buy)), (0, None), "{rival:?}");
+    }
+}
+
+#[test]
+fn an_end_waits_for_an_edit_that_came_before_its_fence_but_for_none_after() {
+    let ends = [end(1), stop(1, Scope::AllButFrom(Serial::default()))];
+    for (end, is_in_time) in ends.iter().flat_map(|end| [(end, true), (end, false)]) {
+        let mut rig = book_of(&[order(1, 1, (Sell, 101, 5)), order(2, 2, (Buy, 99, 5))]);
+        let (first, second) = (rig.ticket(Sell), rig.ticket(Buy));
+        rig.call(|book, now| book.enter(first, end, Wait { fence: 1, until: 50 }, now));
+        rig.pass(u64::from(!is_in_time));
+        let edit = replace(2, order(3, 2, (Buy, 101, 5)));
+        rig.call(|book, now| book.enter(second, &edit, Wait { fence: 0, until: 60 }, now));
+        let taken = [20, 50, 60].map(|now| {
+            rig.now = now;
+            trades(&rig.pass(1)).len()
+        });
+        assert_eq!((taken, rig.book.waiters()), ([0, 0, usize::from(is_in_time)], 0));
     }
 }
 
