@@ -215,7 +215,7 @@ impl Replay {
         let lapses = self.time.saturating_add(self.genesis.timings.longest_fence_ms());
         let question = self.keeping.senders.entry(sender).or_default().asked + 1;
         Wait {
-            delayed_until: if wait.delay > 0 { self.time.saturating_add(wait.delay) } else { 0 },
+            delayed_until: if wait.delay > 1 { self.time.saturating_add(wait.delay) } else { 0 },
             fence: (wait.is_fenced && ticket.side == Side::Sell).then_some((question, lapses)),
         }
     }

@@ -1,6 +1,7 @@
 //! The rules of the one book (D), on networks that have it whatever the environment says.
 
 mod false_keeper;
+mod instant;
 
 use crate::harness::Conditions;
 use crate::script::{FUNDS, Script};

@@ -1,0 +1,185 @@
+//! Runs a seeded race with no fault, and writes down what its traders sent and were told.
+
+use super::judge::{Call, Deed, Placed, Trades};
+use crate::harness::{Conditions, START};
+use crate::one_book::flagged;
+use crate::script::*;
+use harbourline_types::*;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+const RESTING: u64 = 6;
+const RACERS: u64 = 14;
+const MOST_TRADERS: u64 = 12;
+
+pub struct Race {
+    s: Script,
+    sent: Vec<Sent>,
+    traders: u64,
+    middle: Ticks,
+}
+
+struct Sent {
+    id: ActionId,
+    at: Millis,
+    deed: Deed,
+}
+
+/// A market with a fence, with a delay as well, or with neither.
+fn network(seed: u64) -> (std::sync::Arc<Genesis>, std::sync::Arc<Opening>) {
+    let delay = [FENCED, FENCED, FENCED, FENCED, FENCED, 30, 0][seed as usize % 7];
+    flagged(with_delay((2, MOST_TRADERS as u32), delay))
+}
+
+impl Race {
+    pub fn run(seed: u64) -> Race {
+        let delay_ms = (2, 4 + seed % 4 * 6);
+        let conditions = Conditions { commit_ms: 1 + seed % 3, delay_ms, ..Conditions::CALM };
+        let mut s = Script::on(network(seed), conditions, seed);
+        // The fewer they are, the more often they meet their own offers.
+        let traders = *[3, 6, MOST_TRADERS].choose(&mut s.rng).unwrap();
+        let mut race = Race { s, sent: Vec::new(), traders, middle: 100 + seed % 2 * 9_900 };
+        for n in 0..RESTING {
+            let (away, lots) = (1 + n / 2, race.s.rng.random_range(1..4));
+            let limit = [buy(race.middle - away, lots), sell(race.middle + away, lots)];
+            let order = race.new_order();
+            race.place(Placed { limit: limit[n as usize % 2], tif: Gtc, ..order });
+            race.s.run_for(80);
+        }
+        for _ in 0..RACERS {
+            race.send_any();
+            let pause = race.s.rng.random_range(0..2 + seed % 5 * 4);
+            race.s.run_for(pause);
+        }
+        race.s.finish();
+        race
+    }
+
+    fn new_order(&mut self) -> Placed {
+        let rng = &mut self.s.rng;
+        let side = if rng.random() { buy } else { sell };
+        let limit = side(self.middle - 2 + rng.random_range(0..5), rng.random_range(1..6));
+        let tif = *[Gtc, Gtc, Gtc, Gtc, PostOnly, Ioc, Ioc, Fok].choose(rng).unwrap();
+        Placed { owner: rng.random_range(0..self.traders), limit, tif, old: None, named: None }
+    }
+
+    fn orders(&self) -> impl Iterator<Item = (usize, Placed)> {
+        self.sent.iter().enumerate().filter_map(|(number, sent)| match sent.deed {
+            Deed::Place(order) => Some((number, order)),
+            Deed::Cut(..) => None,
+        })
+    }
+
+    /// Any order that may rest, whether or not it has been answered or ended.
+    fn any_offer(&mut self) -> (usize, Placed) {
+        let offers = self.orders().filter(|(_, order)| matches!(order.tif, Gtc | PostOnly));
+        *Vec::from_iter(offers).choose(&mut self.s.rng).unwrap()
+    }
+
+    fn send_any(&mut self) {
+        let (new, (number, offer)) = (self.new_order(), self.any_offer());
+        let (order, Placed { owner, limit, .. }) = (self.sent[number].id, offer);
+        let (action, deed) = match self.s.rng.random_range(0..20) {
+            0..3 if new.tif != Fok => {
+                let limit = Limit { side: limit.side, ..new.limit };
+                return self.place(Placed { owner, limit, old: Some(number), ..new });
+            }
+            3 => {
+                let limit = Limit { side: limit.side.opposite(), lots: new.limit.lots, ..limit };
+                return self.place(Placed { limit, tif: Ioc, named: Some(number), ..new });
+            }
+            4 | 5 => (Action::Cancel { order }, Deed::Cut(vec![number], 0)),
+            6 | 7 => {
+                let lots = self.s.rng.random_range(1..4);
+                (
+                    Action::Reduce { order, market: limit.market, lots },
+                    Deed::Cut(vec![number], lots),
+                )
+            }
+            8 => {
+                let is_its =
+                    |other: &Placed| (other.owner, other.limit.side) == (owner, limit.side);
+                let earlier = self.orders().filter(|(_, other)| is_its(other)).map(|(at, _)| at);
+                (Action::CancelAll { market: None }, Deed::Cut(earlier.collect(), 0))
+            }
+            _ => return self.place(new),
+        };
+        let id = self.s.act(owner, order.group, action);
+        self.sent.push(Sent { id, at: self.s.now, deed });
+    }
+
+    fn place(&mut self, order: Placed) {
+        let Placed { owner, limit, tif, old, named } = order;
+        let [replaces, named] = [old, named].map(|number| Some(self.sent[number?].id));
+        let id = match named {
+            Some(offer) => self.s.take(owner, limit, offer),
+            None => self.s.order(owner, Order { replaces, ..Order::new(limit, tif) }),
+        };
+        self.sent.push(Sent { id, at: self.s.now, deed: Deed::Place(order) });
+    }
+
+    fn open_orders(&mut self) -> Vec<OpenOrder> {
+        let mut open = Vec::new();
+        for (trader, group) in
+            (0..self.traders).flat_map(|trader| [(trader, BASE), (trader, QUOTE)])
+        {
+            if self.s.holds(trader, group).1 > 0 {
+                let query = Query::OpenOrders { owner: account(trader), after: None, limit: 99 };
+                let Reading::OpenOrders(own) = self.s.read(group, query) else { unreachable!() };
+                open.extend(own);
+            }
+        }
+        open
+    }
+
+    pub fn calls(&mut self) -> Vec<Call> {
+        let open = self.open_orders();
+        let call = |Sent { id, at, deed }: &Sent| {
+            let (answered, answer) = &self.s.answers[id];
+            let rest = open.iter().find(|order| order.id == *id);
+            Call {
+                deed: deed.clone(),
+                sent: at - START,
+                answered: answered - START,
+                refusal: if let Record::Refused { reason, .. } = answer {
+                    Some(*reason)
+                } else {
+                    None
+                },
+                rests: rest.map_or(0, |order| order.limit.lots - order.filled),
+                is_displaced: matches!(self.s.closed(*id), Some((CloseCause::SelfTrade, ..))),
+                may_hold: false,
+            }
+        };
+        self.sent.iter().map(call).collect()
+    }
+
+    pub fn trades(&self) -> Trades {
+        let number = |party: &Party| self.sent.iter().position(|sent| sent.id == party.order);
+        let mut all = Trades::new();
+        for trade in self.s.settled(BASE) {
+            let [taker, maker] = [trade.taker(), trade.maker()].map(|party| number(party).unwrap());
+            *all.entry((taker, maker, trade.price)).or_default() += trade.lots;
+        }
+        all
+    }
+
+    /// For a race that nothing explains.
+    pub fn story(&self) -> String {
+        let moves = self.s.groups[BASE.index()].records.iter().filter_map(|(at, record)| {
+            let time =
+                self.s.groups[BASE.index()].history[at.height as usize - 1].header.header.time;
+            if let Record::Ran(ran) = record {
+                Some(format!("{}: {:?}", time - START, ran.moves))
+            } else {
+                None
+            }
+        });
+        let answers = self.sent.iter().map(|sent| format!("{:?}", self.s.answers[&sent.id].1));
+        let text = Vec::from_iter(answers.chain(moves)).join("\n");
+        let name = |text: String, (number, sent): (usize, &Sent)| {
+            text.replace(&format!("{:?}", sent.id), &format!("#{number}"))
+        };
+        self.sent.iter().enumerate().fold(text, name)
+    }
+}
