@@ -300,6 +300,11 @@ pub enum Move {
     Up,
     /// A waiting order has let go of what it held, and holds anew.
     Holds(Ticket),
+    /// The sweep that has just taken effect has picked, as in [`Swept`].
+    Swept {
+        picks: Vec<(u16, Pick)>,
+        own_offers: Vec<ActionId>,
+    },
     /// The sweep with this ticket has ended, or has ceased to wait. Its lots come back unless it has settled.
     SweepEnded {
         ticket: Ticket,

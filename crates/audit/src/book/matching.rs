@@ -38,7 +38,7 @@ pub struct Plan {
 }
 
 /// D8.
-fn may_end(taker: &Offer, own: &Offer) -> bool {
+pub fn may_end(taker: &Offer, own: &Offer) -> bool {
     let signer = taker.order.signer;
     signer == KeyMark::OWNER || signer == own.order.signer && !own.is_disowned
 }
@@ -246,9 +246,7 @@ impl Matching {
         };
         let lots = taker.free().min(maker.free());
         for id in [taker.id(), maker.id()] {
-            self.change(&id, |order| {
-                (order.picked, order.unsettled) = (order.picked + lots, order.unsettled + lots);
-            });
+            self.change(&id, |order| order.pick(lots));
         }
         self.go_on();
         Some(([taker, maker], Pick { maker: maker.id(), price: maker.price(), lots }))

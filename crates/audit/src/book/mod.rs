@@ -6,9 +6,11 @@
 mod matching;
 mod offers;
 mod rulings;
+mod sweeps;
 mod waits;
 
 pub use rulings::Untold;
+pub use sweeps::Attempt;
 pub use waits::target_of;
 
 use crate::Map;
@@ -18,6 +20,7 @@ use harbourline_types::{ActionId, FillId, Lots, MarketId, Millis, Reason, Side, 
 use matching::Matching;
 use offers::Offer;
 use std::collections::VecDeque;
+use sweeps::Sweeps;
 use waits::{Waiter, Waits};
 
 /// What an end must wait for (D10).
@@ -61,6 +64,7 @@ impl From<&Offer> for Bid {
 pub struct Book {
     matching: Matching,
     waits: Waits,
+    sweeps: Sweeps,
     arrivals: u64,
     /// The newest entry, while what was due before it still runs.
     entering: Option<Waiter>,
@@ -84,15 +88,30 @@ impl Book {
         if !self.is_busy()
             && let Some(waiter) = self.entering.take()
         {
-            require!(self.may_wait(&waiter), Priority, "{:?} waits for nothing", waiter.entry);
-            self.waits.push(waiter, &mut self.matching);
+            self.wait(waiter)?;
         }
         Ok(())
     }
 
-    /// Whether the keeper has something to do before it looks at a new entry.
+    fn wait(&mut self, waiter: Waiter) -> Check {
+        let may_wait = self.may_wait(&waiter, self.matching.now);
+        require!(may_wait, Priority, "{:?} waits for nothing", waiter.entry);
+        match waiter.entry {
+            Entry::Sweep(sweep) => self.sweeps.push(waiter.ticket, *sweep),
+            _ => self.waits.push(waiter, &mut self.matching),
+        }
+        Ok(())
+    }
+
+    /// A waiter's turn has come, but it must wait once more.
+    pub fn hold_anew(&mut self, ticket: Ticket) -> Check {
+        let waiter = self.waits.take(ticket, &mut self.matching);
+        self.wait(waiter.ok_or_else(|| fault!(Priority, "{ticket:?} holds, but does not wait"))?)
+    }
+
+    /// Whether the keeper has something to do before it looks at a new entry. It may be late to see the time.
     fn is_busy(&mut self) -> bool {
-        let is_overdue = |oldest: &Waiter| oldest.wait.delayed_until == 0 && !self.may_wait(oldest);
+        let is_overdue = |oldest: &Waiter| !self.may_wait(oldest, 0);
         self.matching.running().is_some()
             || self.waits.oldest().is_some_and(is_overdue)
             || self.matching.cross().is_some()
@@ -120,17 +139,22 @@ impl Book {
         Ok(())
     }
 
-    /// An end may wait for any earlier entry, and an order only for one that needs an offer of its
-    /// owner's in its way.
-    fn may_wait(&self, waiter: &Waiter) -> bool {
+    /// An end may wait for any other entry that waits. An order waits only for a sweep in its way, or for an entry
+    /// that needs an offer of its owner's in its way.
+    fn may_wait(&self, waiter: &Waiter, time: Millis) -> bool {
         let Waiter { entry, arrival, wait, .. } = waiter;
-        let has_elder = self.waits.oldest().is_some_and(|oldest| oldest.arrival < *arrival);
-        let meets_own = |order: Offer| {
-            self.matching.plan(&order).own.iter().any(|own| self.waits.is_needed(*own, *arrival))
+        let is_hindered = |order: Offer| {
+            let is_needed =
+                |own: &ActionId| self.waits.is_needed(*own, *arrival) || !self.sweeps.is_empty();
+            self.sweeps.are_in_the_way(&order, &self.matching, time)
+                || self.matching.plan(&order).own.iter().any(is_needed)
         };
-        self.matching.now < wait.delayed_until
+        time < wait.delayed_until
             || wait.fence.is_some_and(|(question, _)| self.heard < question)
-            || has_elder && (entry.is_end() || waiter.order().is_none_or(meets_own))
+            || match waiter.order().filter(|_| !entry.is_end()) {
+                Some(order) => is_hindered(order),
+                None => !self.sweeps.is_empty() || self.waits.has_other_than(*arrival),
+            }
     }
 
     pub fn release(&mut self, ticket: Ticket) -> Check {
@@ -140,6 +164,10 @@ impl Book {
         }
         match self.waits.take(ticket, &mut self.matching) {
             Some(waiter) => self.take_effect(waiter),
+            None if self.sweeps.release(ticket) => {
+                self.last = Some(ticket);
+                Ok(())
+            }
             None if self.last == Some(ticket) => Ok(()),
             None => Err(fault!(Priority, "{ticket:?} takes effect, but has not arrived")),
         }
@@ -172,7 +200,10 @@ impl Book {
             (&Entry::Revoked { owner, key, .. }, _) => {
                 book.disown((owner, key), side, waiter.arrival)
             }
-            (Entry::Sweep(_), _) => {}
+            (Entry::Sweep(sweep), _) => {
+                self.sweeps.push(waiter.ticket, (**sweep).clone());
+                self.sweeps.release(waiter.ticket);
+            }
             (Entry::Place { .. } | Entry::Replace(_), None) => unreachable!("these have an order"),
         }
         Ok(())
@@ -210,6 +241,21 @@ impl Book {
             bids.push(Bid::from(if side == Side::Buy { &taker } else { &maker }));
         }
         bound.ok_or_else(|| fault!(Priority, "a fill has no picks"))
+    }
+
+    /// The sweep that has just taken effect has made these picks, and has passed these offers of its owner's.
+    pub fn sweep(&mut self, picks: Vec<(u16, Pick)>, own_offers: Vec<ActionId>) -> Check {
+        let ticket = self.last.ok_or_else(|| fault!(Priority, "no sweep has taken effect"))?;
+        self.sweeps.pick(ticket, (picks, own_offers), &mut self.matching)
+    }
+
+    pub fn end_sweep(&mut self, ticket: Ticket, has_settled: bool) -> Check<Attempt> {
+        self.sweeps.end(ticket, has_settled, &mut self.matching)
+    }
+
+    /// Whether it has yet to be told of the end of `fill`.
+    pub fn awaits(&self, fill: FillId) -> bool {
+        self.open.contains_key(&fill) || self.sweeps.has(fill)
     }
 
     pub fn leave_unbound(&mut self, picks: Picks) {

@@ -29,6 +29,16 @@ pub struct Offer {
 }
 
 impl Offer {
+    pub fn new(order: Placing, arrival: u64, number: u64) -> Offer {
+        let (picked, unsettled, held, rank, is_disowned) = Default::default();
+        let counted = order.counted;
+        Offer { order, picked, unsettled, held, counted, arrival, number, rank, is_disowned }
+    }
+
+    pub fn pick(&mut self, lots: Lots) {
+        (self.picked, self.unsettled) = (self.picked + lots, self.unsettled + lots);
+    }
+
     pub fn id(&self) -> ActionId {
         self.order.party.order
     }
@@ -63,7 +73,7 @@ impl Offer {
     }
 
     /// Lower is better.
-    fn place(&self) -> (Ticks, u64) {
+    pub fn place(&self) -> (Ticks, u64) {
         let Limit { side, price, .. } = self.order.limit;
         (if side == Side::Buy { !price } else { price }, self.rank)
     }

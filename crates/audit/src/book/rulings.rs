@@ -1,15 +1,20 @@
 //! Holds what a keeper tells its sender against what the audit's book has ruled (D3).
 
-use crate::Map;
 use crate::violation::{Check, fault, require};
+use crate::{Map, Set};
 use harbourline_types::book::{Ending, Ruling};
 use harbourline_types::{ActionId, CloseCause, Reason};
 use smallvec::SmallVec;
 
-/// The rulings on each bid that have yet to be told, in order. A long order or a wave of expiries may
-/// take the keeper several commits.
 #[derive(Default)]
-pub struct Untold(Map<ActionId, SmallVec<[Ruling; 1]>>);
+pub struct Untold {
+    /// The rulings on each bid that have yet to be told, in order. A long order or a wave of expiries may
+    /// take the keeper several commits.
+    due: Map<ActionId, SmallVec<[Ruling; 1]>>,
+    /// The new order of each entry that is not done, and those that have yet to rest or end.
+    placed: Map<u64, ActionId>,
+    arriving: Set<ActionId>,
+}
 
 /// A take's refusal may say more of its offer than the audit's book keeps.
 fn reason(ending: Ending) -> Option<Reason> {
@@ -32,26 +37,32 @@ fn agree(due: Ruling, told: Ruling) -> bool {
 
 impl Untold {
     pub fn push(&mut self, order: ActionId, ruling: Ruling) {
-        self.0.entry(order).or_default().push(ruling);
+        self.due.entry(order).or_default().push(ruling);
     }
 
     pub fn tell(&mut self, order: ActionId, told: Ruling) -> Check {
-        let due = self.0.get_mut(&order);
+        let due = self.due.get_mut(&order);
         let due = due.ok_or_else(|| fault!(Priority, "no book rules {told:?} on {order}"))?;
         let first = due.remove(0);
         if due.is_empty() {
-            self.0.remove(&order);
+            self.due.remove(&order);
         }
         require!(agree(first, told), Priority, "{order} is ruled {told:?}, and not {first:?}");
+        if matches!(told, Ruling::Rests | Ruling::Ended(_)) {
+            self.arriving.remove(&order);
+        }
         Ok(())
     }
 
-    /// An order whose entry is done has had the rulings of its arrival.
-    pub fn check_told(&self, order: ActionId) -> Check {
-        let is_awaited =
-            |due: &&Ruling| !matches!(due, Ruling::Ended(Ending::Closed(_) | Ending::Entry(_)));
-        match self.0.get(&order).and_then(|due| due.iter().find(is_awaited)) {
-            Some(due) => Err(fault!(Priority, "{order} is not told its ruling, {due:?}")),
+    pub fn enter(&mut self, number: u64, order: ActionId) {
+        self.placed.insert(number, order);
+        self.arriving.insert(order);
+    }
+
+    /// An order whose entry is done has been told whether it rests.
+    pub fn finish(&mut self, number: u64) -> Check {
+        match self.placed.remove(&number).filter(|order| self.arriving.contains(order)) {
+            Some(order) => Err(fault!(Priority, "{order} is not told its ruling")),
             None => Ok(()),
         }
     }

@@ -30,17 +30,7 @@ pub struct Waiter {
 impl Waiter {
     /// Its new order, as entered.
     pub fn order(&self) -> Option<Offer> {
-        self.entry.placing().map(|order| Offer {
-            order: *order,
-            picked: 0,
-            unsettled: 0,
-            held: 0,
-            counted: order.counted,
-            arrival: self.arrival,
-            number: self.ticket.number,
-            rank: 0,
-            is_disowned: false,
-        })
+        self.entry.placing().map(|order| Offer::new(*order, self.arrival, self.ticket.number))
     }
 
     fn needs(&self) -> impl Iterator<Item = (ActionId, Need)> {
@@ -127,6 +117,10 @@ impl Waits {
 
     pub fn oldest(&self) -> Option<&Waiter> {
         self.by_arrival.values().next().map(|(waiter, _)| waiter)
+    }
+
+    pub fn has_other_than(&self, arrival: u64) -> bool {
+        self.by_arrival.keys().any(|other| *other != arrival)
     }
 
     fn earlier(&self, order: ActionId, arrival: u64) -> impl Iterator<Item = Need> {

@@ -2,12 +2,12 @@
 //! that the commit has granted, picked, ruled or closed is held against those (D23).
 
 use super::Replay;
-use crate::book::{Book, Bound, Untold, Wait};
+use crate::book::{Attempt, Book, Bound, Untold, Wait};
 use crate::sides::{Shortfall, Trace};
 use crate::violation::{Check, Violation, fault, require};
 use crate::{Map, Set};
 use harbourline_types::book::{
-    Ending, Entry, Move, Pick, Picks, Ran, Replies, Reply, Ruling, Ticket,
+    Ending, Entry, Move, Pick, Picks, Ran, Replies, Reply, Ruling, Sweeping, Ticket,
 };
 use harbourline_types::{ActionId, FillId, GroupId, Lots, MarketId, RecordRef, Side, Trade};
 use std::collections::BTreeMap;
@@ -16,6 +16,11 @@ use std::collections::BTreeMap;
 pub(super) struct Keeping {
     books: BTreeMap<MarketId, Book>,
     senders: Map<GroupId, Sender>,
+    /// The fills that have ended for their legs with a sender, until their books have been told. Each has
+    /// the trades that no pick has explained so far.
+    ended: BTreeMap<(FillId, GroupId), (RecordRef, Vec<Trade>)>,
+    /// Those of them that an earlier commit has left, with their markets.
+    left_over: Set<(FillId, MarketId)>,
     commit: Said,
 }
 
@@ -24,8 +29,6 @@ struct Sender {
     /// The last question before this commit.
     asked: u64,
     untold: Untold,
-    /// The new order of each of its entries that is not done.
-    placed: Map<u64, ActionId>,
 }
 
 /// What one commit has said so far.
@@ -35,10 +38,8 @@ struct Said {
     /// The picks that it has granted or sent.
     picks: BTreeMap<(FillId, MarketId), (RecordRef, Picks)>,
     replies: Vec<(RecordRef, GroupId, Replies)>,
-    /// The fills that have ended for their legs with a sender, and what they settled.
-    ended: BTreeMap<(FillId, GroupId), (RecordRef, Vec<Trade>)>,
-    /// Those that have gone back to their books.
-    returned: Set<(FillId, MarketId)>,
+    /// The sweeps that have left their books.
+    swept: Set<(FillId, MarketId)>,
     /// The asks that have left their escrow's book.
     closed: Vec<(RecordRef, MarketId, ActionId)>,
     arrived: Vec<(GroupId, Trace)>,
@@ -49,7 +50,7 @@ fn pick_of(trade: &Trade) -> Pick {
 }
 
 /// What `trades` have settled of each pick, and whether they are nothing but picks, in order.
-fn settled_of(picks: &Picks, trades: &[&Trade]) -> (Vec<Lots>, bool) {
+fn settled_of(picks: &Picks, trades: &[Trade]) -> (Vec<Lots>, bool) {
     let mut left = trades.iter().peekable();
     let is_its =
         |pick: &Pick, trade: &Trade| pick_of(trade) == *pick && trade.taker().order == picks.taker;
@@ -96,7 +97,8 @@ impl Replay {
 
     pub(super) fn note_ended(&mut self, fill: FillId, with: GroupId, trades: &[Trade]) {
         let kept = trades.iter().filter(|trade| self.sender_of(trade.market).is_some());
-        self.keeping.commit.ended.insert((fill, with), (self.at, kept.copied().collect()));
+        let ended = (self.at, kept.copied().collect());
+        self.keeping.ended.insert((fill, with), ended);
     }
 
     pub(super) fn note_closed_ask(&mut self, market: MarketId, ask: ActionId) {
@@ -119,12 +121,17 @@ impl Replay {
             self.take_rulings(sender, book);
         }
         self.keeping.books = books;
-        self.check_ends(&said)?;
+        self.check_returns()?;
+        self.check_closes(&said)?;
         said.arrived.sort_unstable_by_key(|(_, trace)| trace.number);
         for (sender, trace) in said.arrived {
             self.evidence.kept.entry(sender).or_default().arrived.push(trace);
         }
-        if let Some(((fill, _), (at, _))) = said.picks.first_key_value() {
+        let is_sweeps = |key @ (fill, market): &(FillId, MarketId)| {
+            said.swept.contains(key)
+                || self.keeping.books.get(market).is_some_and(|it| it.awaits(*fill))
+        };
+        if let Some(((fill, _), (at, _))) = said.picks.iter().find(|(key, _)| !is_sweeps(key)) {
             return Err(fault!(Priority, "no book has picked the trades of fill {fill}").at(*at));
         }
         for (at, to, replies) in said.replies {
@@ -140,19 +147,26 @@ impl Replay {
         next: Move,
         said: &mut Said,
     ) -> Check {
-        if !matches!(next, Move::Released(_) | Move::Bound { .. }) {
+        if !matches!(
+            next,
+            Move::Released(_) | Move::Holds(_) | Move::Bound { .. } | Move::Swept { .. }
+        ) {
             book.come_to_rest()?;
         }
         match next {
             Move::Entered(ticket, entry) => {
                 require!(entry.market() == market, Priority, "{entry:?} is in another's book");
+                let is_withheld = |(fill, of): &(FillId, _)| *of == market && book.awaits(*fill);
+                if let Some((fill, _)) = self.keeping.left_over.iter().find(|it| is_withheld(it)) {
+                    return Err(fault!(Priority, "the lots of fill {fill} do not come back"));
+                }
                 match ticket.side {
                     Side::Sell => self.check_entry(&entry, ticket.number)?,
                     Side::Buy => {
                         self.check_bid(sender, &entry)?;
                         said.arrived.push((sender, Trace::new(ticket.number, &entry, book.heard)));
-                        let placed = &mut self.keeping.senders.entry(sender).or_default().placed;
-                        placed.extend(entry.placing().map(|new| (ticket.number, new.party.order)));
+                        let untold = &mut self.keeping.senders.entry(sender).or_default().untold;
+                        entry.placing().inspect(|new| untold.enter(ticket.number, new.party.order));
                     }
                 }
                 let wait = self.wait_of(sender, ticket, &entry);
@@ -172,12 +186,12 @@ impl Replay {
                 book.open.insert(fill, bound);
             }
             Move::FillEnded(fill) => {
-                let found = book.open.remove(&fill).zip(said.ended.get(&(fill, sender)));
-                let (bound, (_, trades)) =
+                let found =
+                    book.open.remove(&fill).zip(self.take_trades((fill, sender), market, None));
+                let (bound, trades) =
                     found.ok_or_else(|| fault!(Priority, "fill {fill} has not just ended"))?;
-                let settled = self.check_settled((fill, sender), &bound, trades);
+                let settled = self.check_settled((fill, sender), &bound, &trades);
                 book.end_picks(&bound.picks, &settled);
-                said.returned.insert((fill, market));
             }
             Move::Unbound => book.return_unbound()?,
             Move::Heard(question) => {
@@ -189,7 +203,15 @@ impl Replay {
             }
             Move::Down(reason) => book.set_down(Some(reason)),
             Move::Up => book.set_down(None),
-            Move::Holds(_) | Move::SweepEnded { .. } => {}
+            Move::Holds(ticket) => book.hold_anew(ticket)?,
+            Move::Swept { picks, own_offers } => book.sweep(picks, own_offers)?,
+            Move::SweepEnded { ticket, has_settled } => {
+                let Attempt { sweep, picks, .. } = book.end_sweep(ticket, has_settled)?;
+                said.swept.insert((sweep.fill, market));
+                if has_settled {
+                    self.check_swept(sender, &sweep, picks)?;
+                }
+            }
         }
         Ok(())
     }
@@ -220,6 +242,32 @@ impl Replay {
         }
     }
 
+    /// What a fill has settled in `market`, for claimants on one side or on any. `None` until it has ended.
+    fn take_trades(
+        &mut self,
+        pair: (FillId, GroupId),
+        market: MarketId,
+        side: Option<Side>,
+    ) -> Option<Vec<Trade>> {
+        let is_its =
+            |trade: &mut Trade| trade.market == market && side.is_none_or(|it| it == trade.side);
+        Some(self.keeping.ended.get_mut(&pair)?.1.extract_if(.., is_its).collect())
+    }
+
+    fn check_swept(&mut self, sender: GroupId, sweep: &Sweeping, picks: Vec<(u16, Pick)>) -> Check {
+        let &Sweeping { fill, market, side, party, .. } = sweep;
+        let trades = self.take_trades((fill, sender), market, Some(side));
+        let trades = trades.ok_or_else(|| fault!(Priority, "sweep {fill} has not settled"))?;
+        let are_picks = trades.iter().map(|trade| (trade.leg, pick_of(trade))).eq(picks);
+        if !are_picks || trades.iter().any(|trade| trade.claimant != party) {
+            self.irregular(fault!(
+                Priority,
+                "sweep {fill} has settled other trades than its picks"
+            ));
+        }
+        Ok(())
+    }
+
     /// Gives what has settled of each pick. Only the sender's history can tell why any has not.
     fn check_settled(
         &mut self,
@@ -227,8 +275,7 @@ impl Replay {
         Bound { picks, bids, is_whole }: &Bound,
         trades: &[Trade],
     ) -> Vec<Lots> {
-        let trades = Vec::from_iter(trades.iter().filter(|trade| trade.market == picks.market));
-        let (settled, are_picks) = settled_of(picks, &trades);
+        let (settled, are_picks) = settled_of(picks, trades);
         if !are_picks {
             self.irregular(fault!(Priority, "fill {fill} has settled other trades than its picks"));
         }
@@ -254,19 +301,27 @@ impl Replay {
         }
     }
 
-    /// Each fill that has ended has gone back to its book, and each ask that has closed has left that.
-    fn check_ends(&self, said: &Said) -> Result<(), Violation> {
-        let books = &self.keeping.books;
-        for (&(fill, sender), (at, trades)) in &said.ended {
-            let is_withheld = |(market, book): (&MarketId, &Book)| {
-                book.open.contains_key(&fill) && self.sender_of(*market) == Some(sender)
+    /// A fill settles only picks. A busy keeper may tell a book of its end later, but before any entry.
+    fn check_returns(&mut self) -> Result<(), Violation> {
+        let Keeping { books, ended, left_over, .. } = &mut self.keeping;
+        left_over.clear();
+        for (pair @ (fill, sender), (at, trades)) in std::mem::take(ended) {
+            let is_untold = |(market, book): &(&MarketId, &Book)| {
+                self.genesis.pair(**market).quote == sender && book.awaits(fill)
             };
-            if trades.iter().any(|trade| !said.returned.contains(&(fill, trade.market))) {
-                return Err(fault!(Priority, "fill {fill} settles what no book has picked").at(*at));
-            } else if books.iter().any(is_withheld) {
-                return Err(fault!(Priority, "the lots of fill {fill} do not come back").at(*at));
+            let untold = Vec::from_iter(books.iter().filter(is_untold).map(|(market, _)| *market));
+            if trades.iter().any(|trade| !untold.contains(&trade.market)) {
+                return Err(fault!(Priority, "fill {fill} settles what no book has picked").at(at));
             }
+            ended.extend((!untold.is_empty()).then_some((pair, (at, trades))));
+            left_over.extend(untold.into_iter().map(|market| (fill, market)));
         }
+        Ok(())
+    }
+
+    /// Each ask that has closed has left its book.
+    fn check_closes(&self, said: &Said) -> Result<(), Violation> {
+        let books = &self.keeping.books;
         let is_offered =
             |(_, market, ask): &&(_, _, _)| books.get(market).is_some_and(|it| it.has(ask));
         match said.closed.iter().find(is_offered) {
@@ -288,10 +343,7 @@ impl Replay {
         for reply in replies {
             match reply {
                 Reply::Ruled(order, ruling) => sender.untold.tell(order, ruling)?,
-                Reply::Done(number) => sender
-                    .placed
-                    .remove(&number)
-                    .map_or(Ok(()), |id| sender.untold.check_told(id))?,
+                Reply::Done(number) => sender.untold.finish(number)?,
                 Reply::Picked(..) | Reply::BestAsk(..) | Reply::Swept(_) | Reply::Unswept(..) => {}
             }
         }

@@ -577,9 +577,14 @@ impl Replay {
         else {
             return Err(fault!(Signed, "{id} is no reduction"));
         };
+        let has_one_book = self.has_one_book();
         let may_claim = self.rules.has(Rule::ReducedClaims);
         self.change(offer, |order| {
-            require!(order.owner == owner && order.rests(), TrueRecords, "{offer} is not open");
+            require!(
+                order.owner == owner && (order.rests() || has_one_book && order.open),
+                TrueRecords,
+                "{offer} is reduced, but is not open"
+            );
             let fits = order.can_shrink_to(asked, order.claiming && !may_claim);
             require!(fits, NoOverfill, "{offer} is smaller than its fills");
             let (counted, Part { limit, filled, .. }) = (order.counted(), &mut order.parts[0]);

@@ -114,7 +114,12 @@ impl Exchange {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
             Event::Waits(_, order) => self.allow_claim_to_wait(&order, out),
             Event::Holds(ticket) => self.keeper.kept(book).moves.push(Move::Holds(ticket)),
-            Event::Swept(ticket, outcome) => self.take_sweep_outcome(ticket.number, outcome, out),
+            Event::Swept(ticket, outcome) => {
+                if let harbourline_book::Swept::Picked(picks, own_offers) = outcome.clone() {
+                    self.keeper.kept(book).moves.push(Move::Swept { picks, own_offers });
+                }
+                self.take_sweep_outcome(ticket.number, outcome, out)
+            }
             Event::Hinders(ticket) => self.note_hindrance(ticket.number),
             Event::Picked(picks) => self.fill_picks(book, picks, out),
             Event::Ruled(side, order, ruling) => {

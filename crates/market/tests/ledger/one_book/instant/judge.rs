@@ -95,6 +95,13 @@ impl Judge<'_> {
         self.order(one).owner == self.order(other).owner
     }
 
+    /// An end bars an order that it has overtaken from when it is admitted, though it acts on offers later (D13).
+    fn is_overtaken(&self, order: usize) -> bool {
+        let bars =
+            |call: &Call| matches!(&call.deed, Deed::Cut(orders, _) if orders.contains(&order));
+        self.calls.iter().any(|call| bars(call) && call.sent <= self.calls[order].answered)
+    }
+
     /// Whether a refusal is true of this moment.
     fn is_true(&self, state: &Instant, call: usize, reason: Reason) -> bool {
         let order = match &self.calls[call].deed {
@@ -114,8 +121,7 @@ impl Judge<'_> {
             Reason::WouldTake => order.tif == PostOnly && !offers.is_empty(),
             Reason::NothingToReplace => old.is_some_and(|old| old.left == 0),
             Reason::AlreadyFilled => old.is_some_and(|old| old.filled >= order.limit.lots),
-            Reason::Stopped => state.each[call].cap == 0,
-            Reason::CancelledFirst => state.each[call].cap < order.limit.lots,
+            Reason::Stopped | Reason::CancelledFirst => self.is_overtaken(call),
             _ => false,
         }
     }

@@ -166,17 +166,16 @@ impl Race {
 
     /// For a race that nothing explains.
     pub fn story(&self) -> String {
-        let moves = self.s.groups[BASE.index()].records.iter().filter_map(|(at, record)| {
+        let records = self.s.groups.iter().flat_map(|group| {
             let time =
-                self.s.groups[BASE.index()].history[at.height as usize - 1].header.header.time;
-            if let Record::Ran(ran) = record {
-                Some(format!("{}: {:?}", time - START, ran.moves))
-            } else {
-                None
-            }
+                |at: &RecordRef| group.history[at.height as usize - 1].header.header.time - START;
+            group.records.iter().map(move |(at, record)| (time(at), at.group, record))
         });
-        let answers = self.sent.iter().map(|sent| format!("{:?}", self.s.answers[&sent.id].1));
-        let text = Vec::from_iter(answers.chain(moves)).join("\n");
+        let mut records = Vec::from_iter(records.filter(|(.., record)| {
+            record.subject().is_some() || matches!(record, Record::Ran(_) | Record::Closed(_))
+        }));
+        records.sort_by_key(|(time, ..)| *time);
+        let text = String::from_iter(records.iter().map(|record| format!("{record:?}\n")));
         let name = |text: String, (number, sent): (usize, &Sent)| {
             text.replace(&format!("{:?}", sent.id), &format!("#{number}"))
         };
