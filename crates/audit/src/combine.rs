@@ -3,7 +3,7 @@
 use crate::{
     GroupSummary, Map, Report, Set, Violation, Witness,
     sides::Sides,
-    summary::{Evidence, Overtaking, Packed, Settlement, record_at, short_id, shorten},
+    summary::{Era, Evidence, Overtaking, Packed, Settlement, record_at, short_id, shorten},
     violation::{Check, fault, require},
     votes::{Vote, certify},
 };
@@ -164,9 +164,11 @@ impl Whole<'_> {
     /// The keeper and the sender of each pair that has said anything of a book.
     fn sides(&self) -> BTreeSet<(GroupId, GroupId)> {
         let of_group = |(id, group): (&GroupId, &Group)| {
-            let Evidence { kept, sent, .. } = &group.summary.evidence;
-            let as_keeper = kept.keys().map(|sender| (*id, *sender));
-            Vec::from_iter(as_keeper.chain(sent.keys().map(|keeper| (*keeper, *id))))
+            let pairs = group.summary.evidence.eras().flat_map(|(_, kept, sent)| {
+                let as_keeper = kept.keys().map(|sender| (*id, *sender));
+                as_keeper.chain(sent.keys().map(|keeper| (*keeper, *id)))
+            });
+            Vec::from_iter(pairs)
         };
         self.groups.iter().flat_map(of_group).collect()
     }
@@ -175,9 +177,25 @@ impl Whole<'_> {
         let (none_kept, none_sent) = Default::default();
         let check = |(keeper, sender)| {
             let [ours, theirs] = [keeper, sender].map(|id| self.groups.get(&id));
-            let kept = ours?.summary.evidence.kept.get(&sender).unwrap_or(&none_kept);
-            let sent = theirs?.summary.evidence.sent.get(&keeper).unwrap_or(&none_sent);
-            Some(Sides { keeper: (keeper, kept), sender: (sender, sent), live: self.live }.check())
+            let (ours, theirs) = (&ours?.summary.evidence, &theirs?.summary.evidence);
+            // A test network's newcomer may have missed a repeat of the rules.
+            let has_newcomer = ![keeper, sender].iter().all(|id| self.genesis.is_founder(*id));
+            let named = |of: &Evidence, (rules, repeat): Era| {
+                (rules, if has_newcomer && rules == of.era.0 { of.era.1 - repeat } else { repeat })
+            };
+            let kept =
+                BTreeMap::from_iter(ours.eras().map(|(era, kept, _)| (named(ours, era), kept)));
+            let sent =
+                BTreeMap::from_iter(theirs.eras().map(|(era, _, sent)| (named(theirs, era), sent)));
+            let faults =
+                BTreeSet::from_iter(kept.keys().chain(sent.keys())).into_iter().flat_map(|era| {
+                    let kept = kept.get(era).and_then(|all| all.get(&sender));
+                    let sent = sent.get(era).and_then(|all| all.get(&keeper));
+                    let (kept, sent) = (kept.unwrap_or(&none_kept), sent.unwrap_or(&none_sent));
+                    Sides { keeper: (keeper, kept), sender: (sender, sent), live: self.live }
+                        .check()
+                });
+            Some(Vec::from_iter(faults))
         };
         self.sides().into_par_iter().filter_map(check).flatten_iter().collect()
     }

@@ -72,9 +72,25 @@ pub(crate) struct Evidence {
     /// By sender, and by keeper.
     pub kept: BTreeMap<GroupId, Kept>,
     pub sent: BTreeMap<GroupId, Sent>,
+    /// What those two are of, and the same for each era before. No book outlives an upgrade (D25).
+    pub era: Era,
+    pub earlier: BTreeMap<Era, Books>,
     /// The groups that this one has admitted, and those for which it has spoken before that (L6).
     pub joined: Vec<(RecordRef, Newcomer)>,
     pub approved: Vec<Newcomer>,
+}
+
+/// A version of the rules, and how often a test network has upgraded to it again.
+pub(crate) type Era = (u8, u32);
+pub(crate) type Books = (BTreeMap<GroupId, Kept>, BTreeMap<GroupId, Sent>);
+
+impl Evidence {
+    pub fn eras(
+        &self,
+    ) -> impl Iterator<Item = (Era, &BTreeMap<GroupId, Kept>, &BTreeMap<GroupId, Sent>)> {
+        let earlier = self.earlier.iter().map(|(era, (kept, sent))| (*era, kept, sent));
+        earlier.chain([(self.era, &self.kept, &self.sent)])
+    }
 }
 
 /// This group moved its asset for one fill's trades with one other group.

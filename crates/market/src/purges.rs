@@ -274,6 +274,15 @@ impl Purges {
         ))
     }
 
+    /// Has each stop that covers an order from before an upgrade wait for its end.
+    pub fn await_order(&mut self, offer: &Offer) {
+        for purge in self.by_owner.get_mut(&offer.owner).into_iter().flatten() {
+            if purge.covers_offer(offer) && purge.late.insert(offer.key) {
+                purge.closing.push(offer.key);
+            }
+        }
+    }
+
     /// Shows a replacement that is being placed to the stops that are behind it in its book. Says whether
     /// any of those will end it.
     pub fn adopt(

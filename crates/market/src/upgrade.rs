@@ -152,7 +152,10 @@ impl Exchange {
             && self.endings.iter().next().is_none()
             && self.takers.iter().all(|(_, taker)| taker.fill.is_some())
             && self.claims.holds().values().all(|hold| !hold.owes_grant)
-            && self.purges.all().all(|purge| !purge.scanning)
+            && self.purges.all().all(|purge| !purge.scanning && purge.markets.is_empty())
+            && self.trading.errands.is_empty()
+            && self.trading.arrivals.iter().all(|(_, arrival)| arrival.is_ruled)
+            && self.sweeps.batches.next_lapse().is_none()
             && self.offers.next_expiry().is_none_or(|(time, _)| time > self.cx.now);
         if is_quiet {
             for market in self.cx.markets_served() {

@@ -40,6 +40,11 @@ impl<K: Copy + Ord, V: Copy> Sorted<K, V> {
         self.first.first().or_else(|| self.later.first_key_value()?.1.first()).copied()
     }
 
+    pub fn contains(&self, key: &K) -> bool {
+        let run = self.later.range(..=key).next_back().map_or(&self.first, |(_, run)| run);
+        run.binary_search_by(|(other, _)| other.cmp(key)).is_ok()
+    }
+
     /// The entries whose keys come after `after`, in order.
     pub fn after(&self, after: Option<K>) -> impl Iterator<Item = (K, V)> + Clone {
         let run = after.and_then(|key| self.later.range(..=key).next_back());
@@ -132,6 +137,7 @@ mod tests {
             } else {
                 assert_eq!(sorted.remove(&key), model.remove(&key).is_some());
             }
+            assert_eq!(sorted.contains(&(step % 600)), model.contains_key(&(step % 600)));
             let after = random.random_bool(0.9).then(|| random.random_range(0..600));
             let mut all = model.iter().map(|(key, value)| (*key, *value));
             assert!(sorted.after(after).eq(all.clone().filter(|(key, _)| Some(*key) > after)));

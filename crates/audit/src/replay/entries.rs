@@ -102,6 +102,27 @@ impl Replay {
         None
     }
 
+    /// An offer from before an upgrade is to be entered again, in its turn. One that a fill holds has none.
+    pub(super) fn expect_again(&mut self, id: ActionId) {
+        let Some(offer) = self.orders.get(&id) else { return };
+        let order = Placing {
+            party: Party { order: id, owner: offer.owner },
+            signer: offer.signer,
+            serial: Serial::of(offer.origin.stamp),
+            limit: Limit { lots: offer.size(), ..offer.parts[0].limit },
+            counted: 0,
+            tif: offer.tif,
+            expires_at: Some(offer.expires_at).filter(|time| *time != Millis::MAX),
+            named: None,
+        };
+        let signing = Signing { order, replaces: None };
+        if offer.is_reserved() {
+            self.unentered.edits.insert(id, signing);
+        } else {
+            self.expect_entry(signing);
+        }
+    }
+
     /// Checks one of this group's own entries, at the end of the commit in which it is recorded.
     pub(super) fn check_entry(&mut self, entry: &Entry, number: u64) -> Check {
         match entry {
@@ -164,6 +185,7 @@ impl Replay {
 
     fn may_end(&self, order: &Order) -> bool {
         !order.rests()
+            || order.gave_way && order.claims.gives_way
             || self.may_be_dead(order)
             || self.actions.is_taking_back(order.origin.id, &order.owner)
             || self.genesis.market_state(order.parts[0].limit.market) == MarketState::Delisted
@@ -200,9 +222,13 @@ impl Replay {
         let (size, counted) = (lots.saturating_add(entered.counted), entered.counted);
         let is_reduced = self.actions.has_asked_for(entered.party, size)
             || escrowed.is_some_and(|order| order.size() == size);
+        // What had filled before an upgrade counts too (D25).
+        let has_counted = |order: &Order| {
+            (order.counted()..=order.counted() + order.parts[0].filled).contains(&counted)
+        };
         let is_sized = (size == signed.order.limit.lots
             || size < signed.order.limit.lots && is_reduced)
-            && (counted == 0 || escrowed.map_or(signed.is_edit(), |it| it.counted() == counted));
+            && (counted == 0 || escrowed.map_or(signed.is_edit(), has_counted));
         let limit = Limit { lots, ..signed.order.limit };
         let is_signed = is_sized
             && *entered == Placing { limit, counted, ..signed.order }

@@ -94,6 +94,11 @@ impl Fills {
         all.filter(|it| it.0 == market).map(|(_, count)| count).min().unwrap_or(u64::MAX)
     }
 
+    /// No book knows of a fill from before an upgrade.
+    pub fn carry(&mut self) {
+        self.open.values_mut().for_each(|fill| fill.is_picked = false);
+    }
+
     /// Takes an open fill out, until [`Replay::keep_or_end`].
     pub fn take(&mut self, id: FillId) -> Option<Fill> {
         self.open.remove(&id)

@@ -25,6 +25,7 @@ mod streams;
 mod switches;
 mod tape;
 mod under_way;
+mod upgrading;
 
 use crate::{
     GroupReport, GroupSummary, Network, Violation,
@@ -238,16 +239,7 @@ impl Replay {
                 Ok(())
             }),
             Record::Ran(ran) => self.ran(*ran),
-            Record::Rules(rules) => {
-                require!(rules > self.rules, OneHistory, "the rules go back");
-                require!(
-                    rules <= Rules::NEWEST,
-                    Certified,
-                    "its rules are newer than this program"
-                );
-                self.rules = rules;
-                Ok(())
-            }
+            Record::Rules(rules) => self.begin_rules(rules),
             Record::Tape(entries) => entries.iter().try_for_each(|entry| self.taped(entry)),
             Record::Gone(offers) => offers.iter().try_for_each(|gone| self.gone(gone)),
             Record::Released { order, .. } => self.release_escrow(order),

@@ -10,8 +10,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, MarketState, Millis, Party, Reason, Reduced,
-    Replaced, Side, TapeEntry, Ticks, TimeInForce, Totals, limits,
+    GoneOffer, GroupId, KeyMark, Limit, Lots, MarketId, MarketState, Millis, Party, Reason,
+    Reduced, Replaced, Side, TapeEntry, Ticks, TimeInForce, Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -42,6 +42,11 @@ pub(super) struct Order {
     pub expires_at: Millis,
     /// Counts the group's orders as they are escrowed.
     pub number: u64,
+    /// The same count at its receipt, which for a replacement may come later.
+    received: u64,
+    pub signer: KeyMark,
+    /// Whether it was giving way to its owner's order at an upgrade (O6).
+    pub gave_way: bool,
     /// The number of the entry that gave it to another group's book; 0 until then.
     pub entry: u64,
     /// Whether an entry has asked its book to end it.
@@ -132,6 +137,9 @@ impl Order {
             expires_at: expires_at.unwrap_or(Millis::MAX),
             bond: 0,
             number: 0,
+            received: 0,
+            gave_way: false,
+            signer: KeyMark::OWNER,
             entry: 0,
             is_ending: false,
             date: 0,
@@ -191,7 +199,7 @@ impl Order {
         lots >= part.limit.lots || !is_held && lots >= part.filled + part.reserved.max(1)
     }
 
-    fn is_reserved(&self) -> bool {
+    pub fn is_reserved(&self) -> bool {
         self.parts.iter().any(|part| part.reserved > 0)
     }
 
@@ -240,6 +248,17 @@ impl Orders {
         if let Some(order) = self.open.get_mut(id).filter(|it| !it.is_sweep) {
             order.elder = Some(elder);
         }
+    }
+
+    /// Takes every order out of its book, and gives those that rest, in order of receipt (D25).
+    pub fn carry(&mut self) -> Vec<ActionId> {
+        for order in self.open.values_mut() {
+            (order.entry, order.is_ending, order.gave_way) = (0, false, order.claims.gives_way);
+        }
+        let resting = self.open.iter().filter(|(_, order)| order.rests());
+        let mut resting = Vec::from_iter(resting.map(|(id, order)| (order.received, *id)));
+        resting.sort_unstable();
+        resting.into_iter().map(|(_, id)| id).collect()
     }
 
     /// Forgets the orders that this commit has ended, and gives their ids.
@@ -400,6 +419,10 @@ impl Replay {
         order.stops_at_own = signed.delegate.is_some() && self.rules.has(Rule::SignedClaims);
         self.orders.arrivals += 1;
         order.number = edit.map_or(self.orders.arrivals, |edit| edit.number);
+        order.received = self.orders.arrivals;
+        if order.stops_at_own {
+            order.signer = KeyMark::of_signer(&owner, signed.delegate);
+        }
         order.entry = edit.map_or(0, |edit| edit.entry);
         let is_placed = replaced.is_none() || order.parts[0].limit.lots > 0;
         let is_barred =

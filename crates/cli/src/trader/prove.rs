@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use harbourline_client::proof::{Claim, Dated, Detail, End, Finding, Kind, Question, Served};
 use harbourline_client::{CheckedFile, time_text};
-use harbourline_types::{ActionId, Genesis, Limit, MarketId, TapeEntry, TapeTrade};
+use harbourline_types::{Action, ActionId, Genesis, Limit, MarketId, Millis, TapeEntry, TapeTrade};
 use serde_json::json;
 
 #[derive(Subcommand)]
@@ -96,6 +96,17 @@ fn claims(names: &mut Names, market: Option<MarketId>, claims: &[Dated<Claim>]) 
     Report::table(["place", "time", "fill", "result", "traded", "claimant", "record"], rows)
 }
 
+fn moment(what: &str, time: Millis) -> Report {
+    Report::new(format!("  {what} {}", time_text(time)), time_text(time).into())
+}
+
+/// The signed expiry, if the proof shows one. Each trade's date is then shown too (D14).
+fn expiry(finding: &Finding) -> Option<Millis> {
+    let Detail::Limit(signed) = &finding.detail else { return None };
+    let Action::Place(order) = &signed.action else { return None };
+    order.expires_at
+}
+
 fn trades(genesis: &Genesis, names: &mut Names, finding: &Finding) -> Report {
     let grants =
         if let Detail::Cancel { grants, .. } = &finding.detail { &grants[..] } else { &[] };
@@ -113,6 +124,9 @@ fn trades(genesis: &Genesis, names: &mut Names, finding: &Finding) -> Report {
             let (fee, symbol) =
                 names.amount(genesis.pair(traded.market).paying_group(trade.side), atoms);
             report = report.with("fee", Report::new(format!("  fee {fee} {symbol}"), fee.into()));
+        }
+        if let Some(time) = expiry(finding).and(trade.time) {
+            report = report.with("dated", moment("dated", time));
         }
         if let Some(grant) = grants.get(n) {
             report = report.with("granted", event(grant, "granted").indented());
@@ -159,6 +173,9 @@ pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
             Report::new(format!("  signed by {}", signed.key.checksummed()), json!(signed.key));
         let limits = signed.limits().map(|signed| limit(&mut names, "  for", signed));
         report = report.with("signed_by", key).with("limits", Report::list(limits));
+        if let Some(time) = expiry(finding) {
+            report = report.with("expires_at", moment("until", time));
+        }
     } else if let Some(offer) = &finding.start.value {
         report = report.with("offer", limit(&mut names, "  for", offer));
     }

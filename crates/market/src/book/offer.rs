@@ -93,6 +93,10 @@ impl Flags {
         self.0 & (Flags::IOC | Flags::FOK) != 0
     }
 
+    pub fn await_answer(&mut self) {
+        self.0 |= Flags::ARRIVING;
+    }
+
     pub fn answer(&mut self) {
         self.0 &= !Flags::ARRIVING;
     }

@@ -84,9 +84,9 @@ impl Exchange {
 
     /// After its inputs: the entries whose wait is over, expiry, and markets that have changed.
     pub(crate) fn tend_books(&mut self, out: &mut Output) {
-        let (now, mut due) = (self.cx.now, Vec::new());
+        let (now, mut due, has_own_asks) = (self.cx.now, Vec::new(), self.check_asks_entered());
         for (&sender, partner) in &mut self.keeper.partners {
-            if let Err(reason) = self.cx.engine.admits(sender, now) {
+            if let Err(reason) = self.cx.engine.admits(sender, now).and(has_own_asks) {
                 partner.questions.go_down(reason);
             }
             due.extend(partner.questions.lapse(now).map(|last| (sender, Queued::Lapsed(last))));
@@ -101,10 +101,26 @@ impl Exchange {
         self.follow_through(out);
     }
 
+    /// After an upgrade the books are empty, and stay down until both groups have filled them (D25).
+    pub(crate) fn begin_books_down(&mut self) {
+        for market in self.cx.markets_served() {
+            if let (Side::Sell, sender) = self.cx.half(market) {
+                self.keeper.kept(BookId { sender, market });
+                self.keeper.partner(sender).questions.go_down(Reason::GroupUnreachable);
+            }
+        }
+    }
+
+    fn check_asks_entered(&self) -> Verdict {
+        if self.holds_back(self.cx.group) { Err(Reason::GroupUnreachable) } else { Ok(()) }
+    }
+
     /// Tells `book` if its market has gone down or come up, and says whether it had to.
     pub(super) fn update_down(&mut self, book: BookId) -> bool {
+        let verdict =
+            self.cx.engine.admits(book.sender, self.cx.now).and(self.check_asks_entered());
         let partner = self.keeper.partner(book.sender);
-        if let Err(reason) = self.cx.engine.admits(book.sender, self.cx.now) {
+        if let Err(reason) = verdict {
             partner.questions.go_down(reason);
         }
         let down = self.cx.check_open(book.market).err().or(partner.questions.why_down());

@@ -48,7 +48,7 @@ impl Exchange {
         let action = self.accounts.add_key(&self.cx, account, (key, rights), news, signed);
         self.acknowledge(party, 0, out);
         self.accounts.note(party, action, is_new, out);
-        if !is_new {
+        if is_new && !is_added {
             self.unmark_offers(account, KeyMark::of(key), out);
         }
         Ok(())

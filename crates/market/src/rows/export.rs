@@ -1,5 +1,6 @@
 //! Writes the rows of a ledger that has ended.
 
+use super::orders::order_row;
 use super::{ActivityRow, EffectsRow, HoldRow, MAGIC, OfferRow, Row, StopRow, TakerRow};
 use crate::accounts::AccountNo;
 use crate::book::offer::{Activity, NEVER, Offer};
@@ -30,14 +31,11 @@ impl Exchange {
 
     /// Accounts come before all that names one, and offers before the holds on them.
     pub fn rows_to_export(&self) -> impl Iterator<Item = Row> + Send + use<> {
-        let group = self.cx.group;
+        let (group, mut arrivals) = (self.cx.group, self.fills_of_arrivals());
         let offers = self.offers.frozen().flat_map(move |offer| {
             let signer = signer_row(offer.key.id(group), offer.signer);
-            let row = match offer.ahead_ms {
-                0 => Row::Offer(offer_row(group, offer)),
-                ms => Row::OfferAhead(offer_row(group, offer).into(), ms),
-            };
-            std::iter::once(row).chain(signer)
+            let fills = arrivals.remove(&offer.key);
+            std::iter::once(order_row(group, offer, fills)).chain(signer)
         });
         let mut rest = vec![Row::Time(self.cx.now)];
         rest.extend(self.salts.0.map(Row::Salt));
@@ -64,6 +62,7 @@ impl Exchange {
         rows.extend(self.takers.iter().filter_map(|(order, it)| signer_row(*order, it.signer)));
         rows.extend(self.takers.effects().map(|(order, effects)| effects_row(*order, effects)));
         rows.extend(self.claims.holds().iter().map(|(fill, hold)| self.hold_row(*fill, hold)));
+        rows.extend(self.rows_of_trading());
         rows.extend(
             self.cx.waits.all().map(|(ForEnd(order), &cancel)| Row::Cancel { order, cancel }),
         );
@@ -93,7 +92,7 @@ fn signer_row(order: ActionId, key: KeyMark) -> Option<Row> {
     (key != KeyMark::OWNER).then_some(Row::Signer(order, key))
 }
 
-fn offer_row(group: GroupId, offer: Offer) -> OfferRow {
+pub(super) fn offer_row(group: GroupId, offer: Offer) -> OfferRow {
     let activity = |activity: Box<Activity>| {
         Box::new(ActivityRow {
             fee: activity.fee,
@@ -137,7 +136,7 @@ fn taker_row(group: GroupId, taker: &Taker) -> Row {
     }))
 }
 
-fn effects_row(order: ActionId, effects: &SideEffects) -> Row {
+pub(super) fn effects_row(order: ActionId, effects: &SideEffects) -> Row {
     let SideEffects { replaced, own_offers, fills, totals } = effects.clone();
     Row::Effects(Box::new(EffectsRow { order, replaced, own_offers, fills, totals }))
 }

@@ -1,5 +1,6 @@
 //! Builds a ledger from the rows that any earlier format has exported.
 
+use super::orders::order_of_taker;
 use super::{ActivityRow, EffectsRow, HoldRow, Holder, MAGIC, OfferRow, Row, StopRow, TakerRow};
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
@@ -36,6 +37,12 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
         match Some(row).filter(|row| is_in_range(row, accounts)).ok_or_else(senseless)? {
             Row::Offer(row) => parts.offers.push(offer(row)),
             Row::OfferAhead(row, ahead_ms) => parts.offers.push(Offer { ahead_ms, ..offer(*row) }),
+            Row::Taking(tif, row) => {
+                parts.offers.push(Offer { flags: Flags::arriving(tif), ..offer(*row) })
+            }
+            Row::Taker(row) if row.open.kind.sweep().is_none() && origin.genesis.has_one_book() => {
+                parts.offers.push(order_of_taker(*row).ok_or_else(senseless)?)
+            }
             Row::Admissions(admissions) => parts.set_admissions(admissions),
             row @ Row::Horizon(_) => rest.push(row),
             row => rest.extend(parts.accounts.import(row).and_then(|it| parts.actions.import(it))),
@@ -43,6 +50,9 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
     }
     drop(bytes);
     let mut ledger = parts.checked(origin)?.assemble(origin);
+    if origin.genesis.has_one_book() {
+        ledger.import_orders();
+    }
     for row in rest {
         ledger.import(row).ok_or_else(senseless)?;
     }
@@ -58,7 +68,7 @@ fn is_in_range(row: &Row, accounts: Holder) -> bool {
     };
     match row {
         Row::Offer(it) => is_offer(it),
-        Row::OfferAhead(it, _) => is_offer(it),
+        Row::OfferAhead(it, _) | Row::Taking(_, it) => is_offer(it),
         Row::Taker(it) => it.owner < accounts && Mark::can_hold(it.receipt),
         Row::Stop(it) | Row::ListedStop(it) => it.owner < accounts && Mark::can_hold(it.began),
         Row::Answer { answer, .. } | Row::EndedId { answer, .. } => Mark::can_hold(answer.record),
@@ -96,8 +106,19 @@ impl Exchange {
             Row::Taker(row) => self.import_taker(*row)?,
             Row::Effects(row) => {
                 let EffectsRow { order, replaced, own_offers, fills, totals } = *row;
-                self.takers.set_effects(order, SideEffects { replaced, own_offers, fills, totals });
+                let effects = SideEffects { replaced, own_offers, fills, totals };
+                match self
+                    .offers
+                    .slot_of(&order)
+                    .and_then(|slot| self.trading.arrivals.get_mut(slot))
+                {
+                    Some(arrival) => arrival.effects = effects,
+                    None => self.takers.set_effects(order, effects),
+                }
             }
+            Row::Shortfall(order, reason) => self.note_failure(&order, reason),
+            Row::TakesIn(fill, order) => self.import_arrival_in(fill, &order)?,
+            Row::Hold(row) if self.cx.genesis.has_one_book() => self.import_held(*row)?,
             Row::Signer(order, key) => match self.offers.slot_of(&order) {
                 Some(slot) => self.offers.update(slot, |offer| offer.signer = key),
                 None if self.takers.get(&order).is_none() => return None,
@@ -115,7 +136,7 @@ impl Exchange {
         Some(())
     }
 
-    fn put_under_way(&mut self, id: &ActionId, stage: Stage) {
+    pub(super) fn put_under_way(&mut self, id: &ActionId, stage: Stage) {
         self.actions.admit(id);
         self.actions.go_on(id, stage);
     }
@@ -147,7 +168,7 @@ impl Exchange {
     }
 
     /// `None` unless it has legs, in markets that exist.
-    fn first_claimant(&self, open: &Open) -> Option<Party> {
+    pub(super) fn first_claimant(&self, open: &Open) -> Option<Party> {
         let exist = open.legs.iter().all(|leg| self.cx.genesis.market(leg.limit.market).is_some());
         open.legs.first().filter(|_| exist).map(|leg| leg.claimant)
     }
@@ -183,7 +204,7 @@ impl Exchange {
             withdrawn_through: None,
             has_spared: false,
             markets: Default::default(),
-            late: Default::default(),
+            late: row.closing.iter().map(Key::from).collect(),
             takers: row.takers,
             has_listed,
             signed: Signing { serial: row.session.into(), seen: row.seen },
@@ -199,6 +220,9 @@ impl Exchange {
         self.cx.engine.begin_crossing();
         self.takers.take_escrow_change();
         self.purges.count_all_takers(&self.takers);
+        if self.cx.genesis.has_one_book() {
+            self.finish_importing_orders();
+        }
         self.offers.take_touched();
         for market in self.cx.markets_served() {
             self.cx.waits.set_timer(self.cx.now, Timer::Market(market));

@@ -5,6 +5,7 @@
 
 mod export;
 mod import;
+mod orders;
 
 pub(crate) use import::{are_rows, import};
 
@@ -190,6 +191,12 @@ pub enum Row {
     Locks(Box<harbourline_seal::Dealt>),
     /// A newcomer that some founder has spoken for (L6).
     Proposed(Box<harbourline_types::Newcomer>),
+    /// An ioc, fok or take, in fills that are undecided.
+    Taking(harbourline_types::TimeInForce, Box<OfferRow>),
+    /// Why an order that has no answer yet has not had all that it might have.
+    Shortfall(ActionId, harbourline_types::Reason),
+    /// The order that takes in the fill of the [`Row::Hold`] before, and has no answer yet.
+    TakesIn(FillId, ActionId),
     /// In the rows of client ids that follow, orders have names of their own (O9).
     OrdersApart,
 }

@@ -1,7 +1,7 @@
 //! Stops waiting for a keeper that is out of reach, or that does not rule (D18). So a group that is cut
 //! off still releases every offer that no open fill holds.
 
-use crate::bounds::{ENDS_PER_COMMIT, ENTRY_WINDOW};
+use crate::bounds::ENDS_PER_COMMIT;
 use crate::exchange::Exchange;
 use crate::sender::link::{Awaited, Effect};
 use crate::tables::Key;
@@ -28,21 +28,15 @@ impl Exchange {
     /// When a commit with no inputs would have something to do for `keeper`. Its reach is lost only
     /// while the engine repeats a message, which takes commits of its own.
     pub(super) fn next_look_at(&self, keeper: GroupId) -> Option<Millis> {
-        let link = self.sender.links.get(&keeper)?;
-        if !link.unsent.is_empty() && link.undone < ENTRY_WINDOW && self.reaches(keeper) {
-            return Some(self.cx.now);
-        }
-        link.oldest().map(|(_, entry)| self.alone_at(keeper, entry))
+        self.sender.links.get(&keeper)?.oldest().map(|(_, entry)| self.alone_at(keeper, entry))
     }
 
     /// After a commit's inputs: gives up on silent keepers, and sends what was unsent.
     pub(crate) fn tend_entries(&mut self, out: &mut Output) {
         for keeper in self.keepers() {
             self.go_alone(keeper, out);
-            if self.reaches(keeper) {
-                self.send_unsent(keeper);
-            }
         }
+        self.send_unsent(out);
     }
 
     fn go_alone(&mut self, keeper: GroupId, out: &mut Output) {
@@ -80,7 +74,12 @@ impl Exchange {
         let ((keeper, number), ended) = (entry, Ruling::Ended(Ending::Entry(entry.1)));
         match effect {
             Effect::Offers(order) => self.rule(keeper, order, Ruling::Rests, out),
-            Effect::Takes(order) => self.rule(keeper, order, UNHEARD, out),
+            Effect::Takes(order) => {
+                let arrival =
+                    self.offers.find(&order).and_then(|slot| self.trading.arrivals.get(slot));
+                let failure = arrival.and_then(|arrival| arrival.failure).map(Ending::Refused);
+                self.rule(keeper, order, failure.map_or(UNHEARD, Ruling::Ended), out);
+            }
             Effect::Reduces(order) => self.rule(keeper, order, ended, out),
             Effect::Replaces { old, new } => {
                 self.rule(keeper, old, ended, out);

@@ -1,8 +1,8 @@
 //! What a sender has told one keeper, and what it still waits to hear (D2).
 
-use crate::tables::{Key, Mark, Sorted};
+use crate::tables::Key;
 use harbourline_types::book::{Entries, Entry};
-use harbourline_types::{MarketId, Millis};
+use harbourline_types::{MarketId, Millis, TimeInForce};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -22,6 +22,27 @@ pub enum Effect {
     },
     /// Its errand says all.
     Ends,
+}
+
+impl Effect {
+    pub fn of(entry: &Entry) -> Effect {
+        match entry {
+            Entry::Place { order, .. } => match order.tif {
+                TimeInForce::Gtc | TimeInForce::PostOnly => {
+                    Effect::Offers((&order.party.order).into())
+                }
+                TimeInForce::Ioc | TimeInForce::Fok => Effect::Takes((&order.party.order).into()),
+            },
+            Entry::Reduce { order, .. } => Effect::Reduces(order.into()),
+            Entry::Replace(replacing) => Effect::Replaces {
+                old: (&replacing.old).into(),
+                new: (&replacing.order.party.order).into(),
+            },
+            Entry::End { .. } | Entry::Stop(_) | Entry::Revoked { .. } | Entry::Sweep(_) => {
+                Effect::Ends
+            }
+        }
+    }
 }
 
 /// An entry that has been numbered, and has yet to be finished.
@@ -45,8 +66,6 @@ pub struct Link {
     pub undone: usize,
     /// The keeper's last question, until that has been answered (D10).
     pub question: Option<u64>,
-    /// The offers that the keeper has yet to hear of, by receipt (D19).
-    pub unsent: Sorted<Mark, Key>,
     /// The entry of the last offer that was answered with no word, until the keeper has come so far.
     pub last_unruled: Option<u64>,
 }

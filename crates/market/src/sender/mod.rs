@@ -9,26 +9,22 @@ mod dating;
 mod entries;
 mod grants;
 mod link;
+mod unsent;
 
 use crate::exchange::Exchange;
-use crate::tables::Mark;
-use crate::trading::errands::EntryId;
 use harbourline_types::book::{Replies, Reply};
 use harbourline_types::{GroupId, Limit, MarketId, Millis, Output, Reason, Side, Ticks};
-use link::{Effect, Link};
+use link::Link;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use unsent::Unsent;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sender {
     links: BTreeMap<GroupId, Link>,
     /// As each market's keeper last told it.
     best_asks: BTreeMap<MarketId, Ticks>,
-    /// How many entries have had no need of a keeper.
-    kept_back: u64,
-    /// Those of them that have yet to be finished. It is empty between commits.
-    #[serde(skip)]
-    to_finish: VecDeque<(EntryId, Effect)>,
+    pub unsent: Unsent,
     next_timer: Option<Millis>,
 }
 
@@ -42,17 +38,10 @@ impl Sender {
         self.best_asks.get(&limit.market).is_some_and(|ask| *ask <= limit.price)
     }
 
-    /// Makes sure that the offer with this receipt is never sent, and says whether it was unsent (D19).
-    pub fn forget(&mut self, keeper: GroupId, receipt: Mark) -> bool {
-        let link = self.links.get_mut(&keeper).filter(|link| !link.unsent.is_empty());
-        link.is_some_and(|link| link.unsent.remove(&receipt))
-    }
-
     /// Whether an offer has been answered that `keeper` may have yet to run.
     fn is_ahead_of(&self, keeper: GroupId) -> bool {
-        self.links
-            .get(&keeper)
-            .is_some_and(|link| !link.unsent.is_empty() || link.last_unruled.is_some())
+        self.unsent.has_any(keeper)
+            || self.links.get(&keeper).is_some_and(|link| link.last_unruled.is_some())
     }
 
     fn link(&mut self, keeper: GroupId) -> &mut Link {

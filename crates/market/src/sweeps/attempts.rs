@@ -18,11 +18,11 @@ pub struct Attempt {
     /// Whether the engine has asked for this group's grant.
     pub is_asked: bool,
     /// In the home, what the other groups have said of it.
-    noted: Note,
+    pub noted: Note,
 }
 
 impl Exchange {
-    pub(super) fn enter_attempt(&mut self, fill: FillId, open: &Arc<Open>) -> &mut Attempt {
+    pub(crate) fn enter_attempt(&mut self, fill: FillId, open: &Arc<Open>) -> &mut Attempt {
         let new = || Attempt { open: open.clone(), is_asked: false, noted: Note::default() };
         self.sweeps.attempts.entry(fill).or_insert_with(new)
     }

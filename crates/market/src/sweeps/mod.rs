@@ -12,7 +12,7 @@ mod turns;
 
 use attempts::Attempt;
 use granting::Batches;
-use harbourline_types::{FillId, Millis};
+use harbourline_types::{FillId, Millis, Note};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -24,6 +24,11 @@ pub struct Sweeps {
 }
 
 impl Sweeps {
+    /// What the other groups have told the home of an attempt.
+    pub fn noted(&self, fill: FillId) -> Option<&Note> {
+        self.attempts.get(&fill).map(|attempt| &attempt.noted)
+    }
+
     pub fn next_timer(&self) -> Option<Millis> {
         self.batches.next_lapse()
     }

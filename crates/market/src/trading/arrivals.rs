@@ -24,7 +24,7 @@ pub struct Arrival {
     /// The open fills in which it takes.
     pub open_fills: u32,
     /// The records of those that have settled.
-    fills: Vec<RecordRef>,
+    pub fills: Vec<RecordRef>,
     pub effects: SideEffects,
     /// Why it has not had all that it might have.
     pub failure: Option<Reason>,
@@ -44,6 +44,16 @@ impl Arrivals {
         let (fills, effects) = (Vec::new(), SideEffects::new(None));
         let new = Arrival { named, is_ruled: false, open_fills: 0, fills, effects, failure: None };
         assert!(self.0.insert(slot, new).is_none(), "an order arrives once");
+    }
+
+    /// Takes one from before an upgrade, which waits only for its fills.
+    pub fn resume(&mut self, slot: Slot, fills: Vec<RecordRef>) {
+        self.begin(slot, None);
+        self.0.entry(slot).and_modify(|arrival| (arrival.is_ruled, arrival.fills) = (true, fills));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Arrival)> {
+        self.0.iter().map(|(slot, arrival)| (*slot, arrival))
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Arrival> {
@@ -66,11 +76,15 @@ impl Arrivals {
 }
 
 impl Exchange {
-    /// Has an order's answer say why lots that were picked for it did not trade.
+    /// Has an order's answer say why lots that were picked for it did not trade. A fill's own end says more
+    /// than that its partner is out of reach.
     pub(crate) fn note_failure(&mut self, order: &ActionId, reason: Reason) {
         let arrival =
             self.offers.slot_of(order).and_then(|slot| self.trading.arrivals.get_mut(slot));
-        arrival.into_iter().for_each(|arrival| _ = arrival.failure.get_or_insert(reason));
+        if let Some(arrival) = arrival {
+            let earlier = arrival.failure.filter(|earlier| *earlier != Reason::GroupUnreachable);
+            arrival.failure = earlier.or(Some(reason));
+        }
     }
 
     /// Lists a fill that has settled, with its record `at`, in the answer of the order that took in it.

@@ -7,7 +7,7 @@ use crate::book::offer::Slot;
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use harbourline_types::book::Entry;
-use harbourline_types::{CloseCause, GroupId, Height, Lots, MarketId, Output, Party, Side};
+use harbourline_types::{CloseCause, GroupId, Height, Lots, MarketId, Output, Party};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,6 +57,10 @@ impl Errands {
         self.open.get(&entry)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
     fn take(&mut self, entry: EntryId) -> Option<Errand> {
         let errand = self.open.remove(&entry)?;
         self.by_owner.remove(&(errand.owner, errand.height, entry));
@@ -77,9 +81,11 @@ impl Errands {
 impl Exchange {
     /// Gives an entry to its book, and returns its number. The rulings come after this has returned.
     pub(crate) fn submit(&mut self, entry: Entry, out: &mut Output) -> u64 {
-        match self.cx.half(entry.market()).0 {
-            Side::Sell => self.keep_entry(entry),
-            Side::Buy => self.send_entry(entry, out),
+        let keeper = self.cx.market(entry.market()).base;
+        match self.keep_back(keeper, &entry) {
+            Some(number) => number,
+            None if keeper == self.cx.group => self.keep_entry(entry),
+            None => self.send_entry(entry, out),
         }
     }
 

@@ -9,6 +9,9 @@ use harbourline_types::{
 
 impl Exchange {
     pub(crate) fn take_fill_event(&mut self, event: Event, out: &mut Output) {
+        if !self.trading.carried.is_empty() {
+            self.follow_carried(&event, out);
+        }
         let Some(event) = self.take_sweep_event(event, out) else { return };
         match event {
             Event::Entries { from, entries } => self.take_entries(from, *entries),
@@ -86,5 +89,9 @@ impl Exchange {
             Err(reason) => reason,
         };
         self.note_failure(&self.party(slot).order, reason);
+        // The book is down for it, or of another format and will not rule (V4).
+        if is_claim && reason == Reason::GroupUnreachable && self.offers[slot].flags.never_rests() {
+            self.trading.arrivals.get_mut(slot).into_iter().for_each(|order| order.is_ruled = true);
+        }
     }
 }

@@ -55,6 +55,10 @@ impl Holds {
         self.0.get(&fill)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (FillId, &Hold)> {
+        self.0.iter().map(|(fill, hold)| (*fill, hold))
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Hold> {
         self.0.values()
     }

@@ -6,6 +6,7 @@
 #![allow(dead_code, unused_imports)]
 
 pub mod arrivals;
+mod carried;
 mod closing;
 pub mod early;
 pub mod edits;
@@ -26,15 +27,19 @@ pub use holds::Role;
 
 use crate::book::offers::Expiry;
 use arrivals::Arrivals;
+use carried::Carried;
 use early::Early;
 use edits::Edits;
 use errands::Errands;
+use harbourline_types::FillId;
 use holds::Holds;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trading {
     pub arrivals: Arrivals,
+    pub carried: BTreeMap<FillId, Carried>,
     pub early: Early,
     pub edits: Edits,
     pub errands: Errands,

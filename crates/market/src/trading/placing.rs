@@ -51,9 +51,18 @@ impl Exchange {
         if !rests {
             self.cx.can_claim(limit)?;
         }
+        let keeper = self.cx.market(limit.market).base;
+        if self.holds_back(keeper) {
+            self.check_unsent(keeper, rests)
+        } else {
+            self.book_has_room(limit)
+        }
+    }
+
+    pub(crate) fn book_has_room(&self, limit: &Limit) -> Verdict {
         match limit.side {
             Side::Sell => self.keeper_admits(limit),
-            Side::Buy => self.sender_admits(limit, rests),
+            Side::Buy => self.sender_admits(limit),
         }
     }
 
@@ -111,8 +120,8 @@ impl Exchange {
             party: self.party(slot),
             signer: offer.signer,
             serial: offer.serial,
-            limit: offer.limit(offer.lots),
-            counted: offer.activity().counted,
+            limit: offer.limit(offer.remaining()),
+            counted: offer.activity().counted + offer.activity().filled,
             tif: offer.flags.tif(),
             expires_at: Some(offer.expires_at).filter(|time| *time != NEVER),
             named: self.trading.arrivals.get(slot).and_then(|arrival| arrival.named),

@@ -13,7 +13,7 @@ use crate::trading::sharing::{Promise, Sharing, Stake};
 use harbourline_types::book::{Entry, Placing, Replacing};
 use harbourline_types::{
     Account, ActionId, Atoms, Fee, Height, KeyMark, Limit, Lots, Order, Output, Party, Reason,
-    Side, TimeInForce,
+    TimeInForce,
 };
 
 /// How many unplaced replacements a new one looks back through, for what has filled. Past that it takes
@@ -165,12 +165,12 @@ impl Exchange {
     /// none if those keep it from running, or if it could not be sent now (D19).
     fn size_in_book(&mut self, party: Party, order: &Order, out: &mut Output) -> Option<Lots> {
         self.drop_revoked(party, out);
-        let Limit { market, side, lots, .. } = order.limit;
+        let Limit { market, lots, .. } = order.limit;
         let early = self.trading.early.of(((&party.order).into(), party.owner)).iter();
         let size =
             early.filter(|cut| cut.market == market).fold(lots, |size, cut| size.min(cut.lots));
         let least = if order.tif == TimeInForce::Ioc { lots } else { 1 };
-        let is_held_back = side == Side::Buy && self.holds_back(self.cx.market(market).base);
+        let is_held_back = self.holds_back(self.cx.market(market).base);
         (size >= least && !is_held_back).then_some(size)
     }
 }

@@ -1,7 +1,12 @@
 //! The rules of the one book (D), on networks that have it whatever the environment says.
 
+mod alone;
+mod expiry;
 mod false_keeper;
 mod instant;
+mod signers;
+mod stops;
+mod upgrades;
 
 use crate::harness::Conditions;
 use crate::script::{FUNDS, Script};
