@@ -363,6 +363,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 870 [A fourth reading of verdicts and changed checks](870-a-fourth-reading.md)
 - 910 [Client ids that look alike](910-ids-that-look-alike.md)
 - 930 [The standard load](930-the-standard-load.md)
+- [The baseline for format 7](baseline-7.md)
+- 975 [The one book's first runs on real peers](975-the-one-books-first-runs.md)
 - 954 [What a sender checks, and when it stops waiting](954-what-a-sender-checks.md)
 - 955 [A stop names no offers](955-a-stop-names-no-offers.md)
 - 956 [A late grant is dated at its pick](956-a-late-grant-is-dated-at-its-pick.md)
