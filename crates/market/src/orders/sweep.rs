@@ -83,6 +83,7 @@ impl Exchange {
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);
         if self.cx.genesis.has_one_book() {
+            self.send_entries_ahead_of(&open, out);
             self.pay_for_attempt(fill, &open);
         } else {
             self.desk().go_ahead_of(&open, out);

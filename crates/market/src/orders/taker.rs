@@ -73,6 +73,7 @@ impl Exchange {
         if self.takers[&order].attempts == 1 && open.kind.sweep().is_some() {
             self.unblock_own_sweep(&open, out);
         }
+        self.send_entries_ahead_of(&open, out);
         let opened = match self.cx.genesis.has_one_book() {
             true => self
                 .cx

@@ -6,7 +6,7 @@ use crate::exchange::Exchange;
 use crate::sender::link::{Awaited, Effect};
 use crate::trading::Role;
 use harbourline_types::book::{Entry, Placing};
-use harbourline_types::{FillKind, GroupId, Limit, Open, Output, Reason, TimeInForce};
+use harbourline_types::{FillKind, GroupId, Limit, Open, Output, Pair, Reason, Side, TimeInForce};
 use std::sync::Arc;
 
 impl Exchange {
@@ -71,6 +71,18 @@ impl Exchange {
             next_timer = next_timer.into_iter().chain(self.next_look_at(keeper)).min();
         }
         self.sender.next_timer = next_timer;
+    }
+
+    /// Sends the entries so far to the keepers of a sweep that is about to be opened or funded. Its pledge
+    /// goes at once, and would pass them.
+    pub(crate) fn send_entries_ahead_of(&mut self, sweep: &Open, out: &mut Output) {
+        for leg in sweep.legs.iter().filter(|leg| leg.limit.side == Side::Buy) {
+            let Pair { base, quote, .. } = self.cx.market(leg.limit.market);
+            let link = self.sender.links.get_mut(&base).filter(|_| quote == self.cx.group);
+            for message in link.into_iter().flat_map(|link| link.take_messages(false)) {
+                self.cx.engine.send_entries(base, message, out);
+            }
+        }
     }
 
     pub(super) fn keepers(&self) -> Vec<GroupId> {

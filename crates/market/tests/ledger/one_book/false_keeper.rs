@@ -407,3 +407,30 @@ fn no_replies_take_a_bid_outside_its_terms_or_keep_it_locked() {
         assert!(judge(&liar.s, &signed) > 100);
     });
 }
+
+#[test]
+fn picks_for_a_sweep_that_never_opens_hold_a_bid_only_within_its_terms_and_for_a_fills_time() {
+    let mut liar = Liar::new();
+    let bid = liar.bid(Order::new(buy(100, 5), Gtc));
+    let party = Party { order: ask(0), owner: account(SELLER) };
+    let swept = |sequence, price, lots: &[Lots]| {
+        let picks = lots.iter().map(|lots| (0, Pick { maker: bid, price, lots: *lots })).collect();
+        let fill = FillId { home: GroupId(2), sequence };
+        Reply::Swept(book::Swept { fill, party, picks, own_offers: Vec::new() }.into())
+    };
+    let false_picks: [(Ticks, &[Lots]); 5] =
+        [(101, &[1]), (100, &[6]), (100, &[3, 3]), (100, &[0]), (100, &[1, Lots::MAX])];
+    liar.reply(
+        (1..).zip(false_picks).map(|(fill, (price, lots))| swept(fill, price, lots)).collect(),
+    );
+    liar.reply(vec![swept(9, 100, &[2, 2]), swept(10, 100, &[2])]);
+    liar.idle(10);
+    let reserved = |record: &Record| match record {
+        Record::Claimed(claimed) => Some((claimed.fill.sequence, claimed.result)),
+        _ => None,
+    };
+    assert!(liar.s.records(QUOTE).filter_map(reserved).eq([(9, ClaimResult::Reserved(4))]));
+    liar.idle(2_000);
+    let fill = liar.sell_to(FillKind::Partial, &[(bid, 100, 5)]);
+    assert_eq!(liar.granted(fill), [5]);
+}

@@ -6,6 +6,7 @@ mod false_keeper;
 mod instant;
 mod signers;
 mod stops;
+mod sweeping;
 mod upgrades;
 
 use crate::harness::Conditions;

@@ -1,0 +1,277 @@
+//! D15: sweeps, whether their keepers pay or make. With four groups the markets are 0/1, 0/2, 0/3, 1/2,
+//! 1/3 and 2/3.
+
+use crate::harness::Conditions;
+use crate::one_book::{script, script_with};
+use crate::script::*;
+use harbourline_types::*;
+
+const HOP_MS: Millis = 5;
+const SIDES: [Side; 2] = [Side::Buy, Side::Sell];
+
+/// An offer for a taker on `side`, so many ticks worse for it than 100.
+fn offer(side: Side, market: u16, worse: Ticks, lots: Lots) -> Limit {
+    on(market, if side == Side::Buy { sell(100 + worse, lots) } else { buy(100 - worse, lots) })
+}
+
+/// A limit that takes such offers.
+fn want(side: Side, market: u16, worse: Ticks, lots: Lots) -> Limit {
+    Limit { side, ..offer(side, market, worse, lots) }
+}
+
+/// A sweep that picks `limit` in market 2, until market 4 has found nothing for it.
+fn doomed(s: &mut Script, limit: Limit) -> ActionId {
+    s.sweep(1, &[(limit, &[]), (on(4, buy(1, 1)), &[])])
+}
+
+fn makers_of(s: &Script, taker: ActionId) -> Vec<ActionId> {
+    let trades = s.settled(taker.group).into_iter().filter(|trade| trade.taker().order == taker);
+    trades.map(|trade| trade.maker().order).collect()
+}
+
+fn claims_on(s: &Script, offer: ActionId) -> Vec<ClaimResult> {
+    let result = |record: &Record| match record {
+        Record::Claimed(claimed) if claimed.offer == offer => Some(claimed.result),
+        _ => None,
+    };
+    s.records(offer.group).filter_map(result).collect()
+}
+
+#[test]
+fn all_legs_settle_or_none_whichever_groups_keep_pay_and_make() {
+    for (markets, sides) in [[0, 5], [2, 4], [0, 3], [0, 0]].into_iter().flat_map(|markets| {
+        SIDES.into_iter().flat_map(move |first| SIDES.map(|second| (markets, [first, second])))
+    }) {
+        let mut s = script(4, 2);
+        let offers = [0, 1].map(|leg| s.rest(0, offer(sides[leg], markets[leg], 1, 2)));
+        let [first, second] = [0, 1].map(|leg| want(sides[leg], markets[leg], 1, 2));
+        let too_much = s.sweep(1, &[(first, &[]), (Limit { lots: 3, ..second }, &[])]);
+        assert_eq!(s.outcome(too_much), Err(Reason::NotEnoughOffered), "{markets:?} {sides:?}");
+        s.run_for(50);
+        assert!((0..4).all(|group| s.holds(1, GroupId(group)) == (0, 0)));
+        let sweep = s.sweep(1, &[(first, &offers[..1]), (second, &[])]);
+        assert_eq!(s.outcome(sweep), Ok(4), "{markets:?} {sides:?}");
+        s.finish();
+        assert!((0..4).all(|group| s.holds(0, GroupId(group)).1 == 0));
+    }
+}
+
+#[test]
+fn twenty_offers_over_eight_groups_take_five_commits_or_six_if_several_pay() {
+    for (side, is_one_payer, hops) in
+        [(Side::Buy, true, 5), (Side::Sell, true, 5), (Side::Buy, false, 6), (Side::Sell, false, 6)]
+    {
+        let mut s = script_with(8, 2, Conditions::CALM, 1);
+        let is_used = |market: &u16| {
+            let pair = s.genesis.pair(MarketId((*market).into()));
+            match is_one_payer {
+                true => pair.paying_group(side) == GroupId(if side == Side::Buy { 7 } else { 0 }),
+                false => pair.base.0 + 1 == pair.quote.0,
+            }
+        };
+        let markets = Vec::from_iter((0..28).filter(is_used));
+        let offers =
+            (0..20).map(|at| (markets[at % 7], [s.rest(0, offer(side, markets[at % 7], 0, 1))]));
+        let offers = Vec::from_iter(offers);
+        s.run_for(1_000);
+        let legs = Vec::from_iter(
+            offers.iter().map(|(market, named)| (want(side, *market, 0, 1), &named[..])),
+        );
+        let (began, sweep) = (s.now, s.sweep(1, &legs));
+        assert_eq!(s.outcome(sweep), Ok(20));
+        assert!(s.now - began <= hops * HOP_MS, "{side} {is_one_payer}: {} ms", s.now - began);
+        s.finish();
+    }
+}
+
+#[test]
+fn of_300_racers_the_first_win_and_no_loser_waits_longer() {
+    for (side, size) in SIDES.into_iter().flat_map(|side| [(side, 1), (side, 100)]) {
+        let mut s = script_with(2, 301, Conditions::CALM, 1);
+        let prize = s.rest(0, offer(side, 0, 0, size));
+        let began = s.now;
+        let racers =
+            Vec::from_iter((1..=300).map(|trader| s.take(trader, want(side, 0, 0, 1), prize)));
+        for (place, racer) in (0..).zip(racers) {
+            assert_eq!(s.outcome(racer), if place < size { Ok(1) } else { Err(Reason::OfferGone) });
+        }
+        assert!(s.now - began <= 3 * HOP_MS, "{side}: {} ms", s.now - began);
+        s.finish();
+    }
+}
+
+#[test]
+fn of_sweeps_that_sell_in_a_ring_exactly_one_wins_and_none_waits_for_a_timeout() {
+    for seed in 0..40 {
+        let conditions = Conditions { delay_ms: (1, 25), repeats: 0.3, ..Conditions::CALM };
+        let (mut s, markets) = (script_with(4, 4, conditions, seed), [2, 4, 5]);
+        let bids = markets.map(|market| [s.rest(0, on(market, buy(100, 1)))]);
+        let leg = |at: usize| (on(markets[at % 3], sell(100, 1)), &bids[at % 3][..]);
+        let (began, sweeps) =
+            (s.now, [0, 1, 2].map(|at| s.sweep(at as u64 + 1, &[leg(at), leg(at + 1)])));
+        assert_eq!(
+            sweeps.into_iter().filter(|sweep| s.outcome(*sweep).is_ok()).count(),
+            1,
+            "seed {seed}"
+        );
+        assert!(s.now - began < s.genesis.timings.claim_wait_ms, "seed {seed}");
+        s.finish();
+    }
+}
+
+#[test]
+fn one_of_several_rivals_that_sell_wins_on_any_link_that_a_lone_one_can_use() {
+    for (link_ms, rivals) in
+        (50..=490).step_by(40).flat_map(|link| [1, 2, 3, 8].map(|rivals| (link, rivals)))
+    {
+        let mut s = script_with(4, 9, Conditions::CALM, 1);
+        let bids = [0, 5].map(|market| [s.rest(0, on(market, buy(100, 1)))]);
+        s.conditions.delay_ms = (link_ms, link_ms);
+        let legs = [(sell(100, 1), &bids[0][..]), (on(5, sell(100, 1)), &bids[1][..])];
+        let sweeps = Vec::from_iter(
+            (0..rivals).map(|at| s.sweep(1 + at as u64, &[legs[at % 2], legs[1 - at % 2]])),
+        );
+        s.finish();
+        let winners = sweeps.into_iter().filter(|sweep| s.outcome(*sweep).is_ok()).count();
+        assert_eq!(winners, 1, "{link_ms} ms, {rivals}");
+    }
+}
+
+#[test]
+fn a_failing_sweep_neither_keeps_an_offer_from_a_taker_nor_shields_it_from_one() {
+    for (side, tif) in SIDES.into_iter().flat_map(|side| [Ioc, Fok, Gtc].map(|tif| (side, tif))) {
+        let mut s = script(4, 3);
+        let [best, _] = [0, 1].map(|worse| s.rest(0, offer(side, 2, worse, 1)));
+        let sweep = doomed(&mut s, want(side, 2, 0, 1));
+        let taker = s.place(2, want(side, 2, 1, 1), tif);
+        s.run_for(1);
+        s.cancel(0, best);
+        assert_eq!([sweep, taker].map(|id| s.outcome(id)), [Err(Reason::NotEnoughOffered), Ok(1)]);
+        assert_eq!(makers_of(&s, taker), [best], "{side} {tif:?}");
+        assert_eq!(claims_on(&s, best), [ClaimResult::Reserved(1); 2]);
+        s.finish();
+    }
+}
+
+#[test]
+fn no_sweep_passes_an_order_that_its_payer_ran_before_it() {
+    let mut s = script(4, 4);
+    s.rest(0, on(2, sell(100, 1)));
+    s.rest(0, on(4, sell(100, 1)));
+    let first = s.place(2, on(2, buy(100, 1)), Ioc);
+    let sweep = s.sweep(3, &[(on(2, buy(100, 1)), &[]), (on(4, buy(100, 1)), &[])]);
+    assert_eq!([first, sweep].map(|id| s.outcome(id)), [Ok(1), Err(Reason::NotEnoughOffered)]);
+    s.finish();
+}
+
+#[test]
+fn legs_that_share_a_market_get_the_best_offers_after_a_wait_too() {
+    for side in SIDES {
+        let mut s = script(4, 3);
+        let [best, next] =
+            [(0, 5), (3, 8)].map(|(worse, lots)| s.rest(0, offer(side, 2, worse, lots)));
+        doomed(&mut s, want(side, 2, 0, 5));
+        let sweep = s.sweep(2, &[(want(side, 2, 4, 2), &[]), (want(side, 2, 0, 4), &[best])]);
+        assert_eq!(s.outcome(sweep), Ok(6));
+        s.finish();
+        assert_eq!(
+            claims_on(&s, best),
+            [ClaimResult::Reserved(5); 2],
+            "it waited, and did not die"
+        );
+        assert_eq!(claims_on(&s, next), [ClaimResult::Reserved(1)]);
+    }
+}
+
+#[test]
+fn a_sweep_ends_its_owners_offers_only_if_it_settles_and_its_answer_lists_them() {
+    for side in SIDES {
+        let mut s = script(4, 2);
+        let own = s.rest(1, offer(side, 2, 0, 1));
+        s.rest(0, offer(side, 2, 1, 1));
+        s.rest(0, on(4, sell(100, 1)));
+        let failed = doomed(&mut s, want(side, 2, 1, 1));
+        assert_eq!(s.outcome(failed), Err(Reason::NotEnoughOffered));
+        s.run_for(100);
+        assert_eq!(s.closed(own), None);
+        let sweep = s.sweep(1, &[(want(side, 2, 1, 1), &[]), (on(4, buy(100, 1)), &[])]);
+        assert_eq!(s.outcome(sweep), Ok(2));
+        s.finish();
+        assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
+        let lists = |record: &Record| matches!(record, Record::Effects(all) if all.id == sweep && all.own_offers == [own]);
+        assert!(s.records(sweep.group).any(lists), "{side}");
+    }
+}
+
+/// Group 2 picks a bid of group 3's for a sweep whose Open cannot reach that group.
+fn picked_ahead_of_its_open(bid: Order) -> (Script, ActionId, ActionId) {
+    let mut s = script(4, 3);
+    s.rest(0, buy(100, 1));
+    let bid = s.order(0, Order { expires_at: bid.expires_at.map(|after| s.now + after), ..bid });
+    s.answer(bid);
+    s.apart.insert((BASE, GroupId(3)));
+    let sweep = s.sweep(1, &[(sell(100, 1), &[]), (on(5, sell(100, 1)), &[])]);
+    s.run_for(50);
+    assert_eq!(claims_on(&s, bid), [ClaimResult::Reserved(1)]);
+    (s, bid, sweep)
+}
+
+#[test]
+fn a_bid_that_was_picked_before_its_cancel_is_granted_though_the_open_comes_after() {
+    let (mut s, bid, sweep) = picked_ahead_of_its_open(Order::new(on(5, buy(100, 3)), Gtc));
+    s.cancel(0, bid);
+    s.run_for(50);
+    s.apart.clear();
+    assert_eq!(s.outcome(sweep), Ok(2));
+    s.finish();
+    assert_eq!(s.closed(bid).map(|(_, filled, released)| (filled, released)), Some((1, 2)));
+}
+
+#[test]
+fn one_that_has_expired_by_then_is_not() {
+    let bid = Order { expires_at: Some(200), ..Order::new(on(5, buy(100, 1)), Gtc) };
+    let (mut s, bid, sweep) = picked_ahead_of_its_open(bid);
+    s.run_for(200);
+    s.apart.clear();
+    assert_eq!(s.outcome(sweep), Err(Reason::NotEnoughOffered));
+    s.finish();
+    assert_eq!(s.closed(bid), Some((CloseCause::Expired, 0, 1)));
+}
+
+#[test]
+fn picks_whose_open_never_comes_are_freed_though_their_keeper_is_cut_off() {
+    let (mut s, bid, _) = picked_ahead_of_its_open(Order::new(on(5, buy(100, 1)), Gtc));
+    s.cut.insert(GroupId(2));
+    s.cancel(0, bid);
+    s.run_for(2_100);
+    assert_eq!(s.holds(0, GroupId(3)), (0, 0));
+    s.finish();
+}
+
+#[test]
+fn picks_that_come_back_before_their_open_go_to_the_next_taker_with_no_short_fill() {
+    let mut s = script(4, 3);
+    let bid = s.rest(0, on(5, buy(100, 1)));
+    s.apart.insert((BASE, GroupId(3)));
+    let sweep = s.sweep(1, &[(sell(100, 1), &[]), (on(5, sell(100, 1)), &[])]);
+    s.run_for(HOP_MS + 1);
+    let taker = s.place(2, on(5, sell(100, 1)), Ioc);
+    assert_eq!([sweep, taker].map(|id| s.outcome(id)), [Err(Reason::NotEnoughOffered), Ok(1)]);
+    assert_eq!(claims_on(&s, bid), [ClaimResult::Reserved(1); 2]);
+    s.finish();
+}
+
+#[test]
+fn a_sweep_fills_though_a_group_that_pays_is_minutes_ahead_of_its_home() {
+    for (ahead, outcome) in [(300_000, Ok(2)), (700_000, Err(Reason::TooLate))] {
+        let mut s = script(3, 2);
+        s.rest(0, sell(100, 1));
+        s.rest(0, on(1, buy(100, 1)));
+        // A message that its clock's jump finds unacknowledged would seem to be minutes old (F6).
+        s.run_for(500);
+        s.groups[BASE.index()].ahead = ahead;
+        let sweep = s.sweep(1, &[(buy(100, 1), &[]), (on(1, sell(100, 1)), &[])]);
+        s.finish();
+        assert_eq!(s.outcome(sweep), outcome);
+    }
+}
