@@ -6,10 +6,13 @@ use crate::fitting::{Need, fit};
 use crate::order::Order;
 use crate::orders::{Slot, place};
 use crate::taking::Halt;
-use crate::ties::Tied;
+use crate::ties::{Sweep, Tied};
 use harbourline_types::book::Sweeping;
 use harbourline_types::{ActionId, Lots, Ticks};
 use std::collections::BTreeSet;
+
+/// A sweep passes a tied offer only for a price that is worse by at most one part in this many.
+const NEAR: Ticks = 20;
 
 /// The lots that each leg has of each offer, by leg and then best first.
 pub type Shares = Vec<(usize, Slot, Lots)>;
@@ -23,6 +26,14 @@ pub enum Counting {
     AfterWaiting,
     /// All that any sweep or waiting order could give back.
     AtBest,
+}
+
+fn counts_picks_of(sweep: &Sweeping, other: &Sweep, counting: Counting) -> bool {
+    match counting {
+        Counting::Now => false,
+        Counting::AfterWaiting => sweep.is_alone || other.age >= sweep.age(),
+        Counting::AtBest => true,
+    }
 }
 
 /// One look at the book, for all the legs that name no offer, or for one that does.
@@ -118,7 +129,7 @@ impl Book {
         let mut shares =
             Vec::from_iter(shares.map(|((at, leg), lots)| (leg, reach.offers[at], lots)));
         shares.sort_by_key(|(leg, ..)| *leg);
-        Some(shares)
+        (!self.passes_far(sweep, reach, &shares, counting)).then_some(shares)
     }
 
     pub(crate) fn count(&self, sweep: &Sweeping, slot: Slot, counting: Counting) -> Lots {
@@ -126,14 +137,10 @@ impl Book {
         let held = if counting == Counting::AtBest { offer.held } else { 0 };
         let (mut lots, mut awaited) = (offer.free() + held, 0 as Lots);
         for (other, tied) in self.state.ties.on(offer) {
-            let is_older = other.age < sweep.age();
-            match (counting, other.has_picked()) {
-                (Counting::AtBest, true) => lots += tied.lots,
-                (Counting::AfterWaiting, true) if sweep.is_alone || !is_older => lots += tied.lots,
-                (Counting::Now | Counting::AfterWaiting, false) if is_older => {
-                    awaited = awaited.saturating_add(tied.lots);
-                }
-                _ => {}
+            if other.has_picked() {
+                lots += if counts_picks_of(sweep, other, counting) { tied.lots } else { 0 };
+            } else if counting != Counting::AtBest && other.age < sweep.age() {
+                awaited = awaited.saturating_add(tied.lots);
             }
         }
         lots.saturating_sub(awaited)
@@ -152,6 +159,25 @@ impl Book {
             self.ties_before((&walk.order, &walk.named), worst).map(|(_, tied)| tied)
         });
         passed.collect()
+    }
+
+    /// Whether `shares` would leave a tied offer, which they do not count, for a far worse one that no leg
+    /// names. Otherwise anyone could hide a book with a failing sweep, and be bought from at any price.
+    fn passes_far(
+        &self,
+        sweep: &Sweeping,
+        reach: &Reach,
+        shares: &Shares,
+        counting: Counting,
+    ) -> bool {
+        reach.walks.iter().filter(|walk| walk.named.is_empty()).any(|walk| {
+            let Some(worst) = self.worst_of(walk, shares) else { return false };
+            self.ties_before((&walk.order, &[]), Some(worst)).any(|(other, tied)| {
+                let price = self.orders[tied.slot].price;
+                !counts_picks_of(sweep, other, counting)
+                    && price.abs_diff(self.orders[worst].price) > price / NEAR
+            })
+        })
     }
 
     /// The offers of its owner's that rank before those of a sweep's `shares`.

@@ -131,6 +131,16 @@ fn a_sweep_waits_only_for_younger_ones_and_for_a_second_at_most() {
 }
 
 #[test]
+fn a_sweep_passes_a_tied_offer_only_for_one_that_is_at_most_a_twentieth_worse() {
+    for (price, age, expected) in [(105, 6, "picked"), (106, 6, "dies"), (106, 4, "waits")] {
+        let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, price, 1))]);
+        rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 5));
+        let (sweep, events) = rig.sweep(sweeping(order(4, 3, (Buy, 900, 1)), age));
+        assert_eq!(outcome(&events, sweep), Some(expected));
+    }
+}
+
+#[test]
 fn a_waiting_sweep_keeps_its_offers_from_younger_sweeps_but_from_no_order() {
     let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, 101, 1))]);
     let (holder, _) = rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 5));

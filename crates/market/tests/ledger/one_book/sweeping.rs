@@ -144,13 +144,64 @@ fn a_failing_sweep_neither_keeps_an_offer_from_a_taker_nor_shields_it_from_one()
         let [best, _] = [0, 1].map(|worse| s.rest(0, offer(side, 2, worse, 1)));
         let sweep = doomed(&mut s, want(side, 2, 0, 1));
         let taker = s.place(2, want(side, 2, 1, 1), tif);
-        s.run_for(1);
+        // These markets have no fence, so the cancel must reach the book after both.
+        s.run_for(HOP_MS + 1);
         s.cancel(0, best);
         assert_eq!([sweep, taker].map(|id| s.outcome(id)), [Err(Reason::NotEnoughOffered), Ok(1)]);
         assert_eq!(makers_of(&s, taker), [best], "{side} {tif:?}");
         assert_eq!(claims_on(&s, best), [ClaimResult::Reserved(1); 2]);
         s.finish();
     }
+}
+
+#[test]
+fn a_sweep_that_names_an_offer_which_a_take_has_picked_is_refused_without_queueing() {
+    for side in SIDES {
+        let mut s = script(4, 3);
+        let prize = s.rest(0, offer(side, 2, 0, 1));
+        s.rest(0, on(4, sell(100, 1)));
+        let take = s.take(2, want(side, 2, 0, 1), prize);
+        let sweep = s.sweep(1, &[(want(side, 2, 0, 1), &[prize]), (on(4, buy(100, 1)), &[])]);
+        assert_eq!([take, sweep].map(|id| s.outcome(id)), [Ok(1), Err(Reason::OfferGone)]);
+        s.finish();
+    }
+}
+
+#[test]
+fn a_sweep_of_both_sides_and_a_replacement_that_takes_do_not_hold_each_other_up() {
+    for (side, after) in SIDES.into_iter().flat_map(|side| [0, 3, 8].map(|after| (side, after))) {
+        let (mut s, other) = (script(2, 3), side.opposite());
+        s.rest(0, offer(side, 0, 1, 10));
+        s.rest(0, offer(other, 0, 1, 6));
+        let old = s.rest(2, offer(other, 0, 5, 20));
+        let began = s.now;
+        let sweep = s.sweep(1, &[(want(side, 0, 1, 1), &[]), (want(other, 0, 1, 1), &[])]);
+        s.run_for(after);
+        let new = s.act(2, old.group, crate::endings::replacing(old, want(side, 0, 1, 20), Gtc));
+        let lots = [sweep, new].map(|id| s.outcome(id).unwrap_or(0));
+        assert!(
+            [[2, 9], [0, 10]].contains(&lots) && s.now - began < 100,
+            "{side} {after} {lots:?}"
+        );
+        s.finish();
+    }
+}
+
+#[test]
+fn a_sweep_must_cite_a_recent_commit_of_each_group_that_pays() {
+    let mut s = script(3, 2);
+    s.rest(0, sell(100, 1));
+    s.rest(0, on(1, buy(100, 1)));
+    let legs = [buy(100, 1), on(1, sell(100, 1))].map(|limit| SweepLeg { limit, offers: vec![] });
+    let held = s.request(1, QUOTE, vec![Action::Sweep { legs: legs.into(), fee: None }]);
+    s.session = Some(2);
+    s.act(1, BASE, Action::CancelAll { market: None });
+    // So that the leaps in time find no message unacknowledged (F6).
+    s.run_for(500);
+    crate::clocks::outlast_memory(&mut s, BASE);
+    let sweep = s.submit(1, &Request { admit_by: s.now + 10_000, ..held });
+    assert_eq!(s.outcome(sweep), Err(Reason::StaleCitation));
+    s.finish();
 }
 
 #[test]
