@@ -85,7 +85,7 @@ pub enum Reason {
     #[error("the order to replace has already filled the whole of the new size")]
     AlreadyFilled,
     #[error(
-        "nobody can sign for the account to be paid, or it is a reserve that its issuer has closed"
+        "nobody can sign for the account to be paid, or it is a reserve that is closed or would pay itself"
     )]
     UnusableAccount,
     /// Only peers say this. It is in no record.

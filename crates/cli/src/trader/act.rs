@@ -605,6 +605,11 @@ impl Transfer {
             "this is not the key of {}'s reserve account",
             asset.symbol
         );
+        ensure!(
+            !is_issuer || asset.reserve != Some(self.to),
+            "{} is the reserve itself, and no customer's account",
+            self.to
+        );
         ensure!(self.to.is_usable(), "nobody can sign for the account {}", self.to);
         let action = Action::Transfer { to: self.to, amount: asset.scale().parse(&self.amount)? };
         self.acting

@@ -182,7 +182,9 @@ impl Exchange {
             return Err(Reason::ZeroAmount);
         } else if !memo.is_none_or(Memo::is_plain) {
             return Err(Reason::HiddenCharacter);
-        } else if self.is_closed_reserve(to) {
+        } else if self.is_closed_reserve(to) || *to == party.owner && self.cx.reserve() == Some(*to)
+        {
+            // A reserve's payment to itself would read as a withdrawal.
             return Err(Reason::UnusableAccount);
         }
         self.accounts.check_usable(Some(to))?;

@@ -456,6 +456,15 @@ fn a_leaked_reserve_key_gets_no_withdrawal_once_the_issuer_has_closed_the_reserv
     s.finish();
 }
 
+/// Its statement would show the credit as a withdrawal, for the issuer to pay out.
+#[test]
+fn a_reserve_takes_no_deposit_from_itself() {
+    let mut s = with_issuer(2);
+    let [deposit, withdrawal] = [ISSUER, OWNER].map(|by| s.act(by, QUOTE, pay(ISSUER, 500)));
+    assert_eq!([s.outcome(deposit), s.outcome(withdrawal)], [Err(Reason::UnusableAccount), Ok(0)]);
+    s.finish();
+}
+
 #[test]
 fn no_key_that_a_reserve_has_granted_can_close_it() {
     let mut s = with_issuer(2);
