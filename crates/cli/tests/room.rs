@@ -286,6 +286,22 @@ fn exports_at_one_time_hold_a_trade_in_both_assets_or_in_neither() {
     });
 }
 
+#[test]
+fn an_export_that_is_made_long_after_its_time_holds_few_of_the_commits_since() {
+    let api = Api::start();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
+        let (time, held) = holdings(&client).await;
+        for _ in 0..200 {
+            client.act(&trader(0), pay(1, BOND), Options::in_group(EUR)).await.unwrap();
+        }
+        let export = client.export((EUR, time), held.keys().copied().collect()).await.unwrap();
+        assert!(export.dates_trades && export.balances == held);
+        assert!(export.evidence.len() < 100, "it has {} commits", export.evidence.len());
+    });
+}
+
 /// Has every member of the EUR group prune all history so far.
 async fn prune_eur(api: &Api, client: &Client) {
     let paid_by = client.health(EUR).await.unwrap().proof.header().height;

@@ -10,9 +10,12 @@ use harbourline_commit::Engine;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
     Account, Action, ActionId, Balance, FillId, Holding, Joined, MAX_NEWCOMERS, MarketId,
-    OrderDetail, Output, Query, Read, Reading, Record, Request, TimeInForce, Watermark, Which,
+    OrderDetail, Output, Query, Read, Reading, Record, Request, Tag, TimeInForce, Watermark, Which,
 };
 use serde::Serialize;
+
+/// Commits from one watermark in history to the next.
+const WATERMARK_EVERY: harbourline_types::Height = 64;
 
 /// The sizes of a ledger's parts, for status pages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -90,10 +93,7 @@ impl Exchange {
             Query::Orders { owner, which } => Reading::Orders(
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
             ),
-            Query::Watermark(market) => {
-                let before = self.earliest_date(*market);
-                Reading::Watermark(Watermark { before, leads: self.feeds.leads.of(*market) })
-            }
+            Query::Watermark(market) => self.watermark(*market),
             Query::Candles(query) => {
                 Reading::Candles(self.feeds.charts(&self.cx, query.market).candles(query))
             }
@@ -109,6 +109,21 @@ impl Exchange {
             true => Record::Reading { id, query, reading },
             false => Record::Provisional { id, query, reading, in_doubt },
         });
+    }
+
+    fn watermark(&self, market: Option<MarketId>) -> Reading {
+        let before = self.earliest_date(market);
+        Reading::Watermark(Watermark { before, leads: self.feeds.leads.of(market) })
+    }
+
+    /// Leaves one in history now and then, so that an export needs few whole commits however late it
+    /// is made (A11).
+    pub(crate) fn keep_watermark(&self, out: &mut Output) {
+        if out.height().is_multiple_of(WATERMARK_EVERY) && !out.records().is_empty() {
+            let id = ActionId { admit_by: 0, group: self.cx.group, tag: Tag([0; 16]) };
+            let (query, reading) = (Query::Watermark(None).into(), self.watermark(None));
+            out.push(Record::Reading { id, query, reading });
+        }
     }
 
     fn orders(&self, owner: &Account, which: &Which) -> Vec<Slot> {

@@ -203,6 +203,7 @@ impl Exchange {
     /// Phase 8: answers the reads that are due, once each account's sequence number covers its amounts.
     pub(crate) fn resume_reads(&mut self, out: &mut Output) {
         self.answer_due_reads(out);
+        self.keep_watermark(out);
         self.exposures = None;
         let waits = &self.cx.waits;
         if waits.has_any::<ForOwner>() || waits.has(ForFunds) || waits.has(ForFills) {
