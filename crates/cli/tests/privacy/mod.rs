@@ -302,6 +302,19 @@ fn three_custodians_open_their_asset_to_an_auditor_or_to_all() {
     let read = format!("balances --asset BTC --account {seller} --key auditor");
     eventually("the third word", || network.run(&read).ok());
     assert!(network.ok(&whole_audit).contains(" 1 fills, 0 open fills"));
+    // A pass that names an account, as Python's do, opens that one and no other.
+    let order = network.json("sell BTC/EUR 0.01 70000 --key seller --json")["id"].take();
+    let order = order.as_str().unwrap();
+    network.ok(&format!("cancel {order} --key seller"));
+    for kind in ["limit", "cancel"] {
+        let prove = format!("prove {kind} {order} --key auditor --account {seller} --json");
+        assert_eq!(network.json(&prove)["account"], seller);
+    }
+    let caller = network.caller("BTC-0", Some(&format!("auditor --account {seller}")));
+    let status_of = |path: String| caller.get(&path).0;
+    let balance_of = |account| status_of(format!("balances?assets=BTC&accounts={account}"));
+    assert_eq!([&seller, &buyer].map(balance_of), [200, 403]);
+    assert_eq!(status_of("commits?asset=BTC&height=1".into()), 403);
     assert!(network.run(&format!("{audit} --key auditor")).unwrap_err().contains("--opening"));
     assert!(network.run(&whole_audit.replace("auditor", "stranger")).is_err());
 }
