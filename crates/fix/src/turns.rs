@@ -9,7 +9,8 @@
 //! are enough for all. Otherwise one asset's outage would close every market of the other.
 //!
 //! Cancels have requests of their own, which members serve when they refuse orders. They pass every
-//! order but those that they cancel, and wait for those only until they are in haste.
+//! order but those that they cancel, and wait for those only until they are in haste. A cancel or a
+//! reduction only frees funds and clears its own book, so funded orders in other books pass it.
 
 use crate::levels::{self, Book, Level, Reach};
 use crate::state::{Call, State, Step, Task};
@@ -56,6 +57,9 @@ struct Earlier {
     short: HashSet<GroupId>,
     /// The groups in which one has yet to run, and cannot share a request with a later order.
     unrun: HashSet<GroupId>,
+    /// The halves of books in which an end has yet to run, and their groups.
+    ending: HashSet<(GroupId, Book)>,
+    ending_in: HashSet<GroupId>,
     /// The orders that their groups are not known to have, and the halves of books that those are for.
     unadmitted: HashSet<u64>,
     unadmitted_in: HashSet<(GroupId, Option<Book>)>,
@@ -127,6 +131,21 @@ fn may_move(genesis: &Genesis, state: &State, step: &Step) -> bool {
     market.is_some_and(|market| genesis.market_state(market) == MarketState::Delisted)
 }
 
+/// The one book from which a step takes something back, if it does nothing else.
+fn ended_book(genesis: &Genesis, state: &State, step: &Step) -> Option<Book> {
+    let market = match step.task {
+        Task::Place { order, replaces, .. } => {
+            let reduced = state.open_order(order).filter(|it| replaces && it.reduction().is_some());
+            reduced?.terms.limit.market
+        }
+        Task::Cancel { order }
+        | Task::CancelReplaced { order }
+        | Task::CancelUnreduced { order } => state.orders.get(&order)?.terms.limit.market,
+        Task::CancelAll { market, .. } => market?,
+    };
+    Some(levels::book(genesis, market))
+}
+
 impl Earlier {
     fn add(&mut self, genesis: &Genesis, state: &State, step: &Step, is_funded: bool) {
         let group = step.group;
@@ -136,7 +155,9 @@ impl Earlier {
         match step.task {
             Task::Place { order, replaces, .. } => {
                 let Some(terms @ Terms { limit, tif, .. }) = terms_of(state, step) else { return };
-                self.unrun.extend(awaits_receipt(state, step).then_some(group));
+                if awaits_receipt(state, step) {
+                    self.await_run(group, ended_book(genesis, state, step));
+                }
                 let level = Level::of(genesis, limit);
                 self.placed.add(level);
                 self.moved_to.extend((replaces && step.sent.is_none()).then_some(level));
@@ -171,7 +192,19 @@ impl Earlier {
                 self.proceeds.insert(group);
             }
         }
-        self.unrun.extend((!is_admitted).then_some(group));
+        if !is_admitted {
+            self.await_run(group, ended_book(genesis, state, step));
+        }
+    }
+
+    fn await_run(&mut self, group: GroupId, ended_book: Option<Book>) {
+        match ended_book {
+            Some(book) => {
+                self.ending.insert((group, book));
+                self.ending_in.insert(group);
+            }
+            None => _ = self.unrun.insert(group),
+        }
     }
 
     /// An offer of one's own that is being cancelled stands only in a post-only order's way (O6).
@@ -390,13 +423,18 @@ pub fn ready(
                 left.extend(after.flatten().map(|after| (group, after)));
                 let may_get_funds = earlier.proceeds.contains(&group);
                 let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
-                    if earlier.unrun.contains(&group) || (after == Some(None) && may_get_funds) {
+                    let is_funded = after.flatten().is_some();
+                    if earlier.unrun.contains(&group)
+                        || (after == Some(None) && may_get_funds)
+                        || (!is_funded && earlier.ending_in.contains(&group))
+                    {
                         return Turn::Later;
                     }
-                    let is_held = earlier.meet(genesis, state, terms)
+                    let half = (group, levels::book(genesis, terms.limit.market));
+                    let is_held = earlier.ending.contains(&half)
+                        || earlier.meet(genesis, state, terms)
                         || !replaces && earlier.would_be_passed_by(genesis, terms)
                         || earlier.could_be_changed_by(genesis, state, step, terms);
-                    let is_funded = after.flatten().is_some();
                     (aside.turn(genesis, (group, &terms.limit), is_held, is_funded))
                         .unwrap_or(Turn::Now)
                 });
@@ -416,8 +454,11 @@ pub fn ready(
             _ => cancels.add(number, step),
         }
         earlier.add(genesis, state, step, !is_short);
-        if number < hasty && !is_admitted(state, step) && !is_moving(group) {
-            aside.stalled.insert(group);
+        if number < hasty && !is_admitted(state, step) {
+            // An end that takes this long waits for its market's other group.
+            let ended = step.sent.and_then(|_| ended_book(genesis, state, step));
+            let groups = ended.into_iter().flat_map(<[_; 2]>::from).chain([group]);
+            aside.stalled.extend(groups.filter(|group| !is_moving(*group)));
         }
     }
     Ready { orders: orders.batches, cancels: cancels.batches }

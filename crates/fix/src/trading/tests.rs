@@ -1022,6 +1022,27 @@ fn an_order_that_waits_for_a_stalled_group_holds_up_only_its_own_market() {
     }
 }
 
+/// Each waits for its fence, which takes 2 s while the market's other group is down.
+#[test]
+fn an_end_holds_up_only_the_orders_of_its_market_and_those_that_may_need_its_funds() {
+    let elsewhere = order("b", 2, "1", 60).replace("A0/A1", "A0/A2");
+    for end in
+        [cancel("c", "a"), replace("c", "a", "0.5", 60), "35=q|11=c|530=1|55=A0/A1|54=2".into()]
+    {
+        for (later, free, passes) in [
+            (&elsewhere, 1 << 40, true),
+            (&elsewhere, 0, false),
+            (&order("b", 2, "1", 70), 1 << 40, false),
+        ] {
+            let (mut rig, _) = Rig::resting();
+            rig.trading.funds.free.insert(BASE, free);
+            let [_unanswered] = rig.ask(&end).sign(BASE);
+            let sent = rig.ask(later).sign_any(BASE, false);
+            assert_eq!(sent.len(), usize::from(passes), "{end}, {later}, {free}");
+        }
+    }
+}
+
 #[test]
 fn while_members_are_unconfirmed_a_cancel_goes_and_an_earlier_order_waits() {
     let (mut rig, resting) = Rig::resting();
