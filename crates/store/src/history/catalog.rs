@@ -141,6 +141,8 @@ pub struct Catalog {
     pub to_rewrite: BTreeSet<(Aim, Millis, Height)>,
     /// The first heights of those that were fetched unpacked, until packing them has been tried.
     pub fetched_loose: BTreeSet<Height>,
+    /// The first heights of those that are to be thinned, each with its time, until that has been tried.
+    unthinned: BTreeMap<Height, Millis>,
     is_peer_busy: Arc<AtomicBool>,
     /// The group time of the last commit.
     pub time: Millis,
@@ -168,6 +170,32 @@ impl Catalog {
         };
         let fetched = self.fetched_loose.iter().copied();
         fetched.filter(|first| !self.stopping && !waits(*first)).collect()
+    }
+
+    pub fn note_unthinned(&mut self, (first, due): (Height, Millis)) {
+        self.to_rewrite.insert((Aim::Thin, due, first));
+        self.unthinned.insert(first, due);
+    }
+
+    /// Takes out the files that no longer wait to be thinned. No file may be being written again.
+    pub fn take_thinned(&mut self) -> Vec<(Height, Millis)> {
+        let Catalog { unthinned, to_rewrite, stopping, .. } = self;
+        let is_tried = |first: &Height, due: &mut Millis| {
+            !*stopping
+                && [*due, 0].iter().all(|due| !to_rewrite.contains(&(Aim::Thin, *due, *first)))
+        };
+        unthinned.extract_if(.., is_tried).collect()
+    }
+
+    /// The closed files from the newest down, each with the bytes that count against a retention.
+    fn counted(&self) -> impl Iterator<Item = (&ClosedFile, u64)> {
+        let mut spare = super::unthinned::MOST_BYTES;
+        self.closed.values().rev().map(move |file| {
+            let is_unthinned = self.unthinned.contains_key(&file.heights.start);
+            let spared = if is_unthinned { spare.min(file.bytes) } else { 0 };
+            spare -= spared;
+            (file, file.bytes - spared)
+        })
     }
 
     pub fn is_peer_busy(&self) -> bool {
@@ -226,13 +254,12 @@ impl Catalog {
     /// room for more than two files of `piece` bytes becomes the straddler instead.
     pub fn expire(&mut self, bytes: u64, piece: u64) -> Vec<ClosedFile> {
         let mut total = 0;
-        let newest = self.closed.values().rfind(|file| {
-            total += file.bytes;
-            total > bytes
+        let newest = self.counted().find_map(|(file, counted)| {
+            total += counted;
+            (total > bytes).then(|| (file.heights.start, bytes - (total - counted)))
         });
         self.straddler = None;
-        let Some(file) = newest else { return Vec::new() };
-        let (newest, room) = (file.heights.start, bytes - (total - file.bytes));
+        let Some((newest, room)) = newest else { return Vec::new() };
         let is_cut = room > 2 * piece;
         (self.straddler, self.joined) =
             (is_cut.then_some(Straddler { height: newest, room, piece }), None);
@@ -277,7 +304,7 @@ impl Catalog {
 
     /// All that is held, by first height, with its size on disk.
     pub fn parts(&self) -> Vec<(Range<Height>, u64)> {
-        let closed = self.closed.values().map(|file| (file.heights.clone(), file.bytes));
+        let closed = self.counted().map(|(file, bytes)| (file.heights.clone(), bytes));
         let mut parts: Vec<_> = closed.chain(self.newest_parts()).collect();
         parts.sort_by_key(|(heights, _)| heights.start);
         parts

@@ -17,6 +17,7 @@ mod rewriting;
 mod roll_call;
 mod salvage;
 mod scrub;
+mod unthinned;
 
 pub use archive::Archive;
 pub(crate) use foreign::set_foreign_aside;
@@ -36,6 +37,7 @@ use harbourline_types::{
     io::{Holdings, Pack},
 };
 use open_file::OpenFile;
+use rewriting::Aim;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -113,6 +115,7 @@ impl History {
             }
         }
         loose::list(&directory)?.for_each(|first| catalog.note_fetched_loose(first));
+        unthinned::list(&directory)?.for_each(|file| catalog.note_unthinned(file));
         let (catalog, mended) = (Shared::new(catalog), Mended::default());
         let (open, surplus) = Default::default();
         let trimmed_below = pruned::below(&directory, retention)?;
@@ -306,8 +309,14 @@ impl History {
         let Some(open) = self.open.take() else { return Ok(()) };
         let closed = open.close()?;
         let surplus = std::mem::take(&mut self.surplus);
+        let time = self.catalog.lock().time;
+        let due = closed.as_ref().and_then(|file| surplus.due(file, time));
+        let to_thin = due.filter(|(aim, ..)| *aim == Aim::Thin).map(|(_, due, first)| (first, due));
+        if let Some(Err(error)) = to_thin.map(|file| unthinned::note(&self.directory, file)) {
+            tracing::warn!(%error, "could not note that a file is to be thinned");
+        }
         self.catalog.announce(|catalog| {
-            let due = closed.as_ref().and_then(|file| surplus.due(file, catalog.time));
+            to_thin.into_iter().for_each(|file| catalog.note_unthinned(file));
             catalog.to_rewrite.extend(due);
             catalog.closed(closed);
         });

@@ -68,6 +68,46 @@ fn a_file_is_packed_to_under_half_and_a_stop_or_a_cut_on_the_way_loses_nothing()
     assert!(is_whole() && 2 * size(&history) < before);
 }
 
+/// A commit of 300 kB at `time`. If it is `passing`, history needs it only until the time 1,000.
+fn bulky(height: u64, time: u64, is_passing: bool) -> Bytes {
+    let (genesis, owner) = (fixture::small_network(2, 1, 1).0, fixture::trader_key(0).public());
+    let id = |number| harbourline_types::ActionId::new(GroupId(0), height, &owner, number);
+    let refusal = |number| Record::Refused { id: id(number), owner, reason: Reason::Expired };
+    let mut records = Vec::from_iter((0..6_000).map(refusal));
+    let mut passing = harbourline_types::Passing { until: 1_000, ..Default::default() };
+    passing.requests.add(0, 6_000);
+    records.extend(is_passing.then(|| Record::Passing(passing.into())));
+    let made = fixture::certify(&genesis, (GroupId(0), height, time), Digest::ZERO, &records);
+    codec::encode_exactly(&made.stored)
+}
+
+#[test]
+fn requests_that_history_is_about_to_drop_push_nothing_out_of_the_retention() {
+    let (directory, retention) = (tempdir().unwrap(), 4 << 20);
+    let mut history = History::open(directory.path(), Some(retention)).unwrap();
+    (1..=100).for_each(|height| history.append(height, bulky(height, 0, height > 3)).unwrap());
+    history.close().unwrap();
+    assert!(size(&directory.path().join("history")) > 2 * retention);
+
+    // They are dropped after a restart too, and what lasts then counts.
+    let usual = Options::new(directory.path().into(), Digest::ZERO, PeerId(0));
+    let mut disk = open_with(&Options { history_retention: Some(retention), ..usual }).unwrap().0;
+    disk.store.submit(DiskOp::AppendHistory { height: 101, commit: bulky(101, 1_000, false) });
+    await_that(|| size(&directory.path().join("history")) < retention);
+    disk.store.close();
+    assert_eq!(HistoryReader::open(directory.path()).unwrap().count(), 101);
+}
+
+/// See journal/bugs/passing-requests-flush-a-retention.md.
+#[test]
+#[should_panic(expected = "older history is gone")]
+fn known_issue_a_flood_from_a_key_with_funds_pushes_older_history_out_of_the_retention() {
+    let directory = tempdir().unwrap();
+    let mut history = History::open(directory.path(), Some(4 << 20)).unwrap();
+    (1..=100).for_each(|height| history.append(height, bulky(height, 0, false)).unwrap());
+    assert_eq!(history.kept_from(), None, "older history is gone");
+}
+
 #[test]
 fn a_busy_peer_packs_a_file_only_once_it_is_calm() {
     let (directories, past) = ([(); 2].map(|()| tempdir().unwrap()), past());

@@ -10,7 +10,7 @@ use super::catalog::{ClosedFile, Shared};
 use super::rewriting::{self, Aim};
 use super::roll_call::{RollCall, is_gone};
 use super::salvage::{self, READ_AHEAD};
-use super::{ARCHIVE, Archive, History, archive, delete, loose};
+use super::{ARCHIVE, Archive, History, archive, delete, loose, unthinned};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
@@ -176,6 +176,7 @@ impl Scrubber {
             self.rewrite(aim, &file)?;
             self.use_room_from(&file);
         }
+        self.count_thinned();
         let tried = self.catalog.lock().no_longer_loose();
         for first in tried {
             self.catalog.lock().fetched_loose.remove(&first);
@@ -184,6 +185,19 @@ impl Scrubber {
             }
         }
         Ok(!self.is_stopping())
+    }
+
+    /// What is left of the files that it has tried to thin counts against the retention from now on.
+    fn count_thinned(&self) {
+        let thinned = self.catalog.lock().take_thinned();
+        for file in &thinned {
+            if let Err(error) = unthinned::forget(&self.directory, *file) {
+                tracing::warn!(%error, "could not delete the note that a file is to be thinned");
+            }
+        }
+        if !thinned.is_empty() {
+            crate::lock(&self.history).trim();
+        }
     }
 
     /// The room that one of the member's own files gives is left for the next.

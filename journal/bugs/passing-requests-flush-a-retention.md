@@ -1,0 +1,17 @@
+# A flood that history drops anyway pushes out what it should keep
+
+**Fixed for keys with no funds.** A key with funds cannot be told from a busy trader.
+
+**Found by** an independent check of format 6, in which one liar wrote 3.6 MB a second into an honest member's history for 90 s.
+
+**Which lie.** Each of 15 lies ran for 4 s beside a few trades. `jump-burying` wrote 2.8 MB a second, `jump-voiding` 0.1, and the rest about what the trades did. It orders full requests that change nothing, which any client can send too.
+
+**What it does.** With a retention of 6 MB, the three honest members deleted all their history, and had nothing below height 6,560. So it does flush a retention. No promise names a length of time for history, but a stranger could destroy statements and proofs at no cost.
+
+**Cause.** History drops such requests 30 s after their admit-by time (K9). Until then their files counted against the retention. A restart also forgot which small files were still to be thinned.
+
+**Fix.** A file that waits to be thinned does not count, and a note on disk keeps it on the list. In the same scene history rose to 130 MB, fell back to 1 MB, and lost nothing. At most 1 GiB is spared, since a flood that outran the thinning would otherwise fill the disk and stop trade. A larger flood pushes out only what it holds beyond that.
+
+**What is left.** What a key with funds sends is kept, since its statement and the audit need it. Placing and cancelling at the group's full rate sends the same bytes as a market maker does, so any rule that bounds one bounds the other. A least age in the retention would only move the harm: the disk would fill, and the group refuse orders. Fees for actions would put a price on it.
+
+**Test.** `requests_that_history_is_about_to_drop_push_nothing_out_of_the_retention`, and `known_issue_a_flood_from_a_key_with_funds_pushes_older_history_out_of_the_retention`.
