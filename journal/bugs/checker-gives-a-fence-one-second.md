@@ -9,3 +9,5 @@
 **Fix.** A setting's turn comes with the answer that history shows, and at the fill's deadline at the latest. An answer within 1 s is judged as before, and so are the 4.5 s in all.
 
 **Test.** None of its own. The doctored records of late switches still fail.
+
+**Put back** in format 7. The 2 s are for a group that is out, and a calm time has none, so the checker allows 1 s there again.

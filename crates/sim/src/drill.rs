@@ -1,5 +1,6 @@
 //! Steady trade through a fault, for the exact waits that failing over costs.
 
+mod baskets;
 mod healing;
 mod sites;
 mod strain;

@@ -46,12 +46,11 @@ pub fn longest_wait(view: &View, group: u16) -> u64 {
 }
 
 /// The latest turn of a setting that was sent at `sent_ms`. In a calm time it waits only for its group's delay, and for
-/// the fences that history shows. Otherwise earlier claims may hold it up too (J7).
+/// the fences that history shows, which sound groups answer within a second. Otherwise earlier claims may hold it up too (J7).
 pub fn latest_turn(view: &View, troubles: &Troubles, set: &Certified, sent_ms: u64) -> u64 {
     let (delay, most) = cancel_waits(view, set.at.group);
-    let fence = if most == 0 { 0 } else { most.max(view.genesis.timings.fill_deadline_ms) };
     let answered = view.steps.fences_end(set.at).map_or(0, |time| time.saturating_add(LAG_MS));
-    let turn = answered.min(set.time + fence).max(set.time + delay);
+    let turn = answered.min(set.time + most).max(set.time + delay);
     let is_calm = troubles.is_calm(sent_ms, turn.max(sent_ms.max(set.time) + most));
     if is_calm { turn } else { set.time + longest_wait(view, set.at.group) }
 }

@@ -161,7 +161,7 @@ fn races(world: &World) -> Result<()> {
                 && answers.values().any(|(action, _)| **action == it.act.action)
         };
         let all = BTreeSet::from_iter(world.sent.iter().filter(has_won).map(|it| it.id)).len();
-        let due = due.min(race.winners.saturating_sub(all - won));
+        let due = if is_calm { due } else { due.min(race.winners.saturating_sub(all - won)) };
         ensure!(won == due, "{won} racers filled, not {due}");
         // On a fast network, only a deadlock makes a racer sit out a claim's whole wait (C5).
         let Conditions { latency, jitter, sync_time, .. } = world.plan.conditions;

@@ -50,7 +50,7 @@ fn stalls(world: &World) -> Result<()> {
 pub fn check(world: &World, report: &Report, records: &Records) -> Result<()> {
     stalls(world)?;
     holds(world, report, records)?;
-    waits(world)
+    waits(world, true)
 }
 
 /// Only a group that reaches neither its partners nor a panel may keep its locks until the healing.
@@ -90,7 +90,8 @@ fn in_reach_for(plan: &Plan, is_out: impl Fn(Reach) -> bool, span: Range<Micros>
     start.map_or(0, |start| span.end.saturating_sub(start) / MILLISECOND)
 }
 
-fn waits(world: &World) -> Result<()> {
+/// A client with no first lease may wait for half of the groups, if that `is_excused`.
+pub fn waits(world: &World, is_excused: bool) -> Result<()> {
     let plan = world.plan;
     for sent in &world.sent {
         let Some((ended, _)) = sent.ended else { continue };
@@ -113,8 +114,9 @@ fn waits(world: &World) -> Result<()> {
         let is_out = groups.iter().any(|group| plan.during(sent.at..ended).is_disturbed(*group));
         let certified = answer(sent).filter(|answer| is_out && !answer.fills.is_empty());
         let ended = certified.and_then(|answer| world.committed_at(answer.at)).unwrap_or(ended);
-        let must_wait =
-            |it: Reach| it.is_cut_off(home, &groups) || lacks_lease && it.may_lose_half(home);
+        let must_wait = |it: Reach| {
+            it.is_cut_off(home, &groups) || is_excused && lacks_lease && it.may_lose_half(home)
+        };
         let waited = in_reach_for(plan, must_wait, sent.at..ended);
         ensure!(
             may_be_doomed || waited <= BOUND_MS,

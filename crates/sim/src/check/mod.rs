@@ -13,6 +13,8 @@ mod witnesses;
 
 pub use answers::describe;
 pub use bounds::group_time;
+#[cfg(test)]
+pub use bounds::waits;
 pub use liveness::settle;
 pub use signatures::Signatures;
 pub use witnesses::Past;

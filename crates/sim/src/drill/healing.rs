@@ -95,3 +95,22 @@ fn a_client_that_was_deaf_soon_learns_thousands_of_fates() {
     let last = takers.iter().map(|taker| taker.at + taker.wait).max().unwrap();
     assert!(last < plan.healed_at + 5 * SECOND, "fates come late");
 }
+
+/// The promise of an answer in 10 s asks only for sound groups, but a first lease needs half of all (T3).
+#[test]
+#[should_panic(expected = "ms for sound groups")]
+fn known_issue_a_new_client_waits_for_groups_that_its_action_does_not_need() {
+    let (mut plan, out) = (idle(HOP), 0..20 * SECOND);
+    for group in (GROUPS / 2..GROUPS).map(GroupId) {
+        plan.faults.push((out.start, out.end, Fault::Pause(members(group))));
+        plan.disturb(group, out.clone());
+    }
+    plan.healed_at = out.end;
+    let pay = Action::Transfer { to: fixture::trader_key(1).public(), amount: 1 };
+    let act = Act { broker: PeerId(0), ..Act::new(&plan, SECOND, (0, None), pay, GroupId(0)) };
+    plan.calls.push((SECOND, Call::Act(act)));
+    let mut world = World::new(&plan, false).unwrap();
+    remembering_signatures(|| world.run_until(2 * out.end)).unwrap();
+    assert!(crate::check::waits(&world, true).is_ok(), "it waited for longer than T3 asks");
+    crate::check::waits(&world, false).unwrap();
+}

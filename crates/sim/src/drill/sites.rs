@@ -81,6 +81,19 @@ fn a_fill_takes_ten_hops_however_seats_are_dealt_to_three_sites() {
     }
 }
 
+/// It did until members signed only decided headers (journal 590).
+#[test]
+#[should_panic(expected = "a fill takes over eight hops")]
+fn known_issue_between_sites_a_fill_takes_more_than_eight_hops() {
+    for layout in [even, staggered::<3>] {
+        let [median, ..] = waits_in(layout, &[], 2);
+        assert!(
+            median * MILLISECOND < 8 * HOP + HOP / 4,
+            "a fill takes over eight hops: {median} ms"
+        );
+    }
+}
+
 /// With a member at each site, every round would take 80 ms.
 #[test]
 fn at_uneven_distances_each_group_works_with_its_three_nearest_members() {
