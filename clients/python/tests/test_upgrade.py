@@ -22,8 +22,11 @@ def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
 
 async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
+    # Format 6 does not know a quote's mark.
+    maker.quotes = True
     await maker.create_order(MARKET, "limit", "sell", 2, 500)
     before = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
     await asyncio.to_thread(dev.upgrade)
     after = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
     assert before.filled == after.filled == 1
+    await maker.create_order(MARKET, "limit", "sell", 1, 500)

@@ -40,6 +40,7 @@ pub enum Code {
     Upgrade,
     Private,
     BadPass,
+    NotUpgraded,
 }
 
 /// Why a call failed.
@@ -70,7 +71,7 @@ impl Code {
             Private | BadPass => StatusCode::FORBIDDEN,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Conflict | StaleLocks | RetryTooOld => StatusCode::CONFLICT,
+            Conflict | StaleLocks | RetryTooOld | NotUpgraded => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             RateLimited | TooManySubscriptions => StatusCode::TOO_MANY_REQUESTS,
             Overloaded | DiskFull | CatchingUp | Unavailable | HistoryAway => {
@@ -123,6 +124,7 @@ impl From<SubmitError> for Error {
             SubmitError::TooManyPending => Code::Overloaded,
             SubmitError::Malformed => Code::Malformed,
             SubmitError::StaleLocks => Code::StaleLocks,
+            SubmitError::NotUpgraded => Code::NotUpgraded,
             SubmitError::HeldBack => Code::Unavailable,
             // Either of the two may be the one that runs, so this is no `conflict`.
             SubmitError::Duplicate => {
@@ -176,6 +178,7 @@ impl From<Unserved> for Error {
     fn from(error: Unserved) -> Error {
         let reason = match error {
             Unserved::Rejected(reason) => reason,
+            Unserved::NotUpgraded => return Code::NotUpgraded.because(error),
             Unserved::Away => return Code::HistoryAway.because(error),
             Unserved::NoSuchHistory => {
                 return Code::NotFound

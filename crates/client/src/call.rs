@@ -164,6 +164,8 @@ pub enum SubmitError {
         "a group of its batch did not tell its time, so only the cancels that could go were sent"
     )]
     HeldBack,
+    #[error("{}", Unserved::NotUpgraded)]
+    NotUpgraded,
 }
 
 /// Names a read, a fetch or a seal that is passed on.
@@ -233,6 +235,9 @@ pub enum Outcome {
     /// It was never signed, since brokers had no room for it. They say that its group is `Overloaded`
     /// or `GroupUnreachable`. That shows nothing of an earlier try under the same id or client id.
     NotSent(Reason),
+    /// This client has not sent it, since its group or the only brokers seem to run a format that does
+    /// not know it or an action before it. That shows nothing of a copy that another has sent.
+    NotUpgraded,
 }
 
 /// Why an action has no outcome yet. In no case is it safe to sign anew.
@@ -267,6 +272,10 @@ pub enum Unserved {
         "only a member that is away may keep that part of history; try again once it is back or replaced"
     )]
     Away,
+    #[error(
+        "this was not sent, since its group or broker has yet to upgrade to a format that knows it"
+    )]
+    NotUpgraded,
 }
 
 /// Brokers also say "busy" when they cannot tell whether some history is kept.

@@ -3,7 +3,7 @@
 //! Two releases read these bytes, so their encoding never changes.
 
 use crate::{
-    Action, Digest, Domain, FillId, GroupId, Handover, Height, Millis, NetworkId, RecordRef, Rules,
+    Digest, Domain, FillId, GroupId, Handover, Height, Millis, NetworkId, RecordRef, Rules,
     Signatures, Verifier, codec,
 };
 use serde::{Deserialize, Serialize};
@@ -82,28 +82,5 @@ impl Upgraded {
     pub fn empty() -> Upgraded {
         let (readies, stances_to_come) = Default::default();
         Upgraded { rules: Rules::NEWEST, readies, stances_to_come, is_last: true }
-    }
-}
-
-impl Action {
-    /// Whether a peer of the format before can decode it. One that cannot drops the whole frame.
-    pub fn is_known_to_previous_format(&self) -> bool {
-        use Action::*;
-        matches!(
-            self,
-            Place { .. }
-                | Cancel { .. }
-                | Take { .. }
-                | Sweep { .. }
-                | Transfer { .. }
-                | CancelAll { .. }
-                | CancelAllAfter { .. }
-                | GrantKey { .. }
-                | RevokeKey { .. }
-                | GrantViewingKey { .. }
-                | GrantRights { .. }
-                | Reduce { .. }
-                | CancelSessionAt { .. }
-        )
     }
 }

@@ -5,7 +5,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache, partial
 from itertools import takewhile
 
@@ -257,8 +257,20 @@ class Sender:
         is_resumed = not at and self.loose_ends.has_cancels(signed)
         earlier = partial(self.loose_ends.cancels, self.submit) if is_resumed else None
         cancel = self._cancel if at else earlier
-        sending = Submission(self._brokers, signed, self.sealers, at, progress, cancel)
+        older = self._for_previous_format
+        sending = Submission(self._brokers, signed, self.sealers, at, progress, cancel, older)
         return await self._tries.run(signed, sending.run())
+
+    def _for_previous_format(self, signed: SignedRequest) -> SignedRequest | None:
+        """The same actions under the same ids, if this key can sign them in an older form (V7)."""
+        request = signed.request
+        is_own = (request.owner, request.signer) == (self._owner, self.signer)
+        older = _for_previous_format(request)
+        return self._signed(older) if is_own and older != request else None
+
+    def _signed(self, request: wire.Request) -> SignedRequest:
+        message = self._brokers.network.message(Domain.REQUEST, request)
+        return SignedRequest(request, self._key.sign(message))
 
     async def _cancel(self, orders: Sequence[wire.Id]) -> list[Outcome]:
         outcomes = await self.batch([(order.group, wire.bar(order)) for order in orders])
@@ -412,9 +424,10 @@ class Sender:
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
             seen,
         )
-        if covered := self.sealers.cover(request, self._key):
-            return covered
-        return SignedRequest(request, self._key.sign(network.message(Domain.REQUEST, request)))
+        if self.sealers.want(actions):
+            # No broker can tell that a seal holds more than its group can decode.
+            request = _for_previous_format(request)
+        return self.sealers.cover(request, self._key) or self._signed(request)
 
     def _dated(self, item: Item) -> Item:
         """So whoever holds back an arming does not put off the switch (O8)."""
@@ -534,3 +547,8 @@ def _check(item: Item) -> None:
 def _check_payee(account: bytes) -> None:
     if not is_usable(account):
         raise BadRequest(f"nobody can sign for the account {account.hex()}")
+
+
+def _for_previous_format(request: wire.Request) -> wire.Request:
+    extras = tuple(it for it in request.extras if not isinstance(it[1], wire.QuoteMark))
+    return replace(request, extras=extras)

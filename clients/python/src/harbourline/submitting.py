@@ -72,9 +72,11 @@ class Submission:
         signed_at: Instant | None = None,
         progress: Progress | None = None,
         cancel: Cancel | None = None,
+        for_previous_format: Callable[[SignedRequest], SignedRequest | None] = lambda _: None,
     ) -> None:
         """With `cancel`, a request of orders that brokers turn away for load is barred (O5)."""
         self._progress, self._copies = progress, 0
+        self._for_previous_format = for_previous_format
         self._cancel = cancel if all(legs_of(it) for _, it in signed.request.actions) else None
         self._brokers, self._signed, self._signed_at = brokers, signed, signed_at
         is_sealed = sealers.want(action for _, action in signed.request.actions)
@@ -231,14 +233,18 @@ class Submission:
             encoded, signature = await sealers.seal(self._signed)
         else:
             encoded, signature = encode(self._signed.request), self._signed.signature
-        body = {name: base64.b64encode(encoded).decode(), "signature": signature.hex()}
         try:
-            posting = self._brokers.transport.call(url, query, body)
+            posting = self._brokers.transport.call(url, query, _body(name, encoded, signature))
             return await (sealers.unless_stale(self._group, posting) if sealers else posting)
         except BrokerError as error:
             if sealers and error.code == "stale_locks":
                 sealers.forget(self._group)
-            raise
+            # A broker that has yet to upgrade itself cannot decode the request (V7).
+            is_too_new = not sealers and error.code in ("not_upgraded", "malformed")
+            if not (is_too_new and (older := self._for_previous_format(self._signed))):
+                raise
+        body = _body(name, encode(older.request), older.signature)
+        return await self._brokers.transport.call(url, query, body)
 
     async def _take(self, url: str, evidence: Evidence, also: Collection[Id] = ()) -> None:
         """Notes what `evidence` settles, and fetches the records that it only points to."""
@@ -336,3 +342,7 @@ def _named_offers(request: Request) -> set[Id]:
     ids, rest = action_ids(request), (TimeInForce.GTC, TimeInForce.POST_ONLY)
     named = {at: request.actions[at][1] for at, it in request.extras if isinstance(it, ClientId)}
     return {ids[at] for at, it in named.items() if isinstance(it, Place) and it.tif in rest}
+
+
+def _body(name: str, encoded: bytes, signature: bytes) -> dict[str, str]:
+    return {name: base64.b64encode(encoded).decode(), "signature": signature.hex()}

@@ -1,6 +1,7 @@
 //! A network upgrades itself at a staged time, under load and through faults (V). Each story runs
 //! from the last format to this one, and from this one to a test build of the next.
 
+mod early_clients;
 mod load;
 mod mishaps;
 mod older;

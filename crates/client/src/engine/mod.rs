@@ -8,6 +8,7 @@ mod citing;
 mod clock;
 mod delay;
 mod feeds;
+mod formats;
 mod full_disk;
 mod jobs;
 mod judge;
@@ -75,6 +76,7 @@ pub struct Core {
     feeds: feeds::Feeds,
     gone: GoneOffers,
     sealers: sealing::Sealers,
+    formats: formats::Formats,
     stale: stale::Stale,
     inbox: Vec<(PeerId, BrokerMessage)>,
     events: Vec<Event>,
@@ -104,6 +106,7 @@ impl Core {
             feeds: Default::default(),
             gone: GoneOffers::default(),
             sealers: Default::default(),
+            formats: Default::default(),
             stale: Default::default(),
             inbox: Vec::new(),
             events: Vec::new(),

@@ -112,7 +112,7 @@ impl Core {
                 }
                 BrokerMessage::Rejected { ids, reason } => rejections.push((peer, ids, reason)),
                 BrokerMessage::Opened { name, request } => self.seal_opened(name, &request),
-                BrokerMessage::Locks(all) => self.offer_locks(all),
+                BrokerMessage::Locks(all) => self.offer_locks(peer, all),
                 BrokerMessage::Room { token, refusal } => self.room_answered(peer, token, refusal),
                 BrokerMessage::Busy { token } => {
                     unserved.push((peer, token, Excuse::Rejected(Reason::Overloaded)))

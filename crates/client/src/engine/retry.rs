@@ -81,6 +81,9 @@ impl Core {
             _ => self.pool.next_choice(job.preferred, &tried),
         };
         let Some(peer) = choice else { return false };
+        if self.is_too_new(number, peer) {
+            return true;
+        }
         follows.into_iter().for_each(|topic| self.note_opening(topic, peer));
         let mut session = 0;
         for message in self.messages(number) {

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One may be faulty.
-const BROKERS_ASKED: usize = 2;
+pub const BROKERS_ASKED: usize = 2;
 /// How long a seal goes unanswered before its locks are read again, and the least gap between such reads.
 const DOUBT_AFTER: Micros = 1_000_000;
 /// How long a cancel waits for a lease and locks, before it goes plain.
@@ -77,13 +77,20 @@ impl Core {
             let is_new = |(peer, it): &(_, &Broker)| it.is_connected() && !brokers.contains(peer);
             let Some((peer, _)) = self.pool.iter().find(is_new) else { return };
             brokers.push(peer);
+            self.formats.note_asked(peer, self.now.monotonic);
             self.pool.send(peer, ClientMessage::Locks);
         }
     }
 
-    pub(super) fn offer_locks(&mut self, all: Vec<SignedLocks>) {
-        let known = all.into_iter().filter(|it| self.genesis.asset(it.locks.group).is_some());
-        self.sealers.offered.extend(known.map(|signed| (signed.locks.group, signed)));
+    pub(super) fn ask_brokers_anew(&mut self) {
+        (self.sealers.brokers, self.sealers.is_answered) = (Vec::new(), false);
+        self.ask_broker_for_locks();
+    }
+
+    pub(super) fn offer_locks(&mut self, broker: PeerId, mut all: Vec<SignedLocks>) {
+        all.retain(|it| self.genesis.asset(it.locks.group).is_some());
+        self.formats.take_offer(broker, &all);
+        self.sealers.offered.extend(all.into_iter().map(|signed| (signed.locks.group, signed)));
         self.sealers.is_answered = true;
         self.resend_those_without_locks();
     }
@@ -155,7 +162,7 @@ impl Core {
         self.sealers.asked.remove(&group);
         if let Reading::Locks(Some(locks)) = reading {
             self.learn_locks(group, *locks);
-            (self.sealers.brokers, self.sealers.is_answered) = (Vec::new(), false);
+            self.ask_brokers_anew();
         }
         self.resend_those_without_locks();
     }

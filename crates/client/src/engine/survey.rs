@@ -167,7 +167,7 @@ impl Core {
         match &message {
             BrokerMessage::Lineage(lineage) if self.learn_lineage(lineage) => return,
             // They are checked, and used, only once the survey has ended.
-            BrokerMessage::Locks(all) => return self.offer_locks(all.clone()),
+            BrokerMessage::Locks(all) => return self.offer_locks(peer, all.clone()),
             BrokerMessage::Extracts(extracts) => {
                 let mut deliveries = self.verify(vec![(peer, None, extracts.clone())]);
                 self.drop_unwarranted(&mut deliveries);

@@ -107,7 +107,7 @@ impl Seals {
         let (broker, actions) =
             (*broker, || signed.request.actions.iter().map(|(_, action)| action));
         let is_too_new = self.wants(signed.request.group, Rules::NEWEST)
-            && !actions().all(Action::is_known_to_previous_format);
+            && signed.request.first_rules() == Rules::NEWEST;
         if !is_too_new && !actions().any(Action::only_takes) {
             return Some(outgoing.0.clone());
         }
@@ -137,19 +137,18 @@ impl Seals {
 }
 
 #[test]
-fn a_new_kind_of_action_never_goes_plain_to_a_group_that_may_be_too_old_for_it() {
+fn a_new_kind_of_request_never_goes_plain_to_a_group_that_may_be_too_old_for_it() {
     use harbourline_types::{PeerId, Request, fixture};
     let ((genesis, opening), id) = (fixture::small_network(2, 1, 1), PeerId(0));
     let (key, trader, network) = (fixture::peer_key(id), fixture::trader_key(0), *genesis.id());
     let (tuning, disclosure, recovered, now) = Default::default();
     let setup = crate::Setup { genesis, opening, id, key, tuning, disclosure };
     let mut peer = crate::Peer::open(setup, recovered, now).unwrap();
-    let goes_plain =
-        [Action::CancelAll { market: None }, Action::CancelSessionAt { at: 1 }].map(|action| {
-            let request = Request::new(trader.public(), GroupId(1), 1, vec![(0, action)]);
-            let input =
-                Input::Request { request: request.sign(&network, &trader).into(), broker: id };
-            matches!(peer.broker.seals.seal(&(input, true)), Some(Input::Request { .. }))
-        });
+    let goes_plain = [None, Some(harbourline_types::Extra::Quote)].map(|extra| {
+        let mut request = Request::new(trader.public(), GroupId(1), 1, Vec::new());
+        request.push(0, Action::CancelAll { market: None }, extra);
+        let input = Input::Request { request: request.sign(&network, &trader).into(), broker: id };
+        matches!(peer.broker.seals.seal(&(input, true)), Some(Input::Request { .. }))
+    });
     assert_eq!(goes_plain, [true, false]);
 }

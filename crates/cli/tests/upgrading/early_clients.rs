@@ -1,0 +1,57 @@
+//! This format's clients, with groups and brokers that have yet to upgrade (V7).
+
+use super::rig::{Programs, Rig, members};
+use crate::*;
+use harbourline_client::{Client, Config, Error, Options, SubmitError, Trader};
+use harbourline_types::{Action, Extra, GroupId, Order, PeerId, Request, Side, TimeInForce};
+
+const BTC: GroupId = GroupId(0);
+
+#[tokio::test]
+async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_cancel() {
+    let rig = Rig::start(Programs::from_the_last_format(), 17641);
+    let genesis = harbourline_node::load_genesis(&rig.network.path("genesis.json")).unwrap();
+    let limit = genesis.parse_limit("BTC/EUR", Side::Sell, "0.001", "70000").unwrap();
+    let (genesis, place) =
+        (std::sync::Arc::new(genesis), Action::Place(Order::new(limit, TimeInForce::PostOnly)));
+    let key = harbourline_link::keyfile::load(&rig.network.path("maker")).unwrap();
+    let maker = Trader::new(key.clone());
+    let through = |broker| {
+        let config = Config { brokers: vec![PeerId(broker)], ..Config::default() };
+        Client::connect(genesis.clone(), config).unwrap().with_timeout(Duration::from_secs(10))
+    };
+    // Says whether the mark reached the ledger.
+    let quotes_and_cancels = async |client: &Client| {
+        let quote =
+            client.act(&maker, place.clone(), Options { quote: true, ..Options::default() });
+        let quote = quote.await.unwrap();
+        client.cancel(&maker, quote.id).await.unwrap();
+        let commit = client.commits(BTC, quote.at.height, 1).await.unwrap().remove(0);
+        let mut requests = commit.records().iter().filter_map(|(_, record)| record.request());
+        requests.any(|signed| signed.request.extras_of(0).is_quote())
+    };
+    let (own, other) = (through(0), through(8));
+    assert!(!quotes_and_cancels(&own).await);
+
+    // Nobody here can sign this one again.
+    let stamp = own.stamp(BTC).await.unwrap();
+    let mut request = Request::new(key.public(), BTC, stamp.time + 10_000, Vec::new());
+    request.push(1, place.clone(), [Extra::Quote]);
+    (request.seen, request.stamp) = (own.seen(&request).await.unwrap(), Some(stamp));
+    let signed = request.sign(genesis.id(), &key).into();
+    let sent = own.send_signed_with(signed, Options::default()).await.unwrap().remove(0);
+    assert!(matches!(sent.answer().await, Err(Error::Invalid(SubmitError::NotUpgraded))));
+
+    let early = members("BTC");
+    rig.stage(&early, 0);
+    for name in &early {
+        eventually("BTC to upgrade", || {
+            rig.status(name).filter(|it| it["versions"]["rules"] == 7 && it["ready"] == true)
+        });
+    }
+    assert!(!quotes_and_cancels(&other).await, "its only broker is of the format before");
+    let deadline = Instant::now() + PATIENCE;
+    while !quotes_and_cancels(&own).await {
+        assert!(Instant::now() < deadline, "a running client never hears of the upgrade");
+    }
+}
