@@ -70,7 +70,8 @@ impl Book {
         let may_wait = need.is_some() || self.may_be_held_up(&arrival, number);
         let (plan, tied) =
             may_wait.then(|| self.plan_of(&arrival, number)).flatten().unwrap_or_default();
-        let mut needs = Vec::from_iter(need.or_else(|| self.held_up_by(&plan, number)));
+        let mut needs =
+            Vec::from_iter(need.or_else(|| self.held_up_by(&arrival.entry, &plan, number)));
         if let Some(until) = tied.iter().map(|tied| tied.until).min() {
             needs.extend([Need::Sweeps, Need::Time(until)]);
         }
@@ -135,7 +136,18 @@ impl Book {
     /// An order waits for the earlier entries that concern its owner's offers in its way. Otherwise a
     /// maker that moves both quotes past its spread would meet its own old one, and a self-trade would
     /// be a way to cancel ahead of an order that holds the offer.
-    fn held_up_by(&self, plan: &Plan, number: u64) -> Option<Need> {
+    ///
+    /// A plain order that would pick waits only for holders. It would take as of one moment and rest as
+    /// of another, which only a replacement may.
+    fn held_up_by(&self, entry: &Entry, plan: &Plan, number: u64) -> Option<Need> {
+        if !entry.is_end() && !plan.takes.is_empty() {
+            let holds = plan.own.iter().flat_map(|slot| self.state.waiting.holds_on(*slot));
+            return holds
+                .map(|(holder, _)| holder)
+                .filter(|holder| *holder < number)
+                .max()
+                .map(Need::Waiter);
+        }
         let own = plan.own.iter().map(|slot| &self.orders[*slot]);
         let subjects =
             own.flat_map(|offer| [Subject::Uses, Subject::Ends].map(|of| of(offer.side, offer.id)));

@@ -510,6 +510,9 @@ impl Naive {
     fn has_cause_to_wait(&self, at: usize) -> bool {
         let (walk, tied) = self.outlook(at);
         let concerns = |other: &Waiter, own: &ActionId| {
+            if !self.waiters[at].entry.is_end() && !walk.picks.is_empty() {
+                return other.holds.iter().any(|hold| hold.0 == *own && hold.1 > 0);
+            }
             target(&other.entry) == Some(*own)
                 || other.uses.iter().any(|(_, party)| party.order == *own)
         };

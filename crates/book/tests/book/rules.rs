@@ -81,6 +81,13 @@ fn a_maker_that_moves_both_quotes_past_its_spread_keeps_both() {
 }
 
 #[test]
+fn a_plain_order_that_would_pick_ends_an_own_offer_rather_than_wait_for_its_cancel() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 5)), order(2, 2, (Sell, 101, 5))]);
+    rig.enter(Sell, &end(1), 1);
+    assert_eq!(trades(&rig.place(order(3, 1, (Buy, 101, 9)))), [(3, 2, 5)]);
+}
+
+#[test]
 fn a_second_replacement_of_one_order_holds_nothing() {
     let mut rig = book_of(&[order(1, 1, (Buy, 99, 5)), order(2, 2, (Sell, 101, 5))]);
     rig.enter(Sell, &replace(2, order(3, 2, (Sell, 102, 5))), 1);
