@@ -153,6 +153,7 @@ impl Book {
     /// While there is a `reason`, nothing is picked, and an order that cannot rest is refused for it.
     pub fn set_down(&mut self, reason: Option<Reason>, now: Millis) {
         self.state.down = reason;
+        self.state.waiting.wake_for_sweeps();
         self.work(now);
     }
 

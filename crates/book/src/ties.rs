@@ -146,7 +146,9 @@ impl Book {
         let worst = plan.takes.last().filter(|_| plan.left == 0).map(|(slot, _)| *slot);
         let is_awaited = |sweep: &Sweep| sweep.number < number && self.state.now < sweep.until;
         let ties = self.ties_before((order, named), worst).filter(|(sweep, _)| is_awaited(sweep));
-        let mut ties = Vec::from_iter(ties.map(|(_, tied)| tied));
+        let until_expiry =
+            |tied: Tied| Tied { until: tied.until.min(self.orders[tied.slot].expires_at), ..tied };
+        let mut ties = Vec::from_iter(ties.map(|(_, tied)| until_expiry(tied)));
         self.state.looks += ties.len() * VISIT;
         let lots = ties.iter().map(|tied| tied.lots).fold(0, Lots::saturating_add);
         if order.tif == TimeInForce::Fok && lots < plan.left && ties.len() < MOST_TIES {

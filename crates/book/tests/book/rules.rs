@@ -127,6 +127,23 @@ fn no_order_waits_for_a_sweep_whose_time_is_up() {
 }
 
 #[test]
+fn nor_for_an_offer_that_has_expired_or_in_a_market_that_is_down() {
+    for down in [None, Some(Reason::GroupUnreachable)] {
+        let mut rig = book_of(&[Placing { expires_at: Some(50), ..order(1, 1, (Sell, 100, 1)) }]);
+        rig.sweep(sweeping(order(2, 2, (Buy, 100, 1)), 0));
+        assert_eq!(ruling(&rig.place(order(3, 3, (Buy, 100, 1))), 3), None);
+        rig.now = if down.is_some() { 49 } else { 50 };
+        let events =
+            rig.call(
+                |book, now| {
+                    if down.is_some() { book.set_down(down, now) } else { book.advance(0, now) }
+                },
+            );
+        assert_eq!(ruling(&events, 3), Some(Ruling::Rests));
+    }
+}
+
+#[test]
 fn a_sweep_waits_only_for_younger_ones_and_for_a_second_at_most() {
     let mut rig = book_of(&[order(1, 1, (Sell, 100, 1))]);
     let mut sweep = |age| rig.sweep(sweeping(order(10 + age, 2, (Buy, 100, 1)), age));
