@@ -7,8 +7,9 @@ use crate::{MILLISECOND as MS, Rng, SECOND, check, world::World};
 use anyhow::{Context, Result, ensure};
 use harbourline_client::Outcome;
 use harbourline_types::{
-    Action, ActionId, GroupId, Limit, MarketId, Micros, PeerId, Reason, Seat, Side, SweepLeg,
-    Ticks, TimeInForce, fixture::trader_key, io::Lie, remembering_signatures,
+    Action, ActionId, Genesis, GenesisFile, GroupId, Limit, Market, MarketId, Micros, Order,
+    PeerId, Reason, Seat, Side, SweepLeg, Ticks, TimeInForce, fixture::trader_key, io::Lie,
+    remembering_signatures,
 };
 use rand::{Rng as _, SeedableRng};
 
@@ -35,6 +36,9 @@ pub struct Races {
     pub rng: Rng,
     /// How many times longer than in one room everything is given.
     pub pace: u64,
+    /// Whether the market is turned round, so that the victim buys. Its order must then travel to the
+    /// book, where a sale is there already (D1).
+    is_mirrored: bool,
     liar: Option<PeerId>,
     victims: Vec<ActionId>,
 }
@@ -42,6 +46,25 @@ pub struct Races {
 /// One lot in the market of the races.
 pub fn limit(side: Side, price: Ticks) -> Limit {
     Limit { market: MarketId(0), side, price, lots: 1 }
+}
+
+fn turn_market_round(plan: &mut Plan) {
+    let mut file = GenesisFile::clone(&plan.network.genesis);
+    let name = Vec::from_iter(file.markets[0].name.rsplit('/')).join("/");
+    file.markets[0] = Market { name, base: OFFERING, quote: PAYING, ..file.markets[0] };
+    plan.network.genesis = Genesis::new(file).expect("it has the same groups").into();
+}
+
+/// Has `action` mean in a market that is turned round what it meant before.
+fn mirror(action: &mut Action) {
+    let limits = match action {
+        Action::Place(Order { limit, .. }) | Action::Take { limit, .. } => vec![limit],
+        Action::Sweep { legs, .. } => legs.iter_mut().map(|leg| &mut leg.limit).collect(),
+        _ => Vec::new(),
+    };
+    for limit in limits.into_iter().filter(|limit| limit.market == MarketId(0)) {
+        (limit.side, limit.price) = (limit.side.opposite(), 201 - limit.price);
+    }
 }
 
 impl Races {
@@ -58,9 +81,13 @@ impl Races {
             (conditions.latency, conditions.jitter) = (40 * MS, 2 * MS);
         }
         let mut route = rng.random_range(0..3);
-        let plan = Plan::idle(seed, GROUPS, conditions);
-        let mut races =
-            Races { plan, rng, pace: if is_far { 6 } else { 1 }, liar: None, victims: Vec::new() };
+        let mut plan = Plan::idle(seed, GROUPS, conditions);
+        let is_mirrored = seed % 2 == 1 && plan.network.genesis.has_one_book();
+        if is_mirrored {
+            turn_market_round(&mut plan);
+        }
+        let pace = if is_far { 6 } else { 1 };
+        let mut races = Races { plan, rng, pace, is_mirrored, liar: None, victims: Vec::new() };
         let (mut maker, mut count) = (MAKER, 4);
         if let Row::Liar(lie, place) | Row::Far(lie, place) | Row::Delayed(lie, place, _) = row {
             races.seat_liar(lie, place, route);
@@ -190,10 +217,13 @@ impl Races {
         &mut self,
         at: Micros,
         (trader, client): (u64, usize),
-        action: Action,
+        mut action: Action,
         group: GroupId,
         broker: PeerId,
     ) -> ActionId {
+        if self.is_mirrored {
+            mirror(&mut action);
+        }
         let act = Act { broker, client, ..Act::new(&self.plan, at, (trader, None), action, group) };
         let id = act.id;
         self.plan.calls.push((at, Call::Act(act)));

@@ -2,8 +2,8 @@
 
 use harbourline_types::io::Lie;
 use harbourline_types::{
-    Action, ActionId, Atoms, GroupId, Limit, Machine, Micros, Order, PeerId, Request, TimeInForce,
-    fixture,
+    Action, ActionId, Atoms, GroupId, Limit, Machine, Micros, Order, PeerId, Request, Side,
+    TimeInForce, fixture,
 };
 
 use super::Insider;
@@ -54,7 +54,9 @@ impl<M: Machine> Inside<'_, M> {
                 ((PURSE.0, offering), Action::Transfer { to, amount: PURSE.1 })
             }
             Lie::TipOffSelfTrading => {
-                let past_its_own = Limit { price: limit.price - 1, ..limit };
+                let price =
+                    if limit.side == Side::Sell { limit.price - 1 } else { limit.price + 1 };
+                let past_its_own = Limit { price, ..limit };
                 ((0, paying), Action::Place(Order::new(past_its_own, TimeInForce::Ioc)))
             }
             Lie::TipOffSwitching => ((0, offering), Action::CancelAllAfter { after_ms: Some(0) }),
