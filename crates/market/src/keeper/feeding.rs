@@ -189,16 +189,19 @@ impl Exchange {
         }
     }
 
-    /// What an entry must wait for, if it is an end (D10). A delay of 1 ms only asks for the fence.
+    /// What an entry must wait for, if it is an end (D10). A delay of 1 ms adds nothing.
+    ///
+    /// No market can turn the fence off. A member here reads a bid before it is ordered here, and would
+    /// cancel first.
     fn wait_of(&mut self, ticket: Ticket, entry: &Entry) -> Wait {
         if !entry.is_end() {
             return Wait::default();
         }
-        let wait = self.cx.genesis.cancel_wait(entry.market());
+        let delay = self.cx.genesis.cancel_wait(entry.market()).delay;
         let questions = &mut self.keeper.partner(self.cx.half(entry.market()).1).questions;
         Wait {
-            fence: if wait.is_fenced && ticket.side == Side::Sell { questions.want() } else { 0 },
-            until: if wait.delay > 1 { self.cx.now + wait.delay } else { 0 },
+            fence: if ticket.side == Side::Sell { questions.want() } else { 0 },
+            until: if delay > 1 { self.cx.now + delay } else { 0 },
         }
     }
 }
