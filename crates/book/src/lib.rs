@@ -129,10 +129,14 @@ impl Book {
         self.work(now);
     }
 
-    /// Some picks have ended. The lots that are not among `settled` go back to their orders.
+    /// Some picks have ended. The lots that are not among `settled` go back to their orders. A busy
+    /// book goes no further for that, so it may be told when its caller has no room for more work.
     pub fn picks_ended(&mut self, picks: &Picks, settled: &[Pick], now: Millis) {
+        let was_busy = self.is_busy();
         self.give_back(picks, settled);
-        self.work(now);
+        if !was_busy {
+            self.work(now);
+        }
     }
 
     /// Ends a sweep, whether it has picked or still waits. If it has settled, so end the offers of its

@@ -17,7 +17,9 @@ use crate::exchange::Exchange;
 use filling::Fills;
 use harbourline_book::Event;
 use harbourline_types::book::{Move, Reply};
-use harbourline_types::{GroupId, MarketId, Match, Millis, Output, Query, Reading, Record, Side};
+use harbourline_types::{
+    GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading, Record, Side,
+};
 use partner::{Kept, Partner};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -99,14 +101,14 @@ impl Keeper {
 
 impl Exchange {
     /// Takes one event of a book, or makes one call of a book, and says whether there was any.
-    /// Lots that come back go before any entry (D16), and both wait once the commit has had its work (D24).
+    /// Lots that come back go before any entry (D16). Entries wait once the commit has had its work (D24).
     pub(crate) fn follow_books(&mut self, out: &mut Output) -> bool {
         if let Some((book, event)) = self.keeper.next_event() {
             self.take_book_event(book, event, out);
             return true;
         }
-        self.keeper.work < CLAIM_WORK_PER_COMMIT
-            && (self.return_picks() || self.return_swept() || self.run_next())
+        let has_room = self.keeper.work < CLAIM_WORK_PER_COMMIT;
+        self.return_picks() || self.return_swept() || has_room && self.run_next()
     }
 
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
@@ -138,6 +140,18 @@ impl Exchange {
                     Side::Buy => self.keeper.partner(book.sender).reply(Reply::Done(ticket.number)),
                 }
             }
+        }
+    }
+
+    /// Whether an order of this group's would take if it came now. `limit` may be unchecked.
+    pub(crate) fn seems_to_take(&self, limit: &Limit) -> bool {
+        let best_bid = || {
+            let partner = self.keeper.partners.get(&self.cx.genesis.market(limit.market)?.quote)?;
+            partner.books.get(&limit.market)?.book.best(Side::Buy)
+        };
+        match limit.side {
+            Side::Buy => self.sender.seems_to_cross(limit),
+            Side::Sell => best_bid().is_some_and(|bid| bid >= limit.price),
         }
     }
 

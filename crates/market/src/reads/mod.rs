@@ -218,7 +218,9 @@ impl Exchange {
     pub fn would_claim(&self, request: &Request) -> bool {
         request.actions.iter().any(|(_, action)| match action {
             Action::Place(order) => match order.tif {
-                TimeInForce::Gtc | TimeInForce::PostOnly => self.tops.crosses(&order.limit),
+                TimeInForce::Gtc | TimeInForce::PostOnly => {
+                    self.tops.crosses(&order.limit) || self.seems_to_take(&order.limit)
+                }
                 TimeInForce::Ioc | TimeInForce::Fok => true,
             },
             other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),

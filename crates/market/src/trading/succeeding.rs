@@ -197,7 +197,10 @@ impl Exchange {
         }
         let arrival = self.trading.arrivals.get_mut(slot).expect("it has just arrived");
         arrival.effects.replaced = Some(old);
-        self.reduce_on_arrival(party, limit.market, out);
+        match order.tif {
+            TimeInForce::Ioc => self.dismiss_reductions(party, out),
+            _ => self.reduce_on_arrival(party, limit.market, out),
+        }
         Ok(())
     }
 
