@@ -1,9 +1,12 @@
 //! The rules of the one book (D), on networks that have it whatever the environment says.
 
 mod alone;
+mod edits;
 mod expiry;
 mod false_keeper;
+mod false_sender;
 mod instant;
+mod keeping;
 mod signers;
 mod stops;
 mod sweeping;
