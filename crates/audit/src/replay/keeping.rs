@@ -238,7 +238,7 @@ impl Replay {
         let question = self.keeping.senders.entry(sender).or_default().asked + 1;
         Wait {
             delayed_until: if wait.delay > 1 { self.time.saturating_add(wait.delay) } else { 0 },
-            fence: (wait.is_fenced && ticket.side == Side::Sell).then_some((question, lapses)),
+            fence: (ticket.side == Side::Sell).then_some((question, lapses)),
         }
     }
 
