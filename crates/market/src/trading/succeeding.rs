@@ -86,11 +86,27 @@ impl Exchange {
         let placed =
             counted.and_then(|counted| self.place_as_sized(party, &edit, (old, counted), out));
         if let Err(reason) = placed {
+            let is_cut = reason == Reason::AlreadyFilled && self.note_cut(party, &edit, old);
+            let reason = if is_cut { Reason::CancelledFirst } else { reason };
             self.leave_unplaced(party, old, reason, out);
             if counted.is_ok() {
                 self.submit(Entry::End { market: edit.order.limit.market, order: *order }, out);
             }
         }
+    }
+
+    /// Says whether only the reductions that overtook a replacement have left it nothing. They are then
+    /// answered as the cancels that they have been (O10).
+    fn note_cut(&mut self, party: Party, edit: &Edit, old: Option<Replaced>) -> bool {
+        let Limit { market, lots, .. } = edit.order.limit;
+        let Some(counted) = old.map(|old| old.counted).filter(|counted| *counted < lots) else {
+            return false;
+        };
+        let early = self.trading.early.of_mut(((&party.order).into(), party.owner));
+        early
+            .iter_mut()
+            .for_each(|cut| cut.has_cancelled = cut.market == market && cut.lots <= counted);
+        early.iter().any(|cut| cut.has_cancelled)
     }
 
     /// The book may count more than this group does, if a fill has failed here that it thinks open. It

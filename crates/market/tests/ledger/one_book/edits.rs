@@ -210,6 +210,51 @@ fn a_cancel_reduction_or_stop_behind_an_unplaced_edit_acts_on_the_new_order() {
 }
 
 #[test]
+fn a_reduction_that_overtakes_an_edit_bounds_what_that_takes_or_is_answered_as_its_cancel() {
+    for (side, (lots, takes)) in
+        SIDES.into_iter().flat_map(|side| [(0, 0), (2, 0), (5, 3)].map(|case| (side, case)))
+    {
+        let mut s = delaying((2, 3), FENCED);
+        s.rest(2, quote(side.opposite(), 0, 20));
+        let old = s.rest(0, quote(side, 5, 3));
+        let taker = take(&mut s, side, 2);
+        assert_eq!(s.outcome(taker), Ok(2));
+        let held = s.request(0, old.group, vec![replacing(old, quote(side, 0, 10), Gtc)]);
+        let cut =
+            s.act(0, old.group, Action::Reduce { order: held.id_at(0), market: MarketId(0), lots });
+        s.run_for(40);
+        let new = s.submit(0, &held);
+        let reason = (takes == 0).then_some(Reason::CancelledFirst);
+        assert_eq!(
+            (told(&mut s, new), s.outcome(cut)),
+            ((takes, 0, reason), Ok(0)),
+            "{side:?}, {lots}"
+        );
+        s.finish();
+        assert_eq!(s.holds(0, old.group).1, 0);
+    }
+}
+
+/// A book runs each order whole, and in its turn. So a later reduction cannot undo what that has taken.
+#[test]
+fn a_reduction_behind_an_order_that_takes_shrinks_only_what_is_left() {
+    for (side, is_edit) in SIDES.into_iter().flat_map(|side| [(side, false), (side, true)]) {
+        for (lots, left) in [(0, 0), (1_000, 0), (3_000, 0), (3_400, 400)] {
+            let mut s = delaying((2, 3), FENCED);
+            s.flood(2, Order::new(quote(side.opposite(), 0, 1), Gtc), 3_000);
+            let replaces = is_edit.then(|| s.rest(0, quote(side, 5, 3)));
+            let order = s.order(0, Order { replaces, ..Order::new(quote(side, 0, 4_000), Gtc) });
+            s.run_for(1);
+            let cut = s.act(0, order.group, Action::Reduce { order, market: MarketId(0), lots });
+            assert_eq!((s.outcome(order), s.outcome(cut)), (Ok(3_000), Ok(0)));
+            assert_eq!(matches!(s.answer(cut), Record::Reduced(_)), left > 0);
+            assert_eq!(on_offer(&mut s, side), left, "{side:?}, {is_edit}, {lots}");
+            s.finish();
+        }
+    }
+}
+
+#[test]
 fn of_two_edits_of_one_offer_only_the_first_is_placed() {
     for side in SIDES {
         let mut s = delaying((2, 2), FENCED);
