@@ -1,6 +1,8 @@
 //! The rules of the one book (D), on networks that have it whatever the environment says.
 
 mod alone;
+mod answers;
+mod client;
 mod edits;
 mod expiry;
 mod false_keeper;
