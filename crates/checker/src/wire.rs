@@ -157,7 +157,7 @@ formats! {
         SwitchDone { owner: Key, stopped: Ref, closed: u32, finished: Vec<(FillId, Id, u64)> },
         Restated, Listing, Joined,
         Reduced { id: Id, owner: Key, order: Id, size: u64, counted: u64, filled: u64, released: u64 },
-        Heard, Restored(Id),
+        Heard, Restored(Id), Ran,
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub tail: TapeTail,
@@ -209,7 +209,7 @@ formats! {
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
-        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer,
+        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer, Entries, Replies,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Trades), Refused, Ready(Digest), GiveUp, Concede,
