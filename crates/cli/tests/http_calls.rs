@@ -118,6 +118,7 @@ fn every_described_call_tells_the_story_of_a_trade() {
     );
     let admitted = api.get(&format!("/v1/actions/{first}/request"))["record"].take();
     assert!(admitted["type"] == "admitted" && admitted.to_string().contains(first), "{admitted}");
+    assert_eq!(api.get(&format!("/v1/actions/{first}/receipt"))["record"], receipt["record"]);
     let times = api.get("/v1/times?asset=BTC&heights=2,1")["times"].take();
     assert_eq!(column(&times, "time"), json!([commits[0]["time"], commits[1]["time"]]));
     assert_eq!(api.get(&format!("/v1/handovers?asset=BTC&{NONCE}"))["lineages"], json!([]));

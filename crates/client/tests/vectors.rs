@@ -189,10 +189,13 @@ fn requests(genesis: &Genesis) -> Value {
         (0, sweep.clone(), stamp, Vec::new(), citing(&[(1, 300), (2, 70_000)])),
     ];
     let edit = (0, batch[..1].to_vec(), stamp, vec![(0, Extra::KeptSize)], citing(&[(1, 300)]));
+    let quote = (0, batch[..1].to_vec(), stamp, vec![(0, Extra::Quote)], citing(&[(1, 300)]));
     let plain = [(0, place.clone()), (2, place), (0, batch), (0, sweep)]
         .map(|(trader, actions)| (trader, actions, None, Vec::new(), Seen::default()));
     let older = plain.into_iter().chain(stamped.clone()).map(|it| vector(Form::Older, it));
-    older.chain(stamped.into_iter().chain([edit]).map(|it| vector(Form::Fifth, it))).collect()
+    older
+        .chain(stamped.into_iter().chain([edit, quote]).map(|it| vector(Form::Fifth, it)))
+        .collect()
 }
 
 fn listing_records() -> Vec<Record> {
@@ -236,6 +239,88 @@ fn reduction_and_candles() -> Vec<Record> {
             Reading::Candles(Candles { kept_from: 0, candles: vec![candle] }),
         ),
         read(Query::Ticker(market), Reading::Ticker(ticker.into())),
+    ]
+}
+
+/// Each kind of entry, reply and move.
+fn book_records() -> Vec<Record> {
+    use book::{Ending, Entry, Move, Reply, Ruling};
+    let (party @ Party { order, owner }, maker) = (party(0, 1), party(1, 0).order);
+    let (fill, Limit { market, side, price, lots }) = (terms().fill, LIMIT);
+    let serial = Serial::of(Some(Stamp { time: TIME, session: 0xdead_beef, sequence: 300 }));
+    let (signer, tif, expires_at) = (KeyMark::of(&owner), TimeInForce::Gtc, Some(TIME));
+    let placing = book::Placing {
+        party,
+        signer,
+        serial,
+        limit: LIMIT,
+        counted: 1,
+        tif,
+        expires_at,
+        named: None,
+    };
+    let replacing =
+        book::Replacing { old: order, order: placing, counts_picks: true, most_picked: 3 };
+    let stop = |scope| Entry::Stop(book::Stop { market, owner, scope }.into());
+    let entries = vec![
+        Entry::Place { order: placing, claim: Some(7) },
+        Entry::End { market, order },
+        Entry::Reduce { market, order, lots },
+        Entry::Replace(replacing.into()),
+        stop(book::Scope::AllButFrom(serial)),
+        stop(book::Scope::SessionThrough(serial)),
+        Entry::Revoked { market, owner, key: signer },
+    ];
+    let pick = book::Pick { maker, price, lots };
+    let swept = book::Swept { fill, party, picks: vec![(1, pick)], own_offers: vec![maker] };
+    let endings = [
+        Ending::Ran,
+        Ending::Entry(9),
+        Ending::Closed(CloseCause::Expired),
+        Ending::Refused(Reason::OfferGone),
+    ];
+    let rulings = [Ruling::Rests, Ruling::Sized { lots, counted: 1 }, Ruling::Displaced(maker)];
+    let rulings = rulings.into_iter().chain(endings.map(Ruling::Ended));
+    let replies = rulings.map(|ruling| Reply::Ruled(order, ruling)).chain([
+        Reply::Picked(fill, book::Picks { market, taker: order, side, picks: vec![pick] }),
+        Reply::Done(9),
+        Reply::BestAsk(market, Some(price)),
+        Reply::Swept(swept.into()),
+        Reply::Unswept(fill, Reason::Contended),
+    ]);
+    let sweep = book::Sweeping {
+        fill,
+        market,
+        side,
+        party,
+        signer,
+        escrowed_at: TIME,
+        legs: vec![book::SweepingLeg { position: 1, price, lots, named: vec![maker] }],
+        is_alone: false,
+        waits_ms: 1_000,
+        awaited_ms: 2_250,
+    };
+    let ticket = book::Ticket { side, number: 9 };
+    let moves = vec![
+        Move::Entered(ticket, Entry::Sweep(sweep.into())),
+        Move::Released(ticket),
+        Move::Bound { picks: 2, fill: Ok(fill) },
+        Move::Bound { picks: 1, fill: Err(Reason::Overloaded) },
+        Move::FillEnded(fill),
+        Move::Unbound,
+        Move::Heard(5),
+        Move::Down(Reason::GroupUnreachable),
+        Move::Up,
+        Move::Holds(ticket),
+        Move::SweepEnded { ticket, has_settled: true },
+    ];
+    let replies = book::Replies { replies: replies.collect(), question: Some(5), time: TIME };
+    let sent =
+        |to, message| Record::Sent(Envelope { to: GroupId(to), sequence: 3, ack: 2, message });
+    vec![
+        sent(0, Message::Entries(book::Entries { first: 9, entries, heard: Some(5) }.into())),
+        sent(1, Message::Replies(replies.into())),
+        Record::Ran(book::Ran { market, moves }.into()),
     ]
 }
 
@@ -632,7 +717,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "genesis": GenesisFile::clone(&genesis),
         "network": genesis.id(),
         "requests": requests(&genesis),
-        "records": records().iter().chain(&later_records()).chain(&listing_records()).chain(&reduction_and_candles()).map(both).collect::<Value>(),
+        "records": records().iter().chain(&later_records()).chain(&listing_records()).chain(&reduction_and_candles()).chain(&book_records()).map(both).collect::<Value>(),
         "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
         "merkle": merkle_trees(),
         "seal": seal(&genesis),

@@ -41,6 +41,7 @@ impl Scene<'_> {
         let mut paths = self.paths_of(host.key, made.group);
         paths.extend([
             format!("/v1/actions/{made:?}/request"),
+            format!("/v1/actions/{made:?}/receipt"),
             format!("/v1/proofs/limit/{taken:?}"),
             format!("/v1/proofs/claims/{made:?}"),
             format!("/v1/proofs/cancel/{made:?}"),

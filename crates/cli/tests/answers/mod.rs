@@ -337,3 +337,38 @@ fn a_third_groups_broker_prepares_its_next_order_for_the_successor() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     assert_eq!(place(), status);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bid_is_saved_and_a_quote_is_answered_while_their_keeper_is_paused() {
+    use harbourline_types::Record;
+    use rustix::process::Signal;
+    let api = Api::start_one_book();
+    let config = harbourline_client::Config {
+        brokers: (4..8).map(harbourline_types::PeerId).collect(),
+        ..Default::default()
+    };
+    let client = Client::connect(api.genesis.clone(), config).unwrap();
+    let limit = api.genesis.parse_limit("BTC/EUR", Side::Buy, "0.1", "50000").unwrap();
+    let (trader, bid) = (Trader::new(trader_key(1)), Order::new(limit, TimeInForce::Gtc));
+    client.place(&trader, bid.clone()).await.unwrap();
+    let draft = json!({ "owner": account(1), "actions": [order("buy", "1", "10", json!({ "quote": true }))] });
+    let over_http = api.sign(1, draft);
+
+    // Had the bids' group waited until it gave up on the keeper, it would answer by Completed.
+    (0..4).for_each(|peer| api.signal(peer, Signal::STOP));
+    let actions = [false, true]
+        .map(|quote| (Action::Place(bid.clone()), Options { quote, ..Options::default() }));
+    let mut sent = client.send(&trader, actions.into()).await.unwrap().into_iter().flatten();
+    let (plain, quote) = (sent.next().unwrap(), sent.next().unwrap());
+    let receipt = plain.receipt(&trader).await.unwrap().unwrap();
+    assert_eq!((receipt.value.offer, receipt.value.claiming), (Some(limit), true));
+    assert!(matches!(quote.answer().await.unwrap().record, Record::Escrowed(_)));
+    assert_eq!(api.submit(4, &over_http)[0]["record"]["type"], "escrowed");
+    (0..4).for_each(|peer| api.signal(peer, Signal::CONT));
+    let answer = plain.answer().await.unwrap();
+    assert!(answer.at.height > receipt.proof.header().height && answer.resting() == limit.lots);
+
+    let greedy = Order::new(harbourline_types::Limit { lots: 1 << 30, ..limit }, TimeInForce::Gtc);
+    let sent = client.send(&trader, vec![(Action::Place(greedy), Options::default())]).await;
+    assert!(sent.unwrap().remove(0).unwrap().receipt(&trader).await.unwrap().is_none());
+}

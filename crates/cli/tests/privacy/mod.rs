@@ -141,6 +141,7 @@ fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
         format!("accounts/{seller}/history?asset=BTC"),
         format!("accounts/{seller}/fills?asset=BTC"),
         format!("actions/{offer}/request"),
+        format!("actions/{offer}/receipt"),
         format!("fills/{fill}"),
         format!("fills/{fill}/certificate"),
     ];
