@@ -59,7 +59,10 @@ async def cases(trader: NewTrader, liar: Liar, monkeypatch: pytest.MonkeyPatch) 
     await maker.create_order("GOLD/EUR", "limit", "sell", 1, 2000)
     await taker.take(offer.id, MARKET, "buy", "0.1", 1300)
     await taker.sweep([hl.Leg(MARKET, "buy", "0.1", 1300), hl.Leg("GOLD/EUR", "buy", 1, 2000)])
+    # Only a receipt repeats the limit of an order that has not traded.
+    taker.quotes = True
     await taker.create_order(MARKET, "limit", "buy", "0.1", 10)
+    taker.quotes = False
     await taker.create_orders([hl.OrderRequest(MARKET, "sell", 100, 10)])
     await taker.transfer("EUR", 1, maker.account)
     await taker.cancel_all_orders_after(0, ["EUR"])

@@ -51,6 +51,11 @@ impl Clocks {
         self.heard.insert(group, time);
     }
 
+    /// Whether `other` has told a time from `deadline` on.
+    pub fn has_reached(&self, other: GroupId, deadline: Millis) -> bool {
+        self.heard.get(&other).is_some_and(|time| *time >= deadline)
+    }
+
     /// Whether `other` has yet to reach a `deadline` that has passed here.
     pub fn is_behind(&self, other: GroupId, deadline: Millis, now: Millis) -> bool {
         self.heard.get(&other).is_some_and(|time| *time <= deadline)

@@ -177,7 +177,8 @@ fn where_accounts_are_private_a_match_is_whole_only_for_its_taker() {
     let ask = s.place(0, sell(200, 1), Gtc);
     assert!(matches!(s.answer(ask), Record::Escrowed(_)));
     let bid = unclaimed_bid(&mut s, &[0, 1], (2, 4));
-    s.finish();
+    s.run_for(100);
+    assert_eq!(s.audit().violations.len(), 0);
     assert_eq!(Client::of(&s).answer(bid).facts.trades.len(), 2);
     for group in [BASE, QUOTE] {
         let shares = s.records(group).filter(|record| matches!(record, Record::Filled(_)));
@@ -316,5 +317,33 @@ fn a_taker_whose_fill_is_aborted_is_refused_and_a_gtc_rests() {
         s.finish();
         assert_eq!(s.trades, 1);
         assert_eq!(s.holds(1, gtc.group).1, 0);
+    }
+}
+
+#[test]
+fn a_refused_ioc_does_not_end_a_later_offer_of_its_owners_when_a_partition_heals() {
+    let mut s = script(5, 1);
+    s.apart.insert((BASE, QUOTE));
+    let ioc = s.place(0, buy(100, 1), Ioc);
+    assert!(s.outcome(ioc).is_err());
+    let ask = s.rest(0, sell(100, 1));
+    s.finish();
+    assert_eq!(s.closed(ask), None);
+}
+
+/// The keeper ends an own offer for good (D8), and the sender gives up with no word of that (D18).
+#[test]
+#[should_panic(expected = "it was refused")]
+fn known_issue_a_bid_that_is_cut_off_from_its_keeper_is_refused_though_it_ended_an_own_offer() {
+    for is_cut in [false, true] {
+        let mut s = script(5, 1);
+        let own = s.rest(0, sell(100, 1));
+        let ioc = s.place(0, buy(100, 1), Ioc);
+        s.run_for(HOP + 2);
+        s.cut.extend(is_cut.then_some(BASE));
+        let outcome = s.outcome(ioc);
+        s.finish();
+        assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
+        assert!(outcome.is_ok(), "{}", if is_cut { "it was refused" } else { "with no cut" });
     }
 }
