@@ -369,3 +369,5 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 955 [A stop names no offers](955-a-stop-names-no-offers.md)
 - 956 [A late grant is dated at its pick](956-a-late-grant-is-dated-at-its-pick.md)
 - 957 [No book outlives an upgrade](957-no-book-outlives-an-upgrade.md)
+- 961 [One row for every order](961-one-row-for-every-order.md)
+- 962 [The quote mark, and receipts before answers](962-the-quote-mark-and-early-receipts.md)

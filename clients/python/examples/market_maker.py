@@ -113,7 +113,9 @@ async def main(options: argparse.Namespace) -> None:
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     network, key = Network.load(options.genesis), Key.load(options.key)
-    async with Client(network, options.brokers, key, account=options.account) as client:
+    async with Client(
+        network, options.brokers, key, account=options.account, quotes=True
+    ) as client:
         await client.load_markets()
         await Maker(client, options).run(stop)
 

@@ -517,7 +517,10 @@ impl Case<'_> {
                 || sum(self.trades().filter(|trade| demand_of(trade) == leg))
                     == demand.limit.lots.into()
         };
-        require((0..).zip(&demands).all(is_met), Misfit::NotAsSigned)?;
+        // One that has ended an own offer cannot be refused, though its fill then fails (D8, O10).
+        let has_effects = self.told.effects.is_some_and(|effects| !effects.own_offers.is_empty());
+        let has_failed = has_effects && done.reason.is_some() && done.filled == 0;
+        require(has_failed || (0..).zip(&demands).all(is_met), Misfit::NotAsSigned)?;
         let size: u128 = demands.iter().map(|demand| u128::from(demand.limit.lots)).sum();
         let counted = self.told.effects.and_then(|e| e.replaced).map_or(0, |old| old.counted);
         // The old order may have filled more than the whole of a smaller replacement (O3).

@@ -94,6 +94,21 @@ impl Exchange {
         }
     }
 
+    /// A claim that is over or past its deadline when its entry comes shows a cut that this group has not
+    /// noticed. The sender has refused that order by now, so it must end no own offer (D17, O10).
+    pub(crate) fn notice_late_claims(&mut self, sender: GroupId, entries: &[Entry]) {
+        let is_late = |entry: &Entry| {
+            let Entry::Place { claim: Some(sequence), .. } = *entry else { return false };
+            self.cx.engine.wanted_grant(FillId { home: sender, sequence }).is_none_or(|open| {
+                let lasts = self.cx.genesis.timings.fill_deadline_ms;
+                self.cx.clocks.has_reached(sender, open.legs[0].escrowed_at.saturating_add(lasts))
+            })
+        };
+        if entries.iter().any(is_late) {
+            self.keeper.partner(sender).questions.go_down(Reason::GroupUnreachable);
+        }
+    }
+
     /// Grants `picks` to their taker's claim, or else opens a fill for them.
     pub(super) fn fill_picks(&mut self, book: BookId, picks: Picks, out: &mut Output) {
         let made = match self.grant_claim(&picks, out) {

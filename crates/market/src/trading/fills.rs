@@ -14,7 +14,10 @@ impl Exchange {
         }
         let Some(event) = self.take_sweep_event(event, out) else { return };
         match event {
-            Event::Entries { from, entries } => self.take_entries(from, *entries),
+            Event::Entries { from, entries } => {
+                self.notice_late_claims(from, &entries.entries);
+                self.take_entries(from, *entries)
+            }
             Event::Replies { from, replies } => self.take_replies(from, *replies, out),
             Event::GrantWanted { fill, open } => match self.cx.half(open.legs[0].limit.market).0 {
                 Side::Sell => self.expect_claim(fill, open, out),

@@ -347,3 +347,16 @@ fn known_issue_a_bid_that_is_cut_off_from_its_keeper_is_refused_though_it_ended_
         assert!(outcome.is_ok(), "{}", if is_cut { "it was refused" } else { "with no cut" });
     }
 }
+
+#[test]
+fn a_fok_that_ends_an_own_offer_and_loses_its_fill_completes_with_nothing() {
+    let mut s = script(4, 2);
+    let own = s.rest(0, buy(101, 1));
+    s.rest(1, buy(100, 1));
+    s.cut.insert(QUOTE);
+    let fok = s.place(0, sell(100, 1), Fok);
+    assert_eq!(completed(&mut s, fok).reason, Some(Reason::FillAborted));
+    s.finish();
+    let facts = Client::of(&s).answer(fok).facts;
+    assert_eq!((facts.status(), facts.own_offers_ending), ("unfilled", vec![own]));
+}
