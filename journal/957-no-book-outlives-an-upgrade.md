@@ -39,3 +39,9 @@ its first taker, however long after the upgrade.
 - Offers that cross at the upgrade trade at the price of whichever enters first, which is the ask unless both groups fill the book at once.
 - From format 7 to the next, a bid's replacement ranks by its receipt, which comes one exchange after it came to rest.
 - Format 7 does not export the own offers that an undecided sweep has passed. They would stay open, though its answer lists them. Format 8 needs a row for those.
+
+## Old rows in the ledger's tests
+
+A network's name chooses its rules, so the ledger's tests cannot pass from two half books to one. [A patch](trials/upgrade-from-the-old-path.patch) lets them, with `FROM6=1`.
+With it the random upgrades passed 60 seeds each from formats 5 and 6, with the audit. It first found two faults in the audit, which judged old replacements by the new rules,
+and wanted a ruling for the close of an offer that had given way.

@@ -185,7 +185,7 @@ impl Replay {
 
     fn may_end(&self, order: &Order) -> bool {
         !order.rests()
-            || order.gave_way && order.claims.gives_way
+            || order.still_gives_way()
             || self.may_be_dead(order)
             || self.actions.is_taking_back(order.origin.id, &order.owner)
             || self.genesis.market_state(order.parts[0].limit.market) == MarketState::Delisted

@@ -46,7 +46,7 @@ pub(super) struct Order {
     received: u64,
     pub signer: KeyMark,
     /// Whether it was giving way to its owner's order at an upgrade (O6).
-    pub gave_way: bool,
+    gave_way: bool,
     /// The number of the entry that gave it to another group's book; 0 until then.
     pub entry: u64,
     /// Whether an entry has asked its book to end it.
@@ -162,6 +162,11 @@ impl Order {
 
     pub fn rests(&self) -> bool {
         self.open && self.arrival.is_some() && self.parts[0].filled < self.parts[0].limit.lots
+    }
+
+    /// Whether it has given way since before an upgrade, and so may end with no ruling.
+    pub fn still_gives_way(&self) -> bool {
+        self.gave_way && self.claims.gives_way
     }
 
     pub fn may_rest(&self) -> bool {
@@ -551,7 +556,7 @@ impl Replay {
             && match cause {
                 CloseCause::Expired => (self.time + 1..Millis::MAX).contains(&order.expires_at),
                 CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
-                _ => cause == CloseCause::SelfTrade,
+                _ => cause == CloseCause::SelfTrade && !order.still_gives_way(),
             };
         let justified = match cause {
             _ if has_cause || is_on_word => true,

@@ -46,10 +46,10 @@ impl Replay {
         let Vacated { market, earlier, filled, reserved } =
             self.orders.get(&order).map_or(vacated, Vacated::of);
         let counts = signed.stamp.is_some() && !signed.full_size && market == new.limit.market;
-        let counts_picks = !waits || self.genesis.has_one_book();
+        let counts_picks = !waits || self.has_one_book();
         let mut counted =
             if counts { earlier + filled + reserved * Lots::from(counts_picks) } else { 0 };
-        if let Some(offer) = receipt.offer.filter(|_| counts && self.genesis.has_one_book()) {
+        if let Some(offer) = receipt.offer.filter(|_| counts && self.has_one_book()) {
             // D12: its book also counts the picks of a fill that has since failed.
             counted = counted.max(new.limit.lots.saturating_sub(offer.lots));
         }
