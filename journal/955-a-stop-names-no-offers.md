@@ -28,6 +28,10 @@ entered, and joins the stops that are behind it. One that a false keeper places 
 **Each market has its own progress,** so a slow one delays only its own offers. Rescanning all markets after each `Done` was simpler, but a million offers in a
 slow market would have slowed the closing of the others. One pass over an owner's offers serves all the stops that took effect before it began, as it did for sessions.
 
+**A commit still has only so much room for stops that begin (B5).** The first version left that out, since a stop no longer closes anything as it begins. But it still lists the fills
+under way and ends the waiting orders, and piles of cancel-alls took one commit to 8.4 million steps. An owner's further cancel-alls now wait for a later commit, and a switch
+that it sets for now is armed for the next millisecond.
+
 ## What changes
 
 - `Stopped` is written when the stop arrives, since late orders are refused from then. Offers can trade until the book has done it, and the stop's end lists those trades.

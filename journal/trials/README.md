@@ -185,4 +185,6 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 
 `intents.patch` applies to `8d01aaad`. Two members note each vote before it is sent ([747](../747-announcing-each-vote.md)).
 
+`upgrade-from-the-old-path.patch` applies to `d180e8a7`. The ledger's tests then upgrade from two half books to one ([957](../957-no-book-outlives-an-upgrade.md)).
+
 `sparing-a-barred-try`, `copying-a-switch` and `citing-a-mark` are failed fixes from format 6. The entries that link them have their results.

@@ -81,6 +81,8 @@ impl Exchange {
             "stops count the orders that they await"
         );
         self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
+        let deferred = self.purges.deferring().flat_map(|owner| self.purges.deferred(owner));
+        deferred.filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Ending));
         let ends = self.endings.iter().filter_map(|it| it.end.action());
         for id in ends.chain(self.trading.early.ids()).chain(self.trading.errands.actions()) {
             find(&id.id(self.cx.group), Stage::Ending);

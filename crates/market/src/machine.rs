@@ -25,6 +25,7 @@ impl Exchange {
         let due = [
             self.upgrade_timer(),
             self.purges.all().any(|purge| purge.has_work(&self.offers)).then_some(self.cx.now),
+            self.purges.deferring().next().map(|_| self.cx.now),
             self.cx.listings.is_clearing().then_some(self.cx.now),
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),

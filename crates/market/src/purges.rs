@@ -208,6 +208,9 @@ impl Purge {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Purges {
     by_owner: BTreeMap<AccountNo, Vec<Purge>>,
+    /// The cancel-alls for which no commit has yet had room, oldest first. No list is empty (B5).
+    deferred: BTreeMap<AccountNo, Vec<Purge>>,
+    /// Of both.
     count: usize,
     trades: Trades,
     /// The orders that never rest, which have been stopped since the last look at them.
@@ -244,6 +247,30 @@ impl Purges {
 
     pub fn of(&self, owner: AccountNo) -> &[Purge] {
         self.by_owner.get(&owner).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn deferred(&self, owner: AccountNo) -> &[Purge] {
+        self.deferred.get(&owner).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn deferring(&self) -> impl Iterator<Item = AccountNo> {
+        self.deferred.keys().copied()
+    }
+
+    pub fn defer(&mut self, owner: AccountNo, purge: Purge) {
+        self.count += 1;
+        self.deferred.entry(owner).or_default().push(purge);
+    }
+
+    /// The owner's oldest deferred one, if this commit has room for it to begin.
+    pub fn take_deferred(&mut self, owner: AccountNo) -> Option<Purge> {
+        let own = self.deferred.get_mut(&owner).filter(|_| self.beginning.has_room(owner, 0))?;
+        let purge = own.remove(0);
+        if own.is_empty() {
+            self.deferred.remove(&owner);
+        }
+        self.count -= 1;
+        Some(purge)
     }
 
     pub fn get_mut(&mut self, owner: AccountNo, at: usize) -> &mut Purge {
@@ -304,11 +331,11 @@ impl Purges {
 
     /// Whether a stop has ended an order in its book. It may be some commits until that is closed (O11).
     pub fn have_ended(&self, offer: &Offer) -> bool {
-        self.of(offer.owner).iter().any(|purge| {
-            purge.covers_offer(offer)
-                && purge.scope().covers(offer.serial)
-                && !purge.markets.get(&offer.market).is_some_and(Progress::is_in_book)
-        })
+        // A book does an owner's stops in order.
+        let is_done =
+            |purge: &&Purge| !purge.markets.get(&offer.market).is_some_and(Progress::is_in_book);
+        let mut done = self.of(offer.owner).iter().take_while(is_done);
+        done.any(|purge| purge.covers_offer(offer) && purge.scope().covers(offer.serial))
     }
 
     pub fn owners(&self) -> Vec<AccountNo> {

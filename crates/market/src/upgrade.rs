@@ -153,6 +153,7 @@ impl Exchange {
             && self.takers.iter().all(|(_, taker)| taker.fill.is_some())
             && self.claims.holds().values().all(|hold| !hold.owes_grant)
             && self.purges.all().all(|purge| !purge.scanning && purge.markets.is_empty())
+            && self.purges.deferring().next().is_none()
             && self.trading.errands.is_empty()
             && self.trading.arrivals.iter().all(|(_, arrival)| arrival.is_ruled)
             && self.sweeps.batches.next_lapse().is_none()

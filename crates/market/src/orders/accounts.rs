@@ -140,6 +140,8 @@ impl Exchange {
             date.saturating_add(after).max(before).max(self.cx.now)
         });
         let due = due.map(|due| due.min(by_date));
+        let soonest = self.cx.now + Millis::from(self.must_defer_stop(account));
+        let due = due.map(|due| due.max(soonest));
         due.map_or(Ok(()), |_| self.room_for_firing(account))?;
         // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
         let (guard, latest) = due.and_then(|due| self.hold_on_switch(account, due)).unzip();

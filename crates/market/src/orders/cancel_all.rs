@@ -43,7 +43,13 @@ impl Exchange {
                 self.endings.begin(account, End::CancelAll(purge.into()), guard, out);
                 self.actions.go_on(&party.order, Stage::Ending);
             }
-            None => self.cancel_all_now(party, purge, out),
+            None => match account.filter(|account| self.must_defer_stop(*account)) {
+                Some(account) => {
+                    self.purges.defer(account, purge);
+                    self.actions.go_on(&party.order, Stage::Ending);
+                }
+                None => self.cancel_all_now(party, purge, out),
+            },
         }
         Ok(())
     }

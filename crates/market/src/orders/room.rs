@@ -45,7 +45,9 @@ impl Exchange {
     /// Whether `owner` has all the stops under way that it may have (B4).
     pub(super) fn has_share_of_stops(&self, owner: AccountNo) -> bool {
         let shares = &self.endings.shares;
-        let own = self.purges.of(owner).len() + shares.of(Alike::Stops(owner));
+        let own = self.purges.of(owner).len()
+            + self.purges.deferred(owner).len()
+            + shares.of(Alike::Stops(owner));
         STOPS.is_used(own, self.purges.len() + shares.stops())
     }
 
@@ -61,8 +63,8 @@ impl Exchange {
         };
         let room =
             LEAST_STOPS.saturating_sub(self.endings.shares.of(Alike::CancelAlls(owner, market)));
-        let alike =
-            self.purges.of(owner).iter().filter(|it| it.id.is_some() && it.market == market);
+        let own = self.purges.of(owner).iter().chain(self.purges.deferred(owner));
+        let alike = own.filter(|it| it.id.is_some() && it.market == market);
         market.is_none_or(|it| self.cx.serves(it)) && alike.take(room).count() < room
     }
 

@@ -61,6 +61,8 @@ impl Exchange {
             self.end_taking(slot, Some(reason), out);
         } else if !has_rested && !is_own_doing && self.is_refusable(slot) {
             self.refuse_order(slot, reason, out);
+        } else if reason == Reason::Expired && self.offers[slot].expires_at <= self.cx.now {
+            // This group ends it too, at a pace that stalls no commit (O11).
         } else if let Some(cause) = cause {
             if is_own_doing {
                 self.feeds.note_displaced(self.offers[slot].key);

@@ -23,6 +23,12 @@ const LEAST_LOOKS: usize = 4;
 type Stock = (AccountNo, MarketId);
 
 impl Exchange {
+    /// Whether a stop of `owner` must wait for a later commit to begin. Its first never does (B5).
+    pub(crate) fn must_defer_stop(&self, owner: AccountNo) -> bool {
+        self.cx.genesis.has_one_book()
+            && !(self.purges.beginning.has_room(owner, 0) && self.purges.deferred(owner).is_empty())
+    }
+
     /// Gives a stop to each book in which its owner has orders.
     pub(crate) fn enter_stop(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
         // They share its serial with the orders behind it in its request, so no book can tell them apart.
@@ -61,6 +67,12 @@ impl Exchange {
 
     /// Shares what is left of the commit's allowance among the owners, and then among their markets.
     pub(crate) fn continue_stops(&mut self, out: &mut Output) {
+        for owner in Vec::from_iter(self.purges.deferring()) {
+            while let Some(purge) = self.purges.take_deferred(owner) {
+                self.finish_cancel_all(owner, purge, out);
+            }
+        }
+        self.follow_through(out);
         let (owners, left_out) = self.purges.take_turns(&self.offers);
         let busy = Vec::from_iter(owners.iter().map(|owner| self.purges.busy_markets(*owner)));
         let sharers = busy.iter().filter(|markets| !markets.is_empty()).count();

@@ -56,7 +56,13 @@ impl Exchange {
     /// Whether offers that `owner` took back at `height` or before have yet to close (J7).
     fn is_ending_offers(&self, owner: &Account, height: Height) -> bool {
         self.accounts.find(owner).is_some_and(|owner| {
-            self.endings.has_any(owner, height) || self.trading.errands.has_any(owner, height)
+            self.endings.has_any(owner, height)
+                || self.trading.errands.has_any(owner, height)
+                || self
+                    .purges
+                    .deferred(owner)
+                    .first()
+                    .is_some_and(|stop| stop.began.height() <= height)
         })
     }
 
