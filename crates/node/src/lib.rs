@@ -64,7 +64,7 @@ pub struct Args {
     pub die_with_parent: bool,
     /// Upgrade to this program as soon as the group will; a later format's node passes it
     #[arg(long, value_name = "FILE", hide = true)]
-    pub upgrade_to: Vec<PathBuf>,
+    pub upgrade_to: Option<PathBuf>,
     /// Only find out whether the group has upgraded; an earlier format's node runs this
     #[arg(long, hide = true)]
     pub ask_mates: bool,
@@ -121,7 +121,7 @@ impl Node {
         let stop = process::Stop::catch()?;
         process::outlive_stray_signals()?;
         memory::allow_huge_pages(false);
-        let mut config = Config::load_for(&args.config, !args.upgrade_to.is_empty())?;
+        let mut config = Config::load_for(&args.config, args.upgrade_to.is_some())?;
         memory::allow_huge_pages(config.tuning.memory.huge_pages);
         settings::check(&config)
             .with_context(|| format!("config file {}", args.config.display()))?;

@@ -9,7 +9,7 @@
 //! | `time` | When to switch, in milliseconds since 1970. It is empty once that is withdrawn. |
 //! | `checkpoints/` | This member's rows, as a checkpoint with no manifest, until format N takes them. |
 //! | `signed` | The group's signed export. From then on the directory is format N's. |
-//! | `whole` | Nothing. It says that release 0.6.0, whose rows lack the panel, did not write `signed`. |
+//! | `whole` | Nothing. `harbourline-format-6` adds it to `signed`, and release 0.6.0 does not. |
 //! | `before/` | The last format's log and checkpoints, until format N has a checkpoint of its own. |
 
 use crate::checkpoint::{self, Checkpoints};
@@ -135,7 +135,8 @@ impl Upgrade {
     /// Whether the directory belongs to the next program. What release 0.6.0 has signed over is
     /// exported again, from the log that it has left.
     pub fn is_signed(&self) -> bool {
-        let may_lack_panel = self.format > Rules(6) && self.data.join("format-6").exists();
+        let may_lack_panel =
+            self.format > Rules(6) && crate::format_of(&self.data) == Some(Rules(6));
         self.directory.join(SIGNED).exists()
             && (!may_lack_panel || self.directory.join(WHOLE).exists())
     }
@@ -143,8 +144,7 @@ impl Upgrade {
     /// `export` is empty if the member has only its mates' word that they have upgraded.
     pub fn sign_over(&self, export: &[u8]) -> Result<()> {
         files::make_directory(&self.directory)?;
-        files::replace(&self.directory.join(SIGNED), [Ok(export)])?;
-        files::replace(&self.directory.join(WHOLE), [Ok("")])
+        files::replace(&self.directory.join(SIGNED), [Ok(export)])
     }
 
     pub(crate) fn signed_export(&self) -> Result<Option<Bytes>> {

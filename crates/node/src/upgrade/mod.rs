@@ -46,7 +46,7 @@ impl Onward {
     pub fn start(args: &Args, config: &Config, stop: Stop) -> Result<Onward> {
         let mut args = args.clone();
         let (caller, files) =
-            (args.upgrade_to.pop(), Upgrade::after(&config.data_dir, Rules::NEWEST));
+            (args.upgrade_to.take(), Upgrade::after(&config.data_dir, Rules::NEWEST));
         let onward = Onward { files, args, caller, stop, older: Arc::default() };
         let found = format_of(&config.data_dir);
         let is_newer = found.is_some_and(|found| found > Rules::NEWEST);
@@ -61,9 +61,7 @@ impl Onward {
     }
 
     fn all_args(&self) -> Args {
-        let mut args = self.args.clone();
-        args.upgrade_to.extend(self.caller.clone());
-        args
+        Args { upgrade_to: self.caller.clone(), ..self.args.clone() }
     }
 
     /// The format that the directory is to go on in.
@@ -224,7 +222,7 @@ fn format_to_run(config: &Config) -> Result<Rules> {
     Ok(own)
 }
 
-/// Has the program of the format `found` export the directory for this one, in one hop.
+/// Has the program of the format `found` export the directory in one hop, for this one or its caller.
 fn run_older(mut args: Args, config: &Config, found: Rules) -> Result<Infallible> {
     let data = &config.data_dir;
     let older = exporter_of(found).with_context(|| {
@@ -239,7 +237,7 @@ fn run_older(mut args: Args, config: &Config, found: Rules) -> Result<Infallible
         args.allow_faults,
     )?;
     Upgrade::to_this(data).name()?;
-    args.upgrade_to.push(own_file()?);
+    args.upgrade_to.get_or_insert(own_file()?);
     run(&older, &args)
 }
 

@@ -61,7 +61,7 @@ pub fn run(program: &Path, args: &Args) -> Result<Infallible> {
     for fault in &args.fault {
         command.arg("--fault").arg(serde_json::to_string(fault)?);
     }
-    for later in &args.upgrade_to {
+    if let Some(later) = &args.upgrade_to {
         command.arg("--upgrade-to").arg(later);
     }
     tracing::info!(program = %program.display(), "handing over to another program");

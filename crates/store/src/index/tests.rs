@@ -174,6 +174,19 @@ fn runs_are_merged_as_they_come_and_all_is_still_found() {
     assert!(finds_all(&mut index, 700));
 }
 
+/// Runs the test above on such a one.
+#[test]
+fn runs_are_merged_on_a_file_system_that_reports_no_size() {
+    let folder = tempfile::tempdir().unwrap();
+    let script =
+        r#"mount -t tmpfs -o size=0 none "$TMPDIR" && exec "$0" runs_are_merged_as_they_come"#;
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+    command.arg(std::env::current_exe().unwrap()).env("TMPDIR", folder.path());
+    let said = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert!(said.contains("1 passed"), "{said}");
+}
+
 #[test]
 fn a_cut_before_or_after_a_merged_run_gets_its_name_leaves_nothing_over() {
     let (data, saved) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());

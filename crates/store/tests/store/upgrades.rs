@@ -22,8 +22,32 @@ fn exported() -> TempDir {
     disk.store.submit(DiskOp::SaveExport(vec![item(7, 50)]));
     disk.store.close();
     shell(data.path(), &format!("mv upgrade/{NEXT} upgrade/{}", Rules::NEWEST));
+    shell(data.path(), &format!("touch upgrade/{}/whole", Rules::NEWEST));
     label(data.path(), PREVIOUS);
     data
+}
+
+#[test]
+fn what_release_6_has_signed_over_is_not_taken() {
+    let data = exported();
+    label(data.path(), Rules(6));
+    Upgrade::to_this(data.path()).sign_over(b"export").unwrap();
+    shell(data.path(), "rm upgrade/*/whole");
+    assert!(try_open(data.path(), 0).err().unwrap().to_string().contains("has yet to upgrade"));
+}
+
+#[test]
+fn an_export_is_for_the_latest_format_that_is_named_unless_one_is_signed() {
+    let data = tempdir().unwrap();
+    let (to, chosen) = (
+        |format| Upgrade::to(data.path(), Rules(format)),
+        || Upgrade::after(data.path(), Rules(4)),
+    );
+    assert_eq!(chosen().format(), Rules(5));
+    [3, 7, 6].into_iter().for_each(|format| to(format).name().unwrap());
+    assert_eq!(chosen().format(), Rules(7));
+    to(6).sign_over(b"export").unwrap();
+    assert_eq!(chosen().format(), Rules(6));
 }
 
 #[test]
