@@ -1,5 +1,7 @@
 # Fills that cross an upgrade
 
+This now holds only for fills of formats 4 and 5. [Later ones go on with their panel](901-a-panel-that-outlasts-formats.md).
+
 No group may hold up another, so a group must be able to switch with a fill undecided. Its partner may be cut off, or upgrade a day later.
 
 | Option | Why not |

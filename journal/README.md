@@ -361,6 +361,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 830 [A FIX change that leaves nothing on the book](830-a-change-that-leaves-nothing.md)
 - 860 [Fewer repeats on starved hosts](860-fewer-repeats-on-starved-hosts.md)
 - 870 [A fourth reading of verdicts and changed checks](870-a-fourth-reading.md)
+- 900 [One hop from any release](900-one-hop.md)
+- 901 [A panel that outlasts formats](901-a-panel-that-outlasts-formats.md)
 - 910 [Client ids that look alike](910-ids-that-look-alike.md)
 - 930 [The standard load](930-the-standard-load.md)
 - [The baseline for format 7](baseline-7.md)

@@ -1,6 +1,6 @@
 # A network that was half upgraded had no panel
 
-**Fixed for the upgraded groups. Open for those that still run format 5.**
+**Fixed in format 7,** by [exporting the panel's cases](../901-a-panel-that-outlasts-formats.md). What follows is of the upgrade from format 5 to 6. A network of format 5 now upgrades with a stop.
 
 **Found by** an independent test of the operator's tools.
 
@@ -18,7 +18,7 @@
 | The same, and an upgraded group abstains on each fill that opened before its home knew of that upgrade. | It is safe, and refuses nothing. But a fill that is in doubt while the rest upgrade loses its panel for good, and so do those from the seconds in which all switch together. |
 | A quorum of the upgraded groups alone. | Two participants may count different groups as upgraded, and their quorums need not meet. |
 
-**What is open.** The released program goes on trading when too few groups are left for its panel. An upgraded group cannot stand in. Its rows are the same whether or not it once accepted the absent partner's mark, and a mark to abort does not say when its fill opened.
+**What stayed open then.** The released program goes on trading when too few groups are left for its panel. An upgraded group cannot stand in. Its rows are the same whether or not it once accepted the absent partner's mark, and a mark to abort does not say when its fill opened.
 That is the argument for [a fill that crosses an upgrade](upgrade-keeps-locks-until-the-partner-follows.md).
 
-**Tests.** `market` `upgraded_groups_trade_only_once_they_have_a_panel`, and on real peers `groups_that_upgrade_early_end_their_fills_and_serve_their_traders`. `known_issue_the_last_groups_of_the_old_format_have_no_panel` is expected to fail.
+**Tests.** In the ledger, `two_upgraded_groups_trade_at_once_and_the_others_are_their_panel`, `groups_that_come_from_format_5_trade_only_once_they_have_a_panel`, and `the_last_groups_of_the_old_format_keep_their_panel`, which was an expected failure. On real peers, `the_groups_that_have_upgraded_are_the_panel_of_those_that_have_not`, which timed out before the fix.

@@ -6,11 +6,13 @@
 
 **Cause.** A founder that has approved a symbol can never approve it under another number. It still counted there as one that might, so neither number looked split.
 
-**Fix.** A newcomer is hopeless once more founders than a quorum can spare back its symbol or key under a lower number. The higher number is then given up, and its backers can approve the lower. Founders say their approvals again after an upgrade, since rows hold only digests.
+**Fix.** A newcomer is hopeless once more founders than a quorum can spare back its symbol or key under a lower number. The higher number is then given up, and its backers can approve the lower. Rows hold the proposals.
 Having each founder abstain at once would let one over-faulted founder use up all the numbers.
 
 **Left.** A split among three numbers or more may have no such majority. The operators then approve any other asset under the numbers to drop.
 
 **Test.** `founders_that_split_between_two_numbers_for_one_symbol_give_the_higher_up` and `one_founder_that_proposes_a_pending_symbol_again_uses_up_no_number`.
 
-**Also open.** An independent test made the split in format 5, and upgraded the groups one by one. It then stays. By reading, a founder says its approval again only once, and one that is still on format 5 keeps only the digest. That has no test, and no fix has been tried.
+**A split from format 5.** An independent test made it there, and upgraded the groups to format 6 one by one. It stayed. A founder said its approval again only once, at its own upgrade, and one that was still on format 5 kept only the digest and passed over a giving up.
+Now each says both again at every founder's notice (V4). `such_a_split_from_format_5_ends_though_the_founders_upgrade_in_turn` failed before that.
+On real peers the same order passed even without the fix, when they went on to format 7. So `founders_that_split_between_two_numbers_in_format_5_agree_once_they_have_upgraded_in_turn` only guards the way.

@@ -1,6 +1,6 @@
 # A fill that crossed an upgrade kept its locks until its partner had upgraded
 
-**Two cases are still open.**
+**Fixed for fills of format 6 and later,** which [go on with their panel](../901-a-panel-that-outlasts-formats.md). Two cases are open for those of formats 4 and 5, whose networks now upgrade with a stop.
 
 **Found by** reading the upgrade's limits, and then shown on real peers by an independent test.
 
@@ -22,5 +22,5 @@ The model found two faults in the first form of this. A party urged an abort whi
 **Tests.** In the ledger, `a_fill_ends_though_only_one_of_its_two_groups_has_upgraded`, `a_home_that_has_upgraded_settles_what_the_panel_of_the_old_format_committed` and `groups_of_different_formats_refuse_each_others_fills_and_lock_nothing`.
 `a_sweep_that_crosses_an_upgrade_ends_while_the_old_format_has_a_quorum` first failed, since a refusal did not count for its group's pairs.
 The model's `upgrade` checks, and on real peers `groups_that_upgrade_early_end_their_fills_and_serve_their_traders`.
-`known_issue_a_fill_that_crosses_an_upgrade_cannot_be_ended_by_the_panel` and `known_issue_a_sweep_that_crosses_an_upgrade_can_wait_while_two_of_its_groups_have_no_panel` are expected to fail.
+`the_panel_ends_a_fill_that_crosses_an_upgrade` and `a_sweep_that_crosses_an_upgrade_ends_while_half_of_the_groups_have_upgraded` were expected failures until format 7. `known_issue_the_panel_cannot_end_a_fill_from_format_5` is one.
 `a_sweep_that_crosses_an_upgrade_ends_without_waiting_for_its_last_group` was one, and now passes.

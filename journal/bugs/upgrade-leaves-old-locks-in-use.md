@@ -1,5 +1,7 @@
 # Brokers and clients sealed to locks that an upgrade had ended
 
+**Fixed in format 7,** whose [rows hold the locks](../901-a-panel-that-outlasts-formats.md). A client of format 6 read new ones by itself, but a broker of format 6 would have sealed to the old ones for good. `a_broker_of_the_last_format_has_the_locks_that_an_upgraded_group_opens` failed before that. What follows is of the upgrade from format 5 to 6.
+
 **Found by** the tests of stored networks, once formats 5 and 6 shared a wire.
 
 **How it showed.** After the upgrade, a sealed order "was not admitted in time".
@@ -10,9 +12,8 @@
 
 Dealing the same locks again was weighed. Each comes from the key of whichever holder spoke first, which the rows do not say, and that member may be down.
 
-**What stays.** Brokers and clients of format 5 keep their locks until they restart, and those brokers hand them to those clients. What they seal for an upgraded group never runs, and its trader is told so.
+**What stayed then.** Brokers and clients of format 5 keep their locks until they restart, and those brokers hand them to those clients. What they seal for an upgraded group never runs, and its trader is told so.
 No fix for that was built. Those programs drop their locks only at a handover, and could not check the new ones' signatures. To keep the old locks, the new format would have to read them from a log or checkpoint of format 5, whose export leaves them out.
-`known_issue_what_format_5_seals_for_an_upgraded_group_may_never_run` is expected to fail.
 
 **Cost.** At most one read a second for each group, while a client's seals are slow.
 

@@ -8,8 +8,8 @@
 
 **Cause.** It checked that it had no commit only before it asked.
 
-**Fix.** It checks again just before it stops.
+**First fix.** It checked again just before it stopped. A first commit between that check and the stop still did the same, and such a member had to be wiped.
 
-**Left.** A first commit in the moment between that check and the stop would still do this. Such a member must be wiped.
+**Fix.** It decides once its store has closed, by the height that it had then. If that is not 0, it starts again as it is. The second check has gone.
 
-**Test.** None in the repository. The case that found it was run again on real peers.
+**Test.** `a_peer_that_commits_as_it_stops_for_an_older_group_keeps_its_directory`. The race itself has no test on real peers.
