@@ -9,10 +9,12 @@ use harbourline_types::{GroupId, PeerId, Rules, SignedLocks};
 impl Peer {
     pub(crate) fn seek_locks(&mut self) {
         let replica = &self.member.replica;
-        if self.broker.seals.wants(self.cx.group(), Rules::NEWEST) && !replica.is_executing() {
-            let own = replica.machine().sealing().locks(replica.committee());
+        if self.broker.seals.earlier.is_none() && !replica.is_executing() {
             self.broker.seals.earlier =
                 replica.machine().sealing().earlier_locks(replica.committee());
+        }
+        if self.broker.seals.wants(self.cx.group(), Rules::NEWEST) && !replica.is_executing() {
+            let own = replica.machine().sealing().locks(replica.committee());
             own.into_iter().for_each(|signed| self.locks_arrived(self.cx.id, signed));
         }
         self.broker.seals.ask(&mut self.cx);
@@ -21,11 +23,7 @@ impl Peer {
     pub(crate) fn tell_locks(&mut self, to: PeerId, group: GroupId) {
         let (ours, seat) = (self.cx.group(), self.cx.id.seat());
         let is_detour = group != ours && usual_seat(ours, group) != seat;
-        let earlier = self.broker.seals.earlier.iter().filter(|_| group == ours);
-        let earlier = earlier.filter(|_| !self.cx.is_mate(to));
-        for signed in Vec::from_iter(self.broker.seals.locks(group).into_iter().chain(earlier)) {
-            self.cx.send(to, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
-        }
+        self.send_locks(to, group);
         if self.cx.is_mate(to) && is_detour && self.broker.seals.wants(group, Rules::NEWEST) {
             // This peer's usual route may be the one that withholds them.
             let counterpart = PeerId::new(group, seat);
@@ -37,8 +35,15 @@ impl Peer {
     pub(crate) fn share_locks(&mut self, peer: PeerId) {
         let (ours, genesis) = (self.cx.group(), self.cx.genesis.clone());
         let groups = genesis.groups().filter(|group| [*group, peer.group()].contains(&ours));
-        for signed in groups.filter_map(|group| self.broker.seals.locks(group)) {
-            self.cx.send(peer, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
+        groups.for_each(|group| self.send_locks(peer, group));
+    }
+
+    /// Another group's peer may run the format before, and so can check only those from before the upgrade.
+    fn send_locks(&mut self, to: PeerId, group: GroupId) {
+        let is_ours_abroad = group == self.cx.group() && !self.cx.is_mate(to);
+        let earlier = self.broker.seals.earlier.iter().filter(|_| is_ours_abroad);
+        for signed in self.broker.seals.locks(group).into_iter().chain(earlier) {
+            self.cx.send(to, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
         }
     }
 

@@ -90,7 +90,7 @@ impl Dealing {
     }
 
     pub fn signed_earlier(&self, committee: &Committee) -> Option<SignedLocks> {
-        Some(SignedLocks { locks: self.locks(committee)?, signatures: self.earlier? })
+        Some(SignedLocks { signatures: self.earlier?, locks: self.locks(committee)? })
     }
 
     pub fn signed(&self, committee: &Committee) -> Option<SignedLocks> {

@@ -110,12 +110,15 @@ fn a_broker_of_the_last_format_has_the_locks_that_an_upgraded_group_opens() {
     };
     let before = all_locks(&rig, "WITNESS-0");
     // A group may by chance deal the same locks again, but none that an absent member had proposed.
-    for asset in ["BTC", "EUR", "GOLD"] {
-        rig.kill(&members(asset)[..1]);
-        rig.stage(&members(asset)[1..], 0);
-        await_work(&rig, &members(asset)[1]);
+    // Each absent one is the witness's usual way to its group.
+    for (asset, usual) in [("BTC", 0), ("EUR", 5), ("GOLD", 10)] {
+        let is_usual = |name: &String| rig.status(name).unwrap()["peer"] == usual;
+        let (absent, present): (Vec<_>, Vec<_>) = members(asset).into_iter().partition(is_usual);
+        rig.kill(&absent);
+        rig.stage(&present, 0);
+        await_work(&rig, &present[0]);
+        assert_eq!(all_locks(&rig, &present[0]), before);
     }
-    assert_eq!(all_locks(&rig, "BTC-1"), before);
     rig.kill(&members("WITNESS"));
     members("WITNESS").iter().for_each(|name| rig.start_old(name));
     assert_eq!(all_locks(&rig, "WITNESS-0"), before);
