@@ -35,7 +35,9 @@ Markets between formats stay down. That lets a format change how orders are matc
 The patched program adds an empty file, `whole`, and format 7 takes a disk of format 6 only with that. It first went by the file `format-6`, which a restored disk may lack. It goes by the label now.
 A member on the release that has ended is told to hand over at once, since mates that have gone on would never sign its short export.
 
-That costs a second replay and export. It also needs `harbourline-format-6` beside the staged copy, and the release's `member upgrade` copies one file.
+That costs a second replay and export. One run of `scripts/time-upgrade` from release 0.6.0, with 100,000 offers in 4 groups, stopped trading for 4.7 s, and the first export was signed by 2.5 s. It had a `dev` build of format 7 and four busy cores, and was not run at full size.
+
+It also needs `harbourline-format-6` beside the staged copy, and the release's `member upgrade` copies one file.
 A group that found that out at the switch would be down, cancels and all. So `--version` ends in a form that the release cannot read, and it refuses to stage. Its message, "not a Harbourline program", misleads, and the changelog says so.
 Finding the second program on the `PATH` was weighed, but a service's differs from its operator's.
 
@@ -43,7 +45,7 @@ Fills of formats 4 and 5 still end by the old way (V7). A fill is of one kind in
 
 ## Seals
 
-The keys are exported, and members sign them again under the new rules, since that is how a client learns a group's format. A member also keeps the old signatures, for a broker of format 6 that restarts.
+The keys are exported, and members sign them again under the new rules, since that is how a client learns a group's format. A member also keeps the old signatures, for a broker of format 6 that restarts. At first it gave them only when asked, and lacked them if it had its own locks from a mate. The test then failed once in three runs, and now kills that broker's usual way on purpose.
 Signing under the old rules for good would have served such a broker after a handover too. But a liar could then show any client that a group had yet to upgrade.
 
 ## The model
@@ -59,7 +61,7 @@ A new move exports a group's rows, imports them and hails. Judges make it too. U
 | The sound judge, beside a lying one | 163,759 |
 | A home and its judge, with a lying maker | 183,592 |
 | The home, or a maker, among three | 384,537 and 384,575 |
-LARGE
+| Two groups and their judge (runs only when asked for) | 2.6 million |
 
 With the cases left out of the import, five of the eight find a split leg.
 
