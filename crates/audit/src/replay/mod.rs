@@ -171,6 +171,10 @@ impl Replay {
             Record::SwitchDone { owner, stopped, .. } => self.switch_done(owner, stopped),
             // A replacement that is not placed has an empty receipt (O10).
             Record::Escrowed(receipt) if receipt.amount == 0 => self.escrowed(&receipt),
+            // One that was entered before a halt rests all the same (D17).
+            Record::Escrowed(receipt) if self.is_entered_by_right(&receipt.id) => {
+                self.escrowed(&receipt)
+            }
             Record::Escrowed(receipt) => {
                 self.escrowed(&receipt).and_then(|()| self.check_markets_open(receipt.id))
             }

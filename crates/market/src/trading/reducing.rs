@@ -42,7 +42,8 @@ impl Exchange {
     ) {
         let open = |ledger: &Exchange| {
             let offer = &ledger.offers[ledger.offers.slot_of(order)?];
-            offer.is_closable().then_some(offer.market)
+            // A row whose last lot has just settled is still there until it is next reviewed.
+            (offer.is_closable() && offer.remaining() > 0).then_some(offer.market)
         };
         let Some(market) = open(self) else {
             return self.refuse(party, Reason::NothingToReplace, out);

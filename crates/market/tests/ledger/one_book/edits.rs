@@ -1,7 +1,7 @@
 //! Replacements and reductions, on both sides (D11, D12, D18; O3, O10, O17).
 
 use super::keeping::{delaying, on_side};
-use crate::endings::{DELAY, replacing};
+use crate::endings::{DELAY, hold_in_vain, replacing};
 use crate::script::*;
 use harbourline_types::*;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -252,6 +252,61 @@ fn a_reduction_behind_an_order_that_takes_shrinks_only_what_is_left() {
             s.finish();
         }
     }
+}
+
+#[test]
+fn a_reduction_that_is_done_as_its_order_fills_is_not_told_that_the_order_rests() {
+    for (side, lead) in SIDES.into_iter().flat_map(|side| (0..12).map(move |lead| (side, lead))) {
+        let mut s = delaying((2, 2), FENCED);
+        s.rest(1, quote(side.opposite(), 0, 2));
+        let order = s.place(0, quote(side, 0, 2), Gtc);
+        s.run_for(lead);
+        let cut = s.act(0, order.group, Action::Reduce { order, market: MarketId(0), lots: 2 });
+        let answer = s.answer(cut);
+        assert!(!matches!(answer, Record::Reduced(it) if it.filled >= it.size), "{side:?}, {lead}");
+        s.finish();
+    }
+}
+
+#[test]
+fn an_edit_counts_a_fill_in_doubt_and_does_not_grow_if_that_fails() {
+    for is_stopped in [false, true] {
+        let mut s = delaying((2, 2), FENCED);
+        let old = s.rest(0, sell(100, 10));
+        take(&mut s, Side::Sell, 4);
+        s.run_for(7);
+        s.cut.insert(QUOTE);
+        let new = edit(&mut s, old, (sell(101, 10), Gtc), None);
+        s.run_for(100);
+        is_stopped.then(|| s.act(0, BASE, Action::CancelAll { market: None }));
+        assert_eq!(told(&mut s, new), (0, 6, None));
+        s.run_for(3_000);
+        s.finish();
+        assert_eq!(s.holds(0, BASE).1, if is_stopped { 0 } else { 60 });
+    }
+}
+
+#[test]
+fn an_edit_that_was_entered_before_a_halt_rests() {
+    for side in SIDES {
+        let mut s = delaying((2, 2), DELAY);
+        let old = s.rest(0, quote(side, 0, 10));
+        let new = edit(&mut s, old, (quote(side, 1, 10), Gtc), None);
+        s.run_for(10);
+        s.decide(&[BASE], MarketId(0), MarketChange::Halt);
+        assert_eq!(told(&mut s, new), (0, 10, None));
+        s.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the sweep has shrunk it")]
+fn known_issue_a_failing_sweep_takes_nothing_off_an_edit_of_the_offer_that_it_holds() {
+    let mut s = delaying((3, 2), FENCED);
+    let old = s.rest(0, sell(100, 10));
+    hold_in_vain(&mut s, old, 4);
+    let new = edit(&mut s, old, (sell(101, 10), Gtc), None);
+    assert_eq!(told(&mut s, new).1, 10, "the sweep has shrunk it");
 }
 
 #[test]
