@@ -367,6 +367,10 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 930 [The standard load](930-the-standard-load.md)
 - [The baseline for format 7](baseline-7.md)
 - 975 [The one book's first runs on real peers](975-the-one-books-first-runs.md)
+- 947 [What a keeper holds, and in what order it calls its books](947-what-a-keeper-holds.md)
+- 948 [The fence, tried against a buyer](948-the-fence-and-a-buyer.md)
+- 949 [One escrow for an offer and its replacement](949-one-escrow-for-two-orders.md)
+- 950 [Letting an edit that takes skip the fence](950-edits-that-skip-the-fence.md)
 - 954 [What a sender checks, and when it stops waiting](954-what-a-sender-checks.md)
 - 955 [A stop names no offers](955-a-stop-names-no-offers.md)
 - 956 [A late grant is dated at its pick](956-a-late-grant-is-dated-at-its-pick.md)

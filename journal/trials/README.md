@@ -190,3 +190,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `sparing-a-barred-try`, `copying-a-switch` and `citing-a-mark` are failed fixes from format 6. The entries that link them have their results.
 
 `old-payers.patch` applies to `05e49989`. It names the payers of withdrawals that format 4 pooled, and is untried ([the bug](../bugs/old-history-keeps-its-faults.md)).
+
+`edits-skip-the-fence.patch` lets a keeper's edit that takes run with no fence. It gains nothing at the p99, and any maker can use it to cancel first ([950](../950-edits-that-skip-the-fence.md)).
