@@ -959,11 +959,13 @@ components:
     Side: {type: string, enum: [buy, sell]}
     Evidence: {type: array, items: {$ref: "#/components/schemas/Base64"}, description: "Encoded Extracts, in no order. One commit may appear in several. If a referenced record cannot be had in 2 s, as when its group is cut off, or is a fill of a `paged` result, the answer lists its place in `missing`."}
     InDoubt: {type: array, items: {type: string}, description: "Ids of undecided fills that the reading leaves out, though the group has waited for them. Nearly always empty, and always in a page that starts at a cursor."}
+    Citation: {type: string, pattern: "^[0-9]+-[0-9a-f]{8}$", description: "The read's height and its header's mark, for a request that you build yourself."}
     Certified:
       type: object
       required: [at, time, evidence]
       properties:
         at: {$ref: "#/components/schemas/Place", description: The Reading record.}
+        cite: {$ref: "#/components/schemas/Citation"}
         in_doubt: {$ref: "#/components/schemas/InDoubt"}
         time: {$ref: "#/components/schemas/Time"}
         evidence: {$ref: "#/components/schemas/Evidence"}
@@ -1202,6 +1204,7 @@ components:
         escrowed: {$ref: "#/components/schemas/Decimal"}
         sequence: {type: integer, description: How many changes the account has had in this asset.}
         in_doubt: {$ref: "#/components/schemas/InDoubt"}
+        cite: {$ref: "#/components/schemas/Citation"}
         at: {$ref: "#/components/schemas/Place"}
         time: {$ref: "#/components/schemas/Time"}
     Change:

@@ -1,22 +1,15 @@
-# An order that cites a future height outlives a stop
+# An order that cited a future height outlived a stop
 
-**Open.**
+**Fixed** for orders and transfers.
 
 **Found by** reading [entry 230](../230-citations-in-place-of-clocks.md).
 
-**How it shows.** A signer cites a height that its group has yet to reach. The request is held until then, and runs though its owner has cancelled all meanwhile. The libraries cite only certified heights.
+**How it showed.** A signer cited a height that its group had yet to reach. The request was held until then, and ran though its owner had cancelled all meanwhile. The libraries cite only certified heights.
 
-**Why the present request has no fix.** Every field of it can be known in advance. So that request has the same bytes as one that was signed after the stop, which must run (O8).
+**Cause.** Every field of a request could be known in advance. So that request had the same bytes as one that was signed after the stop, which must run (O8).
 
-**Tried.** [A ledger](../trials/citing-a-mark.patch) kept an unguessable mark for each recent commit, in place of its hash. To spare released clients, only an order that needed its citation to pass a stop had to show that mark.
+**Fix.** A citation has a mark of its header. [Entry 911](../911-a-citation-has-a-mark.md) has the options.
 
-| Order | Result |
-|---|---|
-| Invents a height 10 commits ahead | Stopped, as wanted |
-| Signed after the stop, with the mark | Runs, as wanted |
-| Signed after the stop as every released client does, with none | Stopped, which breaks O8 for four minutes after each stop |
-| Invents a height and an admit-by time 400 s ahead | Runs, since the stop is forgotten by then |
+**Open** for a grant or a disarming that is held until its invented height is four minutes old, and for an arming. A cold key needs such old citations, and a ledger that kept every mark for good would grow by 70 MB a day at 200 commits a second. An arming needs no mark, so that an older watchdog goes on working. Only the account's own key, or for the switch one that it has granted, can sign these.
 
-So only a mark in every order would end it, and no program of format 5 could then trade. That has not been built. Those programs cite only certified heights, so their users would gain nothing by the break.
-
-**Test.** Expected to fail: `known_issue_an_order_that_cites_a_future_height_outlives_a_stop`.
+**Test.** `market` `clocks::nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made`, which fails without the fix.

@@ -64,6 +64,8 @@ struct Connection {
 pub struct Read {
     pub reading: Reading,
     pub at: RecordRef,
+    /// What a request says to show that it was signed after this read (O8).
+    pub citation: harbourline_types::Citation,
     pub proven: Arc<Proven>,
 }
 
@@ -140,12 +142,17 @@ impl Read {
     }
 
     /// Finds the record in an extract that may hold other callers' readings too.
-    pub fn find(reply: Reply, is_ours: impl Fn(&ActionId, &Query) -> bool) -> Result<Read> {
+    pub fn find(
+        genesis: &Genesis,
+        reply: Reply,
+        is_ours: impl Fn(&ActionId, &Query) -> bool,
+    ) -> Result<Read> {
         let Reply::Reading(reading, proven) = reply else { return Err(Error::senseless()) };
         let found = proven.records().iter().find(|(_, record)| {
             record.reading().is_some_and(|it| is_ours(&it.id, it.query) && *it.reading == reading)
         });
-        Ok(Read { at: found.ok_or_else(Error::senseless)?.0, reading, proven })
+        let citation = proven.header().citation(genesis.id());
+        Ok(Read { at: found.ok_or_else(Error::senseless)?.0, citation, reading, proven })
     }
 }
 
@@ -420,7 +427,7 @@ impl Gateway {
     pub async fn read(&self, group: GroupId, query: Query, nonce: Option<Tag>) -> Result<Read> {
         let ((tag, options), asked, via) = (with_tag(nonce), query.clone(), self.client().await?);
         let reply = via.request(move |core, now| core.read(now, group, asked, options));
-        Read::find(reply.await?, |id, answered| id.tag == tag && *answered == query)
+        Read::find(&self.genesis, reply.await?, |id, answered| id.tag == tag && *answered == query)
     }
 
     pub async fn match_offers(
@@ -431,7 +438,7 @@ impl Gateway {
     ) -> Result<Read> {
         let ((tag, options), via) = (with_tag(nonce), self.client().await?);
         let reply = via.request(move |core, now| core.match_offers(now, market, offers, options));
-        Read::find(reply.await?, |id, _| id.tag == tag)
+        Read::find(&self.genesis, reply.await?, |id, _| id.tag == tag)
     }
 
     /// An extract with the records at `places`, which must be of one commit and ascending. `known`

@@ -646,9 +646,10 @@ fn an_offline_order_is_told_to_cite_a_height_and_an_offline_stop_needs_none() {
         let draft = json!({ "owner": owner, "asset": "EUR", "actions": [action] });
         std::fs::write(dev.dir.path().join(file), draft.to_string()).unwrap();
     }
-    dev.fails("alice", "prepare order --time 1000", "add --seen EUR=HEIGHT");
-    dev.fails("alice", "prepare order --time 1000 --seen BTC=5", "add --seen EUR=HEIGHT");
-    dev.text("alice", "prepare order --time 1000 --seen EUR=5");
-    dev.fails("alice", "prepare arm --time 1000", "add --seen EUR=HEIGHT");
+    dev.fails("alice", "prepare order --time 1000", "add --seen EUR=CITE");
+    dev.fails("alice", "prepare order --time 1000 --seen BTC=5-9f86d081", "add --seen EUR=CITE");
+    dev.fails("alice", "prepare order --time 1000 --seen EUR=5", "the `cite` of a read");
+    dev.text("alice", "prepare order --time 1000 --seen EUR=5-9f86d081");
+    dev.fails("alice", "prepare arm --time 1000", "add --seen EUR=CITE");
     dev.text("alice", "prepare stop --time 1000");
 }

@@ -82,7 +82,9 @@ impl Net {
         let config = Config { brokers: brokers.to_vec(), ..Config::default() };
         let mut client = Core::new(genesis.clone(), config, [7; 32]);
         // It is as old as the network, which has made no commit.
-        genesis.groups().for_each(|group| client.assume_height(Now::default(), group, 0));
+        genesis
+            .groups()
+            .for_each(|group| client.assume_citation(Now::default(), group, Default::default()));
         let mut net = Net {
             peers: Vec::new(),
             disks: genesis.peers().map(|_| MemoryDisk::default()).collect(),

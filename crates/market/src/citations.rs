@@ -3,11 +3,13 @@
 //! A citation shows what its signer had heard of, and a recent one that it was signed lately, whatever
 //! the signer's clock says. So stops and refusals need be remembered only as far back as one can reach.
 //!
+//! It has a mark of its header, so nobody can cite a commit that is yet to be made.
+//!
 //! A citation ages only while the group commits. So one of a quiet group lasts, and no outage or leap
 //! of the group's time spoils those that are on their way.
 
 use crate::actions::Verdict;
-use harbourline_types::{Height, Millis, Reason};
+use harbourline_types::{GroupId, HeaderMark, Height, Millis, Reason, Seen};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -27,6 +29,9 @@ pub struct Citations {
     floor: Commit,
     /// The last commit of each later second.
     recent: VecDeque<Commit>,
+    /// Those of every commit from the floor on that this format has made, and the last one's height.
+    marks: VecDeque<HeaderMark>,
+    marked_through: Height,
     /// The last revocation whose height no account keeps.
     unkept_revocation: Height,
 }
@@ -41,7 +46,8 @@ impl Citations {
     /// For a ledger that remembers no stop, refusal or revocation up to `height`.
     pub fn starting_at(height: Height) -> Citations {
         let floor = Commit { uptime: 0, height };
-        Citations { time: 0, floor, recent: VecDeque::new(), unkept_revocation: height }
+        let (time, recent, marks) = Default::default();
+        Citations { time, floor, recent, marks, marked_through: height, unkept_revocation: height }
     }
 
     pub fn begin_commit(&mut self, (time, height): (Millis, Height), life: Millis) {
@@ -52,6 +58,27 @@ impl Citations {
         }
         self.recent.pop_back_if(|last| last.uptime / SECOND == uptime / SECOND);
         self.recent.push_back(Commit { uptime, height });
+    }
+
+    /// The commit that began last has got a header with this `mark`.
+    pub fn note_header(&mut self, mark: HeaderMark) {
+        self.marks.push_back(mark);
+        self.marked_through += 1;
+        let kept = self.marked_through.saturating_sub(self.floor.height) + 1;
+        self.marks.drain(..self.marks.len().saturating_sub(kept as usize));
+    }
+
+    /// Refuses a citation of `group` that may have been made up before its commit. One that is no longer
+    /// recent cannot be checked, and serves only a grant or a disarming.
+    pub fn check_made(&self, seen: &Seen, group: GroupId) -> Verdict {
+        let age = seen.get(group).and_then(|height| self.marked_through.checked_sub(height));
+        let age = age.ok_or(Reason::StaleCitation)?;
+        let Some(mark) = self.marks.iter().nth_back(age as usize) else { return Ok(()) };
+        match seen.mark_of(group) {
+            Some(shown) if shown == *mark => Ok(()),
+            Some(_) => Err(Reason::StaleCitation),
+            None => Err(Reason::Unstamped),
+        }
     }
 
     /// For how long the group has committed. No gap between two commits counts for over a second.

@@ -112,14 +112,12 @@ impl Context {
         (request, position): (&Request, usize),
         out: &Output,
     ) -> Result<Signing, Reason> {
-        let cites = request.seen.get(self.group).is_some_and(|seen| seen < out.height());
         if request.form != Form::Fifth {
-            Err(Reason::Unstamped)
-        } else if !cites && request.must_cite(position) {
-            Err(Reason::StaleCitation)
-        } else {
-            Ok(Signing::of(request, self.group, out.height()))
+            return Err(Reason::Unstamped);
+        } else if request.must_cite(position) {
+            self.citations.check_made(&request.seen, self.group)?;
         }
+        Ok(Signing::of(request, self.group, out.height()))
     }
 
     /// The last time at which this group funds an attempt at another group's sweep, unless that

@@ -283,6 +283,10 @@ impl Machine for Exchange {
         self.actions.end_commit(&self.cx);
     }
 
+    fn note_header(&mut self, digest: harbourline_types::Digest) {
+        self.cx.citations.note_header(digest.into());
+    }
+
     fn next_timer(&self) -> Option<Millis> {
         let renewal = self.members.lease_timer().filter(|_| !self.upgrade.has_ended());
         self.work_timer().into_iter().chain(renewal).min()

@@ -161,6 +161,9 @@ pub trait Machine: Sized + Send + 'static {
     /// [`Input::Approval`] may give a [`Record::Handover`].
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, output: &mut Output);
 
+    /// Takes the digest of the last commit's header, before any other commit or a snapshot.
+    fn note_header(&mut self, _digest: Digest) {}
+
     /// The group time at which an empty commit would next do something.
     fn next_timer(&self) -> Option<Millis>;
 

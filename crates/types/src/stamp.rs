@@ -1,6 +1,6 @@
 //! When a request was signed (O8).
 
-use crate::{GroupId, Height, Millis};
+use crate::{Digest, GroupId, Header, Height, Millis, NetworkId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -60,10 +60,58 @@ impl Serial {
     }
 }
 
-/// The height of the newest certified header that a signer has seen of each group that pays. What
-/// ran at that height or below ran before the request was signed, whatever any clock says.
+/// The start of a header's digest, which nobody can know before that commit is made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderMark(#[serde(with = "postcard::fixint::be")] u32);
+
+impl From<Digest> for HeaderMark {
+    fn from(Digest([a, b, c, d, ..]): Digest) -> HeaderMark {
+        HeaderMark(u32::from_be_bytes([a, b, c, d]))
+    }
+}
+
+/// Shows that its signer has seen a commit. As text it is `HEIGHT-MARK`, with the mark in hex.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Citation {
+    pub height: Height,
+    pub mark: HeaderMark,
+}
+
+impl Header {
+    pub fn citation(&self, network: &NetworkId) -> Citation {
+        Citation { height: self.height, mark: self.digest(network).into() }
+    }
+}
+
+impl std::fmt::Display for Citation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{:08x}", self.height, self.mark.0)
+    }
+}
+
+/// Text that is no [`Citation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected the `cite` of a read, such as 1042-9f86d081")]
+pub struct BadCitation;
+
+impl std::str::FromStr for Citation {
+    type Err = BadCitation;
+
+    fn from_str(text: &str) -> Result<Citation, BadCitation> {
+        let (height, mark) = text.split_once('-').ok_or(BadCitation)?;
+        let (height, mark) = (height.parse().ok(), hex::FromHex::from_hex(mark).ok());
+        let mark = mark.map(|bytes| HeaderMark(u32::from_be_bytes(bytes)));
+        height.zip(mark).map(|(height, mark)| Citation { height, mark }).ok_or(BadCitation)
+    }
+}
+
+/// A mark is listed as the height of a group that cannot exist, so that format 6 takes the same request.
+const MARKED: u16 = 1 << 15;
+
+/// The newest certified header that a signer has seen of each group that pays. What ran at that
+/// height or below ran before the request was signed, whatever any clock says.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seen(SmallVec<[(GroupId, Height); 1]>);
+pub struct Seen(SmallVec<[(GroupId, Height); 2]>);
 
 impl Seen {
     /// Zero if it cites nothing of `group`.
@@ -75,7 +123,16 @@ impl Seen {
         self.0.iter().find(|(cited, _)| *cited == group).map(|(_, height)| *height)
     }
 
-    /// How many it cites.
+    pub fn mark_of(&self, group: GroupId) -> Option<HeaderMark> {
+        self.get(GroupId(group.0 | MARKED))?.try_into().ok().map(HeaderMark)
+    }
+
+    /// The height of `group` with its mark. Height 0 needs none.
+    pub fn citation_of(&self, group: GroupId) -> Citation {
+        Citation { height: self.of(group), mark: self.mark_of(group).unwrap_or_default() }
+    }
+
+    /// How many heights and marks it lists.
     pub fn groups(&self) -> usize {
         self.0.len()
     }
@@ -89,7 +146,7 @@ impl Seen {
     }
 
     pub(crate) fn within_limits(&self) -> bool {
-        self.0.len() <= crate::limits::MAX_LEGS && self.0.is_sorted_by(|a, b| a.0 < b.0)
+        self.0.len() <= 2 * crate::limits::MAX_LEGS && self.0.is_sorted_by(|a, b| a.0 < b.0)
     }
 }
 
@@ -99,5 +156,15 @@ impl FromIterator<(GroupId, Height)> for Seen {
         heights.sort_unstable();
         heights.dedup_by_key(|(group, _)| *group);
         Seen(heights)
+    }
+}
+
+impl FromIterator<(GroupId, Citation)> for Seen {
+    fn from_iter<I: IntoIterator<Item = (GroupId, Citation)>>(citations: I) -> Seen {
+        let entries = |(group, Citation { height, mark }): (GroupId, Citation)| {
+            let mark = (height > 0).then_some((GroupId(group.0 | MARKED), mark.0.into()));
+            [(group, height)].into_iter().chain(mark)
+        };
+        citations.into_iter().flat_map(entries).collect()
     }
 }

@@ -172,8 +172,8 @@ class Brokers:
         for extract in extracts:
             header, heights = extract.header, self.clocks.heights
             self.clocks.reached(header.group, header.time)
-            if not header.is_countersigned:
-                heights[header.group] = max(heights[header.group], header.height)
+            if not header.is_countersigned and header.height > heights[header.group]:
+                heights[header.group], self.clocks.newest[header.group] = header.height, header
         evidence = await self._decoding.evidence(extracts, into)
         if evidence.proofs.names_unknown_market():
             with suppress(Unavailable):

@@ -4,6 +4,8 @@ import time
 from collections import Counter
 from typing import NamedTuple, Self
 
+from .wire import Header
+
 # A group whose clocks went back runs at half speed, so an older estimate could be far ahead.
 _GOOD_FOR_MS = 30_000
 _MOST_DRIFT_MS = 250
@@ -41,6 +43,8 @@ class GroupClocks:
         self._good_for_ms = good_for_ms
         self._offsets: dict[int, _Offset] = {}
         self.heights: Counter[int] = Counter()
+        # The headers at those heights.
+        self.newest: dict[int, Header] = {}
 
     def time(self, group: int, since: Instant | None = None) -> int | None:
         """A time that the group has reached. `None` unless it has answered lately, and `since`."""

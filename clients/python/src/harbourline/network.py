@@ -22,6 +22,9 @@ _DIGITS = 100
 _MARKET_KEY = re.compile(r"id:([0-9]{1,20})")
 _WIDE = Context(prec=_DIGITS)
 
+# Added to a group's number in a request's `seen`, it lists the mark of that group's header.
+_MARKED = 2**15
+
 MOST_NEWCOMERS = 256
 
 
@@ -267,6 +270,16 @@ class Network:
     def message(self, domain: Domain, value: object) -> bytes:
         """What is signed or hashed for `value`."""
         return self.genesis.prefix(domain) + encode(value)
+
+    def citing(self, headers: Mapping[int, wire.Header | None]) -> tuple[tuple[int, int], ...]:
+        """A request's `seen`, from the newest header that is known of each group, in order (O8)."""
+        heights = ((group, it.height if it else 0) for group, it in headers.items())
+        marks = (
+            (_MARKED + group, int.from_bytes(self.digest(Domain.HEADER, it)[:4]))
+            for group, it in headers.items()
+            if it
+        )
+        return *heights, *marks
 
     def digest(self, domain: Domain, value: object) -> bytes:
         return digest(self.message(domain, value))

@@ -409,10 +409,10 @@ class Sender:
         await self._prepare(items)
         now = await self._time_for(group, actions)
         stops = any(isinstance(action, wire.CancelAll) for action in actions)
-        seen = tuple(
-            (payer, self._overtaking.cite(payer, clocks.heights[payer], sequence, stops))
+        cited = {
+            payer: self._overtaking.cite(payer, clocks.newest.get(payer), sequence, stops)
             for payer in sorted({group, *others})
-        )
+        }
         items = [self._dated(item) for item in items]
         request = wire.Request(
             self._owner,
@@ -422,7 +422,7 @@ class Sender:
             tuple(zip(numbers, actions, strict=True)),
             wire.Stamp(now, self._session, sequence),
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
-            seen,
+            network.citing(cited),
         )
         if self.sealers.want(actions):
             # No broker can tell that a seal holds more than its group can decode.

@@ -372,7 +372,7 @@ class Cover:
 
 @struct
 class Request:
-    """`seen` has the newest height known of each group that pays.
+    """`seen` cites the newest commit known of each group that pays: see `Network.citing`.
 
     One with no stamp has the first form. That and the others that are `older` are refused.
     """

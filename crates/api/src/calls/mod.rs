@@ -20,6 +20,9 @@ use serde_json::{Value, json};
 /// `fields`, with the place and time of the reading that they come from, and what it leaves out.
 fn certified(read: &Read, fields: Value) -> Value {
     let in_doubt = render::fills(read.in_doubt());
-    let source = json!({ "at": render::text(read.at), "time": read.time(), "in_doubt": in_doubt });
+    let source = json!({
+        "at": render::text(read.at), "time": read.time(), "cite": render::text(read.citation),
+        "in_doubt": in_doubt,
+    });
     render::merge(fields, source)
 }

@@ -101,7 +101,10 @@ impl Followed {
                 Progress::Link(link) => Event::Update(Notice::new(link)),
                 Progress::Current(Certified { value, proof }) => {
                     self.drop_snapshots();
-                    let read = Read::find(Reply::Reading(value, proof), |_, asked| *asked == query);
+                    let read =
+                        Read::find(&app.genesis, Reply::Reading(value, proof), |_, asked| {
+                            *asked == query
+                        });
                     Event::Heartbeat(Notice::new(Head::new(read?)?))
                 }
             });

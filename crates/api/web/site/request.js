@@ -7,6 +7,8 @@ import { blake3 } from "./noble.js";
 
 const MARK = [1, 5];
 const NONE = 0;
+// Added to a group's number, it lists the mark of that group's header.
+const MARKED = 2 ** 15;
 const [PLACE, CANCEL, REDUCE] = [0, 1, 11];
 const SIDES = ["buy", "sell"];
 const TIMES_IN_FORCE = ["gtc", "ioc", "fok"];
@@ -61,13 +63,14 @@ export function place({ market, side, price, size, tif }) {
  * A request in a session of its own, and the id of its one action.
  * @param {string} account
  * @param {Bytes} action
- * @param {{group: number, height: bigint, time: number, admitBy: number}} when The group's newest height and time.
+ * @param {{group: number, cite: string, time: number, admitBy: number}} when The group's newest commit and time.
  */
-export function request(account, action, { group, height, time, admitBy }) {
+export function request(account, action, { group, cite, time, admitBy }) {
   const [owner, number, session] = [fromHex(account), fromLittleEndian(random(8)), fromLittleEndian(random(4))];
   const actions = join(varint(1), varint(number), action);
   const [stamp, extras] = [join(varint(time), varint(session), varint(0)), varint(0)];
-  const seen = join(varint(1), varint(group), varint(height));
+  const [height = "", mark = ""] = cite.split("-");
+  const seen = join(varint(2), varint(group), varint(BigInt(height)), varint(MARKED + group), varint(BigInt(`0x${mark}`)));
   const encoded = join(MARK, sized(owner), [NONE], varint(group), varint(admitBy), actions, stamp, extras, seen);
   const tag = blake3(join(owner.subarray(0, 16), littleEndian(number, 8), action), { key: ID_KEY }).subarray(0, 16);
   return { encoded, id: { group, admitBy, tag: hex(tag) } };

@@ -30,13 +30,13 @@ export async function sign(network, trader, action) {
 }
 
 /**
- * A read of the balance gives the time for the stamp, and the height to cite (O8).
+ * A read of the balance gives the time for the stamp, and the commit to cite (O8).
  * @type {(network: string, account: string, key: CryptoKey, order: NewOrder) => Promise<{signed: SignedOrder, locks: Locks}>}
  */
 async function signOrder(network, account, key, order) {
   const asset = order.side === "buy" ? order.market.quote : order.market.base;
   /** @type {[Network, Genesis, Locks, {balances: [Balance]}]} */
-  const [{ id: served, markets }, { timings }, locks, { balances: [{ at, time }] }] = await Promise.all([
+  const [{ id: served, markets }, { timings }, locks, { balances: [{ at, cite, time }] }] = await Promise.all([
     call("network"),
     call("genesis"),
     call("locks", { asset }),
@@ -45,9 +45,9 @@ async function signOrder(network, account, key, order) {
   if (served !== network) throw new Error(NEW_NETWORK);
   // Its name may have passed to a successor since the form was drawn.
   const action = place({ ...order, market: markets.find(({ name }) => name === order.market.name) ?? order.market });
-  const [group = "", height = ""] = at.split("-");
+  const [group = ""] = at.split("-");
   const admitBy = time + Math.min(VALID_FOR_MS, Math.floor(timings.admit_window_ms / 2));
-  const { encoded, id } = request(account, action, { group: Number(group), height: BigInt(height), time, admitBy });
+  const { encoded, id } = request(account, action, { group: Number(group), cite, time, admitBy });
   const signed = { request: base64(encoded), signature: hex(await signature(key, message("request", network, encoded))), asset, id };
   return { signed, locks };
 }

@@ -20,7 +20,7 @@ export interface Step { at: string; time: number; asset: string; step: string; i
 export interface Fill { at: string; fill: string; held_ms: number; trades: Trade[] }
 export interface Certificate extends Fill { legs: Leg[]; steps: Step[] }
 export interface OpenOrder extends Level { id: string; market: string; side: Side; filled: string }
-export interface Balance { asset: string; free: string; escrowed: string; at: string; time: number }
+export interface Balance { asset: string; free: string; escrowed: string; at: string; cite: string; time: number }
 export interface DemoTrader { number: number; account: string; seed: string }
 export interface SignedRequest { request: string; signature: string }
 export interface SignedOrder extends SignedRequest { asset: string; id: { group: number; admitBy: number; tag: string } }

@@ -40,6 +40,8 @@ pub(super) struct Signed {
     pub stamp: Option<Stamp>,
     /// The height of this group that it cites.
     pub seen: u64,
+    /// Whether it had to cite a recent commit, and lacks the mark of that one's header.
+    cites_blindly: bool,
     /// The actions before it in its request, if it is a cancel-all.
     pub earlier: Box<[ActionId]>,
     pub full_size: bool,
@@ -79,6 +81,8 @@ pub(super) struct Actions {
     /// The cancel-alls at work, which may take several commits.
     clearing: Map<Account, Vec<ActionId>>,
     usable: Set<Account>,
+    /// One that has run in this commit, though it lacks the mark of what it cites.
+    pub blind: Option<ActionId>,
     latest: Option<Arc<SignedRequest>>,
     forget_at: usize,
 }
@@ -93,6 +97,7 @@ impl Actions {
         require!(!self.ended.contains_key(&id), AtMostOnce, "{id} has already ended");
         let signed = self.admitted.remove(&id).filter(|signed| signed.owner == *owner);
         let signed = signed.ok_or_else(|| fault!(Signed, "{owner} did not sign {id} in time"))?;
+        self.blind = self.blind.or(signed.cites_blindly.then_some(id));
         if self.take_repeat(id) {
             self.admitted.insert(id, signed.clone());
             return Ok(signed);
@@ -264,10 +269,19 @@ impl Replay {
         timings.retry_for_ms.saturating_add(timings.fill_deadline_ms)
     }
 
+    /// Whether `seen` cites a commit that the ledger had the mark of, and without that mark (O8).
+    fn lacks_mark(&self, seen: &harbourline_types::Seen) -> bool {
+        let height = seen.of(self.group);
+        let is_marked = self.marked_from.is_some_and(|from| from <= height);
+        let header = is_marked.then(|| self.chain.get(height as usize - 1)).flatten();
+        header.is_some_and(|digest| seen.mark_of(self.group) != Some((*digest).into()))
+    }
+
     pub(super) fn admitted(&mut self, signed: Arc<SignedRequest>, skipped: &[u8]) -> Check {
         let skew = if self.rules.has(Rule::HeardClocks) { MOST_SKEW_MS } else { 0 };
         let grace =
             if signed.request.group == self.group { 0 } else { self.grace().saturating_add(skew) };
+        let lacks_mark = self.lacks_mark(&signed.request.seen);
         let (request, actions) = (&signed.request, &mut self.actions);
         let delegate = request.signer.filter(|key| *key != request.owner);
         let rights = delegate.and_then(|key| actions.keys.rights(request.owner, key));
@@ -318,6 +332,7 @@ impl Replay {
                     form: request.form,
                     stamp: request.stamp,
                     seen: request.seen.of(self.group),
+                    cites_blindly: lacks_mark && request.must_be_fresh(position),
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
                     date: extras.own_date(),

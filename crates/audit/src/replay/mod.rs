@@ -49,6 +49,8 @@ pub(crate) struct Replay {
     /// The record being replayed.
     at: RecordRef,
     chain: Vec<Digest>,
+    /// The first height that can be cited only with its mark.
+    marked_from: Option<u64>,
     accounts: accounts::Accounts,
     actions: actions::Actions,
     orders: orders::Orders,
@@ -80,6 +82,7 @@ impl Replay {
             time: 0,
             at: RecordRef { group, height: 0, index: 0 },
             chain: Vec::new(),
+            marked_from: None,
             accounts: accounts::Accounts::new(opening.as_ref().unwrap_or(&network.opening), group),
             actions: actions::Actions::new(&network.genesis),
             orders: Default::default(),
@@ -126,6 +129,13 @@ impl Replay {
             }
             self.note_answer(&record);
             self.record(record).map_err(|fault| fault.at(self.at))?;
+        }
+        // That spoils no balance or order, so the rest is still audited.
+        if let Some(id) = self.actions.blind.take() {
+            self.outdated(crate::violation::fault!(
+                Signed,
+                "{id} runs, though it cites a commit unseen"
+            ));
         }
         self.run_books()?;
         self.check_causes()

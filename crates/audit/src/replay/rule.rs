@@ -55,6 +55,8 @@ pub(super) enum Rule {
     IdsByLook,
     /// Orders have client ids of their own (O9).
     OrdersApart,
+    /// A citation has a mark of its header (O8).
+    CitedMarks,
 }
 
 pub(super) trait Has {
@@ -72,7 +74,7 @@ impl Has for Rules {
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
             OneBook => 7,
-            SingleFirings | IdsByLook | OrdersApart => 7,
+            SingleFirings | IdsByLook | OrdersApart | CitedMarks => 7,
         };
         self >= Rules(since)
     }

@@ -2,6 +2,7 @@
 //! anew, and every open offer is due to be entered again (D25).
 
 use super::Replay;
+use super::rule::{Has, Rule};
 use crate::violation::{Check, require};
 use harbourline_types::Rules;
 use std::mem::take;
@@ -17,6 +18,8 @@ impl Replay {
         evidence.earlier.insert(evidence.era, books);
         evidence.era = (rules.0, if is_repeat { evidence.era.1 + 1 } else { 0 });
         self.rules = rules;
+        // An upgrade brings no marks with it.
+        self.marked_from = rules.has(Rule::CitedMarks).then_some(self.at.height);
         if self.has_one_book() {
             (self.keeping, self.unentered) = Default::default();
             self.fills.carry();

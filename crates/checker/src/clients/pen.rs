@@ -40,7 +40,8 @@ impl Form {
 pub struct Pen {
     /// Each group's latest time, and when that arrived.
     times: Mutex<HashMap<u16, (u64, u64)>>,
-    heights: Mutex<HashMap<u16, u64>>,
+    /// Each group's greatest height, and the mark of its header.
+    heights: Mutex<HashMap<u16, (u64, u32)>>,
     sequence: AtomicU64,
 }
 
@@ -49,8 +50,9 @@ impl Pen {
         let (mut times, now) = (self.times.lock().unwrap(), now_ms());
         let mut heights = self.heights.lock().unwrap();
         for found in records {
-            let height = heights.entry(found.at.group).or_default();
-            *height = found.at.height.max(*height);
+            let (newest, [a, b, c, d, ..]) =
+                (heights.entry(found.at.group).or_default(), found.header.0);
+            *newest = (found.at.height, u32::from_be_bytes([a, b, c, d])).max(*newest);
             let known = times.entry(found.at.group).or_default();
             if found.time > known.0 {
                 *known = (found.time, now);
@@ -60,7 +62,9 @@ impl Pen {
 
     pub fn seen(&self, groups: BTreeSet<u16>) -> Vec<(u16, u64)> {
         let heights = self.heights.lock().unwrap();
-        groups.into_iter().map(|group| (group, heights.get(&group).copied().unwrap_or(0))).collect()
+        let newest = |group: &u16| heights.get(group).copied().unwrap_or_default();
+        let marks = groups.iter().map(|group| (group + (1 << 15), newest(group).1.into()));
+        groups.iter().map(|group| (*group, newest(group).0)).chain(marks).collect()
     }
 
     pub fn stamp(&self, group: u16, session: u32) -> Stamp {

@@ -4,7 +4,7 @@ use super::{options::Online, report::Report};
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbourline_api::Draft;
-use harbourline_types::{Genesis, Height, Millis, Request};
+use harbourline_types::{Citation, Genesis, Millis, Request};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -14,16 +14,16 @@ pub struct Prepare {
     /// The time of signing, in milliseconds since 1970; no peer is then asked [default: the group's certified time]
     #[arg(long, value_name = "MS")]
     time: Option<Millis>,
-    /// With --time: a certified height of each asset that pays, under four minutes old and read since its last cancel-all. For a grant or the switch it may be older
-    #[arg(long, value_name = "ASSET=HEIGHT", requires = "time", value_parser = asset_and_height)]
-    seen: Vec<(String, Height)>,
+    /// With --time: the `cite` of a read of each asset that pays, under four minutes old and read since its last cancel-all. For a grant or the switch it may be older
+    #[arg(long, value_name = "ASSET=CITE", requires = "time", value_parser = asset_and_citation)]
+    seen: Vec<(String, Citation)>,
     #[command(flatten)]
     online: Online,
 }
 
-fn asset_and_height(text: &str) -> Result<(String, Height)> {
-    let (asset, height) = text.split_once('=').context("expected ASSET=HEIGHT")?;
-    Ok((asset.to_owned(), height.parse()?))
+fn asset_and_citation(text: &str) -> Result<(String, Citation)> {
+    let (asset, cited) = text.split_once('=').context("expected ASSET=CITE")?;
+    Ok((asset.to_owned(), cited.parse()?))
 }
 
 /// Fails now if the ledger may refuse `request` for citing nothing (O8).
@@ -32,8 +32,8 @@ fn check_citations(genesis: &Genesis, request: &Request) -> Result<()> {
     if let Some(group) = uncited.filter(|_| request.needs_heights()) {
         let asset = &genesis[group].symbol;
         bail!(
-            "these actions must cite a recent commit of {asset}: add --seen {asset}=HEIGHT, with the \
-             middle number of the `at` in any read of that asset, such as /v1/balances"
+            "these actions must cite a recent commit of {asset}: add --seen {asset}=CITE, with the \
+             `cite` of any read of that asset, such as /v1/balances"
         );
     }
     Ok(())
@@ -49,8 +49,9 @@ impl Prepare {
         let mut genesis = self.online.offline.genesis()?;
         let request = match self.time {
             Some(time) => {
-                let cite =
-                    |(asset, height): &(String, _)| Ok((genesis.find_asset(asset)?.0, *height));
+                let cite = |(asset, cited): &(String, Citation)| {
+                    Ok((genesis.find_asset(asset)?.0, *cited))
+                };
                 let seen = self.seen.iter().map(cite).collect::<Result<_>>()?;
                 let request = Request { seen, ..draft.build(&genesis, time)? };
                 check_citations(&genesis, &request)?;

@@ -6,7 +6,7 @@
 use super::Core;
 use super::pace::SECOND;
 use crate::Options;
-use harbourline_types::{Action, GroupId, Height, Micros, Request, io::Now, limits::CITATION_MS};
+use harbourline_types::{Action, Citation, GroupId, Micros, Request, io::Now, limits::CITATION_MS};
 
 /// How long a height is cited. That leaves a request half of a citation's life to arrive in.
 const CITED_FOR: Micros = CITATION_MS * 1_000 / 2;
@@ -14,11 +14,10 @@ const CITED_FOR: Micros = CITATION_MS * 1_000 / 2;
 pub const HEIGHTS_WITHIN: Micros = 2 * SECOND;
 
 impl Core {
-    /// Takes the caller's word that `height` is the newest of `group`, which spares a read. A height
-    /// that the group has yet to reach would let orders outlive a stop.
-    pub fn assume_height(&mut self, now: Now, group: GroupId, height: Height) {
+    /// Takes the caller's word that `group` is at `citation`, which spares a read.
+    pub fn assume_citation(&mut self, now: Now, group: GroupId, citation: Citation) {
         if let Some(clock) = self.clocks.get_mut(group.index()) {
-            clock.height = clock.height.max(height);
+            clock.newest = std::cmp::max_by_key(clock.newest, citation, |cited| cited.height);
             clock.cited_since = Some(now.monotonic);
         }
     }

@@ -8,7 +8,7 @@
 //! suspended, and a group that mends its time runs at half or double speed, so what was learnt
 //! goes stale.
 
-use harbourline_types::{Height, Micros, Millis, io::Now};
+use harbourline_types::{Citation, Micros, Millis, io::Now};
 
 /// How long an answer vouches for the time.
 const FRESH_FOR_MS: u64 = 30_000;
@@ -25,8 +25,8 @@ pub struct GroupClock {
     synced: Option<Now>,
     /// The latest time in any of its headers, and when that came.
     latest: (Millis, Micros),
-    /// The greatest height of those headers.
-    pub height: Height,
+    /// The highest of those headers.
+    pub newest: Citation,
     /// When that height was last known to be the newest.
     pub cited_since: Option<Micros>,
     /// When the question that it last answered was put.

@@ -3,7 +3,7 @@
 use super::{Core, overtaking::Overtaking};
 use crate::Proven;
 use harbourline_types::{
-    Action, GroupId, Height, Micros, Reason, Record, Request, Seen, Stamp, io::Now,
+    Action, Citation, GroupId, Height, Micros, Reason, Record, Request, Seen, Stamp, io::Now,
 };
 
 #[derive(Default)]
@@ -31,12 +31,16 @@ impl Core {
 
     /// The heights that `request` should cite if it is signed now.
     pub fn seen(&self, request: &Request) -> Seen {
-        request.payers(&self.genesis).map(|group| (group, self.height(group))).collect()
+        request.payers(&self.genesis).map(|group| (group, self.citation(group))).collect()
     }
 
     /// The highest of a group's commits that this client has seen.
     pub(crate) fn height(&self, group: GroupId) -> Height {
-        self.clocks.get(group.index()).map_or(0, |it| it.height)
+        self.citation(group).height
+    }
+
+    fn citation(&self, group: GroupId) -> Citation {
+        self.clocks.get(group.index()).map(|clock| clock.newest).unwrap_or_default()
     }
 
     /// Whether a sweep that `group` pays for can be signed without reading that group first. A
@@ -47,9 +51,8 @@ impl Core {
 
     pub(super) fn note_seen(&mut self, proven: &Proven) {
         let header = proven.header();
-        if header.countersigned().is_none() {
-            let clock = &mut self.clocks[header.group.index()];
-            clock.height = clock.height.max(header.height);
+        if header.countersigned().is_none() && header.height > self.height(header.group) {
+            self.clocks[header.group.index()].newest = header.citation(self.genesis.id());
         }
         let is_stopped = |(_, record): &(_, Record)| {
             matches!(record, Record::Refused { id, reason: Reason::Stopped, .. }

@@ -33,7 +33,9 @@ impl World {
     /// Four groups, and a client that is connected to `brokers`. It knows that none has made a commit.
     pub fn new(brokers: &[u16], latency: Micros) -> World {
         let mut world = World::cold(brokers, latency);
-        (0..4).for_each(|group| world.core.assume_height(world.now(), GroupId(group), 0));
+        (0..4).for_each(|group| {
+            world.core.assume_citation(world.now(), GroupId(group), Default::default())
+        });
         world
     }
 

@@ -78,6 +78,9 @@ impl Exchange {
             return Err(Reason::Contended);
         }
         self.check_stops(&party.owner, action, signing)?;
+        if signed.request.seen.of(self.cx.group) > 0 {
+            self.cx.citations.check_made(&signed.request.seen, self.cx.group)?;
+        }
         self.cx.citations.check_recent(signing.seen)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));

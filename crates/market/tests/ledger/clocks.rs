@@ -248,3 +248,47 @@ fn no_request_outlives_a_safeguard_across_an_upgrade() {
         assert_eq!(s.outcome(anew), Ok(0));
     }
 }
+
+/// What becomes of `action` if it guesses at a commit `ahead`, and is held until a stop and that are past.
+fn after_a_stop(action: &Action, ahead: Height, has_mark: bool) -> Result<Lots, Reason> {
+    let mut s = Script::new(3, 3);
+    s.rest(1, buy(100, 1));
+    s.rest(1, sell(101, 1));
+    let mut held = s.request(0, BASE, vec![action.clone()]);
+    held.extras.push((0, Extra::ClientId(7.into())));
+    let guess = |group: GroupId| {
+        let now = held.seen.citation_of(group);
+        let is_guessed = group == action.payers(&s.genesis).last().unwrap_or(BASE);
+        (group, Citation { height: now.height + ahead * u64::from(is_guessed), ..now })
+    };
+    let guesses = [BASE, QUOTE].map(guess);
+    held.seen = match has_mark {
+        true => guesses.into_iter().collect(),
+        false => guesses.into_iter().map(|(group, guess)| (group, guess.height)).collect(),
+    };
+    s.session = Some(2);
+    let guessed = action.payers(&s.genesis).last().unwrap_or(BASE);
+    for _ in 0..=ahead {
+        let stop = s.act(0, guessed, Action::CancelAll { market: None });
+        assert_eq!(s.outcome(stop), Ok(0));
+        s.run_for(10);
+        if s.groups[guessed.index()].height >= held.seen.of(guessed) {
+            break;
+        }
+    }
+    outcome_of(&mut s, 0, &held)
+}
+
+#[test]
+fn nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made() {
+    let sale = Action::Place(Order::new(sell(100, 1), Ioc));
+    let legs = [sell(100, 1), buy(101, 1)].map(|limit| SweepLeg { limit, offers: Vec::new() });
+    let sweep = Action::Sweep { legs: legs.into(), fee: None };
+    assert_eq!(after_a_stop(&sale, 0, true), Err(Reason::Stopped));
+    let (pay, grant) =
+        (Action::Transfer { to: account(1), amount: 1 }, Action::GrantKey { key: account(1) });
+    for action in [sale, sweep, pay, grant] {
+        assert_eq!(after_a_stop(&action, 10, true), Err(Reason::StaleCitation), "{action:?}");
+        assert_eq!(after_a_stop(&action, 10, false), Err(Reason::Unstamped), "{action:?}");
+    }
+}

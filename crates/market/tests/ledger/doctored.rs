@@ -7,6 +7,7 @@ use harbourline_types::*;
 /// What an audit finds, once `BASE` has signed its history anew with these changes to its records.
 fn audit_with(edit: fn(&mut Record)) -> Vec<Violation> {
     let mut s = Script::new(2, 2);
+    s.read(BASE, Query::Health);
     let order = s.rest(0, sell(100, 3));
     let reduction = s.act(0, BASE, Action::Reduce { order, market: MarketId(0), lots: 2 });
     s.answer(reduction);
@@ -36,6 +37,18 @@ fn rejects(words: &str, edit: fn(&mut Record)) {
 #[test]
 fn a_history_that_is_only_signed_anew_passes() {
     assert!(audit_with(|_| {}).is_empty());
+}
+
+#[test]
+fn an_order_runs_with_a_mark_that_its_header_lacks() {
+    rejects("cites a commit unseen", |record| {
+        if let Record::Admitted(signed) = record {
+            let seen = Seen::from_iter([(BASE, signed.request.seen.of(BASE))]);
+            let key = fixture::trader_key(u64::from(signed.request.owner != account(0)));
+            let network = *fixture::small_network(2, 2, FUNDS).0.id();
+            *signed = Request { seen, ..signed.request.clone() }.sign(&network, &key).into();
+        }
+    });
 }
 
 #[test]

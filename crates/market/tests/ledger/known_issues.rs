@@ -78,26 +78,6 @@ fn known_issue_a_short_switch_fires_late() {
 }
 
 #[test]
-#[should_panic(expected = "an order that was signed before the stop traded after it")]
-fn known_issue_an_order_that_cites_a_future_height_outlives_a_stop() {
-    let trades = |heights_ahead| {
-        let mut s = Script::new(2, 3);
-        s.rest(OTHER, buy(100, 1));
-        let mut held = s.request(OWNER, BASE, vec![Action::Place(Order::new(sell(100, 1), Ioc))]);
-        let heights = s.groups.iter().map(|it| (it.origin.group, it.height + heights_ahead));
-        held.seen = heights.collect();
-        s.session = Some(2);
-        let stop = s.act(OWNER, BASE, Action::CancelAll { market: None });
-        assert_eq!(s.outcome(stop), Ok(0));
-        (0..heights_ahead).for_each(|_| _ = s.rest(OTHER, sell(200, 1)));
-        let order = s.submit(OWNER, &held);
-        s.outcome(order) == Ok(1)
-    };
-    assert!(!trades(0));
-    assert!(!trades(10), "an order that was signed before the stop traded after it");
-}
-
-#[test]
 #[should_panic(expected = "an id that was never used is said to have perhaps run")]
 fn known_issue_a_crowded_group_takes_a_skipped_client_id_for_a_used_one() {
     let skipped = |room| {

@@ -181,8 +181,10 @@ fn revocations_are_forgotten_once_no_grant_can_overtake_them() {
     // The commits that can be cited take room too, until the oldest begin to lapse.
     (0..10).for_each(|_| _ = size(&mut s));
     let before = size(&mut s);
+    let height = s.groups[1].height;
     (100..164).for_each(|key| _ = run(&mut s, 1, Action::RevokeKey { key: account(key) }));
-    assert!(size(&mut s) < before + 32);
+    let marks = size_of::<HeaderMark>() * (s.groups[1].height - height) as usize;
+    assert!(size(&mut s) < before + marks + 32);
 }
 
 #[test]

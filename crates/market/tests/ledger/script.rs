@@ -97,7 +97,7 @@ impl Script {
 
         let stamp = self.session.map(|session| Stamp { time, session, sequence });
         let cites = stamp.is_some();
-        let seen = self.groups.iter().filter(|_| cites).map(|it| (it.origin.group, it.height));
+        let seen = self.groups.iter().filter(|_| cites).map(|it| (it.origin.group, it.citation));
         let plain = Request::new(account(trader), group, time + 10_000, actions);
         let form = if cites { Form::Fifth } else { Form::Older };
         Request { form, stamp, seen: seen.collect(), ..plain }

@@ -12,20 +12,36 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
-use harbourline_types::{GroupId, Header, Height, Machine, Micros, Millis, Output, Record};
+use harbourline_types::{
+    Digest, GroupId, Header, Height, Machine, Micros, Millis, NetworkId, Output, Record,
+};
 
 use crate::block::EpochRound;
-use crate::order::{Commit, Order};
+use crate::order::{Commit, Position};
 
 /// Commits whose results may be still to come: in all, and those that have inputs.
 const MOST_COMMITS: usize = 64;
 const MOST_WITH_INPUTS: usize = 2;
 
-/// The machine, and the height of the last commit that gave records.
-pub struct Ledger<M> {
+/// The last commit that gave records.
+#[derive(Clone, Copy)]
+pub struct Tip {
+    network: NetworkId,
     group: GroupId,
-    machine: M,
     height: Height,
+    digest: Digest,
+}
+
+impl Tip {
+    pub fn new(network: NetworkId, group: GroupId, position: &Position) -> Tip {
+        Tip { network, group, height: position.height, digest: position.previous }
+    }
+}
+
+/// The machine, and how far it has come.
+pub struct Ledger<M> {
+    machine: M,
+    tip: Tip,
     /// Every turn asks these two, and only a commit changes them.
     next_timer: Option<Millis>,
     awaits_commit: bool,
@@ -57,22 +73,8 @@ pub struct Applied {
     pub records: Vec<Record>,
     pub encoded: Vec<Bytes>,
     pub tree: Tree,
-}
-
-impl Applied {
-    /// Its header, if that is the next in `order`.
-    pub fn header(&self, order: &Order) -> Header {
-        let position = order.position();
-        Header {
-            group: order.committee().group(),
-            epoch: position.epoch(),
-            height: position.height + 1,
-            time: self.commit.time,
-            records: self.records.len() as u32,
-            root: self.tree.root(),
-            previous: position.previous,
-        }
-    }
+    /// `None` if it has no records.
+    pub header: Option<Box<Header>>,
 }
 
 pub fn has_inputs(commit: &Commit) -> bool {
@@ -86,13 +88,15 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
 fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, commit: Commit) -> Applied {
     let records = lock(ledger).apply(&commit);
     let (records, encoded, tree) = super::encoding::encode(records);
-    Applied { commit, records, tree, encoded }
+    let header =
+        (!records.is_empty()).then(|| lock(ledger).head(&commit, records.len(), &tree).into());
+    Applied { commit, records, tree, encoded, header }
 }
 
 impl<M: Machine> Execution<M> {
-    /// `machine` is the state at `height`.
-    pub fn new(group: GroupId, machine: M, height: Height) -> Self {
-        let ledger = Arc::new(Mutex::new(Ledger::new(group, machine, height)));
+    /// `machine` is the state at `tip`.
+    pub fn new(machine: M, tip: Tip) -> Self {
+        let ledger = Arc::new(Mutex::new(Ledger::new(machine, tip)));
         let (under_way, held) = Default::default();
         Execution { ledger, under_way, held, must_drain: false, last_ended: 0 }
     }
@@ -155,10 +159,10 @@ impl<M: Machine> Execution<M> {
 }
 
 impl<M: Machine> Ledger<M> {
-    /// `machine` is the state at `height`.
-    pub fn new(group: GroupId, machine: M, height: Height) -> Self {
+    /// `machine` is the state at `tip`.
+    pub fn new(machine: M, tip: Tip) -> Self {
         let (next_timer, awaits_commit) = (machine.next_timer(), machine.awaits_commit());
-        Ledger { group, machine, height, next_timer, awaits_commit }
+        Ledger { machine, tip, next_timer, awaits_commit }
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
@@ -176,16 +180,24 @@ impl<M: Machine> Ledger<M> {
     }
 
     fn apply(&mut self, commit: &Commit) -> Vec<Record> {
-        let mut output = Output::new(self.group, self.height + 1, commit.time);
+        let mut output = Output::new(self.tip.group, self.tip.height + 1, commit.time);
         if self.needs(commit) {
             self.machine
                 .apply(commit.inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
             self.next_timer = self.machine.next_timer();
             self.awaits_commit = self.machine.awaits_commit();
         }
-        if !output.records().is_empty() {
-            self.height += 1;
-        }
         output.into_records()
+    }
+
+    /// Gives `commit`, which was applied last, its header.
+    fn head(&mut self, commit: &Commit, records: usize, tree: &Tree) -> Header {
+        let Tip { network, group, height, digest: previous } = self.tip;
+        let ((epoch, _), time, root) = (commit.round, commit.time, tree.root());
+        let (height, records) = (height + 1, records as u32);
+        let header = Header { group, epoch, height, time, records, root, previous };
+        self.tip = Tip { height, digest: header.digest(&network), ..self.tip };
+        self.machine.note_header(self.tip.digest);
+        header
     }
 }

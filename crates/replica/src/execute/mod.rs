@@ -5,13 +5,13 @@ mod ledger;
 
 use std::sync::MutexGuard;
 
-use harbourline_types::{GroupId, Height, Machine, Micros};
+use harbourline_types::{Machine, Micros};
 
 use self::ledger::{Execution, Ledger};
 use crate::context::Context;
 use crate::order::{Commit, Round};
 
-pub use ledger::{Applied, has_inputs};
+pub use ledger::{Applied, Tip, has_inputs};
 
 pub struct Executor<M: Machine> {
     origin: M::Origin,
@@ -30,15 +30,15 @@ pub enum Outcome {
 }
 
 impl<M: Machine> Executor<M> {
-    /// `machine` is the state at `height`.
-    pub fn new(origin: M::Origin, group: GroupId, machine: M, height: Height) -> Self {
-        let execution = Execution::new(group, machine, height);
+    /// `machine` is the state at `tip`.
+    pub fn new(origin: M::Origin, machine: M, tip: Tip) -> Self {
+        let execution = Execution::new(machine, tip);
         Executor { origin, execution, is_wanted_idle: false }
     }
 
     /// Jumps to the state of a checkpoint.
-    pub fn jump(&mut self, group: GroupId, machine: M, height: Height) {
-        self.execution = Execution::new(group, machine, height);
+    pub fn jump(&mut self, machine: M, tip: Tip) {
+        self.execution = Execution::new(machine, tip);
     }
 
     pub fn origin(&self) -> &M::Origin {

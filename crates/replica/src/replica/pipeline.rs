@@ -77,8 +77,10 @@ impl<M: Machine> Replica<M> {
         let Replica { cx, order, executor, .. } = self;
         let handover = handover_in(&applied.records).cloned();
         order.executed(applied.records.len(), took);
-        if !applied.records.is_empty() {
-            let header = applied.header(order);
+        if let Some(&header) = applied.header.as_deref() {
+            let next = order.position();
+            let follows = (header.epoch, header.previous) == (next.epoch(), next.previous);
+            assert!(follows, "the ledger and the ordering are at the same header");
             order.headed(self.certifier.push(cx, (header, order.committee().clone()), applied));
         } else if self.replay.is_none()
             && applied.commit.inputs.iter().any(|(_, it)| it.is_sealed())

@@ -63,7 +63,9 @@ impl Client {
         let mut core = Core::new(genesis.clone(), config, rng.random());
         let session = core.stamp(Now::default(), GroupId(0)).session;
         // It is as old as the network, which has made no commit.
-        genesis.groups().for_each(|group| core.assume_height(Now::default(), group, 0));
+        genesis
+            .groups()
+            .for_each(|group| core.assume_citation(Now::default(), group, Default::default()));
         let (readings, proofs, barred) = Default::default();
         Client { core, session, poll_at: 0, leased_at: None, readings, proofs, barred }
     }

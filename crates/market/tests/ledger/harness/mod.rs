@@ -66,6 +66,8 @@ pub struct Group {
     twin: Option<Exchange>,
     inbox: Vec<(Seat, Input)>,
     pub height: Height,
+    /// Of its last commit.
+    pub citation: Citation,
     pub history: Vec<StoredCommit>,
     pub records: Vec<(RecordRef, Record)>,
     /// The processor time that each commit took to apply.
@@ -122,6 +124,7 @@ impl Net {
                 ahead: 0,
                 upgraded_at: None,
                 is_of_format_5: false,
+                citation: Citation::default(),
                 carried: 0,
                 room: Room::STANDARD,
                 origin,
@@ -245,6 +248,7 @@ impl Net {
         if !records.is_empty() {
             group.height += 1;
             self.deliver(id, &records);
+            self.groups[id.index()].note_header(self.now);
             self.observe(id, records);
         }
         self.groups[id.index()].upgrade_if_ended();
@@ -356,6 +360,18 @@ impl Group {
             }
         }
         records
+    }
+
+    /// With no history most commits get no header, so their time stands in for it.
+    fn note_header(&mut self, now: Millis) {
+        let header = self.history.last().map(|last| last.header.header);
+        let digest =
+            header.map_or(Digest::of_value(&now), |it| it.digest(self.origin.genesis.id()));
+        self.citation = Citation { height: self.height, mark: digest.into() };
+        [&mut self.exchange]
+            .into_iter()
+            .chain(&mut self.twin)
+            .for_each(|it| it.note_header(digest));
     }
 
     /// Goes on from its own rows, after `edit`, as after an upgrade.

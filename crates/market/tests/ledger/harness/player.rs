@@ -79,7 +79,7 @@ impl Player {
             vec![(self.sent, action)],
         ));
         let payers = request.payers(&self.net.genesis);
-        let seen = payers.map(|it| (it, self.net.groups[it.index()].height)).collect();
+        let seen = payers.map(|it| (it, self.net.groups[it.index()].citation)).collect();
         let request = Request { seen, ..request };
         let id = request.id_at(0);
         if let (Op::Offer(offer), Action::Place(order)) = (&line.op, &request.actions[0].1) {
