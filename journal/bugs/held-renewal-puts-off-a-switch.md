@@ -1,6 +1,6 @@
 # A renewal that is held back puts off the account's switch
 
-**Fixed** in Rust, the command line, Python and CCXT.
+**Fixed.**
 
 **Found by** reading [entry 230](../230-citations-in-place-of-clocks.md).
 
@@ -15,4 +15,8 @@ A ledger cannot tell a held request from one whose signer's clock is behind. So 
 
 **Tests.** `market` `switches::a_dated_renewal_that_is_held_back_puts_off_no_switch` and the next. On real peers, `test_a_renewal_that_a_broker_holds_back_puts_off_no_switch` and `an_arming_is_dated_no_earlier_than_its_call`.
 
-**Open for an arming with no date.** The proof above covers one from a program of format 5, or with no lease. One with a client id, or from `prepare`, could be dated, and is not yet. The expected failure is `known_issue_a_renewal_that_is_held_back_puts_off_the_accounts_switch`.
+**The rest of its kind.** An arming had no date if it came from `prepare`, had a client id, or was signed with no lease. All now have one: `prepare` gives its broker's bound on the group's time, and a client with no lease its best guess. A caller's own `first_tried` is passed over, since a slow clock would fire the switch early.
+
+Refusing an arming with a client id was weighed, and would have broken programs for nothing. By the proof above no ledger can date an arming itself, so it now refuses one with no date that would put off the switch.
+
+The tests are `switches::nor_does_one_with_a_client_id_and_one_with_no_date_is_refused`, and in `api` `an_arming_is_dated_by_the_groups_time_and_not_by_its_callers`.

@@ -293,8 +293,9 @@ impl Draft {
         })
     }
 
-    /// The request as made at the group's `time`. It has yet to cite any height.
-    pub fn build(&self, genesis: &Genesis, time: Millis) -> Result<Request> {
+    /// The request as made at the group's `time`, which may be as late as `at_most`. It has yet to cite
+    /// any height.
+    pub fn build(&self, genesis: &Genesis, (time, at_most): (Millis, Millis)) -> Result<Request> {
         let group = self.group(genesis)?;
         // Nothing shows that two drafts are one program's, unless they say so.
         let session = self.session.unwrap_or_else(|| Session { id: rand::random(), sequence: 0 });
@@ -319,8 +320,11 @@ impl Draft {
             named.extend(*client_id);
             let options = Options {
                 client_id: *client_id,
-                // By itself it would date a switch, and the caller's clock may be wrong (O8).
-                first_tried: client_id.and(*first_tried),
+                // A switch counts from its date, and the caller's clock may be wrong (O8).
+                first_tried: match action {
+                    Action::CancelAllAfter { after_ms: Some(_) } => Some(at_most),
+                    _ => client_id.and(*first_tried),
+                },
                 full_size: draft.is_full_size()?,
                 kept_size: draft.is_kept_size()?,
                 quote: matches!(draft, DraftAction::Place { quote: true, .. }),
@@ -348,7 +352,7 @@ mod tests {
         let (genesis, opening) = fixture::small_network(3, 1, 0);
         let draft = crate::render::merge(json!({ "owner": opening.accounts[0] }), fields);
         let draft: Draft = serde_json::from_value(draft).map_err(|_| Code::Malformed)?;
-        draft.build(&genesis, time).map_err(|error| error.code)
+        draft.build(&genesis, (time, time + 7)).map_err(|error| error.code)
     }
 
     fn build(asset: Option<&str>, actions: Value) -> std::result::Result<Request, Code> {
@@ -393,9 +397,11 @@ mod tests {
     }
 
     #[test]
-    fn a_callers_clock_dates_no_switch() {
-        let arming = json!([{ "type": "cancel_all_after", "after_ms": 10_000, "first_tried": 5 }]);
-        assert_eq!(build(Some("A0"), arming).unwrap().extras, []);
+    fn an_arming_is_dated_by_the_groups_time_and_not_by_its_callers() {
+        for name in [Value::Null, json!("a")] {
+            let arming = json!([{ "type": "cancel_all_after", "after_ms": 9, "first_tried": 5, "client_id": name }]);
+            assert_eq!(build(Some("A0"), arming).unwrap().extras_of(0).first_tried(), Some(1007));
+        }
     }
 
     #[test]

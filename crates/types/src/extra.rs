@@ -12,8 +12,8 @@ pub enum Extra {
     /// A replacement has all of its size, whatever the old order has filled (O3).
     FullSize,
     /// The group time at which the action was first tried under its client id. If the ledger may
-    /// have forgotten such a try, it refuses this one (O9). With no client id, it is the time from
-    /// which a setting of the switch counts (O8).
+    /// have forgotten such a try, it refuses this one (O9). It is also the time from which a
+    /// renewal of the switch counts (O8).
     FirstTried(Millis),
     /// Only a transfer may have one (O16).
     Memo(Memo),
@@ -60,11 +60,6 @@ impl<'a> Extras<'a> {
             Extra::FirstTried(time) => Some(*time),
             _ => None,
         })
-    }
-
-    /// A date with no client id is not that of an earlier try.
-    pub fn own_date(self) -> Option<Millis> {
-        self.first_tried().filter(|_| self.client_id().is_none())
     }
 
     pub fn memo(self) -> Option<&'a Memo> {

@@ -93,7 +93,9 @@ pub enum Reason {
     DiskFull,
     #[error("the group's free room is used up, and the free balance does not cover the bond")]
     BondNeeded,
-    #[error("the request has an old form: upgrade the program that signed it")]
+    #[error(
+        "the request has an old form, cites a commit without its mark, or renews the switch with no date: upgrade the program that made it"
+    )]
     Unstamped,
     #[error("the named offer is on the same side, or in another market")]
     WrongOffer,

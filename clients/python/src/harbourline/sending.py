@@ -27,12 +27,11 @@ from .errors import (
     Refused,
     Unavailable,
 )
-from .facts import legs_of
 from .keys import Key
 from .loose_ends import LooseEnds, narrow
 from .merging import MOST_MERGED, Call, Merged, Merger, lane_of
 from .merging import Item as Item
-from .network import Asset, Domain, Market
+from .network import Asset, Domain
 from .overtaking import Overtaking
 from .postcard import encode
 from .room import wait_for_room
@@ -431,10 +430,14 @@ class Sender:
 
     def _dated(self, item: Item) -> Item:
         """So whoever holds back an arming does not put off the switch (O8)."""
-        if isinstance(item[1], wire.CancelAllAfter) and item[1] != _DISARM and not item[2:]:
-            date = self._brokers.clocks.time_at_most(item[0])
-            return item if date is None else (item[0], item[1], wire.FirstTried(date))
-        return item
+        if not isinstance(item[1], wire.CancelAllAfter) or item[1] == _DISARM:
+            return item
+        date = self._brokers.clocks.time_at_most(item[0]) or Instant.now().wall
+        extras: tuple[Extra, ...] = (
+            *(extra for extra in item[2:] if not isinstance(extra, wire.FirstTried)),
+            wire.FirstTried(date),
+        )
+        return item[0], item[1], *extras
 
     def _other_payers(self, home: int, action: Action) -> set[int]:
         markets = self._brokers.network.markets

@@ -108,8 +108,11 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
         confirmations.push(call.app.look_up(name).await?);
     }
     join_all(confirmations).await;
-    let time = app.gateway.time(draft.group(&app.genesis)?).await?;
-    let mut request = draft.build(&app.genesis, time.unwrap_or_else(crate::app::wall_clock))?;
+    let group = draft.group(&app.genesis)?;
+    let time = app.gateway.time(group).await?;
+    let at_most = app.gateway.client().await?.time_at_most(group).await?;
+    let times = (time.unwrap_or_else(crate::app::wall_clock), at_most);
+    let mut request = draft.build(&app.genesis, times)?;
     // A cancel goes by this machine's clock, though no answer to it can be believed (T3).
     if time.is_none() && !request.actions.iter().all(|(_, action)| action.is_protective()) {
         return Err(harbourline_client::Error::Unconfirmed.into());

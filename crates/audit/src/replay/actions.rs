@@ -335,7 +335,9 @@ impl Replay {
                     cites_blindly: lacks_mark && request.must_be_fresh(position),
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
-                    date: extras.own_date(),
+                    date: extras.first_tried().filter(|_| {
+                        extras.client_id().is_none() || self.rules.has(Rule::DatedRenewals)
+                    }),
                     memo: extras.memo().copied().map(Box::new),
                     term: name.map(|_| client_ids::terms(self.rules, action, extras, self.time)),
                     name: name

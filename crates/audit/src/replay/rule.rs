@@ -57,6 +57,8 @@ pub(super) enum Rule {
     OrdersApart,
     /// A citation has a mark of its header (O8).
     CitedMarks,
+    /// Only a setting with a date puts off a switch, and it may have a client id (O8).
+    DatedRenewals,
 }
 
 pub(super) trait Has {
@@ -74,7 +76,7 @@ impl Has for Rules {
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
             OneBook => 7,
-            SingleFirings | IdsByLook | OrdersApart | CitedMarks => 7,
+            SingleFirings | IdsByLook | OrdersApart | CitedMarks | DatedRenewals => 7,
         };
         self >= Rules(since)
     }

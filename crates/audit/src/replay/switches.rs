@@ -93,6 +93,9 @@ impl Replay {
             Some(due) => [due, switch.due_by],
             None => [Millis::MAX; 2],
         };
+        let puts_off = after_ms.is_some_and(|after| before[1] < self.time.saturating_add(after));
+        let needs_date = puts_off && self.rules.has(Rule::DatedRenewals);
+        require!(date.is_some() || !needs_date, Signed, "{owner}'s switch is put off with no date");
         let [due, due_by] = before.map(|before| {
             let by_date = date.filter(|_| has_dates).unwrap_or(self.time).saturating_add(after_ms?);
             Some(by_date.max(before).clamp(self.time, self.time.checked_add(after_ms?)?))

@@ -53,7 +53,7 @@ impl Prepare {
                     Ok((genesis.find_asset(asset)?.0, *cited))
                 };
                 let seen = self.seen.iter().map(cite).collect::<Result<_>>()?;
-                let request = Request { seen, ..draft.build(&genesis, time)? };
+                let request = Request { seen, ..draft.build(&genesis, (time, time))? };
                 check_citations(&genesis, &request)?;
                 request
             }
@@ -63,7 +63,9 @@ impl Prepare {
                 for name in draft.markets() {
                     client.find_market(name).await?;
                 }
-                let request = draft.build(&genesis, client.time(draft.group(&genesis)?).await?)?;
+                let group = draft.group(&genesis)?;
+                let times = (client.time(group).await?, client.time_at_most(group).await?);
+                let request = draft.build(&genesis, times)?;
                 Request { seen: client.seen(&request).await?, ..request }
             }
         };

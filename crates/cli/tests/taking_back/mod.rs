@@ -44,7 +44,7 @@ fn an_arming_is_dated_no_earlier_than_its_call() {
         let at = each.remove(0).1.unwrap().at;
         let commits = client.commits(EUR, at.height, 1).await.unwrap();
         let request = &commits[0].records().iter().find_map(|it| it.1.request()).unwrap().request;
-        assert!(request.extras_of(0).own_date() >= Some(before), "{request:?}");
+        assert!(request.extras_of(0).first_tried() >= Some(before), "{request:?}");
     });
 }
 

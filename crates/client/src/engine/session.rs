@@ -63,6 +63,13 @@ impl Core {
         }
     }
 
+    /// A time that `group` has yet to pass, to date a renewal of the switch. Unless the group has answered
+    /// lately, it is only the best guess.
+    pub fn time_at_most(&self, now: Now, group: GroupId) -> harbourline_types::Millis {
+        let known = self.clocks.get(group.index()).and_then(|clock| clock.time_at_most(now));
+        known.unwrap_or_else(|| self.group_time(now, group))
+    }
+
     /// The stamp for a request that is made now and signed elsewhere.
     pub fn stamp(&mut self, now: Now, group: GroupId) -> Stamp {
         self.session.sequence += 1;

@@ -19,6 +19,16 @@ impl Client {
         .await
     }
 
+    /// A time that `group` has yet to pass. A renewal of the switch that is signed elsewhere must have it
+    /// as its `FirstTried`.
+    pub async fn time_at_most(&self, group: GroupId) -> Result<Millis, Error> {
+        self.call(move |hub| {
+            let now = hub.driver.now();
+            hub.driver.core().time_at_most(now, group)
+        })
+        .await
+    }
+
     /// The stamp for a request to `group` that is made now and signed elsewhere. It also needs
     /// [`Client::seen`].
     pub async fn stamp(&self, group: GroupId) -> Result<Stamp, Error> {

@@ -132,10 +132,16 @@ impl Exchange {
             return Err(Reason::Stopped);
         }
 
+        // Nothing shows for how long one with no date was held up.
+        let before = known.and_then(|account| self.switch_due(account));
+        if date.is_none() && due.zip(before).is_some_and(|(due, before)| before < due) {
+            return Err(Reason::Unstamped);
+        }
+
         let account = self.enter_for_setting(party, false, out)?;
         // One that was held up gains no time by that, and takes none from a renewal that has passed it.
         // With no switch armed it puts off nothing, and must not be spent when it is acknowledged.
-        let renewal = date.zip(after_ms).zip(self.switch_due(account));
+        let renewal = date.zip(after_ms).zip(before);
         let by_date = renewal.map_or(Millis::MAX, |((date, after), before)| {
             date.saturating_add(after).max(before).max(self.cx.now)
         });

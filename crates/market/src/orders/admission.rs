@@ -129,7 +129,7 @@ impl Exchange {
                 self.cancel_all(party, *market, (signed, position), out)
             }
             Action::CancelAllAfter { after_ms } => {
-                let date = request.extras_of(position).own_date();
+                let date = request.extras_of(position).first_tried();
                 self.set_switch(party, (*after_ms, date), request, out)
             }
             Action::CancelSessionAt { at } => {

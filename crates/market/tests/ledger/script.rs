@@ -100,7 +100,14 @@ impl Script {
         let seen = self.groups.iter().filter(|_| cites).map(|it| (it.origin.group, it.citation));
         let plain = Request::new(account(trader), group, time + 10_000, actions);
         let form = if cites { Form::Fifth } else { Form::Older };
-        Request { form, stamp, seen: seen.collect(), ..plain }
+        // An arming's date is so late that it counts from its commit.
+        let is_arming = |action: &Action| {
+            cites && matches!(action, Action::CancelAllAfter { after_ms: Some(_) })
+        };
+        let armings =
+            (0..=u8::MAX).zip(&plain.actions).filter(|(_, (_, action))| is_arming(action));
+        let extras = armings.map(|(at, _)| (at, Extra::FirstTried(plain.admit_by))).collect();
+        Request { form, stamp, seen: seen.collect(), extras, ..plain }
     }
 
     /// Signs with the key of `signer`, sends, and returns the first action's id.

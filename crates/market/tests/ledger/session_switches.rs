@@ -275,21 +275,3 @@ fn it_outlasts_an_upgrade() {
     s.run_for(2_000);
     assert_eq!(cause(&s, offer), Some(LAPSED));
 }
-
-/// The account's switch names a span, and not a time (journal/bugs/held-renewal-puts-off-a-switch.md).
-#[test]
-#[should_panic(expected = "the offer outlasts its program's last call by over the span")]
-fn known_issue_a_renewal_that_is_held_back_puts_off_the_accounts_switch() {
-    let mut s = Script::new(2, 2);
-    let (offer, arming) =
-        (s.rest(0, sell(100, 1)), Action::CancelAllAfter { after_ms: Some(10_000) });
-    s.act(0, BASE, arming.clone());
-    let last = s.request(0, BASE, vec![arming]);
-    s.run_for(9_000);
-    s.submit(0, &last);
-    s.run_for(3_000);
-    assert!(
-        s.closed(offer).is_some(),
-        "the offer outlasts its program's last call by over the span"
-    );
-}

@@ -230,7 +230,7 @@ fn a_switch_tells_when_the_fill_that_it_listed_has_been_aborted() {
 
 fn dated_switch(s: &mut Script, after_ms: Millis) -> Request {
     let mut request = s.request(0, BASE, vec![switch(after_ms)]);
-    request.extras.push((0, Extra::FirstTried(s.now)));
+    request.extras = vec![(0, Extra::FirstTried(s.now))];
     request
 }
 
@@ -254,6 +254,22 @@ fn a_dated_renewal_that_is_held_back_puts_off_no_switch() {
         s.run_for(held);
         s.submit(0, &renewal);
         assert_eq!(fires_at(&mut s, offer), due);
+    }
+}
+
+#[test]
+fn nor_does_one_with_a_client_id_and_one_with_no_date_is_refused() {
+    for is_dated in [true, false] {
+        let mut s = Script::new(2, 1);
+        let (offer, armed) = (s.rest(0, sell(9, 1)), s.act(0, BASE, switch(10_000)));
+        assert_eq!(s.outcome(armed), Ok(0));
+        let (due, mut renewal) = (s.now + 10_000, dated_switch(&mut s, 10_000));
+        renewal.extras.insert(0, (0, Extra::ClientId(7.into())));
+        renewal.extras.truncate(if is_dated { 2 } else { 0 });
+        s.run_for(8_000);
+        let id = s.submit(0, &renewal);
+        assert_eq!(s.outcome(id), if is_dated { Ok(0) } else { Err(Reason::Unstamped) });
+        assert!(fires_at(&mut s, offer) <= due);
     }
 }
 
