@@ -365,6 +365,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 901 [A panel that outlasts formats](901-a-panel-that-outlasts-formats.md)
 - 910 [Client ids that look alike](910-ids-that-look-alike.md)
 - 911 [A citation has a mark of its header](911-a-citation-has-a-mark.md)
+- 912 [Cancelling by client id](912-cancelling-by-client-id.md)
 - 930 [The standard load](930-the-standard-load.md)
 - [The baseline for format 7](baseline-7.md)
 - 975 [The one book's first runs on real peers](975-the-one-books-first-runs.md)

@@ -945,7 +945,7 @@ components:
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
         unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old, key_may_trade,
         offers_not_granted, fee_not_granted, over_daily_limit, too_small, stale_citation, refused_meanwhile, market_halted, market_delisted, wrong_market,
-        hidden_character, grant_ended]
+        hidden_character, grant_ended, unknown_client_id]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -1040,11 +1040,20 @@ components:
             replaces: {$ref: "#/components/schemas/ActionId", description: "What that order has filled counts toward `size`. Not with `fok`."}
             full_size: {type: boolean, default: false, description: "With `replaces`: the new order has all of `size`, whatever the old one filled."}
             kept_size: {type: boolean, default: false, description: "With `replaces`: `size` is the old order's `total_size`. If that has since been reduced, or is about to be, this is refused as `superseded`."}
+            inherits: {type: string, description: "With `replaces`: the old order's client id, which then means the new one in cancels, reductions and reads."}
             quote: {type: boolean, default: false, description: "Signs a `gtc` or `post_only` order as a maker's quote. It is not sealed, and its receipt answers it if it seems to cross nothing."}
             fee: {$ref: "#/components/schemas/Fee"}
         - title: cancel
           required: [order]
           properties: {type: {const: cancel}, order: {$ref: "#/components/schemas/ActionId"}}
+        - title: cancel by client id
+          description: Cancels the order to which the signing key gave that client id, whichever try placed it. The request needs `asset`, the one that the order gives. After a refusal as `unknown_client_id`, no try that is on its way can run. With `market`, an order in another is left alone.
+          required: [order_client_id]
+          properties: {type: {const: cancel}, order_client_id: {type: string}, market: {type: string}}
+        - title: reduce by client id
+          description: The same for a reduction. An order that has yet to arrive is barred, and not reduced.
+          required: [order_client_id, market, size]
+          properties: {type: {const: reduce}, order_client_id: {type: string}, market: {type: string}, size: {$ref: "#/components/schemas/Decimal"}}
         - title: reduce
           description: Lowers an order's size, which includes what has filled, and keeps its id and its place. If fills have used that much up, it is a cancel. `market` must be the order's, since only lots are signed.
           required: [order, market, size]
@@ -1145,7 +1154,7 @@ components:
         | refused | reason, message | It changed nothing. |
         | transferred | to, asset, amount | |
         | acknowledged | closed | The orders that a cancel-all closed. For a revocation, 0 if the key had not been granted. |
-        | duplicate | first, same | It did not run, since the action `first` has its client id. Or it is a cancel or reduction that named a retry: see `record.names_retry`. |
+        | duplicate | first, same | It did not run, since the action `first` has its client id. |
 
         An order's fields are those from `market` on. A sweep over several markets has null for its sizes.
       properties:
@@ -1363,7 +1372,7 @@ components:
         | reading | id, query (its kind), `action` and `fate` for a fate, and `in_doubt` if it leaves out undecided fills | The answer to a read. |
         | gone | offers, each with offer and named_until (a string) | Offers that this commit ended. |
         | handover | epoch, member | A seat changed hands. |
-        | duplicate | id, owner, first, same, fate (of the first), names_retry | The action did not run, since `first` has its client id. With `names_retry`, it is instead a cancel or reduction of a retry, whose order ran as `first`: sign it again for that id. `fate` then says nothing. |
+        | duplicate | id, owner, first, same, fate (of the first) | The action did not run, since `first` has its client id. |
         | effects | id, owner, replaced, own_offers, totals (or null) | What an order did to its owner's other orders, and the sums of its trades if it had 8 fills or more. It is the last of a `completed` record's `fills`. |
         | stopped | owner, market (or null), by (a cancel-all, or null for the switch), under_way | None of the owner's earlier orders takes on another fill. The fills `under_way` follow their course. |
         | restated | as `admitted` | A request that waited while its owner had no account in this asset. |

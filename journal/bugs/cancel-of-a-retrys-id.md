@@ -1,6 +1,6 @@
 # A cancel of a retry's id left the order open
 
-**Fixed.**
+**Fixed,** at last by [cancelling by client id](../912-cancelling-by-client-id.md). That replaced all that follows, with its tests.
 
 **Found by** reading, in an independent test of the clients.
 
@@ -25,8 +25,7 @@ That costs one read whenever a cancel overtakes a named order. If the read fails
 
 The tests are `a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_and_no_other_order`, and `test_the_id_of_a_retry_that_never_arrived_takes_back_the_first_try` with the next.
 
-**Open, by proof, for any other program,** such as a second run of the command line. It and the ledger have only the id, which is a hash over a random 64-bit number. So a lost retry looks just like a lost first try of another order, whose cancel must close nothing. The answer says only that this id is barred.
-The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
+**That left, by proof, any other program,** such as a second run of the command line. It and the ledger have only the id, which is a hash over a random 64-bit number. So a lost retry looks just like a lost first try of another order, whose cancel must close nothing. The answer says only that this id is barred.
 
 ## After a third try
 
@@ -39,6 +38,6 @@ The tests are `test_a_lost_retry_is_still_followed_once_a_third_try_has_been_ans
 
 That format keeps no table of retries. Python now does as Rust: if a cancel's fate points to an answer with no fills, it fetches that, and cancels the first try that it names. That costs one read when an unfilled order is cancelled twice. The Python client that sent the retry needs no read.
 
-**Open** for bare HTTP, whose caller must fetch that answer and sign again itself. So it is for another program's reduction, and for its cancel once the fate is forgotten after 20 s. The answer comes from a released program, and its rows have nothing for the new one to import.
+**That left** bare HTTP, whose caller must fetch that answer and sign again itself. So it is for another program's reduction, and for its cancel once the fate is forgotten after 20 s. The answer comes from a released program, and its rows have nothing for the new one to import.
 
 The tests, with an expected failure, are in `test_old_retries.py`.

@@ -35,37 +35,42 @@ async def test_an_edit_by_name_that_is_repeated_gives_the_replacement(
     assert (again["id"], again["status"]) == (resting.id, "open")
 
 
-async def test_an_edit_by_name_is_told_from_another_and_from_an_order_that_has_ended(
+async def test_a_name_follows_its_edits_until_the_last_has_ended(
     trader: NewTrader, exchange: Callable[..., Any]
 ) -> None:
     def edit(name: str, price: int) -> Any:
         return bot.edit_order_with_client_order_id(name, MARKET, "limit", "sell", None, price)
 
     bot, buyer = await exchange(), await trader()
-    for name, price in (("filled", 1000), ("edited", 1020)):
-        await bot.create_order(MARKET, "limit", "sell", 1, price, {"clientOrderId": name})
-    new = await edit("edited", 1010)
-    assert new["clientOrderId"] is None
-    with pytest.raises(ccxt.OrderNotFound, match=new["id"]):
-        await edit("edited", 1015)
+    for name, price in (("filled", 1000), ("edited", 1020), ("cancelled", 1030)):
+        await bot.create_order(MARKET, "limit", "sell", 0.6, price, {"clientOrderId": name})
+    for price in (1015, 1010):
+        new = await edit("edited", price)
+        shown = await bot.fetch_order_with_client_order_id("edited", MARKET)
+        assert [(it["id"], it["clientOrderId"]) for it in (new, shown)] == [
+            (new["id"], "edited")
+        ] * 2
     await buyer.create_order(MARKET, "limit", "buy", 2, 1010, time_in_force="IOC")
-    assert (await edit("edited", 1010))["id"] == new["id"]
-    for name in ("filled", "unused"):
+    ended = await bot.fetch_order_with_client_order_id("edited", MARKET)
+    assert (ended["id"], ended["status"], ended["clientOrderId"]) == (new["id"], "closed", "edited")
+    for name in ("filled", "edited", "unused"):
         with pytest.raises(ccxt.OrderNotFound):
             await edit(name, 1010)
+    new = await edit("cancelled", 1040)
+    reduced = await bot.reduce_order(None, MARKET, 0.5, {"clientOrderId": "cancelled"})
+    cancelled = await bot.cancel_order_with_client_order_id("cancelled", MARKET)
+    assert [(it["id"], it["amount"]) for it in (reduced, cancelled)] == [(new["id"], 0.5)] * 2
     assert await bot.fetch_open_orders(MARKET) == []
 
 
-async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_its_probes(
+async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_a_read(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
-    def fail_after_the_probes(answer: Any) -> Any:
-        if len(probes) == 2:
-            return None
-        probes.extend([answer] if "answers" in answer else [])
-        return answer
+    def fail_after_a_read(answer: Any) -> Any:
+        replies.append(answer)
+        return answer if len(replies) == 1 and "answers" not in answer else None
 
-    probes = list[Any]()
+    replies = list[Any]()
     settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 4000}
     async with harbourline.ccxt.pro.harbourline(settings) as bot:
         await bot.create_order(MARKET, "limit", "sell", 1, 1000, {"clientOrderId": "ask"})
@@ -73,7 +78,7 @@ async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_its
         liar.lie = lambda answer: None if "answers" in answer else answer
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
-        liar.lie = fail_after_the_probes
+        liar.lie = fail_after_a_read
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
         with pytest.raises(ccxt.RequestTimeout):

@@ -41,3 +41,20 @@ async def test_an_edit_by_the_id_of_a_lost_retry_replaces_the_first_try(
     retry, _ = await lost_bid(client, liar)
     new = await client.edit_order(retry, MARKET, "limit", "buy", price=980)
     assert [it.id for it in await client.fetch_open_orders()] == [new.id]
+
+
+async def test_a_timeout_names_the_client_id_by_which_another_program_takes_the_order_back(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=2)
+    first = await bid(client)
+    liar.lie = lambda answer: None if "answers" in answer else answer
+    with pytest.raises(hl.OutcomeUnknown, match="cancel by its client id, 'b'"):
+        await bid(client)
+    liar.lie = lambda answer: answer
+    async with hl.Client(client.network, [liar.url], client._sender._key) as other:
+        assert (await other.reduce_order_by_client_id("b", MARKET, "0.5")).id == first.id
+        assert (await other.cancel_order_by_client_id("b")).id == first.id
+        for name in ("b", "unused"):
+            with pytest.raises(hl.OrderNotFound):
+                await other.cancel_order_by_client_id(name, MARKET)

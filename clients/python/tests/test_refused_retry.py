@@ -302,7 +302,7 @@ async def test_an_order_that_was_not_found_after_a_restart_never_trades(
 async def lost_bid(client: hl.Client, liar: Liar, price: int = 1000) -> tuple[str, Json]:
     await give_up(bid(client, price), held := hold_requests(liar))
     liar.instead.clear()
-    return client._sender.unanswered("b", None)[-1], held[0]
+    return str(next(reversed(client._sender._tries._unplaced))), held[0]
 
 
 @pytest.mark.parametrize("is_reduced", [False, True])

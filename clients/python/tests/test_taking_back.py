@@ -271,7 +271,7 @@ async def test_a_cancel_has_its_sizes_though_its_order_was_not_open_when_looked_
     desk.patch.setattr(desk.client, "fetch_open_orders_by_id", too_soon)
     desk.patch.setattr("harbourline.ccxt.calls._LOOK_UP_WITHIN", 60)
     desk.patch.setattr("harbourline.ccxt.calls._SEARCH_WITHIN", 60, raising=False)
-    said = await desk.bot.cancel_order(None, MARKET, NAMED)
+    said = await desk.bot.cancel_order(desk.id, MARKET)
     assert [said[it] for it in ("symbol", "amount", "filled")] == [MARKET, 0.1, 0.04]
 
 

@@ -1,9 +1,11 @@
 """A client that runs on while its network upgrades."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
+import ccxt
 import pytest
 from conftest import BINARY, NewTrader
 from test_founded import MARKET, Founded
@@ -18,6 +20,20 @@ def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
         yield network
     finally:
         network.stop(network.members)
+
+
+async def test_before_it_ccxt_still_edits_and_cancels_by_name(
+    exchange: Callable[..., Any],
+) -> None:
+    bot = await exchange()
+    for name in ("kept", "edited"):
+        await bot.create_order(MARKET, "limit", "sell", 1, 900, {"clientOrderId": name})
+    new = await bot.edit_order_with_client_order_id("edited", MARKET, "limit", "sell", 1, 910)
+    await bot.cancel_order_with_client_order_id("kept", MARKET)
+    with pytest.raises(ccxt.OrderNotFound):
+        await bot.cancel_order_with_client_order_id("unused", MARKET)
+    assert [it["id"] for it in await bot.fetch_open_orders(MARKET)] == [new["id"]]
+    await bot.cancel_order(new["id"], MARKET)
 
 
 async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader: NewTrader) -> None:

@@ -6,8 +6,8 @@ use crate::render::text;
 use base64::prelude::*;
 use harbourline_client::{Options, VALID_FOR_MS, admitting_group};
 use harbourline_types::{
-    Account, Action, ActionId, Asset, ClientId, Fee, Genesis, GroupId, Memo, Millis, Order,
-    PublicKey, Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
+    Account, Action, ActionId, Asset, ClientId, Fee, Genesis, GroupId, Memo, Millis, NamedOrder,
+    Order, PublicKey, Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -56,15 +56,19 @@ enum DraftAction {
         full_size: bool,
         #[serde(default)]
         kept_size: bool,
+        inherits: Option<ClientId>,
         #[serde(default)]
         quote: bool,
         fee: Option<DraftFee>,
     },
     Cancel {
-        order: String,
+        order: Option<String>,
+        order_client_id: Option<ClientId>,
+        market: Option<String>,
     },
     Reduce {
-        order: String,
+        order: Option<String>,
+        order_client_id: Option<ClientId>,
         market: String,
         size: String,
     },
@@ -156,6 +160,12 @@ fn needs_asset() -> crate::error::Error {
     malformed("these actions do not imply an asset, so the request needs `asset`")
 }
 
+fn needs_an_order() -> crate::error::Error {
+    malformed(
+        "give one of `order` and `order_client_id`; a cancel takes `market` only with the latter",
+    )
+}
+
 impl DraftLeg {
     fn build(&self, genesis: &Genesis) -> Result<SweepLeg> {
         let offers = self.offers.iter().map(|offer| parse::<ActionId>("offers", offer));
@@ -169,8 +179,8 @@ impl DraftAction {
         matches!(
             self,
             Self::Place { .. }
-                | Self::Cancel { .. }
-                | Self::Reduce { .. }
+                | Self::Cancel { order: Some(_), .. }
+                | Self::Reduce { order: Some(_), .. }
                 | Self::Take { .. }
                 | Self::Sweep { .. }
         )
@@ -199,6 +209,16 @@ impl DraftAction {
         }
     }
 
+    fn inherited(&self) -> Result<Option<ClientId>> {
+        match self {
+            Self::Place { inherits: Some(_), replaces: None, .. } => {
+                Err(malformed("inherits needs replaces"))
+            }
+            Self::Place { inherits, .. } => Ok(*inherits),
+            _ => Ok(None),
+        }
+    }
+
     fn memo(&self) -> Result<Option<Memo>> {
         let Self::Transfer { memo: Some(memo), .. } = self else { return Ok(None) };
         parse("memo", memo).map(Some)
@@ -216,11 +236,28 @@ impl DraftAction {
                     fee: fee.map(DraftFee::build),
                 })
             }
-            Self::Cancel { order } => Action::Cancel { order: parse("order", order)? },
-            Self::Reduce { order, market, size } => {
+            Self::Cancel { order: Some(order), order_client_id: None, market: None } => {
+                Action::Cancel { order: parse("order", order)? }
+            }
+            Self::Cancel { order: None, order_client_id: Some(client_id), market } => {
+                let market = market.as_ref().map(|name| genesis.find_market(name)).transpose()?;
+                let order = NamedOrder::new(*client_id, market.map(|(id, _)| id));
+                Action::CancelNamed { order: order.into() }
+            }
+            Self::Cancel { .. } => return Err(needs_an_order()),
+            Self::Reduce { order, order_client_id, market, size } => {
                 let (market, terms) = genesis.find_market(market)?;
                 let lots = genesis.scales(terms).size.parse(size)?;
-                Action::Reduce { order: parse("order", order)?, market, lots }
+                match (order, *order_client_id) {
+                    (Some(order), None) => {
+                        Action::Reduce { order: parse("order", order)?, market, lots }
+                    }
+                    (None, Some(client_id)) => Action::ReduceNamed {
+                        order: NamedOrder::new(client_id, Some(market)).into(),
+                        lots,
+                    },
+                    _ => return Err(needs_an_order()),
+                }
             }
             Self::Take { market, side, price, size, offer, fee } => {
                 let limit = genesis.parse_limit(market, *side, size, price)?;
@@ -257,6 +294,7 @@ impl Draft {
                 DraftAction::Place { market, .. }
                 | DraftAction::Take { market, .. }
                 | DraftAction::Reduce { market, .. }
+                | DraftAction::Cancel { market: Some(market), .. }
                 | DraftAction::CancelAll { market: Some(market) } => _ = names.insert(&**market),
                 DraftAction::Sweep { legs, .. } => {
                     names.extend(legs.iter().map(|leg| &*leg.market))
@@ -329,6 +367,7 @@ impl Draft {
                 kept_size: draft.is_kept_size()?,
                 quote: matches!(draft, DraftAction::Place { quote: true, .. }),
                 memo: draft.memo()?,
+                inherits: draft.inherited()?,
                 ..Options::default()
             };
             if options.quote && !action.may_rest() {

@@ -39,6 +39,7 @@ pub enum Extra {
     Memo(String),
     KeptSize,
     Quote,
+    Inherits(String),
 }
 
 impl Request {

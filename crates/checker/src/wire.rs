@@ -90,7 +90,10 @@ formats! {
         GrantRights { key: Key, rights: Rights },
         Reduce { order: Id, market: u64, lots: u64 },
         CancelSessionAt { at: u64 },
+        CancelNamed { order: NamedOrder },
+        ReduceNamed { order: NamedOrder, lots: u64 },
     }
+    pub struct NamedOrder { pub client_id: String, pub market: Option<u64>, pub price: Option<u64> }
     pub struct Rights {
         pub trade: bool, pub name_offers: bool, pub fee: Option<Fee>, pub withdraw: bool, pub daily_limit: u64,
         pub expires_at: Option<u64>,
@@ -198,7 +201,7 @@ formats! {
         Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
         Private, BadPass, KeyMayTrade,
         OffersNotGranted, FeeNotGranted, OverDailyLimit, TooSmall, StaleCitation, RefusedMeanwhile,
-        MarketHalted, MarketDelisted, WrongMarket, HiddenCharacter, GrantEnded,
+        MarketHalted, MarketDelisted, WrongMarket, HiddenCharacter, GrantEnded, UnknownClientId,
     }
 
     #[derive(Copy)] pub enum Flag { No, Yes, NoAt(u64), YesAt(u64) }

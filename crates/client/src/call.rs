@@ -91,6 +91,9 @@ pub struct Options {
     /// Says that a replacement's size was read from the old order. It is then refused as superseded
     /// if it would undo a reduction.
     pub kept_size: bool,
+    /// For a replacement alone: the old order's client id, which then means the new one in cancels,
+    /// reductions and reads.
+    pub inherits: Option<ClientId>,
     /// For a transfer alone. It is in the payer's history and the payee's.
     pub memo: Option<harbourline_types::Memo>,
     /// With `admit_by`, gives the same action the same id each time. Random if unset. Seals and the
@@ -133,6 +136,7 @@ impl Options {
             .chain(self.first_tried.map(Extra::FirstTried))
             .chain(self.memo.map(Extra::Memo))
             .chain(self.kept_size.then_some(Extra::KeptSize))
+            .chain(self.inherits.map(Extra::Inherits))
     }
 
     /// The default choices for an action on one asset.

@@ -6,7 +6,9 @@ use harbourline_types::{Action, GroupId, Input, Message, PanelStep, Request, Ste
 /// but a cancel-all would leave them to rest.
 pub fn may_overtake(input: &Input) -> bool {
     let Input::Request { request, .. } = input else { return false };
-    request.request.actions.iter().all(|(_, it)| matches!(it, Action::Cancel { .. }) || it.is_bar())
+    request.request.actions.iter().all(|(_, it)| {
+        matches!(it, Action::Cancel { .. } | Action::CancelNamed { .. }) || it.is_bar()
+    })
 }
 
 /// Whether `request` may fill at once, by the kinds of its actions.

@@ -50,6 +50,7 @@ structs! { wire:
     Header { group, epoch, height, time, records, root, previous } => Header,
     Replacement { group, epoch, seat, member } => Replacement,
     Handover { replacement, approvals } => Handover,
+    NamedOrder { client_id, market, price } => NamedOrder,
 }
 
 union! { wire: Action {
@@ -65,6 +66,8 @@ union! { wire: Action {
     GrantRights { key, rights } => GrantRights,
     Reduce { order, market, lots } => Reduce,
     CancelSessionAt { at } => CancelSessionAt,
+    CancelNamed { order } => CancelNamed,
+    ReduceNamed { order, lots } => ReduceNamed,
 } {
     Place as wire.Place,
 }}
@@ -76,6 +79,7 @@ union! { wire: Extra {
     Memo(text) => Memo,
     KeptSize => KeptSize,
     Quote => QuoteMark,
+    Inherits(text) => Inherits,
 }}
 
 structs! { steps:

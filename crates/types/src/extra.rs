@@ -23,6 +23,9 @@ pub enum Extra {
     /// A gtc or post-only order that seems to cross nothing is answered by its receipt. It may then
     /// reach its book after an order that was sent once that receipt was seen.
     Quote,
+    /// A replacement takes over this client id from the order that it replaces, for cancels, reductions
+    /// and reads. Its own id, if it has one, still makes it run once (O9).
+    Inherits(ClientId),
 }
 
 impl Extra {
@@ -35,6 +38,7 @@ impl Extra {
             Extra::Memo(_) => 3,
             Extra::KeptSize => 4,
             Extra::Quote => 5,
+            Extra::Inherits(_) => 6,
         }
     }
 }
@@ -51,6 +55,13 @@ impl<'a> Extras<'a> {
     pub fn client_id(self) -> Option<&'a ClientId> {
         self.0.iter().find_map(|(_, extra)| match extra {
             Extra::ClientId(id) => Some(id),
+            _ => None,
+        })
+    }
+
+    pub fn inherited(self) -> Option<&'a ClientId> {
+        self.0.iter().find_map(|(_, extra)| match extra {
+            Extra::Inherits(id) => Some(id),
             _ => None,
         })
     }

@@ -24,6 +24,7 @@ impl Action {
             | Action::GrantRights { .. }
             | Action::Reduce { .. }
             | Action::CancelSessionAt { .. } => SIXTH,
+            Action::CancelNamed { .. } | Action::ReduceNamed { .. } => Rules(7),
         }
     }
 }
@@ -36,7 +37,7 @@ impl Extra {
             | Extra::FirstTried(_)
             | Extra::Memo(_)
             | Extra::KeptSize => SIXTH,
-            Extra::Quote => Rules(7),
+            Extra::Quote | Extra::Inherits(_) => Rules(7),
         }
     }
 }

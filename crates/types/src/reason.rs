@@ -142,4 +142,6 @@ pub enum Reason {
         "the key is revoked in this asset, or may not trade there, so any orders that it placed stay"
     )]
     GrantEnded,
+    #[error("no such order is open under that client id, and none that is on its way can run")]
+    UnknownClientId,
 }

@@ -1,8 +1,8 @@
 //! What a trader signs (O1).
 
 use crate::{
-    Account, ActionId, Atoms, Cover, Domain, Extra, Extras, Genesis, GroupId, Lots, MarketId,
-    Millis, NetworkId, PublicKey, SecretKey, Seen, Signature, Stamp, Ticks, limits,
+    Account, ActionId, Atoms, ClientId, Cover, Domain, Extra, Extras, Genesis, GroupId, Lots,
+    MarketId, Millis, NetworkId, PublicKey, SecretKey, Seen, Signature, Stamp, Ticks, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +160,32 @@ pub enum Action {
     CancelSessionAt {
         at: Millis,
     },
+    /// Cancels the order that has this client id now, whichever try placed it. If there is none, it
+    /// bars every try that is on its way (O9).
+    CancelNamed {
+        order: Box<NamedOrder>,
+    },
+    /// The same for a reduction, which must give the market.
+    ReduceNamed {
+        order: Box<NamedOrder>,
+        lots: Lots,
+    },
+}
+
+/// An order by the client id that the signing key gave it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NamedOrder {
+    pub client_id: ClientId,
+    /// If set, an order in a market of another name is left alone.
+    pub market: Option<MarketId>,
+    /// So is one at another price.
+    pub price: Option<Ticks>,
+}
+
+impl NamedOrder {
+    pub fn new(client_id: ClientId, market: Option<MarketId>) -> NamedOrder {
+        NamedOrder { client_id, market, price: None }
+    }
 }
 
 impl Action {
@@ -179,16 +205,15 @@ impl Action {
     /// revocation or a setting of the switch. Whatever sheds load refuses these last, since an offer
     /// binds its owner until it is cancelled, and a switch fires unless it is renewed.
     pub fn is_protective(&self) -> bool {
-        use Action::{Cancel, CancelAll, CancelAllAfter, CancelSessionAt, Reduce, RevokeKey};
-        matches!(
-            self,
-            Cancel { .. }
-                | Reduce { .. }
-                | CancelAll { .. }
-                | CancelAllAfter { .. }
-                | CancelSessionAt { .. }
-                | RevokeKey { .. }
-        )
+        use Action::{CancelAll, CancelAllAfter, CancelSessionAt, RevokeKey};
+        self.takes_back()
+            || matches!(
+                self,
+                CancelAll { .. }
+                    | CancelAllAfter { .. }
+                    | CancelSessionAt { .. }
+                    | RevokeKey { .. }
+            )
     }
 
     /// Whether its owner's history shows that it has run, so that nothing there proves that it has not.
@@ -204,11 +229,33 @@ impl Action {
         }
     }
 
-    /// The same cancel or reduction of another `order`.
+    /// The order that it cancels or reduces, if it gives only a client id.
+    pub fn named_order(&self) -> Option<&NamedOrder> {
+        match self {
+            Action::CancelNamed { order } | Action::ReduceNamed { order, .. } => Some(order),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a cancel or a reduction of one order.
+    pub fn takes_back(&self) -> bool {
+        self.taken_back().is_some() || self.named_order().is_some()
+    }
+
+    /// The market and the size that it asks for, if it is a reduction.
+    pub fn reduction(&self) -> Option<(MarketId, Lots)> {
+        match self {
+            Action::Reduce { market, lots, .. } => Some((*market, *lots)),
+            Action::ReduceNamed { order, lots } => Some((order.market?, *lots)),
+            _ => None,
+        }
+    }
+
+    /// The same cancel or reduction of `order`.
     pub fn taking_back(&self, order: ActionId) -> Action {
-        match *self {
-            Action::Reduce { market, lots, .. } => Action::Reduce { order, market, lots },
-            _ => Action::Cancel { order },
+        match self.reduction() {
+            Some((market, lots)) => Action::Reduce { order, market, lots },
+            None => Action::Cancel { order },
         }
     }
 
@@ -367,6 +414,7 @@ impl Request {
                     && legs.len() <= limits::MAX_LEGS
                     && named <= limits::MAX_NAMED_OFFERS
             }
+            Action::ReduceNamed { order, .. } => order.market.is_some(),
             _ => true,
         };
         (1..=limits::MAX_ACTIONS).contains(&self.actions.len())
@@ -382,8 +430,10 @@ impl Request {
 
     fn extras_fit(&self) -> bool {
         let has_action = |(at, extra): &(u8, Extra)| {
-            self.actions.get(usize::from(*at)).is_some_and(|(_, action)| {
-                matches!(action, Action::Transfer { .. }) || !matches!(extra, Extra::Memo(_))
+            self.actions.get(usize::from(*at)).is_some_and(|(_, action)| match extra {
+                Extra::Memo(_) => matches!(action, Action::Transfer { .. }),
+                Extra::Inherits(_) => matches!(action, Action::Place(it) if it.replaces.is_some()),
+                _ => true,
             })
         };
         self.extras.is_sorted_by(|a, b| (a.0, a.1.rank()) < (b.0, b.1.rank()))

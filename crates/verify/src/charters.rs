@@ -47,7 +47,7 @@ pub(crate) fn named(genesis: &Genesis, extracts: &[Extract]) -> BTreeSet<GroupId
             let other = match action {
                 Action::CancelAll { market } => market,
                 Action::Reduce { market, .. } => Some(market),
-                _ => None,
+                _ => action.named_order().and_then(|order| order.market),
             };
             let markets = action.limits().map(|it| it.market).chain(other);
             groups.extend(markets.flat_map(|it| stated_groups(genesis, it)));

@@ -373,7 +373,8 @@ impl Case<'_> {
 
     fn cancels(&self, order: ActionId) -> Result<(), Misfit> {
         require(order.group == self.group, Misfit::WrongGroup)?;
-        self.answers(|action| action.taken_back() == Some(order))
+        // Only the group knows which order has a client id. An audit checks that.
+        self.answers(|action| action.taken_back() == Some(order) || action.named_order().is_some())
     }
 
     fn reduction(&self, reduced: &Reduced) -> Result<Effect, Misfit> {
@@ -382,7 +383,7 @@ impl Case<'_> {
             counted.checked_add(filled).filter(|it| *it < size).ok_or(Misfit::WrongSize)?;
         let is_met = |asked| size == asked || size < asked && released == 0;
         self.cancels(order)?;
-        self.answers(|action| matches!(*action, Action::Reduce { lots, .. } if is_met(lots)))?;
+        self.answers(|action| action.reduction().is_some_and(|(_, lots)| is_met(lots)))?;
         Ok(Effect::Reduced { order, size, filled, released })
     }
 

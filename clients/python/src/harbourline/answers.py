@@ -24,9 +24,10 @@ def actions_by_id(request: Request) -> dict[Id, Action]:
 
 
 def admitted_actions(admitted: r.PartlyAdmitted) -> Iterator[tuple[Id, tuple[Action, str | None]]]:
-    """Each action that ran, with its client id."""
+    """Each action that ran, with its client id, or the one that it has inherited."""
     request = admitted.request.request
-    names = {at: extra.text for at, extra in request.extras if isinstance(extra, wire.ClientId)}
+    kinds = wire.ClientId, wire.Inherits
+    names = {at: extra.text for at, extra in request.extras if isinstance(extra, kinds)}
     for position, id in enumerate(action_ids(request)):
         if position not in admitted.skipped:
             yield id, (request.actions[position][1], names.get(position))
@@ -56,7 +57,7 @@ def outcomes(
 
 def is_protective(request: wire.Request) -> bool:
     """Whether it only takes things back or tends the switch. Load refuses such requests last."""
-    kinds = wire.Cancel, wire.CancelAll, wire.CancelAllAfter, wire.RevokeKey
+    kinds = wire.Cancel, wire.CancelNamed, wire.CancelAll, wire.CancelAllAfter, wire.RevokeKey
     return all(isinstance(action, kinds) for _, action in request.actions)
 
 
@@ -141,8 +142,6 @@ def _outcome(
             at, id, first_action = said[first][0], first, retry.first_action
         case [r.Duplicate(same=True, fate=r.Pending() | r.Answered())]:
             raise errors.Forged("the first answer is left out")
-        case [r.Duplicate(same=False, first=first, first_action=wire.Cancel() | wire.Reduce())]:
-            return errors.RanAs(str(first))
         case [r.Duplicate(first=first)]:
             return errors.DuplicateId(str(first))
         case [_, _, *_]:
@@ -192,11 +191,11 @@ def _failure(answer: Answer) -> errors.HarbourlineError | None:
             return errors.InsufficientFunds(str(answer.id), reason)
         case r.Refused(reason=wire.Reason.RETRY_TOO_OLD):
             return errors.RetryTooOld()
+        case r.Refused(reason=wire.Reason.UNKNOWN_CLIENT_ID):
+            return errors.OrderBarred("no such order is open under that client id, or can come")
         case r.Refused(reason=reason):
             return errors.Refused(str(answer.id), reason)
         case r.NothingToCancel(order=order, fate=fate):
             kind = errors.OrderBarred if isinstance(fate, r.NotYet) else errors.OrderNotFound
-            error = kind(f"{order} is not an open order of this account")
-            error._fate = fate
-            return error
+            return kind(f"{order} is not an open order of this account")
     return None

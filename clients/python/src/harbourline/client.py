@@ -2,12 +2,12 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from decimal import Decimal
 from functools import partial
-from typing import Literal, TypeVar, Unpack
+from typing import Any, Literal, TypeVar, Unpack
 
 from . import records as r
 from . import views, wire
@@ -24,16 +24,14 @@ from .errors import (
     HistoryEnds,
     MayHaveRun,
     NeverRan,
-    NotKept,
     OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
-    Private,
-    RanAs,
     Refused,
     RetryTooOld,
     Unavailable,
 )
+from .formats import Formats
 from .grants import granting
 from .keys import Key, parse_key
 from .lapsed_ids import old_order
@@ -67,7 +65,6 @@ from .switch import Switch
 from .tasks import running
 from .times import Receipts
 from .trades import MOST_FEE_PPM
-from .tries import Retry
 from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
@@ -83,6 +80,8 @@ _LONG_AGO = 1
 # A group refuses to judge a first try that is over 23 hours old (O9).
 _DATABLE_MS = 22 * 3_600_000 + 50 * 60_000
 _NAMESAKES_WITHIN = 2.0
+# Seconds after which a cancel by client id that has no answer may be too new for its group.
+_TOO_NEW_AFTER = 0.25
 _TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
 _SIDES = {side.value: side for side in wire.Side}
 
@@ -120,6 +119,7 @@ class Client(Reader):
         self._resting: OrderedDict[str, Order] = OrderedDict()
         self._edited = OrderedDict[str, OrderChanges]()
         self._switch: Switch | None = None
+        self._formats = Formats(self._sender)
 
     @property
     def seal(self) -> bool:
@@ -205,14 +205,9 @@ class Client(Reader):
 
     async def _placed_as(self, id: str) -> str:
         """The id of the first try, if this client has sent `id` as a retry."""
-        if (settled := self._sender.unplaced(self._action_id(id))) and settled.earlier:
-            return settled.earlier[0]
-        (retry,) = self._sender.retries([self._action_id(id)])
-        if retry:
+        if self._sender.named_order(self._action_id(id)):
             with suppress(HistoryEnds, OrderForgotten):
-                order = await self.fetch_order(id)
-                if order.id in retry.earlier or self._is_first_try(order, retry):
-                    return order.id
+                return (await self.fetch_order(id)).id
         return id
 
     async def _once_placed(
@@ -364,7 +359,7 @@ class Client(Reader):
         placed: list[Order | HarbourlineError] = []
         for order, place, result in zip(orders, places, results, strict=True):
             placed.append(
-                views.placed(self.network, result, place, order.client_id, next(times))
+                views.placed(self.network, result, place, _name_of(order), next(times))
                 if isinstance(result, Answer)
                 else await self._if_still_open(result)
             )
@@ -467,21 +462,6 @@ class Client(Reader):
             raise OrderNotFound(f"no order of the last day has the client id {client_id!r}")
         return found[0]
 
-    async def _order_to_change(self, client_id: str, symbol: str | None) -> Order:
-        """As `fetch_open_order`, but after `OrderNotFound` no order on its way can come to rest."""
-        with suppress(OrderNotFound):
-            return await self.fetch_open_order(client_id, symbol)
-
-        async def settle(market: Market, side: wire.Side) -> list[Order]:
-            with suppress(OrderNotFound):
-                if holder := await self._holder(client_id, market, side, bars=True):
-                    await self._until_decided(holder)
-            return []
-
-        halves = [(self.network.market(symbol), side) for side in wire.Side] if symbol else None
-        await _any_found([settle(*it) for it in halves or (await self._all_halves()).values()])
-        return await self.fetch_open_order(client_id, symbol)
-
     async def _all_halves(self) -> dict[int, tuple[Market, wire.Side]]:
         known = self._halves()
         strange = [it for it in await every_asset(self._brokers) if it.group not in known]
@@ -494,13 +474,14 @@ class Client(Reader):
 
     async def _first_try(self, id: wire.Id, fate: r.Fate) -> str | None:
         """If the group cannot say, a try with no outcome is looked for by its client id."""
-        if (retry := self._sender.unplaced(id)) and retry.earlier:
-            return retry.earlier[0]
-        if isinstance(fate, r.Answered) or not (name := self._sender.client_id_of(id)):
+        if isinstance(fate, r.Answered) or not (named := self._sender.named_order(id)):
             return await super()._first_try(id, fate)
-        market, side = self._halves()[id.group]
-        holder = await self._last_holder(name, market, side)
-        return None if holder == str(id) else holder
+        holder = await self._last_holder(named.client_id, *self._halves()[id.group])
+        if holder in (None, str(id)):
+            return None
+        first = await self.fetch_order(str(holder))
+        price = self.network.market(first.market_key).price.count(first.price)
+        return holder if price == named.price else None
 
     async def _last_holder(self, client_id: str, market: Market, side: wire.Side) -> str | None:
         """The first question lets the tries that are being sent end, before the second bars any."""
@@ -542,28 +523,122 @@ class Client(Reader):
 
     async def _reduce(self, id: str, symbol: str, amount: Amount) -> Reduction | Cancellation:
         order, market = self._action_id(id), self.network.market(symbol)
-        action = wire.Reduce(order, market.number, market.size.count(amount))
-        (retry,) = self._sender.retries([order])
-        (said,) = await self.batch([(order.group, action)])
-        if isinstance(said, RanAs):
-            return await self._reduce(said.first, symbol, amount)
-        if isinstance(said, Refused) and said.reason is wire.Reason.WRONG_MARKET:
-            await look_up(self._brokers, market.symbol)
-            if self.network.market(symbol).number != market.number:
+        lots = market.size.count(amount)
+        (said,) = await self.batch([(order.group, wire.Reduce(order, market.number, lots))])
+        if _is_refused(said, wire.Reason.NOTHING_TO_REPLACE):
+            said = await self._as_retry(order, said, (market, lots))
+        if _is_refused(said, wire.Reason.WRONG_MARKET):
+            if await self._has_successor(market, symbol):
                 return await self._reduce(id, symbol, amount)
             raise BadRequest(f"{id} is no order in {symbol}")
-        if isinstance(said, Refused) and said.reason is wire.Reason.NOTHING_TO_REPLACE:
-            reduce = partial(self._reduce, symbol=symbol, amount=amount)
-            if retry and (result := await self._by_first_try(retry, reduce)):
-                return _raising(result)
+        if _is_refused(said, wire.Reason.NOTHING_TO_REPLACE):
             raise OrderNotFound(f"{id} is not an open order of this account")
-        answer = _raising(said)
-        if not isinstance(it := answer.record, r.Reduced):
-            return _cancellation(answer)
-        size, filled, released = map(
-            market.size.show, (it.size, it.counted + it.filled, it.released)
-        )
-        return Reduction(str(order), size, filled, released, answer.timestamp)
+        return _reduction(_raising(said), market)
+
+    async def _has_successor(self, market: Market, symbol: str) -> bool:
+        await look_up(self._brokers, market.symbol)
+        return self.network.market(symbol).number != market.number
+
+    async def reduce_order_by_client_id(
+        self, client_id: str, symbol: str, amount: Amount
+    ) -> Reduction | Cancellation:
+        """As `reduce_order`. An order that has yet to arrive is barred, and not reduced."""
+        market = self.network.market(symbol)
+        named = wire.NamedOrder(_named(client_id).text, market.number)
+        try:
+            action = wire.ReduceNamed(named, market.size.count(amount))
+            return _reduction(await self._take_back_named(action, symbol), market)
+        except Refused as refusal:
+            if refusal.reason is not wire.Reason.WRONG_MARKET:
+                raise
+            if await self._has_successor(market, symbol):
+                return await self.reduce_order_by_client_id(client_id, symbol, amount)
+            raise
+
+    async def cancel_order_by_client_id(
+        self, client_id: str, symbol: str | None = None
+    ) -> Cancellation:
+        """Closes the order that has this key's `client_id`, whichever try placed it.
+
+        After `OrderNotFound`, no order that is on its way under that id can run.
+        """
+        market = None if symbol is None else self.network.market(symbol).number
+        action = wire.CancelNamed(wire.NamedOrder(_named(client_id).text, market))
+        return _cancellation(await self._take_back_named(action, symbol))
+
+    async def _take_back_named(self, action: wire.CancelNamed, symbol: str | None) -> Answer:
+        """Asks each group that may hold the order. Only all of them can say that none does."""
+        name = action.order.client_id
+
+        async def found_in(asset: Asset) -> list[Answer]:
+            self._sender.withdrawals.add(asset.group, name)
+            said = await self._in_group(asset, action)
+            is_absent = _is_refused(said, wire.Reason.NOTHING_TO_REPLACE)
+            return [] if is_absent or isinstance(said, OrderNotFound) else [_raising(said)]
+
+        async def found_among(assets: Iterable[Asset]) -> list[Answer]:
+            return await _any_found([*map(found_in, assets)], HarbourlineError)
+
+        known = self._assets_of(symbol) or [*filter(self._actions.expects, self.network.assets)]
+        found = await found_among(known)
+        if not found and symbol is None:
+            found = await self._actions.run(
+                None, lambda all: found_among(it for it in all if it not in known)
+            )
+        if not found:
+            raise OrderNotFound(f"no open order has the client id {name!r}")
+        return found[0]
+
+    async def _in_group(self, asset: Asset, action: wire.CancelNamed) -> Outcome:
+        if not self._formats.was_behind(asset.group):
+            async with running([self.batch([(asset.group, action)])]) as (sending,):
+                await asyncio.wait([sending], timeout=_TOO_NEW_AFTER)
+                if not await self._is_too_new(asset.group, sending):
+                    return (await sending)[0]
+        return await self._by_look_up(asset, action)
+
+    async def _is_too_new(self, group: int, sending: asyncio.Future[Any]) -> bool:
+        if sending.done():
+            return False
+        async with running([self._formats.is_behind(group)]) as (asking,):
+            await asyncio.wait([sending, asking], return_when=asyncio.FIRST_COMPLETED)
+            return asking.done() and not asking.exception() and asking.result()
+
+    async def _by_look_up(self, asset: Asset, action: wire.CancelNamed) -> Outcome:
+        """In a group of format 6, the order is read by its client id and taken back by its own."""
+        named, half = action.order, self._halves().get(asset.group)
+        which = r.Named(self._sender.signer, named.client_id)
+        read = partial(read_orders, self._brokers, self._owner, asset, which)
+        if not (held := await read()) and half:
+            if holder := await self._last_holder(named.client_id, *half):
+                await self._until_decided(holder)
+            held = await read()
+        for order in held:
+            id, market = self._action_id(order.id), self.network.market(order.market_key)
+            meant = market if named.market is None else self.network.markets[named.market]
+            has_price = named.price in (None, market.price.count(order.price))
+            if has_price and meant.symbol == market.symbol:
+                by_id = wire.Cancel(id)
+                if isinstance(action, wire.ReduceNamed):
+                    by_id = wire.Reduce(id, meant.number, action.lots)
+                return (await self.batch([(asset.group, by_id)]))[0]
+        return OrderNotFound(f"no open order has the client id {named.client_id!r}")
+
+    async def _as_retry(
+        self, id: wire.Id, missed: Outcome, reduction: tuple[Market, int] | None = None
+    ) -> Outcome:
+        """An id that this client has signed under a client id may be a retry's. So a cancel or a
+        reduction that has `missed` goes on by that."""
+        if not (named := self._sender.named_order(id)):
+            return missed
+        action = wire.CancelNamed(named)
+        if reduction:
+            action = wire.ReduceNamed(replace(named, market=reduction[0].number), reduction[1])
+        try:
+            said = await self._in_group(self.network.assets[id.group], action)
+        except HarbourlineError as error:
+            return error
+        return missed if isinstance(said, OrderNotFound) else said
 
     async def cancel_order(self, id: str, symbol: str | None = None) -> Cancellation:
         """Closes an order. `symbol` is accepted as in CCXT, but the id is enough."""
@@ -576,69 +651,15 @@ class Client(Reader):
         orders = [self._action_id(id) for id in ids]
         for id in ids:
             self._resting.pop(id, None)
-        retries = self._sender.retries(orders)
         outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
+        if missed := [n for n, it in enumerate(outcomes) if isinstance(it, OrderNotFound)]:
+            again = await asyncio.gather(*(self._as_retry(orders[n], outcomes[n]) for n in missed))
+            for n, said in zip(missed, again, strict=True):
+                outcomes[n] = said
         results = [_cancellation(each) if isinstance(each, Answer) else each for each in outcomes]
-        if firsts := {n: it.first for n, it in enumerate(results) if isinstance(it, RanAs)}:
-            distinct = [*dict.fromkeys(firsts.values())]
-            done = await self.cancel_orders(distinct, return_errors=True)
-            by_id = dict(zip(distinct, done, strict=True))
-            results = [by_id[firsts[n]] if n in firsts else it for n, it in enumerate(results)]
-        if lost := {n: it._fate for n, it in enumerate(results) if isinstance(it, OrderNotFound)}:
-            each = (self._cancel_first_try(orders[n], retries[n], lost[n], ids) for n in lost)
-            for n, result in zip(lost, await asyncio.gather(*each), strict=True):
-                results[n] = result or results[n]
         if not return_errors and any(isinstance(each, HarbourlineError) for each in results):
             raise CancelFailed(ids, results)
         return results
-
-    async def _cancel_first_try(
-        self, id: wire.Id, retry: Retry | None, fate: r.Fate | None, done: Sequence[str]
-    ) -> Cancellation | HarbourlineError | None:
-        """A group names the first try itself, unless the retry never came, or ran in format 5."""
-        if retry:
-            return await self._by_first_try(retry, self.cancel_order, done)
-        if not isinstance(fate, r.Answered):
-            return None
-        try:
-            async with self._brokers.before_signing(f"the group of {id}"):
-                first = await super()._first_try(id, fate)
-            return await self.cancel_order(first) if first and first not in done else None
-        except (OrderNotFound, NotKept, Private):
-            return None
-        except HarbourlineError as error:
-            return error
-
-    async def _by_first_try(
-        self, retry: Retry, take_back: Callable[[str], Awaitable[T]], done: Sequence[str] = ()
-    ) -> T | HarbourlineError | None:
-        """Takes back the first try of a retry that its group has not had, if that is open (O9)."""
-        asset = self.network.assets[retry.id.group]
-        try:
-            # That one goes on to those before it.
-            for earlier in retry.earlier[-1:]:
-                return None if earlier in done else await take_back(earlier)
-            which = r.Named(self._sender.signer, retry.client_id)
-            async with self._brokers.before_signing(f"the {asset.symbol} group"):
-                held = await read_orders(self._brokers, self._owner, asset, which)
-            for first in (it for it in held if self._is_first_try(it, retry)):
-                return await take_back(first.id)
-        except OrderNotFound:
-            pass
-        except HarbourlineError as error:
-            return error
-        return None
-
-    def _is_first_try(self, held: Order, retry: Retry) -> bool:
-        if not isinstance(retry.action, wire.Place):
-            return False
-        market = self.network.markets[(limit := retry.action.limit).market]
-        return (
-            self._action_id(held.id).admit_by <= retry.id.admit_by
-            and (held.symbol, held.price) == (market.symbol, market.price.show(limit.price))
-            # It may have been reduced since.
-            and held.amount <= market.size.show(limit.lots)
-        )
 
     async def cancel_all_orders(self, symbol: str | None = None) -> Stop:
         """Closes every order, in one market or all, and says how many.
@@ -918,20 +939,22 @@ class Client(Reader):
         return wire.Place(limit, tif, order.expires_at, replaces, _fee(order.fee))
 
 
-async def _any_found(reads: Sequence[Awaitable[list[Order]]]) -> list[Order]:
+async def _any_found(
+    reads: Sequence[Awaitable[list[T]]], failure: type[HarbourlineError] = Unavailable
+) -> list[T]:
     """Only "none" needs every group's word, so one that is down hides no other's order."""
-    found, errors = list[Order](), list[Unavailable]()
+    found, errors = list[T](), list[HarbourlineError]()
     with suppress(TimeoutError):
         async with running(reads) as tasks, asyncio.timeout(None) as patience:
             for read in asyncio.as_completed(tasks):
                 try:
                     found += await read
-                except Unavailable as error:
+                except failure as error:
                     errors.append(error)
                 if found and patience.when() is None:
                     patience.reschedule(asyncio.get_running_loop().time() + _NAMESAKES_WITHIN)
     if errors and not found:
-        raise errors[0]
+        raise min(errors, key=lambda error: not isinstance(error, OutcomeUnknown))
     return found
 
 
@@ -956,7 +979,15 @@ def _in_all(said: Mapping[str, Outcome]) -> list[Answer]:
 
 
 def is_delisted(result: object) -> bool:
-    return isinstance(result, Refused) and result.reason is wire.Reason.MARKET_DELISTED
+    return _is_refused(result, wire.Reason.MARKET_DELISTED)
+
+
+def _is_refused(result: object, reason: wire.Reason) -> bool:
+    return isinstance(result, Refused) and result.reason is reason
+
+
+def _name_of(order: OrderRequest) -> str | None:
+    return order.inherits or order.client_id
 
 
 def _check_type(type: str) -> None:
@@ -995,7 +1026,18 @@ def _order_extras(order: OrderRequest) -> list[Extra]:
         extras.append(wire.FullSize())
     if isinstance(order, Unsized):
         extras.append(wire.KeptSize())
+    if order.inherits is not None:
+        if order.replaces is None:
+            raise BadRequest("only a replacement inherits a client id")
+        extras.append(wire.Inherits(_named(order.inherits).text))
     return extras
+
+
+def _reduction(answer: Answer, market: Market) -> Reduction | Cancellation:
+    if not isinstance(it := answer.record, r.Reduced):
+        return _cancellation(answer)
+    size, filled, released = map(market.size.show, (it.size, it.counted + it.filled, it.released))
+    return Reduction(str(it.order), size, filled, released, answer.timestamp)
 
 
 def _cancellation(answer: Answer) -> Cancellation:

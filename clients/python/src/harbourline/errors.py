@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from .records import Fate
     from .wire import Reason, SignedRequest
 
 
@@ -83,8 +82,6 @@ class InsufficientFunds(Refused):
 class OrderNotFound(HarbourlineError):
     """The group certified that a cancel found nothing open. The order may have filled."""
 
-    _fate: Fate | None = None
-
 
 class OrderBarred(OrderNotFound):
     """The cancel came before its order, which now cannot run."""
@@ -118,14 +115,6 @@ class DuplicateId(HarbourlineError):
 
     def __init__(self, first: str) -> None:
         super().__init__(f"that client id belongs to the action {first}")
-        self.first = first
-
-
-class RanAs(HarbourlineError):
-    """A cancel or reduction in a `batch` named a retry, whose order ran as `first`."""
-
-    def __init__(self, first: str) -> None:
-        super().__init__(f"that is the id of a retry, and its order ran as {first}")
         self.first = first
 
 
@@ -167,11 +156,30 @@ class CancelFailed(HarbourlineError):
         super().__init__(f"{count} of {len(ids)} cancels failed; for {id}: {first}")
 
 
+def _way_back(id: str, signed: SignedRequest) -> str:
+    # Those modules import this one.
+    from . import _native, wire
+
+    request = signed.request
+    for at, extra in request.extras:
+        is_order = at < len(request.actions) and isinstance(request.actions[at][1], wire.Place)
+        if (
+            isinstance(extra, wire.ClientId)
+            and is_order
+            and str(_native.action_ids(request)[at]) == id
+        ):
+            return f"; to take it back, cancel by its client id, {extra.text!r}"
+    return ""
+
+
 class OutcomeUnknown(HarbourlineError):
-    """The action may have run, or may yet. Pass `request` to `Client.submit`; do not sign anew."""
+    """The action may have run, or may yet. Pass `request` to `Client.submit`; do not sign anew.
+
+    An order that has a client id may have run under an earlier try's id. So cancel it by that.
+    """
 
     def __init__(self, id: str, request: SignedRequest, why: str) -> None:
-        super().__init__(f"{id} may have run, or may yet: {why}")
+        super().__init__(f"{id} may have run, or may yet: {why}{_way_back(id, request)}")
         self.id, self.request = id, request
 
 

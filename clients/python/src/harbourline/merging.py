@@ -46,7 +46,7 @@ def lane_of(item: Item, may_take: bool) -> Hashable | None:
         return group, action.limit.market if may_take else "quote", action.replaces is None
     if isinstance(action, wire.Take):
         return group, action.limit.market, "take", may_take, len(item)
-    if isinstance(action, (wire.Cancel, wire.Transfer)):
+    if isinstance(action, (wire.Cancel, wire.CancelNamed, wire.Transfer)):
         return group, type(action).__name__
     return None
 

@@ -31,7 +31,7 @@ class OrderRequest:
     """One order of a batch. With `full_size`, the fills of the order it replaces do not count.
 
     With `first_tried`, the time of the first try under `client_id`, a retry is refused once that id
-    could have lapsed.
+    could have lapsed. A replacement that `inherits` the old order's client id is then found by it.
     """
 
     symbol: str
@@ -45,6 +45,7 @@ class OrderRequest:
     client_id: str | None = None
     full_size: bool = False
     first_tried: int | None = None
+    inherits: str | None = None
 
 
 @struct
@@ -66,6 +67,7 @@ class OrderChanges(TypedDict, total=False):
     client_id: str | None
     full_size: bool
     first_tried: int | None
+    inherits: str | None
 
 
 @struct

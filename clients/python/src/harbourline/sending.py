@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache, partial
-from itertools import takewhile
 
 from . import _native, wire
 from ._native import is_usable
@@ -38,7 +37,7 @@ from .room import wait_for_room
 from .sealing import Sealers
 from .submitting import Progress, Submission
 from .tasks import running
-from .tries import Name, Retry, Tries, names_in
+from .tries import Name, Tries, names_in
 from .wire import Action, Extra, SignedRequest
 from .withdrawals import Withdrawals
 
@@ -53,7 +52,7 @@ _JITTER_MS = 250
 # Half of the time for which a group remembers a stop (O8).
 _REMEMBERED_MS = 120_000
 _REQUESTS_AT_ONCE = 4
-_CANCELS = wire.Cancel, wire.CancelAll, wire.CancelAllAfter, wire.RevokeKey
+_CANCELS = wire.Cancel, wire.CancelNamed, wire.CancelAll, wire.CancelAllAfter, wire.RevokeKey
 _DISARM = wire.CancelAllAfter(None)
 
 
@@ -206,42 +205,9 @@ class Sender:
         """Whether a try under `client_id` has been sent, and has no outcome."""
         return Name(self._owner, self.signer, group, client_id) in self._tries
 
-    def unanswered(self, client_id: str, market: Market | None) -> list[str]:
-        """The orders that this client has signed under `client_id`, and that have no outcome."""
-        network = self._brokers.network
-        names = (Name(self._owner, self.signer, it.group, client_id) for it in network.assets)
-        return [
-            str(id)
-            for name in names
-            for id, action in self._tries.orders_under(name)
-            if not market
-            or any(
-                network.markets[it.limit.market].symbol == market.symbol for it in legs_of(action)
-            )
-        ]
-
-    def client_id_of(self, id: wire.Id) -> str | None:
-        """The client id of an order that this key has sent, and that has no outcome."""
-        name = self._tries.name_of_order(id)
-        return name.text if name and name[:2] == (self._owner, self.signer) else None
-
-    def retries(self, orders: Sequence[wire.Id]) -> list[Retry | None]:
-        """An order that has no outcome may be a retry that never arrives."""
-        times = self._tries.admit_times()
-        return [
-            self.unplaced(it) or (self._retry(it) if it.admit_by in times else None)
-            for it in orders
-        ]
-
-    def unplaced(self, id: wire.Id) -> Retry | None:
-        return self._tries.unplaced(id, (self._owner, self.signer))
-
-    def _retry(self, id: wire.Id) -> Retry | None:
-        if not (client_id := self.client_id_of(id)):
-            return None
-        tries = dict(self._tries.orders_under(Name(self._owner, self.signer, id.group, client_id)))
-        earlier = [str(it) for it in takewhile(id.__ne__, tries) if tries[it] == tries.get(id)]
-        return Retry(id, client_id, tries[id], earlier) if id in tries else None
+    def named_order(self, id: wire.Id) -> wire.NamedOrder | None:
+        """The client id and terms of an order that this key has sent, unless it has run itself."""
+        return self._tries.named_order(id, (self._owner, self.signer))
 
     def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
         """It is not safe to sign anew while an earlier try under `client_id` may have run."""

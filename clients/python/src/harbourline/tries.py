@@ -42,15 +42,8 @@ class Name(NamedTuple):
     signer: bytes | None
     group: int
     text: str
-
-
-class Retry(NamedTuple):
-    """An order that has not run itself, as far as is known, and the tries that may have instead."""
-
-    id: wire.Id
-    client_id: str
-    action: wire.Action
-    earlier: list[str]
+    # Orders have client ids of their own.
+    is_order: bool = True
 
 
 @dataclass(eq=False)
@@ -98,7 +91,7 @@ class Tries:
     def __init__(self, send: Callable[[SignedRequest], Awaitable[list[Outcome]]]) -> None:
         self._send, self._unknown = send, OrderedDict[Name, list[_Try]]()
         self._held: dict[Name, list[_Try]] = {}
-        self._unplaced = OrderedDict[wire.Id, tuple[Name, Retry]]()
+        self._unplaced = OrderedDict[wire.Id, tuple[Name, wire.Limit]]()
 
     def __contains__(self, name: Name) -> bool:
         return name in self._unknown or name in self._held
@@ -121,30 +114,18 @@ class Tries:
                 if not self._held[it.name]:
                     del self._held[it.name]
 
-    def admit_times(self) -> set[int]:
-        return {it.signed.request.admit_by for line in self._unknown.values() for it in line}
-
-    def name_of_order(self, id: wire.Id) -> Name | None:
-        tries = (it for line in self._unknown.values() for it in line)
-        near = (it for it in tries if it.signed.request.admit_by == id.admit_by)
-        orders = (it for it in near if isinstance(it.asked[0], wire.Place | wire.Take | wire.Sweep))
-        return next((it.name for it in orders if it.id == id), None)
-
-    def unplaced(self, id: wire.Id, by: tuple[bytes, bytes | None]) -> Retry | None:
-        """An order of this owner and signer that is settled, but did not run under its own id."""
-        name, retry = self._unplaced.get(id, (None, None))
-        return retry if name and name[:2] == by else None
-
-    def orders_under(self, name: Name) -> list[tuple[wire.Id, wire.Action]]:
-        """The orders that were signed under `name`, and have no outcome."""
-        tries = *self._unknown.get(name, ()), *self._held.get(name, ())
-        return [(it.id, it.asked[0]) for it in tries if is_order(it.asked[0])]
+    def named_order(self, id: wire.Id, by: tuple[bytes, bytes | None]) -> wire.NamedOrder | None:
+        name, limit = self._unplaced.get(id, (None, None))
+        if name and limit and name[:2] == by:
+            return wire.NamedOrder(name.text, limit.market, limit.price)
+        return None
 
     async def run(self, signed: SignedRequest, sending: Awaitable[list[Outcome]]) -> list[Outcome]:
         """The outcomes of `sending`, but for a failure that another try may undo or has undone."""
         tries = [self._enter(name, signed, position) for position, name in names_in(signed.request)]
         others = {it: [o for o in self._unknown[it.name] if o.signed != signed] for it in tries}
         self._forget_old()
+        self._keep_unplaced(tries)
         for it in tries:
             it.senders += 1
         try:
@@ -165,8 +146,9 @@ class Tries:
 
     def unsent(self, name: Name, error: Unavailable) -> Unavailable | CutOff:
         """What it means that a try under `name` could not be signed."""
-        # A transfer's is filed under the account.
-        names = name, name._replace(signer=None)
+        # It may be no order, and a transfer's is filed under the account.
+        other = name._replace(is_order=False)
+        names = name, other, other._replace(signer=None)
         lines = (tries.get(it, ()) for it in names for tries in (self._unknown, self._held))
         for first in (first for line in lines for first in line):
             first.is_given_out = True
@@ -195,7 +177,8 @@ class Tries:
             if it.is_unknown:
                 it.outcome = outcomes[it.position]
             line = self._unknown.get(it.name, [])
-            self._keep_unplaced(it, ids[it.position], line)
+            if isinstance(it.outcome, Answer) and it.outcome.id == ids[it.position]:
+                self._unplaced.pop(it.outcome.id, None)
             # The ledger stops every other try once one has run. A plain `DuplicateId` settles none:
             # the id's holder may be one of them, or may yet be refused and let them run.
             has_run = isinstance(it.outcome, Answer | AlreadyRan)
@@ -203,19 +186,12 @@ class Tries:
             if not line:
                 self._unknown.pop(it.name, None)
 
-    def _keep_unplaced(self, last: _Try, id: wire.Id, line: Sequence[_Try]) -> None:
-        """Its caller may have no other id for the order than that of a try which `last` settles."""
-        if isinstance(last.outcome, Answer | AlreadyRan):
-            ran = [str(last.outcome.id) if isinstance(last.outcome, Answer) else last.outcome.first]
-            ids = [id, *(it.id for it in line if it is not last and it.asked == last.asked)]
-        elif isinstance(last.outcome, NeverRan | Forgotten):
-            ran, ids = [], [id]
-        else:
-            return
-        name, action = last.name, last.asked[0]
-        for it in ids:
-            if str(it) not in ran and is_order(action) and (ran or it not in self._unplaced):
-                self._unplaced[it] = name, Retry(it, name.text, action, ran)
+    def _keep_unplaced(self, tries: Sequence[_Try]) -> None:
+        """Until an order is known to have run itself, its id may be a retry's."""
+        ids = action_ids(tries[0].signed.request) if tries else []
+        for it in tries:
+            if isinstance(action := it.asked[0], wire.Place) and is_order(action):
+                self._unplaced[ids[it.position]] = it.name, action.limit
         while len(self._unplaced) > _MOST_UNPLACED:
             self._unplaced.popitem(last=False)
 
@@ -240,9 +216,10 @@ def names_in(request: wire.Request) -> Iterator[tuple[int, Name]]:
     for position, extra in request.extras:
         if isinstance(extra, wire.ClientId) and position < len(request.actions):
             # A transfer's client id is the account's.
-            is_transfer = isinstance(request.actions[position][1], wire.Transfer)
-            signer = None if is_transfer else request.signer
-            yield position, Name(request.owner, signer, request.group, extra.text)
+            action = request.actions[position][1]
+            signer = None if isinstance(action, wire.Transfer) else request.signer
+            places = isinstance(action, wire.Place | wire.Take | wire.Sweep)
+            yield position, Name(request.owner, signer, request.group, extra.text, places)
 
 
 def _in_view_of(others: Sequence[_Try], retry: _Try) -> Outcome | None:
@@ -259,4 +236,6 @@ def _in_view_of(others: Sequence[_Try], retry: _Try) -> Outcome | None:
 
 
 def named_ids(request: wire.Request, client_id: str) -> list[wire.Id]:
-    return [action_ids(request)[at] for at, name in names_in(request) if name.text == client_id]
+    """The actions that have `client_id`, or inherit it."""
+    extras = wire.ClientId(client_id), wire.Inherits(client_id)
+    return [action_ids(request)[at] for at, extra in request.extras if extra in extras]

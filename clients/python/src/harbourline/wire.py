@@ -83,6 +83,7 @@ class Reason(StrEnum):
     WRONG_MARKET = auto()
     HIDDEN_CHARACTER = auto()
     GRANT_ENDED = auto()
+    UNKNOWN_CLIENT_ID = auto()
 
 
 @struct
@@ -220,6 +221,29 @@ class Reduce(Cancel):
     lots: int
 
 
+@struct
+class NamedOrder:
+    """An order by its client id. One in another `market`, or at another `price`, is left alone."""
+
+    client_id: Name
+    market: int | None = None
+    price: int | None = None
+
+
+@struct
+class CancelNamed:
+    """If no order has that client id, it bars every try that is on its way (O9)."""
+
+    order: NamedOrder
+
+
+@struct
+class ReduceNamed(CancelNamed):
+    """It must give the market."""
+
+    lots: int
+
+
 def bar(order: Id) -> Reduce:
     """Stops `order` if that has yet to arrive, and otherwise leaves it alone (O17)."""
     return Reduce(order, 2**64 - 1, 2**64 - 1)
@@ -299,6 +323,7 @@ class GrantRights:
 Action = (
     Place
     | Cancel
+    | CancelNamed
     | Take
     | Sweep
     | Transfer
@@ -349,7 +374,14 @@ class QuoteMark:
     """A resting order that seems to cross nothing is answered by its receipt."""
 
 
-Extra = ClientId | FullSize | FirstTried | Memo | KeptSize | QuoteMark
+@struct
+class Inherits:
+    """A replacement takes over the old order's client id, for cancels, reductions and reads."""
+
+    text: Name
+
+
+Extra = ClientId | FullSize | FirstTried | Memo | KeptSize | QuoteMark | Inherits
 Extras = tuple[tuple[int, Extra], ...]
 
 

@@ -228,6 +228,14 @@ impl Render {
                 let (order, market, lots) = (text(order), self.market(*market), text(lots));
                 json!({ "type": "reduce", "order": order, "market": market, "size_lots": lots })
             }
+            Action::CancelNamed { order } => {
+                let market = order.market.and_then(|id| self.market(id));
+                json!({ "type": "cancel", "order_client_id": order.client_id, "market": market })
+            }
+            Action::ReduceNamed { order, lots } => json!({
+                "type": "reduce", "order_client_id": order.client_id,
+                "market": order.market.and_then(|id| self.market(id)), "size_lots": text(lots),
+            }),
             Action::Transfer { to, amount } => {
                 json!({ "type": "transfer", "to": to, "amount": self.amount(group, *amount) })
             }

@@ -48,11 +48,29 @@ pub(super) struct Signed {
     date: Option<Millis>,
     memo: Option<Box<Memo>>,
     name: Option<Box<Name>>,
+    /// The client id of the order that it takes back, as these rules and earlier ones would file it.
+    takes_back: Option<Box<[Name; 2]>>,
     /// For how long after its end it surely keeps that.
     pub term: Option<client_ids::Terms>,
 }
 
+/// How an action names the order that it cancels, reduces or replaces.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Target {
+    Id(ActionId),
+    Named(Name),
+}
+
 impl Signed {
+    fn targets(&self) -> impl Iterator<Item = Target> {
+        let id = match &self.action {
+            Action::Place(new) => new.replaces,
+            other => other.taken_back(),
+        };
+        let names = self.takes_back.iter().flat_map(|names| **names);
+        id.map(Target::Id).into_iter().chain(names.map(Target::Named))
+    }
+
     /// Its client id as the account's, if it is a transfer.
     fn payers_name(&self) -> Option<Name> {
         let is_shared =
@@ -71,9 +89,9 @@ pub(super) struct Actions {
     /// How many more times each will end that old rules admitted again.
     repeats: Map<ActionId, u32>,
     /// Each order with the actions that have been admitted to cancel, reduce or replace it.
-    by_target: Map<ActionId, SmallVec<[ActionId; 1]>>,
+    by_target: Map<Target, SmallVec<[ActionId; 1]>>,
     /// The same for the sizes that reductions have asked for, which are kept a little past their answers.
-    sizes: Set<(ActionId, Account, Lots)>,
+    sizes: Set<(Target, Account, Lots)>,
     cancelled_first: Set<(ActionId, Account)>,
     pub keys: Keys,
     /// Actions of a key that was not granted when they were admitted. Rules 2 and 3 let them wait.
@@ -174,30 +192,40 @@ impl Actions {
         (!rivals.any(|(_, it)| replaces(it) == Some(own))).then_some(own.1)
     }
 
+    /// Every way in which an action may have named `order`.
+    fn targets_of(&self, order: ActionId) -> impl Iterator<Item = Target> {
+        let own = self.admitted.get(&order).and_then(|signed| signed.name.as_deref()).copied();
+        let names = self.client_ids.borne_by(&order).chain(own);
+        [Target::Id(order)].into_iter().chain(names.map(Target::Named))
+    }
+
+    /// Whether `signed` is a cancel or a reduction of `order`.
+    pub fn takes_back(&self, signed: &Signed, order: ActionId) -> bool {
+        signed.action.takes_back()
+            && self.targets_of(order).any(|target| signed.targets().any(|its| its == target))
+    }
+
     /// Whether its owner has asked to cancel, reduce or replace `order`, and has no answer yet.
     pub fn is_taking_back(&self, order: ActionId, owner: &Account) -> bool {
-        self.by_target.get(&order).into_iter().flatten().any(|id| self.pending(id, owner).is_some())
+        let mut askers = self.targets_of(order).filter_map(|it| self.by_target.get(&it)).flatten();
+        askers.any(|id| self.pending(id, owner).is_some())
     }
 
     /// Whether its owner has lately asked to reduce an order to `size`.
     pub fn has_asked_for(&self, Party { order, owner }: Party, size: Lots) -> bool {
-        self.sizes.contains(&(order, owner, size))
+        self.targets_of(order).any(|target| self.sizes.contains(&(target, owner, size)))
     }
 
     /// The size that `id` asks for, if it is a reduction that has no answer yet.
     pub fn reduces_to(&self, id: &ActionId, owner: &Account) -> Option<Lots> {
-        if let Action::Reduce { lots, .. } = self.pending(id, owner)?.action {
-            Some(lots)
-        } else {
-            None
-        }
+        Some(self.pending(id, owner)?.action.reduction()?.1)
     }
 
     /// Whether the owner asked for `order` to be closed for this cause.
     pub fn asked_to_close(&self, order: ActionId, owner: &Account, cause: CloseCause) -> bool {
         match cause {
             CloseCause::Cancel(id) => {
-                self.pending(&id, owner).is_some_and(|it| it.action.taken_back() == Some(order))
+                self.pending(&id, owner).is_some_and(|signed| self.takes_back(signed, order))
             }
             CloseCause::CancelAll => self
                 .clearing
@@ -217,13 +245,9 @@ impl Actions {
 
     fn admit(&mut self, id: ActionId, signed: Signed) {
         let (owner, is_stop) = (signed.owner, matches!(signed.action, Action::CancelAll { .. }));
-        let target = match &signed.action {
-            Action::Place(new) => new.replaces,
-            other => other.taken_back(),
-        };
-        target.into_iter().for_each(|order| self.by_target.entry(order).or_default().push(id));
-        if let Action::Reduce { order, lots, .. } = signed.action {
-            self.sizes.insert((order, owner, lots));
+        for target in signed.targets() {
+            self.by_target.entry(target).or_default().push(id);
+            self.sizes.extend(signed.action.reduction().map(|(_, lots)| (target, owner, lots)));
         }
         self.admitted.entry(id).or_insert(signed);
         if is_stop {
@@ -294,8 +318,7 @@ impl Replay {
         }
         let mut edits = Vec::new();
         for (position, (id, action)) in request.identified().enumerate() {
-            let is_cancel =
-                action.taken_back().is_some() || matches!(action, Action::CancelAll { .. });
+            let is_cancel = action.takes_back() || matches!(action, Action::CancelAll { .. });
             if skipped.contains(&(position as u8)) || has_expired && !is_cancel {
                 continue;
             }
@@ -324,7 +347,18 @@ impl Replay {
                     if matches!(action, Action::CancelAll { .. }) { position } else { 0 };
                 let extras = request.extras_of(position);
                 let name = extras.client_id().filter(|_| is_exact);
+                let name_by = |rules, text| Name::of_order(rules, request.namer(), text);
+                if let Some(text) = extras.inherited() {
+                    actions.client_ids.inherit(
+                        id,
+                        [self.rules, Rules(6)].map(|it| name_by(it, text)),
+                        self.time,
+                    );
+                }
                 let admitted = Signed {
+                    takes_back: action.named_order().map(|order| {
+                        [self.rules, Rules(6)].map(|rules| name_by(rules, &order.client_id)).into()
+                    }),
                     owner: request.owner,
                     delegate,
                     action: action.clone(),
@@ -368,6 +402,14 @@ impl Replay {
         let only_asks = |it: &&Signed| matches!(&it.action, Action::Place(order) if order.expires_at.is_some_and(|at| at <= self.time));
         let tried = self.actions.admitted.get(&id).filter(|it| !only_asks(it));
         let name = tried.and_then(|it| it.name.as_deref()).copied();
+        let is_plain = |it: &&Signed| {
+            it.action.named_order().is_some_and(|order| (order.market, order.price) == (None, None))
+        };
+        if let Some(names) = tried.filter(is_plain).and_then(|it| it.takes_back.as_deref()) {
+            let is_missed =
+                reason == Reason::UnknownClientId && self.actions.client_ids.is_open(&names[0]);
+            require!(!is_missed, CancelIsFinal, "{id} misses the order that has its client id");
+        }
         // A key that may not transfer bars only its own tries.
         let payers =
             tried.and_then(Signed::payers_name).filter(|_| reason != Reason::NotAuthorised);
@@ -455,7 +497,9 @@ impl Replay {
         self.actions.check_fate(order, fate)?;
         let action = self.actions.run(id, &owner, self.time)?.action;
         let only_bars = action.is_bar();
-        require!(action.taken_back() == Some(order), Signed, "{id} is not this cancel");
+        // An order that is over may have let go of its client id.
+        let is_its = action.taken_back().map_or(action.takes_back(), |named| named == order);
+        require!(is_its, Signed, "{id} is not this cancel");
         let rests = self.orders.get(&order).is_some_and(|o| o.owner == owner && o.rests());
         require!(only_bars || !rests, CancelIsFinal, "{order} stays in the book after its cancel");
         if *fate == Fate::NotYet {

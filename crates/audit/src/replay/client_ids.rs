@@ -48,8 +48,12 @@ pub(super) struct Name {
 
 impl Name {
     pub fn new(rules: Rules, namer: Account, id: &ClientId, action: &Action) -> Name {
+        Name { is_of_order: action.is_order(), ..Name::of_order(rules, namer, id) }
+    }
+
+    pub fn of_order(rules: Rules, namer: Account, id: &ClientId) -> Name {
         let text = if rules.has(Rule::IdsByLook) { id.look() } else { id.as_str().into() };
-        Name { namer, text: Digest::of(text.as_bytes()), is_of_order: action.is_order() }
+        Name { namer, text: Digest::of(text.as_bytes()), is_of_order: true }
     }
 
     pub fn of(self, namer: Account) -> Name {
@@ -67,6 +71,8 @@ impl Name {
 pub(super) struct ClientIds {
     holders: Map<Name, ActionId>,
     held: Map<ActionId, Held>,
+    /// The id that each replacement inherits, in both ways of filing it, and when that order ended.
+    heirs: Map<ActionId, ([Name; 2], Option<Millis>)>,
     /// The height and time of the last refusal under each.
     refusals: Map<Name, (Height, Millis)>,
     forget_at: usize,
@@ -117,6 +123,21 @@ impl ClientIds {
         self.crowding.add_ended(records.sum(), time);
     }
 
+    pub fn inherit(&mut self, heir: ActionId, names: [Name; 2], time: Millis) {
+        self.heirs.insert(heir, (names, None));
+        self.crowding.add_ended(1, time);
+    }
+
+    pub fn borne_by(&self, order: &ActionId) -> impl Iterator<Item = Name> + use<'_> {
+        let inherited = self.heirs.get(order).into_iter().flat_map(|(names, _)| *names);
+        self.held.get(order).map(|held| held.name).into_iter().chain(inherited)
+    }
+
+    /// Whether the order that first took `name` is open.
+    pub fn is_open(&self, name: &Name) -> bool {
+        self.holders.get(name).and_then(|id| self.held.get(id)).is_some_and(|it| it.ended.is_none())
+    }
+
     pub fn opened(&mut self, id: &ActionId, time: Millis) {
         if let Some(taken) = self.held.get_mut(id).and_then(|it| it.ended.take()) {
             self.crowding.add_ended(-i64::from(taken == time), time);
@@ -125,6 +146,7 @@ impl ClientIds {
     }
 
     pub fn ended(&mut self, id: &ActionId, time: Millis) {
+        self.heirs.entry(*id).and_modify(|(_, ended)| *ended = Some(time));
         if let Some(held) = self.held.get_mut(id).filter(|it| it.ended.is_none()) {
             held.ended = Some(time);
             held.may_be_abridged |= self.crowding.may_be_crowded(time);
@@ -153,11 +175,13 @@ impl ClientIds {
     }
 
     pub fn forget_old(&mut self, time: Millis) {
-        if self.held.len() + self.refusals.len() >= self.forget_at {
+        let size = |it: &Self| it.held.len() + it.refusals.len() + it.heirs.len();
+        if size(self) >= self.forget_at {
+            self.heirs.retain(|_, (_, ended)| ended.is_none_or(|at| time <= at + MINUTE_MS));
             self.refusals.retain(|_, (_, at)| time <= at.saturating_add(DAY_MS));
             self.held.retain(|_, held| !has_lapsed(held, time));
             self.holders.retain(|_, id| self.held.contains_key(id));
-            self.forget_at = (2 * (self.held.len() + self.refusals.len())).max(1 << 16);
+            self.forget_at = (2 * size(self)).max(1 << 16);
         }
     }
 }

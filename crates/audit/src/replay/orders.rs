@@ -600,12 +600,12 @@ impl Replay {
     /// O17.
     pub(super) fn reduced(&mut self, said: &Reduced) -> Check {
         let Reduced { id, owner, .. } = *said;
-        let Action::Reduce { order: offer, market, lots: asked } =
-            self.actions.run(id, &owner, self.time)?.action
-        else {
-            return Err(fault!(Signed, "{id} is no reduction"));
-        };
         let has_one_book = self.has_one_book();
+        let (signed, offer) = (self.actions.run(id, &owner, self.time)?, said.order);
+        let reduction =
+            signed.action.reduction().filter(|_| self.actions.takes_back(&signed, offer));
+        let (market, asked) =
+            reduction.ok_or_else(|| fault!(Signed, "{id} is no reduction of {offer}"))?;
         let may_claim = self.rules.has(Rule::ReducedClaims);
         self.change(offer, |order| {
             require!(
@@ -631,9 +631,8 @@ impl Replay {
         let Closed { order: id, owner, cause, filled, released, claims } = *closed;
         self.closing(id, &owner, cause)?;
         if let CloseCause::Cancel(cancel) = cause {
-            let as_signed =
-                self.actions.run(cancel, &owner, self.time)?.action.taken_back() == Some(id);
-            require!(as_signed, Signed, "{cancel} is not this cancel");
+            let signed = self.actions.run(cancel, &owner, self.time)?;
+            require!(self.actions.takes_back(&signed, id), Signed, "{cancel} is not this cancel");
         }
         self.change(id, |order| {
             require!(!order.is_reserved(), CancelIsFinal, "{id} is closed with size reserved");

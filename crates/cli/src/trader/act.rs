@@ -10,8 +10,8 @@ use clap::{Args, ValueEnum};
 use harbourline_client::{Answer, Client, Delay, Edit, Effect, Error, Options, admitting_group};
 use harbourline_console::eprintln;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, Memo, Order, Reason, Side, SweepLeg,
-    TimeInForce, limits,
+    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, MarketId, Memo, NamedOrder, Order,
+    Reason, Side, SweepLeg, TimeInForce, limits,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -53,6 +53,9 @@ impl Intent<'_> {
     /// Whether it can run nothing new under its client id.
     async fn can_only_repeat(&self, this: &Try<'_>) -> Result<bool> {
         let Intent::Sign(action, _) = self else { return Ok(true) };
+        if action.named_order().is_some() {
+            return Ok(false);
+        }
         let group = admitting_group(this.client.genesis(), action, this.options.group)?;
         this.is_held(group, action).await.context("an earlier try may have run")
     }
@@ -148,14 +151,27 @@ impl Acting {
             Ok(answer) => answer.clone(),
             Err(Error::Refused { answer, .. }) => (**answer).clone(),
             Err(error) => {
-                let is_traced = self.client_id.is_none() && signed.is_some_and(|it| it.is_traced());
+                let is_traced =
+                    self.client_id.is_none() && signed.as_ref().is_some_and(Action::is_traced);
                 self.online.print(show::unanswered(error, is_traced))?;
+                if let (Some(client_id), Some(Action::Place(order))) = (self.client_id, &signed)
+                    && let Some(market) = client.genesis().market_name(order.limit.market)
+                    && matches!(
+                        error,
+                        Error::Unresolved(_) | Error::Delayed { .. } | Error::Overloaded { .. }
+                    )
+                {
+                    let client_id = client_id.as_str();
+                    eprintln!(
+                        "to take it back, run `harbourline cancel --in {market}` with its client id, {client_id:?}"
+                    );
+                }
                 return Err(error.clone().into());
             }
         };
         // The market only gives the sizes their unit, so the cancel has not waited for it.
-        let market = match (signed, &answer.facts.effect) {
-            (Some(Action::Reduce { market, .. }), _) => Some(market),
+        let market = match (signed.and_then(|action| action.reduction()), &answer.facts.effect) {
+            (Some((market, _)), _) => Some(market),
             (_, &Effect::Cancelled { order, .. }) => client.market_of(order).await.ok().flatten(),
             _ => None,
         };
@@ -503,44 +519,76 @@ impl Match {
 
 #[derive(Args)]
 pub struct Cancel {
-    /// The order's id
-    order: ActionId,
+    /// The order's id, or with --in the client id that you gave it
+    order: String,
+    #[command(flatten)]
+    naming: Naming,
     #[command(flatten)]
     acting: Acting,
+}
+
+#[derive(Args)]
+struct Naming {
+    /// ORDER is the client id of an order in this market. That finds it whichever try placed it, and
+    /// bars any try that is still on its way
+    #[arg(long = "in", value_name = "MARKET")]
+    market: Option<String>,
+}
+
+impl Naming {
+    async fn named(&self, client: &Client, order: &str) -> Result<Option<NamedOrder>> {
+        let Some(name) = &self.market else { return Ok(None) };
+        Ok(Some(NamedOrder::new(order.parse()?, Some(client.find_market(name).await?))))
+    }
+}
+
+fn order_id(text: &str) -> Result<ActionId> {
+    let hint = || format!("{text:?} is not an order's id; for a client id, add --in MARKET");
+    text.parse().ok().with_context(hint)
 }
 
 impl Cancel {
     pub async fn run(self) -> Result<()> {
         let (client, _) = self.acting.online.connect().await?;
-        self.acting.act(&client, Action::Cancel { order: self.order }, Options::default()).await
+        let action = match self.naming.named(&client, &self.order).await? {
+            Some(order) => Action::CancelNamed { order: order.into() },
+            None => Action::Cancel { order: order_id(&self.order)? },
+        };
+        self.acting.act(&client, action, Options::default()).await
     }
 }
 
 #[derive(Args)]
 pub struct Reduce {
-    /// The order's id
-    order: ActionId,
+    /// The order's id, or with --in the client id that you gave it
+    order: String,
     /// Its new size, which includes what has filled. If fills have used that up, it is cancelled
     size: String,
+    #[command(flatten)]
+    naming: Naming,
     #[command(flatten)]
     acting: Acting,
 }
 
 impl Reduce {
     pub async fn run(self) -> Result<()> {
-        let ((client, genesis), mut order) = (self.acting.online.connect().await?, self.order);
-        let owner = self.acting.online.signer.account()?;
-        let mut market = client.market_of_own(owner, order).await?;
-        if market.is_none()
-            && let Some(first) =
-                client.first_try_of(&self.acting.online.signer.trader()?, order).await?
-        {
-            (order, market) = (first, client.market_of_own(owner, first).await?);
-        }
-        let market = market.with_context(|| format!("order {order} is not open"))?;
-        let scales = genesis.scales(genesis.market(market).ok_or(Error::Nonsense)?);
-        let lots = scales.size.parse(&self.size)?;
-        self.acting.act(&client, Action::Reduce { order, market, lots }, Options::default()).await
+        let (client, genesis) = self.acting.online.connect().await?;
+        let lots_in = |market: Option<MarketId>| {
+            let pair = market.and_then(|market| genesis.market(market)).ok_or(Error::Nonsense)?;
+            anyhow::Ok(genesis.scales(pair).size.parse(&self.size)?)
+        };
+        let action = match self.naming.named(&client, &self.order).await? {
+            Some(order) => {
+                Action::ReduceNamed { lots: lots_in(order.market)?, order: order.into() }
+            }
+            None => {
+                let (order, owner) = (order_id(&self.order)?, self.acting.online.signer.account()?);
+                let market = client.market_of_own(owner, order).await?;
+                let market = market.with_context(|| show::not_open(order))?;
+                Action::Reduce { order, market, lots: lots_in(Some(market))? }
+            }
+        };
+        self.acting.act(&client, action, Options::default()).await
     }
 }
 

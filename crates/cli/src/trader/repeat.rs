@@ -66,12 +66,12 @@ impl Try<'_> {
         unknown.or(other)
     }
 
-    /// Whether any action in `group` holds the client id that `asked` would take. A transfer's is the
-    /// account's, so only a transfer finds it.
+    /// Whether any action in `group` holds the client id that `asked` would take. Orders have their
+    /// own, and a transfer of nothing finds any other.
     pub async fn is_held(&self, group: GroupId, asked: &Action) -> Result<bool, Error> {
-        let question = match *asked {
-            Action::Transfer { to, .. } => Some(Action::Transfer { to, amount: 0 }),
-            _ => expired_order(self.client.genesis(), group),
+        let question = match asked.is_order() {
+            true => expired_order(self.client.genesis(), group),
+            false => Some(Action::Transfer { to: self.trader.account(), amount: 0 }),
         };
         let Some(action) = question else { return Ok(false) };
         let Options { client_id, first_tried, .. } = self.options;

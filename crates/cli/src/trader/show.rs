@@ -159,7 +159,7 @@ impl<'a> Names<'a> {
                 )
             }
             Effect::NothingToCancel { order } => {
-                (format!("order {order} is not open"), json!({ "order": order.to_string() }))
+                (not_open(order), json!({ "order": order.to_string() }))
             }
             Effect::Transferred { to, amount } => {
                 let (from, (amount, symbol)) = (facts.owner, self.amount(facts.id.group, amount));
@@ -225,6 +225,10 @@ impl<'a> Names<'a> {
             }
             Action::Cancel { order } => format!("cancel {order}"),
             Action::Reduce { order, lots, .. } => format!("reduce {order} to {lots} lots"),
+            Action::CancelNamed { ref order } => format!("cancel {:?}", order.client_id.as_str()),
+            Action::ReduceNamed { ref order, lots } => {
+                format!("reduce {:?} to {lots} lots", order.client_id.as_str())
+            }
             Action::Transfer { to, amount } => {
                 let (amount, symbol) = self.amount(signed.id.group, amount);
                 format!("transfer {amount} {symbol} to {}", to.checksummed())
@@ -330,6 +334,13 @@ pub fn unanswered(error: &Error, is_traced: bool) -> Report {
     Report::new(
         "",
         json!({ "status": status, "id": id.map(ActionId::to_string), "might_run": might_run }),
+    )
+}
+
+/// The id may be a retry's, whose first try is open.
+pub fn not_open(order: ActionId) -> String {
+    format!(
+        "order {order} is not open; if that id is from a repeated command, go by its client id, with --in"
     )
 }
 

@@ -95,17 +95,30 @@ fn no_replacement_is_signed_without_the_terms_of_an_order_that_is_still_on_its_w
 }
 
 #[test]
-fn a_retrys_id_reduces_and_cancels_the_first_try() {
+fn a_client_id_reduces_and_cancels_the_order_that_has_it() {
     let api = Api::start();
-    let bid = order("buy", "1", "50000", json!({ "client_id": "a" }));
-    let first = api.act(1, bid.clone())["id"].take();
-    let retry = api.act(1, bid)["duplicate"]["id"].take();
+    let bid = |name| order("buy", "1", "50000", json!({ "client_id": name }));
+    let first = api.act(1, bid("a"))["id"].take();
+    let retry = api.act(1, bid("a"))["duplicate"]["id"].take();
     assert_ne!(retry, first);
-    let retry = retry.as_str().unwrap();
-    for (command, status) in
-        [(format!("reduce {retry} 0.5"), "reduced"), (format!("cancel {retry}"), "cancelled")]
-    {
-        let said = as_bob(&api, &command);
+    for (command, status) in [("reduce a 0.5", "reduced"), ("cancel a", "cancelled")] {
+        let said = as_bob(&api, &format!("{command} --in BTC/EUR"));
         assert_eq!(json!([said["status"], said["order"]]), json!([status, first]));
+    }
+
+    let old = api.act(1, bid("b"))["id"].take();
+    let edit = order("buy", "1", "50010", json!({ "replaces": old, "inherits": "b" }));
+    let new = api.act(1, edit)["id"].take();
+    let named = json!({ "order_client_id": "b", "market": "BTC/EUR" });
+    for (kind, status) in [
+        (json!({ "type": "reduce", "size": "0.5" }), "reduced"),
+        (json!({ "type": "cancel" }), "cancelled"),
+    ] {
+        let action = named.as_object().into_iter().chain(kind.as_object()).flatten();
+        let action = action.map(|(key, value)| (key.clone(), value.clone())).collect();
+        let draft =
+            json!({ "owner": account(1), "asset": "EUR", "actions": [Value::Object(action)] });
+        let said = api.submit(1, &api.sign(1, draft))[0]["result"].take();
+        assert_eq!(json!([said["status"], said["order"]]), json!([status, new]));
     }
 }

@@ -70,3 +70,24 @@ fn a_keys_first_sweep_runs_after_it_was_revoked_and_granted_again_in_another_pay
         assert_eq!(swept.map(|it| it.facts.status()).map_err(|it| it.to_string()), Ok("filled"));
     });
 }
+
+#[test]
+fn another_program_takes_back_by_client_id_what_a_lost_retry_was_for() {
+    with_client(async |client| {
+        let trader = Trader::new(trader_key(1));
+        let bid = Order::new(limit(&client, Side::Buy, "100"), TimeInForce::Gtc);
+        let (market, named) =
+            (bid.limit.market, Options { client_id: Some(7.into()), ..Options::default() });
+        let first = client.act(&trader, Action::Place(bid), named).await.unwrap().id;
+        let other = Client::connect(client.genesis().clone(), Default::default()).unwrap();
+        other.reduce_by_client_id(&trader, 7.into(), market, 1).await.unwrap();
+        assert_eq!(client.open_order(first).await.unwrap().unwrap().limit.lots, 1);
+        other.cancel_by_client_id(&trader, 7.into(), market).await.unwrap();
+        assert_eq!(client.open_order(first).await.unwrap(), None);
+        let unused = other.cancel_by_client_id(&trader, 8.into(), market).await;
+        assert!(matches!(
+            unused,
+            Err(harbourline_client::Error::Refused { reason: Reason::UnknownClientId, .. })
+        ));
+    });
+}

@@ -139,8 +139,10 @@ impl Accounts {
         // could read an order and leave it as it is, and a setting could put off the switch.
         let has_expired = |key: &TradingKey| key.rights.have_expired(cx.now);
         let holds = |key: &&TradingKey| match action {
-            Action::Cancel { .. } | Action::CancelAll { .. } => true,
-            Action::Reduce { lots, .. } => *lots == 0 || !has_expired(key),
+            Action::Cancel { .. } | Action::CancelNamed { .. } | Action::CancelAll { .. } => true,
+            Action::Reduce { lots, .. } | Action::ReduceNamed { lots, .. } => {
+                *lots == 0 || !has_expired(key)
+            }
             _ => !has_expired(key) && seen >= key.revoked_at,
         };
         let key = settings.trading_key(&signer).filter(holds).ok_or(Reason::NotAuthorised)?;

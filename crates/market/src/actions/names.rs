@@ -1,5 +1,6 @@
 //! Which action holds each client id (O9).
 
+mod heirs;
 mod open;
 mod rows;
 pub mod series;
@@ -142,6 +143,8 @@ pub struct Named {
     pub bonded_until: Option<Millis>,
     /// Set if a range is to stand for it, from a minute after its end.
     pub in_range: Option<Numbered>,
+    /// Of an heir: how many open orders had the id before it.
+    pub generation: u32,
 }
 
 impl Named {
@@ -173,6 +176,8 @@ impl Keyed for Lapsing {
 #[derive(Clone, Debug, Default)]
 pub struct Names {
     pub open: OpenNames,
+    /// The replacements that are not over, by the ids that they have inherited.
+    pub heirs: OpenNames,
     /// Those that are over, by their terms. A lookup tries every bucket, so each table has few.
     lapsing: Expiring<Lapsing, 8192>,
     orders: Expiring<Lapsing, { 1 << 24 }>,
@@ -217,13 +222,6 @@ impl Names {
                 let is_held = |over: &&Lapsing| now <= over.at + ORDER_ID_MS;
                 self.orders.search(&as_order).filter(is_held).filter(|it| it.action == asked.1)
             })
-    }
-
-    /// The name that the key `namer` has for the order `id`, as an earlier format may have filed it.
-    pub fn of_order(&self, namer: &Account, id: &ClientId) -> Name {
-        Some(Name::exact(namer, id.as_str()).of_order())
-            .filter(|exact| self.open.called(exact).is_some())
-            .unwrap_or_else(|| Name::new(namer, id).of_order())
     }
 
     /// The ids that are held one by one, or may be, for a day.
@@ -274,6 +272,7 @@ impl Names {
 
     /// Starts the term of the action's client id, if it has one.
     pub fn end(&mut self, now: Millis, ended: &Ended) {
+        self.end_heir(now, ended);
         let Some(named) = self.open.remove(&ended.key) else { return };
         let over =
             Lapsing { name: named.name, action: named.action, ended: ended.clone(), at: now };
@@ -297,7 +296,8 @@ impl Names {
     pub(super) fn save(&self) -> impl Iterator<Item = Bytes> + use<> {
         self.traces
             .save()
-            .chain(self.open.save())
+            .chain(self.open.save([Section::Named, Section::VacantNames]))
+            .chain(self.heirs.save([Section::Heirs, Section::VacantHeirs]))
             .chain(buckets(Section::Lapsing, self.lapsing.freeze()))
             .chain(buckets(Section::OrderIds, self.orders.freeze()))
             .chain(buckets(Section::TransferIds, self.transfers.freeze()))
@@ -311,6 +311,7 @@ impl Names {
     pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
         match section {
             Section::Named | Section::VacantNames => self.open.load(section, bytes),
+            Section::Heirs | Section::VacantHeirs => self.heirs.load(section, bytes),
             Section::Lapsing(at) => read_bucket(bytes, at, &mut self.lapsing),
             Section::OrderIds(at) => read_bucket(bytes, at, &mut self.orders),
             Section::TransferIds(at) => read_bucket(bytes, at, &mut self.transfers),

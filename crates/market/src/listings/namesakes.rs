@@ -13,7 +13,7 @@ type Choice = BTreeMap<MarketId, MarketId>;
 
 impl Exchange {
     /// The other markets that this group serves or has swept, and that have the name and the groups of `market`.
-    pub(super) fn namesakes(&self, market: MarketId) -> Vec<MarketId> {
+    pub(crate) fn namesakes(&self, market: MarketId) -> Vec<MarketId> {
         let groups = |id| self.cx.genesis.market(id).map(|it| (it.base, it.quote));
         let name = |id| self.cx.genesis.market_name(id).map(|it| it.to_uppercase());
         let mut others = self.cx.markets_served();

@@ -99,9 +99,6 @@ impl Exchange {
         if !request.extras.is_empty() {
             self.post_owed_bond(party, out)?;
         }
-        if self.refer_to_first_try(party, action, out) {
-            return Ok(());
-        }
         let serial = signing.serial;
         match action {
             Action::Place(order) => {
@@ -110,12 +107,18 @@ impl Exchange {
                 let (signer, seen) = (request.signer, signing.seen);
                 let is_quote = extras.is_quote();
                 let manner = Manner { serial, signer, seen, counts_fills, keeps_size, is_quote };
-                self.place(party, order, manner, out)
+                match extras.inherited().map(|text| (request.namer(), text)) {
+                    Some(name) => self.place_as_heir(party, (order, manner), name, out),
+                    None => self.place(party, order, manner, out),
+                }
             }
             Action::Cancel { order } => self.cancel(party, order, out),
             Action::Reduce { order, .. } if action.is_bar() => self.bar(party, order, out),
             Action::Reduce { order, market, lots } => {
                 self.reduce(party, (order, *market, *lots), request.signer, out)
+            }
+            Action::CancelNamed { order } | Action::ReduceNamed { order, .. } => {
+                self.take_back_named(party, (request, action), order, out)
             }
             Action::Take { limit, offer, fee } => {
                 self.take(party, (limit, offer, fee), (serial, request.signer), out)
@@ -152,6 +155,7 @@ impl Exchange {
 
     pub(super) fn refuse_alone(&mut self, party: Party, reason: Reason, out: &mut Output) {
         let Party { order: id, owner } = party;
+        self.actions.names.heirs.remove(&(&id).into());
         let named = self.actions.names.open.remove(&(&id).into());
         self.actions.answer(&id, Record::Refused { id, owner, reason }, 0, out);
         let Some(named) = named else { return };

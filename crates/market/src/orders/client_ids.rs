@@ -69,6 +69,14 @@ impl Exchange {
             Term::Day => own,
             Term::Minute => self.name_for_key(request, own, text),
         };
+        let is_question = self.only_asks(asked) || asked.limits().all(|leg| leg.lots == 0);
+        let heir =
+            (is_question && asked.is_order()).then(|| names.heir(name, self.cx.now)).flatten();
+        if let Some(first) = heir.map(|key| key.id(self.cx.group)) {
+            let (same, fate, first_action) = (false, self.fate(&first), None);
+            self.answer_duplicate(Duplicate { id, owner, first, same, fate, first_action }, out);
+            return false;
+        }
         let (first, held, fate) = if let Some(open) = names.open.called(&name) {
             let first = open.key.id(self.cx.group);
             (first, open.action, self.fate(&first))
@@ -80,7 +88,8 @@ impl Exchange {
             let is_unsure = self.may_have_forgotten(term, extras.first_tried())
                 || asked.is_order()
                     && [own].iter().chain(&exact).any(|name| names.traces.has(name, self.cx.now))
-                || self.may_be_in_range(text, (request, position));
+                || self.may_be_in_range(text, (request, position))
+                || names.heirs.all_called(name).next().is_some();
             if self.only_asks(asked) {
                 let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
                 self.refuse(party, reason, out);
@@ -89,8 +98,9 @@ impl Exchange {
             let is_plain = text.is_plain() || asked.is_protective();
             let (key, action, text) = ((&id).into(), action.under(text), text.as_str().into());
             let alias = (own != name).then_some(own);
+            let (bonded_until, in_range, generation) = Default::default();
             let mut named =
-                Named { name, alias, key, action, text, term, bonded_until: None, in_range: None };
+                Named { name, alias, key, action, text, term, bonded_until, in_range, generation };
             let verdict = match is_unsure {
                 // At once, since the key could gain the right during a wait, and pay under its own name.
                 _ if is_forbidden && self.signer_may_read(request) => {
@@ -118,41 +128,19 @@ impl Exchange {
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
         // No range bars an order with a fresh date, so the holder may have come after this one's first try.
-        let is_question = self.only_asks(asked) || asked.limits().all(|it| it.lots == 0);
         if !same && !is_question && self.may_be_in_range(text, (request, position)) {
             self.actions.tries.note_refusal_under(&self.cx, name, out.height());
             self.refuse(party, Reason::RetryTooOld, out);
             return false;
         }
-        if same && asked.is_order() {
-            self.actions.retries.note((&id).into(), (&first).into(), owner);
-        }
-        let duplicate = Duplicate { id, owner, first, same, fate, first_action };
-        self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
-        self.dismiss_reductions(party, out);
+        self.answer_duplicate(Duplicate { id, owner, first, same, fate, first_action }, out);
         false
     }
 
-    /// If `action` takes back a retry, answers it with the action to
-    /// sign instead, and says so. An answer may tell only of the order that was signed for.
-    pub(super) fn refer_to_first_try(
-        &mut self,
-        party: Party,
-        action: &Action,
-        out: &mut Output,
-    ) -> bool {
-        let (Party { order: id, owner }, group) = (party, self.cx.group);
-        let retry = action.taken_back().filter(|it| it.group == group && !action.is_bar());
-        let first = retry.and_then(|it| self.actions.retries.first_try_of((&it).into(), &owner));
-        let Some(first) = first.map(|it| it.id(group)) else {
-            return false;
-        };
-        // It changes nothing, so it must not show the order to a key that may only cancel (O7).
-        let (fate, first_action) = (Fate::Forgotten, Some(action.taking_back(first)));
-        let duplicate = Duplicate { id, owner, first, same: false, fate, first_action };
-        self.actions.names.open.remove(&(&id).into());
-        self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
-        true
+    fn answer_duplicate(&mut self, duplicate: Duplicate, out: &mut Output) {
+        let party = Party { order: duplicate.id, owner: duplicate.owner };
+        self.actions.answer(&party.order, Record::Duplicate(duplicate.into()), 0, out);
+        self.dismiss_reductions(party, out);
     }
 
     /// The name under which a transfer's client id is held, or else the one to take. `own` is its key's.

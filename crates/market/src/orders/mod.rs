@@ -5,6 +5,7 @@ mod admission;
 mod cancel_all;
 mod client_ids;
 mod closing;
+mod named;
 pub mod placing;
 pub mod prefetch;
 mod reducing;

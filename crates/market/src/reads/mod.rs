@@ -138,7 +138,7 @@ impl Exchange {
                     .actions
                     .names
                     .of_order(&Request::namer_of(owner, signer.as_ref()), client_id);
-                self.actions.names.open.called(&name).and_then(|named| self.offers.find(&named.key))
+                self.actions.names.open_bearers(name).find_map(|key| self.offers.find(&key))
             }
         };
         one.into_iter()
@@ -175,11 +175,8 @@ impl Exchange {
             fee: offer.activity().fee,
             placed_at: (offer.escrowed_at - u64::from(offer.ahead_ms)).min(self.cx.now),
             counted: offer.activity().counted,
-            client_id: self
-                .actions
-                .names
-                .open
-                .of(&offer.key)
+            client_id: (self.actions.names.heirs.of(&offer.key))
+                .or_else(|| self.actions.names.open.of(&offer.key))
                 .and_then(|named| named.text.parse().ok()),
         }
     }

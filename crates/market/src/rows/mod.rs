@@ -199,6 +199,8 @@ pub enum Row {
     TakesIn(FillId, ActionId),
     /// In the rows of client ids that follow, orders have names of their own (O9).
     OrdersApart,
+    /// An open replacement that has inherited a client id, and how many had it before (O9).
+    Heir(Box<OpenIdRow>, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -32,6 +32,7 @@ mod listings;
 mod matching;
 mod members;
 mod memos;
+mod named;
 mod newcomers;
 mod odd;
 #[allow(dead_code)]

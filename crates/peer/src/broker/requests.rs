@@ -8,7 +8,7 @@ use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
 use crate::routing::table::RouteTable;
 use harbourline_flow::Due;
-use harbourline_types::{Action, ActionId, GroupId, Input, Micros, SEATS, Seat};
+use harbourline_types::{ActionId, GroupId, Input, Micros, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
 
@@ -37,7 +37,7 @@ impl Answer {
     pub fn is_timed(self, input: &Input) -> bool {
         match input {
             Input::Request { request, .. } => {
-                !matches!(request.request.actions.first(), Some((_, it @ Action::Reduce { .. })) if !it.is_bar())
+                !matches!(request.request.actions.first(), Some((_, it)) if it.reduction().is_some() && !it.is_bar())
             }
             _ => self != Answer::End,
         }
@@ -301,7 +301,7 @@ impl Requests {
 mod tests {
     use super::*;
     use crate::routing::table::SHUN_FOR;
-    use harbourline_types::{Digest, PeerId, Query, Read, Request, Tag, fixture};
+    use harbourline_types::{Action, Digest, PeerId, Query, Read, Request, Tag, fixture};
 
     const FAR: GroupId = GroupId(1);
     const LEAST: Micros = 50_000;

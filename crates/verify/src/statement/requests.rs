@@ -64,7 +64,7 @@ pub(super) fn ends_orders(action: &Action) -> bool {
     match action {
         Action::Place(order) => order.replaces.is_some(),
         Action::CancelAll { .. } | Action::Cancel { .. } => true,
-        _ => action.taken_back().is_some() && !action.is_bar(),
+        _ => action.takes_back() && !action.is_bar(),
     }
 }
 

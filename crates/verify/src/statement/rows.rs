@@ -207,6 +207,8 @@ impl Sheet<'_> {
             Action::CancelAll { .. } => (signed.id, "cancel-all".into()),
             Action::Cancel { order } => (*order, "cancel".into()),
             Action::Reduce { order, .. } => (*order, "reduce".into()),
+            Action::CancelNamed { .. } => (signed.id, "cancel by client id".into()),
+            Action::ReduceNamed { .. } => (signed.id, "reduce by client id".into()),
             Action::Place(order) => (order.replaces?, "replace".into()),
             Action::CancelAllAfter { after_ms: Some(_) } | Action::CancelSessionAt { .. } => {
                 (signed.id, "dead man's switch".into())

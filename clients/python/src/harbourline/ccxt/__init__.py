@@ -19,8 +19,8 @@ An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`,
 `slippage`. A transfer's are `clientId`, `firstTried` and `memo`. Trades are paged with `after`.
 
 - `fetch_order` finds an order by `clientOrderId` while it is open and for a day after. A cancel or
-  an edit finds only an open one, and the edited order does not inherit the name. After any of them
-  has raised `OrderNotFound`, no order that is on its way under that name can run.
+  an edit finds only an open one. After any of them has raised `OrderNotFound`, no order that is on
+  its way under that name can run. After an edit that gives only the name, it means the new order.
 - An edit keeps the order's fee unless there is an option `fee`, and its expiry unless there is a
   parameter `expiresAt`. `None` removes either.
 - An edit that gives only that name is safe to repeat. If two overlap, the second waits for the

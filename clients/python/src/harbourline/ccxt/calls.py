@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext, suppress
+from contextlib import suppress
 from dataclasses import replace
 from fractions import Fraction
 from functools import partial
@@ -195,21 +195,13 @@ class Calls(Connection):
 
     async def fetch_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         name, symbol = accept(params, "clientOrderId").get("clientOrderId"), self._symbol(symbol)
-        if id or name is None:
-            order = await self._reader.fetch_order(await self._id(id, symbol, params), symbol)
+        if id:
+            order = await self._reader.fetch_order(id, symbol)
+        elif name is None:
+            raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
         else:
             order = await self._signer.fetch_order_by_client_id(str(name), symbol)
         return self._orders([order])[0]
-
-    async def _id(self, id: str, symbol: str | None, params: Params) -> str:
-        name = accept(params, "clientOrderId").get("clientOrderId")
-        if id:
-            return id
-        if name is None:
-            raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
-        order = await self._signer._order_to_change(str(name), self._symbol(symbol))
-        self._orders([order])
-        return order.id
 
     async def fetch_open_orders(
         self,
@@ -421,17 +413,24 @@ class Calls(Connection):
                     raise
 
     async def _edit_under(self, terms: Any, changes: OrderChanges, old: str, name: str) -> Order:
-        changes["client_id"] = name
-        return await self._signer.edit_order(old, *terms, **changes)
+        client, named = self._signer, changes | OrderChanges(client_id=name)
+        with client._preparing(group := client._action_id(old).group, name):
+            if not await client._formats.is_behind(group):
+                named["inherits"] = changes["client_id"]
+        return await client.edit_order(old, *terms, **named)
 
     async def reduce_order(self, id: str, symbol: str, amount: Any, params: Params = None) -> Any:
         """CCXT has no such call. Unlike an edit, it keeps the order's id and its place."""
         name = self._market(symbol).symbol
-        client, id = self._signer, await self._id(id, name, params)
-        known = (await self._terms([id])).get(id)
+        client, own = self._signer, accept(params, "clientOrderId").get("clientOrderId")
+        if not id and own is None:
+            raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
+        reduce = client.reduce_order if id else client.reduce_order_by_client_id
+        terms = await self._terms([id] if id else [])
         done = await self._by_present_steps(
-            name, lambda market: client.reduce_order(id, market.key, rounded(market.size, amount))
+            name, lambda market: reduce(id or str(own), market.key, rounded(market.size, amount))
         )
+        known = terms.get(done.id) or (await self._terms_of_closed({done.id})).get(done.id)
         if not isinstance(done, Reduction):
             return self._cancelled(done, known)
         if not known:
@@ -447,7 +446,7 @@ class Calls(Connection):
         if id:
             (done,) = await self._cancel([str(id)])
         else:
-            (done,) = await self._cancel_named(str(name), symbol, nullcontext())
+            (done,) = await self._cancel_named(str(name), symbol)
         if isinstance(done, HarbourlineError):
             raise done
         return done
@@ -495,34 +494,23 @@ class Calls(Connection):
         done, by_id = iter(first), dict(zip(strange, later, strict=True))
         return [by_id.get(id) or next(done) for id in ids]
 
-    async def _cancel_named(
-        self, name: str, symbol: str | None, turn: AbstractAsyncContextManager[None]
-    ) -> list[Json | HarbourlineError]:
-        """This client's own tries are cancelled by id, which no load or failed read stops."""
-        market = None if symbol is None else self._market(symbol)
-        own = await self._cancel(self._signer._sender.unanswered(name, market))
-        for said in sorted(own, key=lambda it: isinstance(it, HarbourlineError)):
-            if not isinstance(said, OrderNotFound):
-                return [said]
+    async def _cancel_named(self, name: str, symbol: str | None) -> list[Json | HarbourlineError]:
         try:
-            async with turn:
-                id = await self._id("", symbol, {"clientOrderId": name})
+            done = await self._signer.cancel_order_by_client_id(name, self._symbol(symbol))
         except HarbourlineError as error:
             return [error]
-        return await self._cancel([id])
+        return [self._cancelled(done, (await self._terms_of_closed({done.id})).get(done.id))]
 
     async def cancel_orders(
         self, ids: Sequence[str] | None, symbol: str | None = None, params: Params = None
     ) -> Any:
         names = accept(params, "clientOrderIds").get("clientOrderIds", ())
         symbol = self._symbol(symbol) if names else None
-        turns = asyncio.Semaphore(_LOOK_UPS_AT_ONCE)
 
         async def by_name(name: object) -> list[Json | HarbourlineError]:
-            """No cancel waits for another's look-up, or fails with it."""
             if name is None:
                 return [BadRequest("None is not a client id")]
-            return await self._cancel_named(str(name), symbol, turns)
+            return await self._cancel_named(str(name), symbol)
 
         if isinstance(names, str):
             raise ccxt.BadRequest("harbourline needs a list of client ids as clientOrderIds")

@@ -1,6 +1,7 @@
 """Edits that give only their order's client id. They run once, and can be repeated.
 
-The caller has no second id for the edit itself, so that takes one from the order that it replaces.
+The new order inherits that id. The caller has no second id for the edit itself, so that takes one
+from the order that it replaces.
 """
 
 import asyncio
@@ -46,14 +47,26 @@ class NamedEdits:
     ) -> Order:
         """`edit` is given the old order's id, and its own client id."""
         key = payer(market, side), name
-        earlier = self._unanswered.get(key)
-        with self._client._preparing(key[0], earlier and _id_for_edit_of(earlier)):
-            old = self._unanswered[key] = await self._find(name, market, side)
-        own_id = _id_for_edit_of(old)
+        old = self._unanswered.get(key) or await self._find(name, market, side)
+        for _ in range(_MOST_RIVALS):
+            try:
+                return await self._replace(key, old, edit)
+            except OrderNotFound:
+                # Another edit may have passed the name on.
+                if (latest := await self._find(name, market, side)) == old:
+                    raise
+                old = latest
+        raise Unavailable(f"other edits of {name!r} kept coming first, and this one did not run")
+
+    async def _replace(
+        self, key: tuple[int, str], old: str, edit: Callable[[str, str], Awaitable[Order]]
+    ) -> Order:
+        (group, name), own_id = key, _id_for_edit_of(old)
+        self._unanswered[key] = old
         try:
-            return await self._after_rivals(name, key[0], own_id, partial(edit, old, own_id))
+            return await self._after_rivals(name, group, own_id, partial(edit, old, own_id))
         finally:
-            if self._client._sender.is_unknown(key[0], own_id):
+            if self._client._sender.is_unknown(group, own_id):
                 self._unanswered[key] = old
             else:
                 self._unanswered.pop(key, None)
@@ -93,14 +106,10 @@ class NamedEdits:
             raise Unavailable(f"the edit {rival} has no answer yet; this one did not run") from None
 
     async def _find(self, name: str, market: Market, side: Any) -> str:
-        """The order with that client id, if it is open or such an edit has replaced it."""
+        """The open order that has that client id now."""
         with suppress(OrderNotFound):
             return (await self._client.fetch_open_order(name, market.symbol)).id
-        old = await self._client._last_holder(name, market, Side(side))
-        if not old:
-            raise OrderNotFound(f"no open order has the client id {name!r}")
-        if await self._client._holder(_id_for_edit_of(old), market, Side(side)):
-            return old
-        # It may have been on its way until now.
-        await self._client._until_decided(old)
+        # It may be on its way, or between an edit's close and its placing.
+        if holder := await self._client._last_holder(name, market, Side(side)):
+            await self._client._until_decided(holder)
         return (await self._client.fetch_open_order(name, market.symbol)).id

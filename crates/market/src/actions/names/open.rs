@@ -47,6 +47,12 @@ impl OpenNames {
         self.table.get(self.by_name.find(name, holds)?)
     }
 
+    /// In no fixed order. Only heirs share a name.
+    pub fn all_called(&self, name: Name) -> impl Iterator<Item = &Named> {
+        let near = (self.len() > 0).then(|| self.by_name.candidates(name)).into_iter().flatten();
+        near.filter_map(|at| self.table.get(at)).filter(move |named| named.name == name)
+    }
+
     pub fn of(&self, key: &Key) -> Option<&Named> {
         self.table.get(self.position(key)?)
     }
@@ -75,15 +81,15 @@ impl OpenNames {
         self.table.clone().into_cells().flatten()
     }
 
-    pub fn save(&self) -> impl Iterator<Item = Bytes> + use<> {
-        table(Section::Named, self.table.clone().into_cells())
-            .chain(table(Section::VacantNames, self.vacant.clone().into_cells()))
+    pub fn save(&self, [full, vacant]: [Section; 2]) -> impl Iterator<Item = Bytes> + use<> {
+        table(full, self.table.clone().into_cells())
+            .chain(table(vacant, self.vacant.clone().into_cells()))
     }
 
     pub fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
         let first = self.table.len();
         match section {
-            Section::Named => read_table(bytes, &mut self.table)?,
+            Section::Named | Section::Heirs => read_table(bytes, &mut self.table)?,
             _ => read_table(bytes, &mut self.vacant)?,
         }
         for (at, named) in

@@ -6,7 +6,7 @@ use harbourline_types::GroupId;
 
 impl Names {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
-        let open = self.open.frozen().map(move |named| {
+        let row = move |named| {
             let Named { name, key, action, text, term, bonded_until, .. } = named;
             let term = match term {
                 Term::Minute => IdTerm::Minute,
@@ -14,8 +14,14 @@ impl Names {
                 Term::Ever => IdTerm::Ever,
             };
             let (name, action, id) = (name.0, action.0, key.id(group));
-            Row::OpenId(Box::new(OpenIdRow { name, action, term, id, text, bonded_until }))
-        });
+            Box::new(OpenIdRow { name, action, term, id, text, bonded_until })
+        };
+        let heir = move |named: Named| {
+            let generation = named.generation;
+            Row::Heir(row(named), generation)
+        };
+        let open =
+            self.open.frozen().map(row).map(Row::OpenId).chain(self.heirs.frozen().map(heir));
         let ended = move |term| {
             move |(_, Lapsing { name, action, ended, at })| Row::EndedId {
                 name: name.0,
@@ -59,8 +65,15 @@ impl Names {
                     term,
                     bonded_until,
                     in_range: None,
+                    generation: 0,
                 });
             }
+            Row::Heir(row, generation) => self.heirs.insert(Named::heir(
+                Name(row.name),
+                (&row.id).into(),
+                row.text,
+                generation,
+            )),
             Row::EndedId { name, action, term, answer, at } => {
                 let (name, action, ended) = (Name(name), Fingerprint(action), answer.into());
                 let over = Lapsing { name, action, ended, at };

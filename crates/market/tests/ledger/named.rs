@@ -1,0 +1,168 @@
+//! O9: cancels, reductions and replacements that go by an order's client id.
+
+use crate::client_ids::{duplicate, named, wait};
+use crate::endings::replacing;
+use crate::script::*;
+use harbourline_types::*;
+
+fn ask() -> ClientId {
+    "ask".parse().unwrap()
+}
+
+fn cancel() -> Action {
+    Action::CancelNamed { order: NamedOrder::new(ask(), None).into() }
+}
+
+fn reduce(lots: Lots) -> Action {
+    Action::ReduceNamed { order: NamedOrder::new(ask(), Some(MarketId(0))).into(), lots }
+}
+
+fn quote() -> Action {
+    Action::Place(Order::new(sell(9, 10), Gtc))
+}
+
+fn with(s: &mut Script, action: Action, extra: Extra) -> Request {
+    Request { extras: vec![(0, extra)], ..s.request(0, BASE, vec![action]) }
+}
+
+fn answer_to(s: &mut Script, trader: u64, action: Action) -> Record {
+    let id = s.act(trader, BASE, action);
+    s.answer(id)
+}
+
+fn is_unknown(answer: Record) -> bool {
+    matches!(answer, Record::Refused { reason: Reason::UnknownClientId, .. })
+}
+
+fn edit(s: &mut Script, old: ActionId, limit: Limit) -> ActionId {
+    let request = with(s, replacing(old, limit, Gtc), Extra::Inherits(ask()));
+    s.submit(0, &request)
+}
+
+/// The order that a read by the client id finds, and the client id that it shows.
+fn found(s: &mut Script) -> Option<(ActionId, Option<String>)> {
+    let which = Which::Named { signer: None, client_id: ask().into() };
+    let Reading::Orders(open) = s.read(BASE, Query::Orders { owner: account(0), which }) else {
+        panic!()
+    };
+    open.first().map(|it| (it.open.id, it.client_id.as_ref().map(|id| id.to_string())))
+}
+
+/// Who holds the client id, as an order that has expired is told.
+fn holder(s: &mut Script) -> Option<ActionId> {
+    let question = Order { expires_at: Some(1), ..Order::new(sell(1, 0), Ioc) };
+    let id = named(s, 0, "ask", &Action::Place(question));
+    duplicate(s, id).map(|it| it.first)
+}
+
+#[test]
+fn the_first_try_is_taken_back_though_its_retry_never_arrived() {
+    for delay in [0, 200] {
+        let mut s = Script::delaying((2, 2), delay);
+        let first = named(&mut s, 0, "ask", &quote());
+        let lost = with(&mut s, quote(), Extra::ClientId(ask()));
+        assert!(is_unknown(answer_to(&mut s, 1, cancel())), "a stranger has names of its own");
+        assert!(
+            matches!(answer_to(&mut s, 0, reduce(4)), Record::Reduced(it) if it.order == first)
+        );
+        assert!(matches!(answer_to(&mut s, 0, cancel()), Record::Closed(it) if it.order == first));
+        let again = answer_to(&mut s, 0, cancel());
+        assert!(matches!(again, Record::NothingToCancel { order, .. } if order == first));
+        let late = s.submit(0, &lost);
+        assert!(duplicate(&mut s, late).is_some());
+        s.finish();
+        assert_eq!(s.holds(0, BASE), (0, 0));
+    }
+}
+
+#[test]
+fn a_try_that_is_on_its_way_is_barred_and_a_later_one_runs() {
+    for action in [cancel(), reduce(4)] {
+        let mut s = Script::new(2, 1);
+        let held = with(&mut s, quote(), Extra::ClientId(ask()));
+        assert!(is_unknown(answer_to(&mut s, 0, action)));
+        let late = s.submit(0, &held);
+        assert_eq!(s.outcome(late), Err(Reason::RefusedMeanwhile));
+        let anew = named(&mut s, 0, "ask", &quote());
+        assert_eq!(s.outcome(anew), Ok(0));
+        s.finish();
+    }
+}
+
+#[test]
+fn an_order_in_another_market_at_another_price_or_of_another_key_is_left_alone() {
+    let mut s = Script::new(3, 2);
+    let order = named(&mut s, 0, "ask", &quote());
+    let here = NamedOrder { price: Some(9), ..NamedOrder::new(ask(), Some(MarketId(0))) };
+    for other in
+        [NamedOrder { market: Some(MarketId(1)), ..here }, NamedOrder { price: Some(8), ..here }]
+    {
+        assert!(is_unknown(answer_to(&mut s, 0, Action::CancelNamed { order: other.into() })));
+    }
+    let mut by_key = s.request(0, BASE, vec![cancel()]);
+    by_key.signer = Some(account(1));
+    answer_to(&mut s, 0, Action::GrantKey { key: account(1) });
+    let id = s.submit(1, &by_key);
+    assert!(is_unknown(s.answer(id)));
+    assert_eq!(s.closed(order), None);
+    assert!(matches!(
+        answer_to(&mut s, 0, Action::CancelNamed { order: here.into() }),
+        Record::Closed(_)
+    ));
+    s.finish();
+}
+
+#[test]
+fn the_id_follows_replacements_that_inherit_it_for_as_long_as_one_is_open() {
+    let mut s = Script::delaying((2, 2), 200);
+    let first = named(&mut s, 0, "ask", &quote());
+    let mut last = first;
+    for price in [10, 11] {
+        last = edit(&mut s, last, sell(price, 10));
+        assert_eq!(s.outcome(last), Ok(0));
+        assert_eq!(found(&mut s), Some((last, Some("ask".into()))));
+    }
+    let retry = named(&mut s, 0, "ask", &quote());
+    assert!(duplicate(&mut s, retry).is_some_and(|it| it.same && it.first == first));
+    wait(&mut s, 2 * limits::ORDER_ID_MS);
+    let rival = named(&mut s, 0, "ask", &quote());
+    assert_eq!(s.outcome(rival), Err(Reason::RetryTooOld));
+    s.groups[BASE.index()].import(|row| row);
+    assert_eq!(holder(&mut s), Some(last));
+    s.groups[QUOTE.index()].import(|row| row);
+    assert!(matches!(answer_to(&mut s, 0, cancel()), Record::Closed(it) if it.order == last));
+    assert_eq!((found(&mut s), holder(&mut s)), (None, Some(last)));
+}
+
+#[test]
+fn a_cancel_that_follows_edits_which_are_under_way_leaves_nothing() {
+    for edits in 1..4 {
+        let mut s = Script::delaying((2, 2), 200);
+        let mut last = named(&mut s, 0, "ask", &quote());
+        for price in (10..).take(edits) {
+            last = edit(&mut s, last, sell(price, 10));
+            s.run_for(20);
+        }
+        answer_to(&mut s, 0, cancel());
+        s.finish();
+        assert_eq!(s.holds(0, BASE), (0, 0), "after {edits} edits");
+    }
+}
+
+#[test]
+fn an_edit_that_is_refused_or_comes_second_takes_no_id() {
+    let mut s = Script::delaying((2, 2), 200);
+    let (first, other) = (named(&mut s, 0, "ask", &quote()), s.rest(0, sell(20, 1)));
+    let [too_large, stranger] =
+        [(first, FUNDS), (other, 1)].map(|(old, lots)| edit(&mut s, old, sell(9, lots)));
+    assert_eq!(s.outcome(too_large), Err(Reason::InsufficientFunds));
+    assert_eq!(s.outcome(stranger), Err(Reason::NothingToReplace));
+    assert_eq!(holder(&mut s), Some(first));
+    let winner = edit(&mut s, first, sell(10, 10));
+    s.run_for(20);
+    let rival = edit(&mut s, first, sell(11, 10));
+    assert_eq!(s.outcome(rival), Err(Reason::NothingToReplace));
+    assert_eq!(s.outcome(winner), Ok(0));
+    assert!(matches!(answer_to(&mut s, 0, reduce(3)), Record::Reduced(it) if it.order == winner));
+    s.finish();
+}
