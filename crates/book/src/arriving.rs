@@ -8,7 +8,7 @@ use crate::ties::Tied;
 use crate::waiting::{Need, Subject, Waiter};
 use crate::{Book, Event, VISIT, Wait};
 use harbourline_types::book::{Entry, Placing, Ticket};
-use harbourline_types::{Account, ActionId, Lots, Side};
+use harbourline_types::{Account, ActionId, Lots, Millis, Side};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,11 +18,13 @@ pub struct Arrival {
     pub wait: Wait,
     /// The last arrival before its fence passed, or 0 until then.
     pub fenced_through: u64,
+    /// When an edit ceases to wait for the sweeps that have picked its order, once it has found any.
+    pub tied_until: Option<Millis>,
 }
 
 impl Arrival {
     pub fn new(ticket: Ticket, entry: Entry, wait: Wait) -> Arrival {
-        Arrival { ticket, entry, wait, fenced_through: 0 }
+        Arrival { ticket, entry, wait, fenced_through: 0, tied_until: None }
     }
 }
 
@@ -62,17 +64,20 @@ impl Book {
         }
     }
 
-    fn decide(&mut self, number: u64, arrival: Arrival, has_waited: bool) {
+    fn decide(&mut self, number: u64, mut arrival: Arrival, has_waited: bool) {
         if let Entry::Sweep(sweep) = &arrival.entry {
             return self.try_sweep(number, (arrival.ticket, sweep), has_waited);
         }
         let need = self.need_of(&arrival, number);
-        let may_wait = need.is_some() || self.may_be_held_up(&arrival, number);
+        let may_wait = need.is_some()
+            || self.ties_of_edited(&arrival).is_some()
+            || self.may_be_held_up(&arrival, number);
         let (plan, tied) =
             may_wait.then(|| self.plan_of(&arrival, number)).flatten().unwrap_or_default();
         let mut needs =
             Vec::from_iter(need.or_else(|| self.held_up_by(&arrival.entry, &plan, number)));
-        if let Some(until) = tied.iter().map(|tied| tied.until).min() {
+        let edit_until = need.is_none().then(|| self.wait_of_edit(&mut arrival)).flatten();
+        if let Some(until) = tied.iter().map(|tied| tied.until).chain(edit_until).min() {
             needs.extend([Need::Sweeps, Need::Time(until)]);
         }
         if needs.is_empty() && plan.halt != Some(Halt::DeadOffers) {
@@ -122,6 +127,32 @@ impl Book {
         entry.market() != self.state.market
             || is_senders_sweep
             || entry.placing().is_some_and(is_unsound)
+    }
+
+    /// When the last sweep lapses whose picks an edit would count, if they change what it does.
+    fn ties_of_edited(&self, Arrival { ticket, entry, .. }: &Arrival) -> Option<Millis> {
+        let id = target(entry).filter(|_| !self.state.ties.is_empty())?;
+        let old = self
+            .orders
+            .find(ticket.side, &id)
+            .map(|slot| &self.orders[slot])
+            .filter(|old| !self.is_dead(old))?;
+        let picks = || {
+            self.state.ties.on(old).filter(|(sweep, _)| sweep.has_picked()).map(|(_, tied)| tied)
+        };
+        let untied = old.picked - picks().map(|tied| tied.lots).sum::<Lots>();
+        let matters = match entry {
+            Entry::Reduce { lots, .. } => untied < *lots && *lots <= old.picked,
+            _ => matches!(entry, Entry::Replace(_)),
+        };
+        picks().map(|tied| tied.until.min(old.expires_at)).max().filter(|_| matters)
+    }
+
+    /// An edit is sized once, so it waits to learn whether sweeps' picks of its order come back. Otherwise
+    /// any stranger's failing sweep could shrink it. Later sweeps do not prolong that wait.
+    fn wait_of_edit(&self, arrival: &mut Arrival) -> Option<Millis> {
+        let until = self.ties_of_edited(arrival)?;
+        Some(*arrival.tied_until.get_or_insert(until)).filter(|until| self.state.now < *until)
     }
 
     /// A quick test of whether an order could have to wait for its owner's offers, or for sweeps.

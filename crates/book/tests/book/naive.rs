@@ -526,6 +526,13 @@ impl Naive {
                 .any(|other| walk.own.iter().any(|own| concerns(other, own)))
     }
 
+    /// Whether a sweep has picked the order that this waiter edits.
+    fn edits_a_tie(&self, at: usize) -> bool {
+        let entry = &self.waiters[at].entry;
+        let mut picks = self.ties.iter().flat_map(|tie| &tie.picks);
+        !matches!(entry, Entry::End { .. }) && picks.any(|pick| Some(pick.maker) == target(entry))
+    }
+
     fn follows_a_sweep(&self, at: usize) -> bool {
         self.waiters[..at].iter().any(|waiter| matches!(waiter.entry, Entry::Sweep(_)))
     }
@@ -535,7 +542,8 @@ impl Naive {
         assert!(
             self.has_cause_to_wait(at)
                 || self.follows_a_sweep(at)
-                || self.let_in(at).next().is_some(),
+                || self.let_in(at).next().is_some()
+                || self.edits_a_tie(at),
             "it waits for nothing"
         );
         let (walk, tied) = self.outlook(at);
@@ -635,7 +643,11 @@ impl Naive {
             let is_order =
                 waiter.entry.placing().is_some() || matches!(waiter.entry, Entry::Sweep(_));
             assert!(
-                is_order || self.is_held_back(at) || at > 0 || self.let_in(at).next().is_some(),
+                is_order
+                    || self.is_held_back(at)
+                    || at > 0
+                    || self.let_in(at).next().is_some()
+                    || self.edits_a_tie(at),
                 "{waiter:?} waits for nothing"
             );
         }

@@ -117,6 +117,19 @@ fn an_order_that_still_waits_for_one_sweep_keeps_what_another_gives_back() {
 }
 
 #[test]
+fn a_failing_sweep_neither_shrinks_an_edit_nor_turns_a_reduction_into_a_cancel() {
+    let reduce = Entry::Reduce { market: MARKET, order: id(1), lots: 2 };
+    for (edit, edited) in [(replace(1, order(3, 1, (Sell, 101, 2))), 3), (reduce, 1)] {
+        let mut rig = book_of(&[order(1, 1, (Sell, 100, 5))]);
+        let (sweep, _) = rig.sweep(sweeping(order(2, 2, (Buy, 100, 4)), 0));
+        rig.enter(Sell, &edit, 0);
+        assert_eq!(rig.book.next_timer(), Some(2_251));
+        fail(&mut rig, sweep);
+        assert_eq!(trades(&rig.place(ioc(4, 3, (Buy, 101, 9)))), [(4, edited, 2)]);
+    }
+}
+
+#[test]
 fn no_order_waits_for_a_sweep_whose_time_is_up() {
     let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, 101, 2))]);
     rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 0));
