@@ -368,6 +368,12 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 912 [Cancelling by client id](912-cancelling-by-client-id.md)
 - 930 [The standard load](930-the-standard-load.md)
 - [The baseline for format 7](baseline-7.md)
+- 940 [One book, with one keeper](940-one-book-with-one-keeper.md)
+- 941 [A book whose calls are bounded](941-a-book-whose-calls-are-bounded.md)
+- 942 [A stop that looks at no offer](942-a-stop-that-looks-at-no-offer.md)
+- 943 [Who waits in the book](943-who-waits-in-the-book.md)
+- 944 [Sweeps on one book](944-sweeps-on-one-book.md)
+- 945 [Picks that come ahead of their Open](945-picks-ahead-of-their-open.md)
 - 975 [The one book's first runs on real peers](975-the-one-books-first-runs.md)
 - 947 [What a keeper holds, and in what order it calls its books](947-what-a-keeper-holds.md)
 - 948 [The fence, tried against a buyer](948-the-fence-and-a-buyer.md)
