@@ -300,8 +300,7 @@ fn an_edit_that_was_entered_before_a_halt_rests() {
 }
 
 #[test]
-#[should_panic(expected = "the sweep has shrunk it")]
-fn known_issue_a_failing_sweep_takes_nothing_off_an_edit_of_the_offer_that_it_holds() {
+fn a_failing_sweep_takes_nothing_off_an_edit_of_the_offer_that_it_holds() {
     let mut s = delaying((3, 2), FENCED);
     let old = s.rest(0, sell(100, 10));
     hold_in_vain(&mut s, old, 4);
