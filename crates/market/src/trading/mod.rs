@@ -3,7 +3,6 @@
 //!
 //! Every order but a sweep is one row of the table of offers, from its receipt until it has its answer,
 //! has left its book, and no fill holds it. So an ioc is reserved, settled and ended as an offer is.
-#![allow(dead_code, unused_imports)]
 
 pub mod arrivals;
 mod carried;

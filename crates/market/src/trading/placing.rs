@@ -8,7 +8,7 @@ use crate::orders::placing::Manner;
 use crate::waiting::exposure::note_take;
 use harbourline_types::book::{Entry, Placing};
 use harbourline_types::{
-    ActionId, Atoms, Escrowed, KeyMark, Limit, Order, Output, Party, Reason, Record, Side,
+    ActionId, Atoms, Escrowed, KeyMark, Limit, Order, Output, Party, Record, Side,
 };
 
 impl Exchange {

@@ -35,7 +35,6 @@ mod memos;
 mod named;
 mod newcomers;
 mod odd;
-#[allow(dead_code)]
 mod one_book;
 mod orders;
 mod overtaking;
