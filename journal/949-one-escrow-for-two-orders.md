@@ -30,4 +30,4 @@ The old offer keeps its bond while a fill holds it, so a second bond counts as a
 
 ## What it costs
 
-An edit counts picks, and does not grow if their fill fails. So a stranger's failing sweep can shrink it, or leave nothing to place. Format 6 waited for such a fill. An expected failure shows this. The fix is for a replacement to wait for the sweeps that hold its old offer.
+An edit counts picks, and does not grow if their fill fails. A stranger's failing sweep could shrink it, or leave nothing to place. Format 6 waited for such a fill. So an edit now waits for the sweeps that have picked its old offer ([944](944-sweeps-on-one-book.md)).
