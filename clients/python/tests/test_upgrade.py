@@ -45,4 +45,4 @@ async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader:
     await asyncio.to_thread(dev.upgrade)
     after = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
     assert before.filled == after.filled == 1
-    await maker.create_order(MARKET, "limit", "sell", 1, 500)
+    await maker.create_order(MARKET, "limit", "buy", 1, 10)

@@ -154,10 +154,10 @@ pub fn of_peer(genesis: &Genesis, members: &[Row], peer: PeerId, reference: i64)
     clock.into_iter().chain(ways).chain(moved).chain(withheld).collect()
 }
 
-/// Whether `seat` gives no answer at its address, though every mate that does has a link to it.
+/// Whether `seat` gives no answer at its address, though two mates do, and each that does has a link to it.
 fn has_moved(members: &[Row], seat: Seat) -> bool {
     let row = &members[seat.index()];
-    let mut mates = members.iter().filter_map(|row| row.status.as_ref()).peekable();
-    (row.status.is_none() && !row.is_full && row.mismatch.is_none() && mates.peek().is_some())
-        && mates.all(|status| status.linked.contains(&seat.0))
+    let mates = Vec::from_iter(members.iter().filter_map(|row| row.status.as_ref()));
+    (row.status.is_none() && !row.is_full && row.mismatch.is_none() && mates.len() >= 2)
+        && mates.iter().all(|status| status.linked.contains(&seat.0))
 }
