@@ -3,7 +3,9 @@
 use super::rig::{Programs, Rig, members};
 use crate::*;
 use harbourline_client::{Client, Config, Error, Options, SubmitError, Trader};
-use harbourline_types::{Action, Extra, GroupId, Order, PeerId, Request, Side, TimeInForce};
+use harbourline_types::{
+    Action, Extra, GroupId, NamedOrder, Order, PeerId, Reason, Request, Side, TimeInForce,
+};
 
 const BTC: GroupId = GroupId(0);
 
@@ -42,6 +44,17 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
     let sent = own.send_signed_with(signed, Options::default()).await.unwrap().remove(0);
     assert!(matches!(sent.answer().await, Err(Error::Invalid(SubmitError::NotUpgraded))));
 
+    // These share a request, and the second must still run.
+    let by_name = Action::CancelNamed {
+        order: NamedOrder::new("none".parse().unwrap(), Some(limit.market)).into(),
+    };
+    let resting = own.act(&maker, place.clone(), Options::default()).await.unwrap().id;
+    let ends = [by_name.clone(), Action::Cancel { order: resting }];
+    let sent = own.send(&maker, ends.map(|it| (it, Options::in_group(BTC))).into()).await.unwrap();
+    let [too_new, plain] = <[_; 2]>::try_from(sent).ok().unwrap().map(|it| it.unwrap().answer());
+    assert!(matches!(too_new.await, Err(Error::Invalid(SubmitError::NotUpgraded))));
+    plain.await.unwrap();
+
     let early = members("BTC");
     rig.stage(&early, 0);
     for name in &early {
@@ -49,7 +62,13 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
             rig.status(name).filter(|it| it["versions"]["rules"] == 7 && it["ready"] == true)
         });
     }
-    assert!(!quotes_and_cancels(&other).await, "its only broker is of the format before");
+    assert!(!quotes_and_cancels(&other).await, "its broker is of the format before");
+    // This cannot be signed the old way, so it goes through one of the group's own members.
+    let ruled = other.act(&maker, by_name, Options::in_group(BTC)).await;
+    assert!(
+        matches!(ruled, Err(Error::Refused { reason: Reason::UnknownClientId, .. })),
+        "{ruled:?}"
+    );
     let deadline = Instant::now() + PATIENCE;
     while !quotes_and_cancels(&own).await {
         assert!(Instant::now() < deadline, "a running client never hears of the upgrade");
