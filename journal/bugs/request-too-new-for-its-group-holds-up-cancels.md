@@ -13,7 +13,7 @@
 | The request | What happens |
 |---|---|
 | Has only a mark that its ids do not cover, such as a quote's | It is signed again without. Python does so when a broker refuses it. |
-| Is too new for its broker alone | It goes through a member of its own group, if the client may use one. |
+| Is too new for its broker alone | It goes through a member of its own group, if an upgraded broker has shown the client that group's new locks. A client that has asked only old brokers cannot tell, and refuses it as below. |
 | Is too new for its group | It ends at once as `NotUpgraded`, unsent. Its cancels still go. Its other actions do not, since an order may rest on its switch. |
 
 How a client learns a format:

@@ -63,14 +63,16 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
         });
     }
     assert!(!quotes_and_cancels(&other).await, "its broker is of the format before");
-    // This cannot be signed the old way, so it goes through one of the group's own members.
-    let ruled = other.act(&maker, by_name, Options::in_group(BTC)).await;
-    assert!(
-        matches!(ruled, Err(Error::Refused { reason: Reason::UnknownClientId, .. })),
-        "{ruled:?}"
-    );
+    // An old broker offers no new locks. So this goes through one of the group's own members only if
+    // the client happens to have asked a new one too. Either way it ends at once, and truly.
+    match other.act(&maker, by_name.clone(), Options::in_group(BTC)).await {
+        Err(Error::Refused { reason, .. }) => assert_eq!(reason, Reason::UnknownClientId),
+        unsent => assert!(matches!(unsent, Err(Error::Invalid(SubmitError::NotUpgraded)))),
+    }
     let deadline = Instant::now() + PATIENCE;
     while !quotes_and_cancels(&own).await {
         assert!(Instant::now() < deadline, "a running client never hears of the upgrade");
     }
+    let ruled = own.act(&maker, by_name, Options::in_group(BTC)).await;
+    assert!(matches!(ruled, Err(Error::Refused { reason: Reason::UnknownClientId, .. })));
 }
