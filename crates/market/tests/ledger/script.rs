@@ -259,6 +259,10 @@ impl Net {
     }
 
     pub fn audit(&self) -> Report {
+        self.audit_within(&Scope::default())
+    }
+
+    pub fn audit_within(&self, scope: &Scope) -> Report {
         let network = Network { genesis: self.genesis.clone(), opening: self.opening.clone() };
         audit_histories(&network, self.groups.iter().map(|group| &group.history[..]))
     }
@@ -268,7 +272,7 @@ pub fn audit_histories<'a>(
     network: &Network,
     groups: impl Iterator<Item = &'a [StoredCommit]>,
 ) -> Report {
-    audit(network, &Histories(groups.collect()), &[], &Scope::default())
+    audit(network, &Histories(groups.collect()), &[], scope)
 }
 
 struct Histories<'a>(Vec<&'a [StoredCommit]>);

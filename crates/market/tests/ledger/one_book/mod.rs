@@ -3,6 +3,7 @@
 mod alone;
 mod answers;
 mod client;
+mod doctored;
 mod edits;
 mod expiry;
 mod false_keeper;

@@ -120,9 +120,18 @@ impl Judge<'_> {
             }
             Reason::WouldTake => order.tif == PostOnly && !offers.is_empty(),
             Reason::NothingToReplace => old.is_some_and(|old| old.left == 0),
-            Reason::AlreadyFilled => old.is_some_and(|old| old.filled >= order.limit.lots),
+            Reason::AlreadyFilled => self.counted(state, call) >= order.limit.lots,
             Reason::Stopped | Reason::CancelledFirst => self.is_overtaken(call),
             _ => false,
+        }
+    }
+
+    /// What the orders that it replaces have filled, even through those that are yet to be placed (O3).
+    fn counted(&self, state: &Instant, call: usize) -> Lots {
+        match self.order(call).old {
+            Some(old) if state.each[old].has_run => state.each[old].filled,
+            Some(old) => self.counted(state, old),
+            None => 0,
         }
     }
 
@@ -227,7 +236,8 @@ impl Judge<'_> {
     /// Whether some order can no longer make the trades and leave the rest that it did.
     fn is_hopeless(&self, state: &Instant) -> bool {
         let mut needs = Vec::from_iter(self.calls.iter().map(|call| call.rests));
-        let can_cross = self.calls.iter().any(|call| call.may_hold);
+        let mut holders = self.calls.iter().zip(&state.each).filter(|(call, _)| call.may_hold);
+        let can_cross = holders.any(|(_, edit)| edit.has_held && !edit.has_run);
         for (&(taker, maker, _), lots) in state.to_explain.iter().filter(|(_, lots)| **lots > 0) {
             if state.each[taker].has_run && !can_cross {
                 return true;
@@ -242,8 +252,8 @@ impl Judge<'_> {
         let each = &state.each;
         state.book.retain(|offer| each[*offer].left > 0);
         state.holds.retain(|(_, offer, _)| each[*offer].left > 0);
-        if state.holds.is_empty() && !self.calls.iter().any(|call| call.may_hold) {
-            // Only the order at each price matters, so more states are the same.
+        if state.holds.is_empty() {
+            // These cannot come to cross each other, so only their order at each price matters.
             state.book.sort_by_key(|offer| self.order(*offer).limit.price);
         }
         let open = Vec::from_iter((0..self.calls.len()).filter(|call| !each[*call].has_run));

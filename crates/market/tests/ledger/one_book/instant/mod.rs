@@ -6,17 +6,20 @@ mod judge;
 mod race;
 
 use crate::script::*;
-use judge::{Call, Deed, Placed, is_explained};
+use judge::{Call, Deed, Trades, is_explained};
 use race::Race;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-fn with_holds(calls: &[Call], may_hold: impl Fn(&Placed) -> bool) -> Vec<Call> {
-    let loosen = |call: &Call| {
-        let may_hold =
-            matches!(&call.deed, Deed::Place(order) if order.tif != PostOnly && may_hold(order));
-        Call { may_hold, ..call.clone() }
-    };
-    calls.iter().map(loosen).collect()
+/// Whether a race is explained if each edit that would take may hold. Few are tried first, which is quicker.
+fn is_explained_by_edits(calls: &[Call], trades: &Trades) -> bool {
+    let can_take = |call: &usize| matches!(calls[*call].deed, Deed::Place(order) if order.old.is_some() && order.tif != PostOnly);
+    let edits = Vec::from_iter((0..calls.len()).filter(can_take));
+    let mut choices = edits.chunks(1).chain([&edits[..]]);
+    choices.any(|holders| {
+        let loosen =
+            |(at, call): (usize, &Call)| Call { may_hold: holders.contains(&at), ..call.clone() };
+        is_explained(&Vec::from_iter(calls.iter().enumerate().map(loosen)), trades)
+    })
 }
 
 /// Whether only an edit that takes explains a race.
@@ -26,16 +29,9 @@ fn needs_exception(seed: u64) -> bool {
     if is_explained(&calls, &trades) {
         return false;
     }
-    if !is_explained(&with_holds(&calls, |order| order.old.is_some()), &trades) {
-        let kind =
-            if is_explained(&with_holds(&calls, |_| true), &trades) { "HELD" } else { "NONE" };
-        println!("seed {seed} {kind}");
-        if std::env::var("STORY").is_ok() {
-            let calls =
-                Vec::from_iter(calls.iter().enumerate().map(|call| format!("{call:?}"))).join("\n");
-            println!("nothing explains {trades:?} from\n{calls}\n{}", race.story());
-        }
-        return false;
+    if !is_explained_by_edits(&calls, &trades) {
+        let calls = String::from_iter(calls.iter().enumerate().map(|call| format!("{call:?}\n")));
+        panic!("nothing explains {trades:?} from\n{calls}{}", race.story());
     }
     true
 }
@@ -43,10 +39,26 @@ fn needs_exception(seed: u64) -> bool {
 #[test]
 fn races_trade_as_in_an_instant_exchange_but_for_edits_that_take() {
     let (races, excused) = (AtomicU64::new(0), AtomicU64::new(0));
-    for_each_seed("0..1500", |seed| {
+    for_each_seed("0..1000", |seed| {
         races.fetch_add(1, Relaxed);
         excused.fetch_add(needs_exception(seed).into(), Relaxed);
     });
     let (races, excused) = (races.into_inner(), excused.into_inner());
     println!("{excused} of {races} races need an edit that takes");
+    assert!(excused <= races.div_ceil(50));
+}
+
+/// A judge that explained anything would show nothing.
+#[test]
+fn few_races_are_explained_once_a_lot_is_taken_from_their_trades() {
+    let (mut tried, mut explained) = (0, 0);
+    for seed in 0..60 {
+        let mut race = Race::run(seed);
+        let (calls, mut trades) = (race.calls(), race.trades());
+        let Some((pair, lots)) = trades.pop_first() else { continue };
+        trades.extend((lots > 1).then_some((pair, lots - 1)));
+        tried += 1;
+        explained += u32::from(is_explained(&calls, &trades));
+    }
+    assert!(tried > 50 && explained <= 3, "{explained} of {tried}");
 }
