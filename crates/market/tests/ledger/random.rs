@@ -187,7 +187,7 @@ fn every_promise_holds_in_random_runs_with_one_book() {
 /// Each group upgrades at a time of its own, while some are cut off with fills open. Gives how many
 /// undecided fills were carried over.
 fn run_with_an_upgrade(seed: u64, is_from_format_5: bool) -> u64 {
-    let (mut run, groups) = start(seed, has_one_book);
+    let (mut run, groups) = start(seed, false);
     is_from_format_5.then(|| run.s.export_as_format_5());
     for step in 0..500 {
         if step == 150 {

@@ -264,7 +264,8 @@ impl Net {
 
     pub fn audit_within(&self, scope: &Scope) -> Report {
         let network = Network { genesis: self.genesis.clone(), opening: self.opening.clone() };
-        audit_histories(&network, self.groups.iter().map(|group| &group.history[..]))
+        let history = Histories(self.groups.iter().map(|group| &group.history[..]).collect());
+        audit(&network, &history, &[], scope)
     }
 }
 
@@ -272,7 +273,7 @@ pub fn audit_histories<'a>(
     network: &Network,
     groups: impl Iterator<Item = &'a [StoredCommit]>,
 ) -> Report {
-    audit(network, &Histories(groups.collect()), &[], scope)
+    audit(network, &Histories(groups.collect()), &[], &Scope::default())
 }
 
 struct Histories<'a>(Vec<&'a [StoredCommit]>);
