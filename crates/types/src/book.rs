@@ -298,6 +298,8 @@ pub enum Move {
     /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
     Down(Reason),
     Up,
+    /// An order has begun to wait, and holds what it would take.
+    Waits(Ticket),
     /// A waiting order has let go of what it held, and holds anew.
     Holds(Ticket),
     /// The sweep that has just taken effect has picked, as in [`Swept`].

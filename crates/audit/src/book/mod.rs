@@ -103,15 +103,25 @@ impl Book {
         Ok(())
     }
 
+    /// The newest entry waits, if this is its ticket.
+    pub fn note_wait(&mut self, ticket: Ticket) -> Check {
+        let Some(waiter) = self.entering.take_if(|newest| newest.ticket == ticket) else {
+            return Ok(());
+        };
+        require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
+        self.wait(waiter)
+    }
+
     /// A waiter's turn has come, but it must wait once more.
     pub fn hold_anew(&mut self, ticket: Ticket) -> Check {
         let waiter = self.waits.take(ticket, &mut self.matching);
         self.wait(waiter.ok_or_else(|| fault!(Priority, "{ticket:?} holds, but does not wait"))?)
     }
 
-    /// Whether the keeper has something to do before it looks at a new entry. It may be late to see the time.
+    /// Whether the keeper has something to do before it looks at a new entry. It may be late to see the time,
+    /// and so that an offer which a sweep has picked has expired.
     fn is_busy(&mut self) -> bool {
-        let is_overdue = |oldest: &Waiter| !self.may_wait(oldest, 0);
+        let is_overdue = |oldest: &Waiter| self.sweeps.is_empty() && !self.may_wait(oldest, 0);
         self.matching.running().is_some()
             || self.waits.oldest().is_some_and(is_overdue)
             || self.matching.cross().is_some()
@@ -139,21 +149,23 @@ impl Book {
         Ok(())
     }
 
-    /// An end may wait for any other entry that waits. An order waits only for a sweep in its way, or for an entry
-    /// that needs an offer of its owner's in its way.
+    /// Whether anything holds up an entry at `time`: its own wait, a sweep, or another entry (D10, D15).
     fn may_wait(&self, waiter: &Waiter, time: Millis) -> bool {
         let Waiter { entry, arrival, wait, .. } = waiter;
+        let has_sweeps = !self.sweeps.is_empty();
+        let is_needed = |id: &ActionId| has_sweeps || self.waits.is_needed_by_another(*id, *arrival);
         let is_hindered = |order: Offer| {
-            let is_needed =
-                |own: &ActionId| self.waits.is_needed(*own, *arrival) || !self.sweeps.is_empty();
-            self.sweeps.are_in_the_way(&order, &self.matching, time)
+            self.sweeps.are_in_the_way(&order, time)
                 || self.matching.plan(&order).own.iter().any(is_needed)
         };
         time < wait.delayed_until
             || wait.fence.is_some_and(|(question, _)| self.heard < question)
-            || match waiter.order().filter(|_| !entry.is_end()) {
-                Some(order) => is_hindered(order),
-                None => !self.sweeps.is_empty() || self.waits.has_other_than(*arrival),
+            || match entry {
+                Entry::Place { .. } => waiter.order().is_some_and(is_hindered),
+                Entry::End { order, .. } | Entry::Reduce { order, .. } => {
+                    is_needed(order) || self.waits.has_stop_before(*arrival)
+                }
+                _ => has_sweeps || self.waits.has_other_than(*arrival),
             }
     }
 

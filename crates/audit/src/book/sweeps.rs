@@ -58,10 +58,10 @@ impl Sweeps {
     }
 
     /// Whether a sweep has picked an offer that `order` could take, and may be waited for at `time`.
-    pub fn are_in_the_way(&self, order: &Offer, book: &Matching, time: Millis) -> bool {
-        let awaited = self.0.values().filter(|attempt| time < attempt.awaited_until);
-        let mut picked = awaited.flat_map(|attempt| &attempt.picks);
-        picked.any(|(_, pick)| book.offers.get(&pick.maker).is_some_and(|it| order.crosses(it)))
+    pub fn are_in_the_way(&self, order: &Offer, time: Millis) -> bool {
+        let is_awaited = |it: &&Attempt| time < it.awaited_until && it.sweep.side == order.side();
+        let mut picked = self.0.values().filter(is_awaited).flat_map(|attempt| &attempt.picks);
+        picked.any(|(_, pick)| order.side().accepts(order.price(), pick.price))
     }
 
     pub fn pick(

@@ -8,7 +8,7 @@ use super::offers::Offer;
 use crate::Map;
 use harbourline_types::book::{Entry, Ticket};
 use harbourline_types::{ActionId, Lots, TimeInForce};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The order that an entry ends, reduces or replaces.
 pub fn target_of(entry: &Entry) -> Option<ActionId> {
@@ -56,6 +56,7 @@ pub struct Waits {
     by_arrival: BTreeMap<u64, (Waiter, Vec<ActionId>)>,
     arrivals: Map<Ticket, u64>,
     needs: BTreeMap<(ActionId, u64), Need>,
+    stops: BTreeSet<u64>,
 }
 
 impl Waits {
@@ -73,6 +74,7 @@ impl Waits {
             self.needs.insert((id, waiter.arrival), Need::Holds(lots));
         }
         self.needs.extend(waiter.needs().map(|(id, need)| ((id, waiter.arrival), need)));
+        self.stops.extend(matches!(waiter.entry, Entry::Stop(_)).then_some(waiter.arrival));
         self.arrivals.insert(waiter.ticket, waiter.arrival);
         self.by_arrival
             .insert(waiter.arrival, (waiter, holds.into_iter().map(|it| it.0).collect()));
@@ -95,6 +97,7 @@ impl Waits {
     /// Lets go of what it holds.
     pub fn take(&mut self, ticket: Ticket, book: &mut Matching) -> Option<Waiter> {
         let (waiter, holds) = self.by_arrival.remove(&self.arrivals.remove(&ticket)?)?;
+        self.stops.remove(&waiter.arrival);
         for id in holds.into_iter().chain(waiter.needs().map(|(id, _)| id)) {
             if let Some(Need::Holds(lots)) = self.needs.remove(&(id, waiter.arrival)) {
                 book.offers.change(&id, |offer| offer.held -= lots);
@@ -121,6 +124,14 @@ impl Waits {
 
     pub fn has_other_than(&self, arrival: u64) -> bool {
         self.by_arrival.keys().any(|other| *other != arrival)
+    }
+
+    pub fn has_stop_before(&self, arrival: u64) -> bool {
+        self.stops.first().is_some_and(|first| *first < arrival)
+    }
+
+    pub fn is_needed_by_another(&self, order: ActionId, arrival: u64) -> bool {
+        self.needs.range((order, 0)..=(order, u64::MAX)).any(|((_, by), _)| *by != arrival)
     }
 
     fn earlier(&self, order: ActionId, arrival: u64) -> impl Iterator<Item = Need> {

@@ -149,7 +149,7 @@ impl Replay {
     ) -> Check {
         if !matches!(
             next,
-            Move::Released(_) | Move::Holds(_) | Move::Bound { .. } | Move::Swept { .. }
+            Move::Released(_) | Move::Waits(_) | Move::Holds(_) | Move::Bound { .. } | Move::Swept { .. }
         ) {
             book.come_to_rest()?;
         }
@@ -203,6 +203,7 @@ impl Replay {
             }
             Move::Down(reason) => book.set_down(Some(reason)),
             Move::Up => book.set_down(None),
+            Move::Waits(ticket) => book.note_wait(ticket)?,
             Move::Holds(ticket) => book.hold_anew(ticket)?,
             Move::Swept { picks, own_offers } => book.sweep(picks, own_offers)?,
             Move::SweepEnded { ticket, has_settled } => {

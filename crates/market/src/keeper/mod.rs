@@ -114,7 +114,10 @@ impl Exchange {
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
         match event {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
-            Event::Waits(_, order) => self.allow_claim_to_wait(&order, out),
+            Event::Waits(ticket, order) => {
+                self.keeper.kept(book).moves.push(Move::Waits(ticket));
+                self.allow_claim_to_wait(&order, out)
+            }
             Event::Holds(ticket) => self.keeper.kept(book).moves.push(Move::Holds(ticket)),
             Event::Swept(ticket, outcome) => {
                 if let harbourline_book::Swept::Picked(picks, own_offers) = outcome.clone() {

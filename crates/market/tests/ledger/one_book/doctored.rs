@@ -350,11 +350,12 @@ fn an_offer_is_picked_after_its_expiry() {
 #[test]
 fn a_sender_keeps_an_open_bid_from_its_pick() {
     let (mut s, ahead) = (script(FENCED), 700_000);
-    s.rest(0, buy(100, 1));
     s.groups[BASE.index()].ahead = ahead;
+    s.rest(0, buy(100, 1));
     let request = s.request(1, BASE, vec![Action::Place(Order::new(sell(100, 1), Ioc))]);
-    s.submit(1, &Request { admit_by: request.admit_by + ahead, ..request });
+    let taker = s.submit(1, &Request { admit_by: request.admit_by + ahead, ..request });
     s.finish();
+    assert_eq!(s.outcome(taker), Err(Reason::GroupUnreachable));
     edit_messages(&mut s, QUOTE, |message| {
         if let Message::Fill(_, Step::Refused(reason)) = message {
             *reason = Reason::NotEnoughOffered;
