@@ -298,8 +298,6 @@ pub enum Move {
     /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
     Down(Reason),
     Up,
-    /// An order has begun to wait, and holds what it would take.
-    Waits(Ticket),
     /// A waiting order has let go of what it held, and holds anew.
     Holds(Ticket),
     /// The sweep that has just taken effect has picked, as in [`Swept`].
@@ -312,6 +310,8 @@ pub enum Move {
         ticket: Ticket,
         has_settled: bool,
     },
+    /// An order has begun to wait, and holds what it would take.
+    Waits(Ticket),
 }
 
 /// The most bytes of entries, replies or moves in one record.
