@@ -153,7 +153,8 @@ impl Book {
     fn may_wait(&self, waiter: &Waiter, time: Millis) -> bool {
         let Waiter { entry, arrival, wait, .. } = waiter;
         let has_sweeps = !self.sweeps.is_empty();
-        let is_needed = |id: &ActionId| has_sweeps || self.waits.is_needed_by_another(*id, *arrival);
+        let is_needed =
+            |id: &ActionId| has_sweeps || self.waits.is_needed_by_another(*id, *arrival);
         let is_hindered = |order: Offer| {
             self.sweeps.are_in_the_way(&order, time)
                 || self.matching.plan(&order).own.iter().any(is_needed)

@@ -58,6 +58,22 @@ fn settled_of(picks: &Picks, trades: &[Trade]) -> (Vec<Lots>, bool) {
     (picks.picks.iter().map(lots).collect(), left.next().is_none())
 }
 
+/// The same if an over-faulted sender has granted other bids than were picked. The asks' lots are spent
+/// all the same, and those that fit no pick count against the first that have room (D20).
+fn spent_of(picks: &Picks, trades: &[Trade]) -> Vec<Lots> {
+    let mut traded = Map::<ActionId, Lots>::default();
+    for trade in trades {
+        let maker = if trade.side == picks.side { trade.offer } else { trade.claimant };
+        *traded.entry(maker.order).or_default() += trade.lots;
+    }
+    let take =
+        |from: &mut Lots, most: Lots| std::mem::replace(from, from.saturating_sub(most)).min(most);
+    let own = |pick: &Pick| take(traded.entry(pick.maker).or_default(), pick.lots);
+    let own = Vec::from_iter(picks.picks.iter().map(own));
+    let mut stray = traded.values().sum();
+    picks.picks.iter().zip(own).map(|(pick, own)| own + take(&mut stray, pick.lots - own)).collect()
+}
+
 impl Replay {
     /// The sender of `market`, if this group keeps it.
     pub(super) fn sender_of(&self, market: MarketId) -> Option<GroupId> {
@@ -149,7 +165,11 @@ impl Replay {
     ) -> Check {
         if !matches!(
             next,
-            Move::Released(_) | Move::Waits(_) | Move::Holds(_) | Move::Bound { .. } | Move::Swept { .. }
+            Move::Released(_)
+                | Move::Waits(_)
+                | Move::Holds(_)
+                | Move::Bound { .. }
+                | Move::Swept { .. }
         ) {
             book.come_to_rest()?;
         }
@@ -279,6 +299,7 @@ impl Replay {
         let (settled, are_picks) = settled_of(picks, trades);
         if !are_picks {
             self.irregular(fault!(Priority, "fill {fill} has settled other trades than its picks"));
+            return spent_of(picks, trades);
         }
         let left_out = bids.iter().zip(&settled).filter(|(_, lots)| **lots == 0);
         let left_out = Vec::from_iter(left_out.map(|(bid, _)| *bid));

@@ -254,7 +254,6 @@ impl Net {
             assert_eq!(total, self.genesis[id].supply, "group {id}");
         }
         let report = self.audit();
-        if let Some(v) = report.violations.first() { for (at, r) in &self.groups[v.group.index()].records { if at.height + 12 > v.height && at.height <= v.height && matches!(r, Record::Ran(_)) { println!("DEBUG {} {} {r:?}", at.height, at.index); } } } // DEBUG
         assert_eq!((report.fills, report.open_fills), (self.trades, 0), "{}", report.verdict());
         report
     }

@@ -11,8 +11,8 @@ use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
 use harbourline_types::book::{Picks, Reply};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Effects, Envelope, FillStage, GroupId, Limit, Lots, Message,
-    Order, Record, RecordRef, Step,
+    Action, ActionId, CloseCause, Completed, Effects, Envelope, FillStage, GroupId, Limit, Lots,
+    Message, Order, Reason, Record, RecordRef, Step,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -141,6 +141,19 @@ fn check_replacements(
         // D16: a book counts picks, and a replacement does not grow if their fill then fails.
         let chain = std::iter::successors(Some(old), replaced_by);
         let most = earlier.max(chain.filter_map(|id| picked.get(&id)).sum());
+        // D18: one that is not placed for want of a ruling counts all that its old order's claim holds.
+        let is_alone = matches!(
+            answer.record,
+            Record::Completed(Completed {
+                reason: Some(Reason::GroupUnreachable),
+                filled: 0,
+                resting: 0,
+                ..
+            })
+        );
+        let held = effects(answer).and_then(|it| it.replaced).map_or(0, |it| it.reserved);
+        let most =
+            most + if is_alone && world.plan.network.genesis.has_one_book() { held } else { 0 };
         ensure!(counted <= most, "{} counts {counted}, and {most} were picked", sent.id);
     }
     Ok(())

@@ -100,7 +100,8 @@ impl World<'_> {
     fn spend_proceeds(&mut self, client: usize, trades: &[Trade]) {
         let market = self.plan.network.genesis.pair(trades[0].market);
         let gets = trades[0].side.opposite();
-        let amount = trades.iter().filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
+        let own = trades.iter().filter(|it| it.claimant.owner == trader_key(SPENDER).public());
+        let amount = own.filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
         let action = Action::Transfer { to: trader_key(1).public(), amount };
         let act = Act::new(self.plan, self.now, (SPENDER, None), action, market.paying_group(gets));
         let (groups, number) = (self.groups_of(trades), self.fresh());
