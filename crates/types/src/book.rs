@@ -311,7 +311,7 @@ pub enum Move {
         has_settled: bool,
     },
     /// An order has begun to wait, and holds what it would take.
-    Waits(Ticket),
+    Waits(ActionId),
 }
 
 /// The most bytes of entries, replies or moves in one record.

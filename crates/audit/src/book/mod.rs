@@ -103,11 +103,10 @@ impl Book {
         Ok(())
     }
 
-    /// The newest entry waits, if this is its ticket.
-    pub fn note_wait(&mut self, ticket: Ticket) -> Check {
-        let Some(waiter) = self.entering.take_if(|newest| newest.ticket == ticket) else {
-            return Ok(());
-        };
+    /// The newest entry waits, if this is its order.
+    pub fn note_wait(&mut self, id: ActionId) -> Check {
+        let is_its = |newest: &mut Waiter| newest.order().is_some_and(|order| order.id() == id);
+        let Some(waiter) = self.entering.take_if(is_its) else { return Ok(()) };
         require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
         self.wait(waiter)
     }

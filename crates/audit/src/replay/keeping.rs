@@ -223,7 +223,7 @@ impl Replay {
             }
             Move::Down(reason) => book.set_down(Some(reason)),
             Move::Up => book.set_down(None),
-            Move::Waits(ticket) => book.note_wait(ticket)?,
+            Move::Waits(order) => book.note_wait(order)?,
             Move::Holds(ticket) => book.hold_anew(ticket)?,
             Move::Swept { picks, own_offers } => book.sweep(picks, own_offers)?,
             Move::SweepEnded { ticket, has_settled } => {

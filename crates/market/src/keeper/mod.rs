@@ -114,8 +114,8 @@ impl Exchange {
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
         match event {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
-            Event::Waits(ticket, order) => {
-                self.keeper.kept(book).moves.push(Move::Waits(ticket));
+            Event::Waits(_, order) => {
+                self.keeper.kept(book).moves.push(Move::Waits(order));
                 self.allow_claim_to_wait(&order, out)
             }
             Event::Holds(ticket) => self.keeper.kept(book).moves.push(Move::Holds(ticket)),
