@@ -385,3 +385,5 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 957 [No book outlives an upgrade](957-no-book-outlives-an-upgrade.md)
 - 961 [One row for every order](961-one-row-for-every-order.md)
 - 962 [The quote mark, and receipts before answers](962-the-quote-mark-and-early-receipts.md)
+- 968 [The audit replays each book](968-the-audit-replays-each-book.md)
+- 969 [Judging the one book](969-judging-the-one-book.md)
