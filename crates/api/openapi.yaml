@@ -1080,8 +1080,8 @@ components:
         - title: cancel_all
           properties: {type: {const: cancel_all}, market: {type: string}}
         - title: cancel_all_after
-          description: The dead man's switch. Without `after_ms` it is disarmed.
-          properties: {type: {const: cancel_all_after}, after_ms: {type: integer, minimum: 0, maximum: 9007199254740991}}
+          description: The dead man's switch. Without `after_ms` it is disarmed. If you arm it in each asset with `all_assets`, it also covers any that joins before it fires.
+          properties: {type: {const: cancel_all_after}, all_assets: {type: boolean}, after_ms: {type: integer, minimum: 0, maximum: 9007199254740991}}
         - title: grant_key
           description: Gives the key these rights in place of any that it has.
           required: [key]

@@ -1,24 +1,30 @@
 # Another program's switch misses an asset that has joined since
 
-**Open.**
+**Fixed**, but for the cases at the end.
 
 **Found by** reading [entry 393](../393-calls-over-all-assets.md), and then shown on real peers.
 
-**How it shows.** A watchdog arms the switch in all assets. An asset joins, another program of the account offers some, and the watchdog dies before its next renewal. That offer stays.
+**How it showed.** A watchdog arms the switch in all assets. An asset joins, another program of the account offers some, and the watchdog dies before its next renewal. That offer stays.
 
 **Cause.** Each group has its own switch, and the new group was never asked to arm one.
 
-**Why it is open.** The watchdog is dead, so the word must come from the founding groups. But an arming in all assets and one in just the founding assets are the same bytes.
+**Fix.** The watchdog is dead, so the word must come from the founders. An arming now says that it is for all assets, and they tell the newcomer when it fires (L9).
 
 | Option | Why not |
 |---|---|
-| The program that offers reads the founders' switches, and copies them | It would cancel orders that their owner had left out, and a watchdog that names its assets would never renew the copy. |
-| The founders hand their switches to the newcomer | The same, and it shows private accounts to another group. |
-| An arming says that it is for all assets, and either of the above acts on that | It would work, but needs a new form of arming, a new read, and a read before each program's orders in a joined asset. A signer that skips that read is still not covered. |
+| The program that offers copies the founders' switch | Built in Python. It also closed the offer while a watchdog that named its assets was renewing. With a mark it would work, but a signer that skips the read is not covered. |
+| The founders hand over their switches at the joining | It shows accounts that never use the newcomer, and each renewal would have to follow. |
+| One founder's word is enough | A failed founder could then end offers in an asset that it has no part in. |
 
-**Tried.** The first was [built in Python](../trials/copying-a-switch.patch), and run on real peers with a switch of 5 s. It closed the offer after a dead watchdog. But it also closed it while a watchdog renewed every second, both when that named its assets and when its key had no grant in the newcomer.
-The last is a key [ending offers where it has no grant](key-ends-offers-in-another-asset.md). A grant cannot precede its asset, so for a watchdog with a granted key any fix would break O7. For one with the owner's key, the third option remains, and has not been built.
+The newcomer's history shows only the firing. So its audit allows one for an account that never set a switch there, and the audit of all groups checks that over half of the founders told of it.
 
-FIX's `cancel_on_disconnect` does not have this gap: each request of orders sets its own switch.
+**What is left.**
 
-**Test.** `known_issue_another_programs_switch_misses_an_asset_that_has_joined_since`, on real peers.
+- A key with no grant in the newcomer ends nothing there. No fix exists: O7 says that a key ends only what it could cancel, and [breaking that was a bug](key-ends-offers-in-another-asset.md). The owner can grant it there at any time before the firing.
+- While half of the founders are down, the newcomer waits for them.
+- An arming from a client of format 6, or from `prepare` without `all_assets`, is the same bytes as one that names its assets.
+- If the founders admit an asset between a first call's look for assets and its arming, only the next renewal covers it.
+
+FIX's `cancel_on_disconnect` never had this gap: each request of orders sets its own switch.
+
+**Tests.** `newcomers::a_switch_for_all_assets_covers_one_that_joins_before_it_fires` and the next three. On real peers, `another_programs_switch_covers_an_asset_that_has_joined_since`.

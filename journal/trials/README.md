@@ -187,7 +187,7 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 
 `upgrade-from-the-old-path.patch` applies to `d180e8a7`. The ledger's tests then upgrade from two half books to one ([957](../957-no-book-outlives-an-upgrade.md)).
 
-`sparing-a-barred-try` and `copying-a-switch` are failed fixes from format 6. The entries that link them have their results.
+`sparing-a-barred-try` is a failed fix from format 6. The entry that links it has its results.
 
 `old-payers.patch` applies to `05e49989`. It names the payers of withdrawals that format 4 pooled, and is untried ([the bug](../bugs/old-history-keeps-its-faults.md)).
 

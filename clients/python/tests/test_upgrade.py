@@ -38,7 +38,8 @@ async def test_before_it_ccxt_still_edits_and_cancels_by_name(
 
 async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
-    # Format 6 does not know a quote's mark.
+    # Format 6 knows neither a quote's mark nor that of a switch for all assets.
+    await maker.cancel_all_orders_after(600_000)
     maker.quotes = True
     await maker.create_order(MARKET, "limit", "sell", 2, 500)
     before = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")

@@ -94,6 +94,8 @@ enum DraftAction {
     },
     CancelAllAfter {
         after_ms: Option<Millis>,
+        #[serde(default)]
+        all_assets: bool,
     },
     GrantKey {
         key: PublicKey,
@@ -275,7 +277,7 @@ impl DraftAction {
                 let market = market.as_ref().map(|name| genesis.find_market(name)).transpose()?;
                 Action::CancelAll { market: market.map(|(id, _)| id) }
             }
-            Self::CancelAllAfter { after_ms } => Action::CancelAllAfter { after_ms: *after_ms },
+            Self::CancelAllAfter { after_ms, .. } => Action::CancelAllAfter { after_ms: *after_ms },
             Self::GrantKey { key, rights } => {
                 Action::grant(*key, rights.build(group.and_then(|group| genesis.asset(group)))?)
             }
@@ -366,6 +368,7 @@ impl Draft {
                 full_size: draft.is_full_size()?,
                 kept_size: draft.is_kept_size()?,
                 quote: matches!(draft, DraftAction::Place { quote: true, .. }),
+                all_assets: matches!(draft, DraftAction::CancelAllAfter { all_assets: true, .. }),
                 memo: draft.memo()?,
                 inherits: draft.inherited()?,
                 ..Options::default()

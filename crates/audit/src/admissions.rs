@@ -1,4 +1,5 @@
 //! Every group has admitted the same newcomers, and only those that a quorum had approved (L6).
+//! A switch that was never set in a newcomer fires there only on the founders' word (L9).
 
 use crate::violation::fault;
 use crate::{GroupSummary, Violation};
@@ -19,10 +20,20 @@ pub(crate) fn check(
         genesis.newcomer(newcomer.group) != Some(newcomer)
             || genesis.assets.len() > 1 && silent.count() > Panel::full(genesis).may_be_away()
     });
+    let heeded = groups.values().flat_map(|summary| &summary.evidence.heeded_firings);
+    let untold = heeded.filter(|(at, owner)| {
+        let silent =
+            founders.clone().filter(|it| !it.evidence.told_firings.contains(&(at.group, *owner)));
+        2 * silent.count() >= genesis.founders().count()
+    });
+    let stopped = untold.map(|(at, owner)| {
+        fault!(StaysFillable, "{owner}'s orders are stopped without cause").at(*at)
+    });
     wrong
         .map(|(at, it)| {
             fault!(Certified, "no quorum has approved {} as group {}", it.asset.symbol, it.group)
                 .at(*at)
         })
+        .chain(stopped)
         .collect()
 }

@@ -78,6 +78,9 @@ pub(crate) struct Evidence {
     /// The groups that this one has admitted, and those for which it has spoken before that (L6).
     pub joined: Vec<(RecordRef, Newcomer)>,
     pub approved: Vec<Newcomer>,
+    /// The switches that fired here with no setting, and those that this group told newcomers of (L9).
+    pub heeded_firings: Vec<(RecordRef, harbourline_types::Account)>,
+    pub told_firings: BTreeSet<(GroupId, harbourline_types::Account)>,
 }
 
 /// A version of the rules, and how often a test network has upgraded to it again.

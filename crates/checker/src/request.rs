@@ -40,6 +40,7 @@ pub enum Extra {
     KeptSize,
     Quote,
     Inherits(String),
+    AllAssets,
 }
 
 impl Request {

@@ -41,10 +41,10 @@ pub fn action_id(request: &Request) -> Id {
         blake3::keyed_hash(b"harbourline/1 action id.........", &input)
     } else {
         let mut input = [&name.0[..16], &number.to_le_bytes(), &encode(action)].concat();
-        let extras = request
-            .extras
-            .iter()
-            .filter(|(at, extra)| *at == 0 && *extra != crate::request::Extra::Quote);
+        let extras = request.extras.iter().filter(|(at, extra)| {
+            *at == 0
+                && !matches!(extra, crate::request::Extra::Quote | crate::request::Extra::AllAssets)
+        });
         input.extend(extras.flat_map(|(_, extra)| encode(extra)));
         blake3::keyed_hash(b"harbourline/5 action id.........", &input)
     };

@@ -212,7 +212,7 @@ formats! {
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
-        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer, Entries, Replies,
+        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer, Entries, Replies, Fired,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Trades), Refused, Ready(Digest), GiveUp, Concede,

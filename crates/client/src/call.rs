@@ -114,6 +114,8 @@ pub struct Options {
     /// receipt answers it if it seems to cross nothing (D9). If it does cross, a member can read it and
     /// buy first. Any other order that can take is sealed here.
     pub quote: bool,
+    /// Has a switch that this arms also cover any asset that joins before it fires (L9).
+    pub all_assets: bool,
     /// Seals any action, and hides the signing key too, which costs each member one more check.
     pub seal: bool,
     /// Tells brokers that a seal which was made elsewhere holds only cancels and their like, so
@@ -124,7 +126,10 @@ pub struct Options {
 impl Options {
     /// All that the request must say of these choices for `action`.
     pub fn extras_for(&self, action: &Action) -> impl Iterator<Item = Extra> + use<> {
-        self.extras().chain((self.quote && action.may_rest()).then_some(Extra::Quote))
+        let is_arming = matches!(action, Action::CancelAllAfter { after_ms: Some(_) });
+        self.extras()
+            .chain((self.quote && action.may_rest()).then_some(Extra::Quote))
+            .chain((self.all_assets && is_arming).then_some(Extra::AllAssets))
     }
 
     /// The part of that which an action's id covers.

@@ -80,6 +80,7 @@ union! { wire: Extra {
     KeptSize => KeptSize,
     Quote => QuoteMark,
     Inherits(text) => Inherits,
+    AllAssets => AllAssets,
 }}
 
 structs! { steps:

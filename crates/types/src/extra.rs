@@ -26,9 +26,16 @@ pub enum Extra {
     /// A replacement takes over this client id from the order that it replaces, for cancels, reductions
     /// and reads. Its own id, if it has one, still makes it run once (O9).
     Inherits(ClientId),
+    /// The switch that this arms also covers any asset that joins before it fires (L9).
+    AllAssets,
 }
 
 impl Extra {
+    /// Whether it may be left off for a group that does not know it. An action's id does not cover it.
+    pub(crate) fn is_optional(&self) -> bool {
+        matches!(self, Extra::Quote | Extra::AllAssets)
+    }
+
     /// The variant's number. An action's extras ascend by it, so none is said twice.
     pub(crate) fn rank(&self) -> u8 {
         match self {
@@ -39,6 +46,7 @@ impl Extra {
             Extra::KeptSize => 4,
             Extra::Quote => 5,
             Extra::Inherits(_) => 6,
+            Extra::AllAssets => 7,
         }
     }
 }
@@ -86,6 +94,10 @@ impl<'a> Extras<'a> {
 
     pub fn is_quote(self) -> bool {
         self.0.iter().any(|(_, extra)| *extra == Extra::Quote)
+    }
+
+    pub fn is_for_all_assets(self) -> bool {
+        self.0.iter().any(|(_, extra)| *extra == Extra::AllAssets)
     }
 
     pub fn is_kept_size(self) -> bool {

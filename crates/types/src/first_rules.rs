@@ -37,7 +37,7 @@ impl Extra {
             | Extra::FirstTried(_)
             | Extra::Memo(_)
             | Extra::KeptSize => SIXTH,
-            Extra::Quote | Extra::Inherits(_) => Rules(7),
+            Extra::Quote | Extra::Inherits(_) | Extra::AllAssets => Rules(7),
         }
     }
 }
@@ -83,7 +83,7 @@ impl Request {
     /// If an action is too new, only those that take something back are left. Any other may rest on it,
     /// as an order does on its switch.
     pub fn for_previous_format(&self) -> Request {
-        let needed = |at| self.extras_of(at).iter().filter(|extra| **extra != Extra::Quote);
+        let needed = |at| self.extras_of(at).iter().filter(|extra| !extra.is_optional());
         let is_known = |(at, (_, action)): &(usize, &(u64, Action))| {
             needed(*at).map(Extra::first_rules).fold(action.first_rules(), Rules::max)
                 < Rules::NEWEST

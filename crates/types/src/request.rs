@@ -432,6 +432,7 @@ impl Request {
         let has_action = |(at, extra): &(u8, Extra)| {
             self.actions.get(usize::from(*at)).is_some_and(|(_, action)| match extra {
                 Extra::Memo(_) => matches!(action, Action::Transfer { .. }),
+                Extra::AllAssets => matches!(action, Action::CancelAllAfter { after_ms: Some(_) }),
                 Extra::Inherits(_) => matches!(action, Action::Place(it) if it.replaces.is_some()),
                 _ => true,
             })

@@ -22,7 +22,7 @@ fn append<'a>(
     bytes.extend_from_slice(&namer.0[..NAME_BYTES]);
     bytes.extend_from_slice(&number.to_le_bytes());
     // So a client can leave the mark off for a group that does not know it, and keep the id.
-    let extras = extras.filter(|extra| **extra != Extra::Quote);
+    let extras = extras.filter(|extra| !extra.is_optional());
     extras.fold(codec::encode_onto(action, bytes), |bytes, extra| codec::encode_onto(extra, bytes))
 }
 

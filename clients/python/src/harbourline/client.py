@@ -716,7 +716,7 @@ class Client(Reader):
     ) -> None:
         """The dead man's switch, for orders that give `assets`. A repeat resets it; 0 disarms.
 
-        With no `assets`, it is also armed ahead of this client's orders in one that joins later.
+        With no `assets`, it also covers one that joins later.
         """
         setting, switch = wire.CancelAllAfter(timeout_ms or None), None
         if assets is None and isinstance(timeout_ms, int) and 0 <= timeout_ms < 2**63:
@@ -903,7 +903,9 @@ class Client(Reader):
         """Runs each group's action, and then raises the least certain error, if any."""
 
         async def run(held: list[Asset]) -> list[r.Acknowledged]:
-            results = await self.batch([(asset.group, action_in(asset)) for asset in held])
+            marks = [wire.AllAssets()] if switch and switch.is_arming else []
+            items: list[Item] = [(asset.group, action_in(asset), *marks) for asset in held]
+            results = await self.batch(items)
             paired = zip(held, results, strict=True)
             said = {of.symbol: it for of, it in paired if not (switch and switch.overtook(of, it))}
             records = [answer.record for answer in _in_all(said)]

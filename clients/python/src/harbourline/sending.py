@@ -519,5 +519,6 @@ def _check_payee(account: bytes) -> None:
 
 
 def _for_previous_format(request: wire.Request) -> wire.Request:
-    extras = tuple(it for it in request.extras if not isinstance(it[1], wire.QuoteMark))
+    optional = wire.QuoteMark, wire.AllAssets
+    extras = tuple(it for it in request.extras if not isinstance(it[1], optional))
     return replace(request, extras=extras)

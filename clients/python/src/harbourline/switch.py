@@ -14,6 +14,7 @@ from .sending import Item
 class Switch:
     def __init__(self, network: Network, after_ms: int, covered: Iterable[Asset]) -> None:
         self._network, self._due = network, time.monotonic() + after_ms / 1000
+        self.is_arming = after_ms > 0
         self._covered, self._carried = {asset.group for asset in covered}, set[int]()
 
     def armings_before(self, items: Sequence[Item]) -> list[Item]:

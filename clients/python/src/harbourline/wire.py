@@ -381,7 +381,12 @@ class Inherits:
     text: Name
 
 
-Extra = ClientId | FullSize | FirstTried | Memo | KeptSize | QuoteMark | Inherits
+@struct
+class AllAssets:
+    """The switch that this arms also covers any asset that joins before it fires (L9)."""
+
+
+Extra = ClientId | FullSize | FirstTried | Memo | KeptSize | QuoteMark | Inherits | AllAssets
 Extras = tuple[tuple[int, Extra], ...]
 
 

@@ -218,6 +218,7 @@ impl Replay {
             Record::Claimed(claimed) => self.claimed(&claimed),
             Record::Sent(envelope) => {
                 self.note_approval(&envelope.message);
+                self.note_told_firing(&envelope)?;
                 self.sent(envelope)
             }
             Record::Filled(filled) => self.filled(filled),

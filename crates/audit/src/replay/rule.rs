@@ -59,6 +59,8 @@ pub(super) enum Rule {
     CitedMarks,
     /// Only a setting with a date puts off a switch, and it may have a client id (O8).
     DatedRenewals,
+    /// The founders' switch for all assets fires in a group that has joined since (L9).
+    FoundersSwitches,
 }
 
 pub(super) trait Has {
@@ -76,7 +78,8 @@ impl Has for Rules {
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
             OneBook => 7,
-            SingleFirings | IdsByLook | OrdersApart | CitedMarks | DatedRenewals => 7,
+            SingleFirings | IdsByLook | OrdersApart | CitedMarks | DatedRenewals
+            | FoundersSwitches => 7,
         };
         self >= Rules(since)
     }

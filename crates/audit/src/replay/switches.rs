@@ -49,6 +49,31 @@ impl Replay {
     fn switch_is_unknown(&self, owner: &Account) -> bool {
         let is_stale = |it: &Switch| it.spell.is_none() || it.spell != self.accounts.spell(owner);
         self.rules.has(Rule::PassingSwitches) && self.switches.all.get(owner).is_some_and(is_stale)
+            || self.may_heed_founders(owner)
+    }
+
+    /// Whether the founders' word may fire the owner's switch here. Only their histories show that (L9).
+    fn may_heed_founders(&self, owner: &Account) -> bool {
+        self.rules.has(Rule::FoundersSwitches)
+            && !self.genesis.is_founder(self.group)
+            && !self.switches.all.contains_key(owner)
+    }
+
+    fn note_heeding(&mut self, owner: &Account) {
+        if self.may_heed_founders(owner) {
+            self.evidence.heeded_firings.push((self.at, *owner));
+        }
+    }
+
+    pub(super) fn note_told_firing(&mut self, envelope: &harbourline_types::Envelope) -> Check {
+        let harbourline_types::Message::Fired(fired) = &envelope.message else { return Ok(()) };
+        let owner = fired.owner;
+        if self.evidence.told_firings.insert((envelope.to, owner)) {
+            let has_fired =
+                self.switches.all.get(&owner).is_some_and(|it| it.fired_through.is_some());
+            require!(has_fired, TrueRecords, "{owner}'s switch is said to have fired, and has not");
+        }
+        Ok(())
     }
 
     /// Whether the switch is certain to be due, and has yet to fire. It counts as fired.
@@ -119,6 +144,7 @@ impl Replay {
         if !self.rules.has(Rule::LapsesByMarket) {
             return false;
         }
+        self.note_heeding(owner);
         if self.switch_is_unknown(owner)
             || self.switch_is_due(owner) && self.switches.all[owner].is_armed
         {
@@ -135,7 +161,9 @@ impl Replay {
         self.switches.firings += 1;
         let is_unknown = self.switch_is_unknown(owner);
         let could = is_unknown || self.switch_is_due(owner);
-        if let Some(switch) = self.switches.all.get_mut(owner) {
+        self.note_heeding(owner);
+        if could {
+            let switch = self.switches.all.entry(*owner).or_default();
             switch.due = switch.due.filter(|_| !is_unknown);
             (switch.is_armed, switch.spell) = (false, self.accounts.spell(owner));
             switch.fired_through = Some(self.orders.arrivals);

@@ -195,16 +195,14 @@ async fn a_switch_that_was_armed_before_an_asset_joined_is_armed_ahead_of_orders
     );
 }
 
-/// journal/bugs/watchdogs-switch-misses-joined-asset.md
 #[test]
-#[should_panic(expected = "the offer of TIN outlasts the switch")]
-fn known_issue_another_programs_switch_misses_an_asset_that_has_joined_since() {
+fn another_programs_switch_covers_an_asset_that_has_joined_since() {
     let mut network = Network::found(17683);
     network.start_all();
     network.ok("sell BTC/EUR 0.1 60000 --key seller");
     network.ok("cancel-all --after 30s --key seller");
     network.list_tin(" --public-accounts");
-    _ = network.run("sell TIN/EUR 1 20 --key seller");
+    network.ok("sell TIN/EUR 1 20 --key seller");
     let started = std::time::Instant::now();
     while network.ok("orders --key seller").contains("BTC/EUR") {
         assert!(started.elapsed() < Duration::from_secs(90), "the switch did not fire");

@@ -1,5 +1,6 @@
 //! Balances in the group's asset (G6). Every move here keeps their sum.
 
+mod all_assets;
 mod bonds;
 pub mod chain;
 mod conservation;

@@ -4,7 +4,7 @@ use crate::accounts::bonds::Bond;
 use crate::accounts::dust::Pool;
 use crate::accounts::rights::TradingKey;
 use crate::accounts::session_switches::SessionSwitch;
-use crate::accounts::settings::{Settings, Viewer};
+use crate::accounts::settings::{ForAllAssets, Settings, Viewer};
 use crate::accounts::{AccountNo, Accounts, Saved};
 use crate::rows::{Holder, Row, SettingsRow};
 use harbourline_types::{Atoms, GroupId, LIMIT_DAY_MS, PublicKey, Withdrawal};
@@ -70,6 +70,13 @@ impl Accounts {
                 let switch = SessionSwitch { signer, through: through.into(), due, held: None };
                 self.set_session_switch(AccountNo(owner), switch);
             }
+            Row::SwitchForAllAssets { owner, signer, joined } if owner < self.len() => {
+                let scope = ForAllAssets { signer, joined };
+                self.settings_mut(AccountNo(owner)).for_all_assets = Some(scope);
+            }
+            Row::FiredIn(owner, founder) if owner < self.len() => {
+                self.settings_mut(AccountNo(owner)).fired_in.push(founder);
+            }
             Row::ClosedReserve(owner) if owner < self.len() => {
                 self.settings_mut(AccountNo(owner)).is_closed = true;
             }
@@ -108,6 +115,8 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         keys: trading,
         viewers,
         switch,
+        for_all_assets,
+        fired_in,
         session_switches,
         grants_owed_until,
         passes_withdrawn,
@@ -144,6 +153,12 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         .chain(is_closed.then_some(Row::ClosedReserve(owner)))
         .chain(revocations)
         .chain(session_switches)
+        .chain(for_all_assets.map(|ForAllAssets { signer, joined }| Row::SwitchForAllAssets {
+            owner,
+            signer,
+            joined,
+        }))
+        .chain(fired_in.into_iter().map(|founder| Row::FiredIn(owner, founder)))
         .chain(spending.into_sums().map(|(key, hour, amount)| Row::Spent {
             owner,
             key,

@@ -14,6 +14,10 @@ pub struct Settings {
     /// When the switch fires.
     pub switch: Option<Millis>,
     switch_set: SwitchSet,
+    /// In a founder, while the switch is armed for all assets (L9).
+    pub for_all_assets: Option<ForAllAssets>,
+    /// In a newcomer, the founders that have said that such a switch has fired.
+    pub fired_in: Vec<harbourline_types::GroupId>,
     /// Where another session set the switch, if the last one has renewed it without having seen that.
     unseen_setting: Height,
     /// Soonest first.
@@ -37,6 +41,14 @@ pub struct Settings {
     pub is_closed: bool,
     pub revoked: Revoked,
     pub spending: Spending,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ForAllAssets {
+    /// The granted key of the last arming, if it had one.
+    pub signer: Option<PublicKey>,
+    /// How many groups had joined before the first. Each arming goes to those itself.
+    pub joined: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

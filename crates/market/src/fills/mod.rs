@@ -23,6 +23,7 @@ impl Exchange {
         }
         match event {
             Event::Newcomer { from, newcomer } => self.hear_of_newcomer(from, &newcomer, out),
+            Event::Fired { from, fired } => self.hear_of_firing(from, fired, out),
             Event::Upgraded(group) => self.resume_admissions(group, out),
             Event::Listing { market, decision } => self.hear_decision(market, decision, out),
             _ if self.cx.genesis.has_one_book() => self.take_fill_event(event, out),

@@ -120,10 +120,11 @@ impl Exchange {
     pub(super) fn set_switch(
         &mut self,
         party: Party,
-        (after_ms, date): (Option<Millis>, Option<Millis>),
+        (after_ms, extras): (Option<Millis>, harbourline_types::Extras),
         request: &Request,
         out: &mut Output,
     ) -> Verdict {
+        let date = extras.first_tried();
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
         // A switch that was due before now cannot be called off, so this waits for its firing.
@@ -154,6 +155,7 @@ impl Exchange {
         let (soon, armed) = (due.zip(guard), latest.or(due));
         let is_news = !self.accounts.only_renews(&party.owner, Serial::of(request.stamp), after_ms);
         self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
+        self.accounts.scope_switch(&self.cx, account, request.signer, extras.is_for_all_assets());
         self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);
         if is_news {

@@ -132,8 +132,7 @@ impl Exchange {
                 self.cancel_all(party, *market, (signed, position), out)
             }
             Action::CancelAllAfter { after_ms } => {
-                let date = request.extras_of(position).first_tried();
-                self.set_switch(party, (*after_ms, date), request, out)
+                self.set_switch(party, (*after_ms, request.extras_of(position)), request, out)
             }
             Action::CancelSessionAt { at } => {
                 self.set_session_switch(party, (serial, *at), request.signing_key(), out)

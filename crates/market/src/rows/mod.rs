@@ -201,6 +201,14 @@ pub enum Row {
     OrdersApart,
     /// An open replacement that has inherited a client id, and how many had it before (O9).
     Heir(Box<OpenIdRow>, u32),
+    /// The owner's switch also covers the groups that have joined after the first so many (L9).
+    SwitchForAllAssets {
+        owner: Holder,
+        signer: Option<PublicKey>,
+        joined: usize,
+    },
+    /// That founder has told of its firing.
+    FiredIn(Holder, GroupId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

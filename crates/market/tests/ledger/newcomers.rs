@@ -351,3 +351,100 @@ fn a_newcomer_fails_the_stop_of_a_key_that_may_have_left_orders_however_many_wer
     }
     s.finish();
 }
+
+impl Script {
+    /// Arms trader 0's switch for 8 s in each of `groups`, with the key of `signer`.
+    fn arm_in(&mut self, groups: &[u16], signer: u64, is_for_all: bool) {
+        for group in groups {
+            let arming = Action::CancelAllAfter { after_ms: Some(8_000) };
+            let mut request = self.request(0, GroupId(*group), vec![arming]);
+            request.signer = (signer != 0).then(|| account(signer));
+            request.extras.extend(is_for_all.then_some((0, Extra::AllAssets)));
+            let id = self.submit(signer, &request);
+            assert!(self.outcome(id).is_ok());
+        }
+    }
+
+    fn grant_in(&mut self, groups: &[u16]) {
+        for group in groups {
+            let id = self.act(0, GroupId(*group), Action::GrantKey { key: account(1) });
+            assert!(self.outcome(id).is_ok());
+        }
+    }
+}
+
+/// Whether a switch ends an offer of TIN, which joins between `before` and `after`.
+fn is_covered(before: impl Fn(&mut Script), after: impl Fn(&mut Script)) -> bool {
+    let mut s = network();
+    before(&mut s);
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let market = s.open(TIN, BASE);
+    let offer = s.rest(0, within(market, sell(7, 3)));
+    after(&mut s);
+    s.run_for(15_000);
+    let cause = s.closed(offer).map(|(cause, ..)| cause);
+    s.finish();
+    cause == Some(CloseCause::DeadMansSwitch)
+}
+
+const ALL: [u16; 4] = [0, 1, 2, 3];
+
+#[test]
+fn a_switch_for_all_assets_covers_one_that_joins_before_it_fires() {
+    let arm = |s: &mut Script| s.arm_in(&ALL, 0, true);
+    assert!(is_covered(arm, |_| {}));
+    assert!(is_covered(arm, arm), "the last renewal reached only the founders");
+    assert!(is_covered(arm, |s| _ = s.cut.insert(GroupId(3))), "a founder is cut off");
+}
+
+#[test]
+fn a_newcomer_heeds_no_switch_that_names_its_assets_or_that_few_founders_tell_of() {
+    assert!(!is_covered(|s| s.arm_in(&ALL, 0, false), |_| {}));
+    assert!(!is_covered(|s| s.arm_in(&ALL, 0, true), |s| s.arm_in(&ALL, 0, false)));
+    assert!(!is_covered(|s| s.arm_in(&[0, 1], 0, true), |_| {}));
+}
+
+#[test]
+fn a_setting_in_a_newcomer_stands_in_place_of_the_founders_switch() {
+    let disarm = |s: &mut Script| _ = s.act(0, TIN, Action::CancelAllAfter { after_ms: None });
+    assert!(!is_covered(|s| s.arm_in(&ALL, 0, true), disarm));
+}
+
+#[test]
+fn a_granted_keys_switch_covers_a_newcomer_only_if_it_may_stop_orders_there() {
+    let arm = |s: &mut Script| {
+        s.grant_in(&ALL);
+        s.arm_in(&ALL, 1, true);
+    };
+    assert!(!is_covered(arm, |_| {}));
+    assert!(is_covered(arm, |s| s.grant_in(&[TIN.0])));
+}
+
+#[test]
+fn an_audit_finds_a_firing_that_only_half_of_the_founders_told_of() {
+    let (mut s, tin) = (network(), newcomer(TIN, "TIN"));
+    s.arm_in(&ALL, 0, true);
+    s.approve(&[0, 1, 2], &tin);
+    let market = s.open(TIN, BASE);
+    s.rest(0, within(market, sell(7, 3)));
+    s.run_for(15_000);
+    s.finish();
+    let genesis = s.genesis.clone();
+    for group in [BASE, QUOTE] {
+        let mut previous = Digest::ZERO;
+        for commit in &mut s.groups[group.index()].history {
+            let mut records = Vec::from_iter(commit.clone().into_whole().decoded().map(|it| it.1));
+            for record in &mut records {
+                if let Record::Sent(Envelope { message: message @ Message::Fired(_), .. }) = record
+                {
+                    *message = Message::Newcomer(tin.clone().into());
+                }
+            }
+            let Header { height, time, .. } = commit.header.header;
+            *commit = fixture::certify(&genesis, (group, height, time), previous, &records).stored;
+            previous = commit.header.header.digest(genesis.id());
+        }
+    }
+    let found = format!("{:?}", s.audit().violations);
+    assert!(found.contains("stopped without cause"), "{found}");
+}
