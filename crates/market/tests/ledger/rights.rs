@@ -275,7 +275,7 @@ fn a_key_that_has_not_heard_of_its_revocation_and_new_grant_is_told_to_sign_agai
     let actions =
         vec![pay(MAKER, 1), pay(MAKER, 2), Action::Place(quote), arm, Action::GrantKey { key }];
     let mut request = Request { signer: Some(key), seen, ..s.request(OWNER, QUOTE, actions) };
-    request.extras.push((0, Extra::ClientId(7.into())));
+    request.extras.insert(0, (0, Extra::ClientId(7.into())));
     s.submit(KEY, &request);
     let told = [0, 1, 2, 3].map(|at| s.outcome(request.id_at(at)));
     assert_eq!(told, [Err(Reason::StaleCitation); 4]);
