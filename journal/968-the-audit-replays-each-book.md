@@ -39,6 +39,7 @@ Nineteen tests sign a true history anew with one change each.
 ## Wrong guesses
 
 - That an entry which is not released at once waits from then. What was already due runs first, and an expiry can wake waiters afterwards. Four of 400 random seeds failed so. `Move::Waits` was added for it.
+- That ends which an answer frees run before the book uncrosses. The same answer brings the market up first. Once every market had a fence, 25 of 500 random seeds failed so.
 - That an entry which is done has had all its order's rulings. Later entries of the same commit add more.
 - That a fill settles its picks or nothing. An over-faulted sender grants other bids, and the asks' lots are still spent. Three simulated seeds showed it.
 - That a replacement is entered at its receipt. The receipt comes at its ruling, after any halt, stop or revocation meanwhile.

@@ -29,7 +29,7 @@ Of the 29, 26 came from a rule that the design lacked. An order waited for the e
 Two were the judge's fault: it did not count fills through an edit that was yet to be placed. In one, a reduction that overtook an edit shrank it, and was then refused.
 
 So the aim of no other exception is missed, by one race in 10,000. They are seeds 1,006,605, 1,011,035, 1,014,455, 1,037,150, 1,043,947, 1,054,449, 1,054,479, 1,063,025, 1,087,550 and 1,095,798.
-Four were read. In three, an edit that takes holds an offer, and an order of that offer's owner waits for it while it holds lots of its own. In 1,011,035 a reduction that shrank an edit was refused.
+Four were read, and in the other six a plain order waits likewise. In three of the four, an edit that takes holds an offer, and an order of that offer's owner waits for it while it holds lots of its own. In 1,011,035 a reduction that shrank an edit was refused.
 
 One guess was wrong in the judge's first form: that a cancel-all bars late orders and ends offers at one moment. It bars them when it is admitted (D13), and a refused order changes nothing.
 
@@ -48,5 +48,8 @@ It found three true answers that clients or promises could not bear.
 | A client rejected a fok that completed with no trade | It had ended an own offer, and its fill then failed. |
 | A client rejected a reduction to the size that had filled | The reduction was done in the commit in which the order's last fill settled. |
 | A refused ioc had ended its owner's ask | Its group went alone, but the keeper had run it. |
+
+After the first two were fixed, 12 of 2,000 fresh seeds (from 5,000) failed. In ten, no answer names an offer that an order has ended. They were not read, and may all be the third.
+In 6,478 and 6,799 a sender reserves bids for a sweep in a market that it has halted or delisted. Of 500 of the ledger's random runs, one ends with its published book crossed (seed 408), for a cause that is not known.
 
 The simulator had a fault of its own. It spent a whole match's proceeds for one of its legs, which the old rules' loads had not shown.

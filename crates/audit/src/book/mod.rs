@@ -70,6 +70,8 @@ pub struct Book {
     entering: Option<Waiter>,
     /// The last question that the sender has answered.
     pub heard: u64,
+    /// Whether that answer has brought the market up. The book then uncrosses before it sees the fence pass.
+    has_come_up: bool,
     /// The last entry to take effect. It does so again for each further fill.
     last: Option<Ticket>,
     pub open: Map<FillId, Bound>,
@@ -79,6 +81,7 @@ pub struct Book {
 
 impl Book {
     pub fn begin_commit(&mut self, now: Millis) {
+        self.has_come_up = false;
         self.matching.expire(now);
     }
 
@@ -137,7 +140,7 @@ impl Book {
     }
 
     pub fn set_down(&mut self, why: Option<Reason>) {
-        self.matching.down = why;
+        (self.matching.down, self.has_come_up) = (why, why.is_none());
         self.matching.go_on();
     }
 
@@ -173,6 +176,13 @@ impl Book {
         if let Some(waiter) = self.entering.take_if(|newest| newest.ticket == ticket) {
             require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
             return self.take_effect(waiter);
+        }
+        let is_fenced = |waiter: &Waiter| {
+            waiter.wait.fence.is_some_and(|(_, lapses)| self.matching.now < lapses)
+        };
+        if self.has_come_up && self.waits.get(ticket).is_some_and(is_fenced) {
+            self.has_come_up = false;
+            self.matching.cross();
         }
         match self.waits.take(ticket, &mut self.matching) {
             Some(waiter) => self.take_effect(waiter),

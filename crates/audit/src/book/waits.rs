@@ -118,6 +118,10 @@ impl Waits {
         });
     }
 
+    pub fn get(&self, ticket: Ticket) -> Option<&Waiter> {
+        self.by_arrival.get(self.arrivals.get(&ticket)?).map(|(waiter, _)| waiter)
+    }
+
     pub fn oldest(&self) -> Option<&Waiter> {
         self.by_arrival.values().next().map(|(waiter, _)| waiter)
     }

@@ -184,6 +184,17 @@ fn every_promise_holds_in_random_runs_with_one_book() {
     for_each_seed("0..14", |seed| drop(run(seed, true)));
 }
 
+#[test]
+fn the_audit_follows_a_book_that_comes_up_crossed_while_ends_wait() {
+    [146, 174, 320].into_iter().for_each(|seed| drop(run(seed, true)));
+}
+
+#[test]
+#[should_panic(expected = "market 1 is crossed")]
+fn known_issue_no_book_is_left_crossed_after_a_cut() {
+    run(408, true);
+}
+
 /// Each group upgrades at a time of its own, while some are cut off with fills open. Gives how many
 /// undecided fills were carried over.
 fn run_with_an_upgrade(seed: u64, is_from_format_5: bool) -> u64 {
