@@ -209,6 +209,12 @@ impl fmt::Display for Fairness {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_liar_whose_own_orders_run_does_not_get_ahead_of_a_seal() {
+        let row = Row::Liar(Lie::Jump, Place::OnRoute);
+        assert!(row.allows(Races::draw(0, row).run(false).unwrap()));
+    }
+
     /// Only a market's delay for cancels stops this liar, so [`ROWS`] has it only with one.
     #[test]
     #[should_panic(expected = "the liar wins")]

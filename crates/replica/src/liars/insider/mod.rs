@@ -10,9 +10,9 @@ use std::sync::Arc;
 use harbourline_seal::Sealer;
 use harbourline_types::io::Lie;
 use harbourline_types::{
-    Action, ActionId, Digest, Envelope, GroupId, Input, Machine, MarketId, Micros, PeerId, Query,
-    Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Stamp, TimeInForce,
-    Unsealing, codec, fixture, limits,
+    Action, ActionId, Citation, Digest, Envelope, GroupId, Input, Machine, MarketId, Micros,
+    PeerId, Query, Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Stamp,
+    TimeInForce, Unsealing, codec, fixture, limits,
 };
 
 use super::{Inside, Scheme};
@@ -301,8 +301,9 @@ impl<M: Machine> Inside<'_, M> {
         let time = self.cx.now.wall;
         let stamp = Some(Stamp { time, session: SESSION, sequence: insider.signed });
         let is_own = group == self.order.committee().group();
-        let seen =
-            [(group, if is_own { self.order.position().height } else { 0 })].into_iter().collect();
+        let position = self.order.position();
+        let last = Citation { height: position.height, mark: position.previous.into() };
+        let seen = [(group, if is_own { last } else { Citation::default() })].into_iter().collect();
         let request =
             Request { stamp, seen, ..Request::new(key.public(), group, time + 10_000, actions) };
         insider.is_new(request.id_at(0));
