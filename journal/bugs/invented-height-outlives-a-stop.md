@@ -12,4 +12,4 @@
 
 **Open** for a grant or a disarming that is held until its invented height is four minutes old, and for an arming. A cold key needs such old citations, and a ledger that kept every mark for good would grow by 70 MB a day at 200 commits a second. An arming needs no mark, so that an older watchdog goes on working. Only the account's own key, or for the switch one that it has granted, can sign these.
 
-**Test.** `market` `clocks::nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made`, which fails without the fix.
+**Test.** `market` `clocks::nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made`, which fails without the fix. The expected failure after it is for a grant.

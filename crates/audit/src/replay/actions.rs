@@ -6,14 +6,15 @@ use super::{
     client_ids::{self, ClientIds, Name},
     entries::Signing,
     keys::{self, Keys},
+    orders::Order,
 };
 use crate::{
     Map, Set,
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, Lots, MarketId,
-    Memo, Millis, Party, PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, Limit, Lots,
+    MarketId, Memo, Millis, Party, PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
 };
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -395,6 +396,24 @@ impl Replay {
         Ok(())
     }
 
+    /// Whether `signed` surely takes back an open order by its client id.
+    fn names_open_order(&self, signed: &Signed) -> bool {
+        let (ids, named) = (&self.actions.client_ids, signed.action.named_order());
+        let Some((named, [name, _])) = named.zip(signed.takes_back.as_deref()) else {
+            return false;
+        };
+        let Some(holder) = ids.open_holder(name) else { return false };
+        let fits = |order: &Order| {
+            let Limit { market, price, .. } = order.parts[0].limit;
+            named.market.is_none_or(|its| its == market)
+                && named.price.is_none_or(|its| its == price)
+        };
+        // An heir may be in another market, or at another price.
+        (named.market, named.price) == (None, None)
+            || self.orders.get(&holder).is_some_and(|order| order.rests() && fits(order))
+                && !ids.has_heir(name)
+    }
+
     pub(super) fn refused(&mut self, id: ActionId, reason: Reason) -> Check {
         self.check_refusal(id)?;
         self.note_refused(id);
@@ -402,14 +421,9 @@ impl Replay {
         let only_asks = |it: &&Signed| matches!(&it.action, Action::Place(order) if order.expires_at.is_some_and(|at| at <= self.time));
         let tried = self.actions.admitted.get(&id).filter(|it| !only_asks(it));
         let name = tried.and_then(|it| it.name.as_deref()).copied();
-        let is_plain = |it: &&Signed| {
-            it.action.named_order().is_some_and(|order| (order.market, order.price) == (None, None))
-        };
-        if let Some(names) = tried.filter(is_plain).and_then(|it| it.takes_back.as_deref()) {
-            let is_missed =
-                reason == Reason::UnknownClientId && self.actions.client_ids.is_open(&names[0]);
-            require!(!is_missed, CancelIsFinal, "{id} misses the order that has its client id");
-        }
+        let is_missed =
+            reason == Reason::UnknownClientId && tried.is_some_and(|it| self.names_open_order(it));
+        require!(!is_missed, CancelIsFinal, "{id} misses the order that has its client id");
         // A key that may not transfer bars only its own tries.
         let payers =
             tried.and_then(Signed::payers_name).filter(|_| reason != Reason::NotAuthorised);
@@ -495,10 +509,11 @@ impl Replay {
     ) -> Check {
         // The fate is from before the cancel ran, which matters if the cancel names itself.
         self.actions.check_fate(order, fate)?;
-        let action = self.actions.run(id, &owner, self.time)?.action;
-        let only_bars = action.is_bar();
+        let signed = self.actions.run(id, &owner, self.time)?;
+        let only_bars = signed.action.is_bar();
         // An order that is over may have let go of its client id.
-        let is_its = action.taken_back().map_or(action.takes_back(), |named| named == order);
+        let is_its = self.actions.takes_back(&signed, order)
+            || signed.action.named_order().is_some() && !self.names_open_order(&signed);
         require!(is_its, Signed, "{id} is not this cancel");
         let rests = self.orders.get(&order).is_some_and(|o| o.owner == owner && o.rests());
         require!(only_bars || !rests, CancelIsFinal, "{order} stays in the book after its cancel");

@@ -133,9 +133,14 @@ impl ClientIds {
         self.held.get(order).map(|held| held.name).into_iter().chain(inherited)
     }
 
-    /// Whether the order that first took `name` is open.
-    pub fn is_open(&self, name: &Name) -> bool {
-        self.holders.get(name).and_then(|id| self.held.get(id)).is_some_and(|it| it.ended.is_none())
+    /// The order that first took `name`, if that is open.
+    pub fn open_holder(&self, name: &Name) -> Option<ActionId> {
+        let holder = *self.holders.get(name)?;
+        self.held.get(&holder)?.ended.is_none().then_some(holder)
+    }
+
+    pub fn has_heir(&self, name: &Name) -> bool {
+        self.heirs.values().any(|(names, _)| names.contains(name))
     }
 
     pub fn opened(&mut self, id: &ActionId, time: Millis) {

@@ -292,3 +292,28 @@ fn nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made() {
         assert_eq!(after_a_stop(&action, 10, false), Err(Reason::Unstamped), "{action:?}");
     }
 }
+
+/// journal/bugs/invented-height-outlives-a-stop.md
+#[test]
+#[should_panic(expected = "the grant undid a later revocation")]
+fn known_issue_a_grant_that_is_held_until_its_invented_height_is_old_outlives_a_revocation() {
+    let runs = |ahead: Height| {
+        let (mut s, key) = (Script::new(2, 2), account(1));
+        let first = s.act(0, BASE, Action::GrantKey { key });
+        assert_eq!(s.outcome(first), Ok(0));
+        let mut held = s.request(0, BASE, vec![Action::GrantKey { key }]);
+        let now = held.seen.citation_of(BASE);
+        held.seen = Seen::from_iter([(BASE, Citation { height: now.height + ahead, ..now })]);
+        held.admit_by += 300_000;
+        s.session = Some(2);
+        let revocation = s.act(0, BASE, Action::RevokeKey { key });
+        assert_eq!(s.outcome(revocation), Ok(0));
+        while s.now + 5_000 < held.admit_by {
+            s.now += 1_000;
+            s.read(BASE, Query::Health);
+        }
+        outcome_of(&mut s, 0, &held).is_ok()
+    };
+    assert!(!runs(0));
+    assert!(!runs(10), "the grant undid a later revocation");
+}

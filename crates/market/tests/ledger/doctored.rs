@@ -251,3 +251,40 @@ fn another_homes_sweep_passes_an_older_order_of_its_side() {
     let found = audit_if_undercut(s);
     assert!(found.contains("ahead of the older"), "{found}");
 }
+
+/// An order rests under a client id, and `edit` makes up the answer to a cancel by that id and its market.
+fn audit_of_a_named_cancel(edit: impl Fn(ActionId, ActionId) -> Record) -> String {
+    let mut s = Script::new(2, 1);
+    let ended = s.rest(0, sell(100, 1));
+    let end = s.cancel(0, ended);
+    s.answer(end);
+    crate::client_ids::named(&mut s, 0, "ask", &Action::Place(Order::new(sell(100, 1), Gtc)));
+    let order = NamedOrder::new("ask".parse().unwrap(), Some(MarketId(0))).into();
+    let cancel = s.act(0, BASE, Action::CancelNamed { order });
+    s.answer(cancel);
+    let found = audit_of(s, |record| {
+        if matches!(record, Record::Closed(closed) if closed.cause == CloseCause::Cancel(cancel)) {
+            *record = edit(cancel, ended);
+        }
+    });
+    format!("{found:?}")
+}
+
+#[test]
+fn a_cancel_by_client_id_is_answered_for_another_order() {
+    let owner = account(0);
+    let found = audit_of_a_named_cancel(|id, order| Record::NothingToCancel {
+        id,
+        owner,
+        order,
+        fate: Fate::Forgotten,
+    });
+    assert!(found.contains("is not this cancel"), "{found}");
+}
+
+#[test]
+fn a_cancel_by_client_id_and_market_is_told_that_no_order_has_it() {
+    let (owner, reason) = (account(0), Reason::UnknownClientId);
+    let found = audit_of_a_named_cancel(|id, _| Record::Refused { id, owner, reason });
+    assert!(found.contains("misses the order"), "{found}");
+}
