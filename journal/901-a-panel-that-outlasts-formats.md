@@ -32,7 +32,7 @@ Markets between formats stay down. That lets a format change how orders are matc
 | Have operators restart every peer on a patched program first | One more round of restarts. Two patched members and two plain ones would sign different rows, and stop. |
 | **Let it export, ignore that, and have the patched program export again** | Chosen. The release leaves its log whole when it hands over, and the ledger has ended, so a replay gives the same state in every member. |
 
-The patched program adds an empty file, `whole`, and format 7 takes a disk of format 6 only with that. It first went by the file `format-6`, which a restored disk may lack. It goes by the label now.
+The patched program adds an empty file, `whole`, and format 7 takes a disk of format 6 only with that. It first went by the file `format-6`, which a restored disk may lack. It goes by the label now. That file alone [did not stop a liar](bugs/short-export-is-taken.md), so the second export also has a signed mark.
 A member on the release that has ended is told to hand over at once, since mates that have gone on would never sign its short export.
 
 That costs a second replay and export. One run of `scripts/time-upgrade` from release 0.6.0, with 100,000 offers in 4 groups, stopped trading for 4.7 s, and the first export was signed by 2.5 s. It had a `dev` build of format 7 and four busy cores, and was not run at full size.

@@ -156,7 +156,7 @@ impl Peer {
             previous: replica.certified_digest(),
             time: ledger.time(),
             rows: Digest::ZERO,
-            ordering: Vec::new(),
+            mark: Export::WHOLE.into(),
         };
         tracing::info!(height = export.height, "the ledger has ended, and is being exported");
         let chunks = ledger.export();

@@ -24,11 +24,14 @@ pub struct Export {
     pub time: Millis,
     /// See [`Export::digest_of`].
     pub rows: Digest,
-    /// What the ordering keeps besides. No format has kept anything yet.
-    pub ordering: Vec<u8>,
+    /// An export counts only with [`Export::WHOLE`].
+    pub mark: Vec<u8>,
 }
 
 impl Export {
+    /// Release 0.6.0 signs an export that lacks the panel, for the same rules and height. It has no mark.
+    pub const WHOLE: [u8; 1] = [1];
+
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
         Domain::Export.message(network, self)
     }

@@ -174,6 +174,33 @@ fn upgrade_through_power_cuts(mut rig: Rig) {
 }
 
 #[test]
+fn a_faulty_member_cannot_pass_off_the_last_releases_own_export() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17643);
+    let btc = members("BTC");
+    let late = &btc[3];
+    rig.kill(&btc[3..]);
+    File::create(rig.network.path("hold")).unwrap();
+    rig.stage(&btc[..3], 0);
+    let (liar, short) = eventually("the release to hand over", || {
+        let signed = |name| fs::read(rig.file(name, "signed")).ok().filter(|it| !it.is_empty());
+        btc.iter().find_map(|name| Some((name, signed(name)?)))
+    });
+    // Its mates stay between the two programs, so only its word is to be had.
+    rig.kill(&btc[..3]);
+    File::create(rig.file(liar, "whole")).unwrap();
+    rig.start_with(&rig.programs.new.clone(), liar);
+    eventually("the liar to show that export", || {
+        rig.status(liar).filter(|it| {
+            it["versions"]["rules"] == 7 && it["upgrade"]["began_with"] == Value::from(&short[..])
+        })
+    });
+    let ask = format!("node --ask-mates --config {late}/node.toml");
+    let asked = Command::new(BINARY).args(ask.split(' ')).current_dir(rig.root()).output().unwrap();
+    assert!(String::from_utf8_lossy(&asked.stderr).contains("has not upgraded"), "{asked:?}");
+    assert_eq!(rig.status(liar).unwrap()["height"], 0, "it has taken the short rows");
+}
+
+#[test]
 fn only_a_program_of_the_next_format_can_be_staged() {
     let mut network = Network::found(17605);
     let stage = |network: &Network, program: &str, time: &str| {

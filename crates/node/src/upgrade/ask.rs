@@ -4,8 +4,8 @@ use crate::Config;
 use anyhow::{Result, ensure};
 use harbourline_link::{blocking::Session, keyfile};
 use harbourline_types::{
-    BrokerMessage, ClientMessage, Genesis, GroupId, Kinship, PeerId, PublicKey, Roster, Rules,
-    Seat, SignedExport, Verifier, codec, kinship,
+    BrokerMessage, ClientMessage, Export, Genesis, GroupId, Kinship, PeerId, PublicKey, Roster,
+    Rules, Seat, SignedExport, Verifier, codec, kinship,
 };
 use rand::seq::IteratorRandom;
 use serde_json::Value;
@@ -126,6 +126,7 @@ impl Asker<'_> {
             let is_recent = kinship(known, &export.lineage) != Kinship::Rival
                 && known.len() <= export.lineage.len() + 1;
             (export.group, export.rules) == (me.group(), Rules::NEWEST)
+                && export.mark == Export::WHOLE
                 && is_recent
                 && signed.is_valid(&mut self.verifier)
         })

@@ -17,7 +17,7 @@ impl Manifest {
             previous: position.previous,
             time: position.time.now(),
             rows: Export::digest_of(chunks),
-            ordering: Vec::new(),
+            mark: Export::WHOLE.into(),
         });
         export.filter(|export| Position::after(export) == *position)
     }
