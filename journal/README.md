@@ -363,6 +363,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 870 [A fourth reading of verdicts and changed checks](870-a-fourth-reading.md)
 - 900 [One hop from any release](900-one-hop.md)
 - 901 [A panel that outlasts formats](901-a-panel-that-outlasts-formats.md)
+- 902 [History beside older brokers](902-history-beside-older-brokers.md)
 - 910 [Client ids that look alike](910-ids-that-look-alike.md)
 - 911 [A citation has a mark of its header](911-a-citation-has-a-mark.md)
 - 912 [Cancelling by client id](912-cancelling-by-client-id.md)

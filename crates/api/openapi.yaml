@@ -924,7 +924,9 @@ components:
           schema:
             type: object
             required: [error]
-            properties: {error: {$ref: "#/components/schemas/Error"}}
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+              format: {type: integer, description: "With `not_found`: the broker's format. One of format 6 gives none, and says `not_found` also of a request that is too new for it."}
   schemas:
     Error:
       type: object

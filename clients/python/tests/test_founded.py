@@ -82,10 +82,13 @@ class Founded(Dev):
                 return
         pytest.fail(f"the network did not start: {status}")
 
-    def upgrade(self) -> None:
-        for member in self.members:
+    def stage(self, members: list[Path]) -> None:
+        for member in members:
             staging = "--program", BINARY, "--at", "2020-01-01T00:00:00Z"
             run("member", "upgrade", *staging, "--config", member / "node.toml")
+
+    def upgrade(self) -> None:
+        self.stage(self.members)
         self.program = BINARY
         self.start([])
 

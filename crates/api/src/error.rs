@@ -89,7 +89,12 @@ impl Error {
     }
 
     pub fn body(&self) -> String {
-        json!({ "error": self }).to_string()
+        let mut body = json!({ "error": self });
+        if self.code == Code::NotFound {
+            // A broker of format 6 says that also of a request that it cannot decode (V7).
+            body["format"] = harbourline_types::Rules::NEWEST.0.into();
+        }
+        body.to_string()
     }
 }
 

@@ -78,6 +78,15 @@ impl Request {
             .fold(form, Rules::max)
     }
 
+    /// Whether it is too new for the format before even without its optional marks.
+    pub fn needs_newest_format(&self) -> bool {
+        let needed = self.extras.iter().filter(|(_, extra)| !extra.is_optional());
+        let actions = self.actions.iter().map(|(_, action)| action.first_rules());
+        actions
+            .chain(needed.map(|(_, extra)| extra.first_rules()))
+            .any(|rules| rules >= Rules::NEWEST)
+    }
+
     /// What can be signed in its place for the format before, with each action's id as it was.
     ///
     /// If an action is too new, only those that take something back are left. Any other may rest on it,

@@ -314,6 +314,8 @@ class Brokers:
                     await _first(running, min(left, FIRST_PAUSE * faults.count, LONGEST_PAUSE))
             if self.verifier.is_out_of_date:
                 fault += "; a group has signed records that this library cannot read, so upgrade it"
+            if faults.may_need_newer_broker:
+                fault += "; a broker of format 6 cannot find a newer request, so list a newer one"
             if faults.mean_private():
                 raise Private(f"this key may not read that ({fault})")
             if faults.mean_not_kept(len(self.network.assets)):

@@ -24,6 +24,8 @@ class Faults:
         self._urls, self._failures, self._denials = urls, Counter[str](), Counter[str]()
         # Of the brokers with denials, those whose last was for good.
         self._sure: set[str] = set()
+        # Those that may just be too old to find it.
+        self._blind: set[str] = set()
         self._barring: set[str] = set()
         # How many times in a row each has refused a connection.
         self._absences, self._was_denial = Counter[str](), False
@@ -37,6 +39,8 @@ class Faults:
             self._sure.add(url)
         elif code == _AWAY:
             self._sure.discard(url)
+        if isinstance(fault, BrokerError) and fault.may_be_blind:
+            self._blind.add(url)
         self._denials[url] += is_denial
         is_absent = isinstance(fault, aiohttp.ClientConnectorError | ConnectionRefusedError)
         self._absences[url] = self._absences[url] + 1 if is_absent else 0
@@ -88,8 +92,13 @@ class Faults:
 
     def mean_not_kept(self, groups: int) -> bool:
         """Callers skip such history for good, so an honest broker must have said so."""
-        has_honest = len(self._sure) > groups or self._sure.issuperset(self._urls)
+        able = self._sure - self._blind
+        has_honest = len(able) > groups or able.issuperset(self._urls)
         return has_honest and self.suggest_not_kept()
+
+    @property
+    def may_need_newer_broker(self) -> bool:
+        return bool(self._sure & self._blind)
 
     def suggest_not_kept(self) -> bool:
         return self._suffice(self._sure)

@@ -12,6 +12,7 @@ from ._native import File
 from .brokers import Brokers
 from .errors import BadRequest, Forged, NotKept
 from .evidence import Evidence, Finding
+from .faults import SeemsPruned
 from .fills import with_vouchers
 from .reading import Read
 from .results import Trade
@@ -65,7 +66,7 @@ async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id
 
     try:
         proof = await brokers.race(attempt)
-    except NotKept:
+    except (NotKept, SeemsPruned):
         if kind == "cancel" and await _was_never_closed(brokers, order, asked_at):
             raise BadRequest(f"{order} has not been cancelled") from None
         raise

@@ -37,9 +37,11 @@ class Route:
 class BrokerError(Exception):
     """A broker's word that a call failed, which proves nothing."""
 
-    def __init__(self, error: Any) -> None:
+    def __init__(self, error: Any, may_be_blind: bool = False) -> None:
+        """A broker that `may_be_blind` denies a request that is too new for it to decode (V7)."""
         super().__init__(f"{error!r:.200}")
         self.code = error.get("code") if isinstance(error, dict) else None
+        self.may_be_blind = may_be_blind
 
 
 BROKER_FAULTS = (BrokerError, Forged, aiohttp.ClientError, OSError)
@@ -64,7 +66,7 @@ async def _refuse_redirect(
     raise BrokerError("it answered with a redirect")
 
 
-def parse_answer(text: bytes | bytearray) -> dict[str, Any]:
+def parse_answer(text: bytes | bytearray, path: str = "") -> dict[str, Any]:
     if sum(map(text.count, (b",", b"[", b"{"))) > _MOST_VALUES:
         raise BrokerError("the answer has too many values")
     try:
@@ -74,7 +76,8 @@ def parse_answer(text: bytes | bytearray) -> dict[str, Any]:
     if not isinstance(answer, dict):
         raise BrokerError("the answer is not an object")
     if "error" in answer:
-        raise BrokerError(answer["error"])
+        needs_request = path.startswith("proofs/") or path.endswith(("/request", "/receipt"))
+        raise BrokerError(answer["error"], needs_request and "format" not in answer)
     return answer
 
 
@@ -166,7 +169,7 @@ class Transport:
                     if max(len(text), response.content_length or 0) > MOST_BYTES:
                         raise BrokerError("the answer is too large")
         with self._minding_pass(broker):
-            return parse_answer(text)
+            return parse_answer(text, path)
 
     @contextmanager
     def _minding_pass(self, broker: str) -> Iterator[None]:

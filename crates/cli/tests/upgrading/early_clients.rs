@@ -1,6 +1,6 @@
 //! This format's clients, with groups and brokers that have yet to upgrade (V7).
 
-use super::rig::{Programs, Rig, members};
+use super::rig::{Programs, Rig, everyone, members};
 use crate::*;
 use harbourline_client::{Client, Config, Error, Options, SubmitError, Trader};
 use harbourline_types::{
@@ -55,13 +55,7 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
     assert!(matches!(too_new.await, Err(Error::Invalid(SubmitError::NotUpgraded))));
     plain.await.unwrap();
 
-    let early = members("BTC");
-    rig.stage(&early, 0);
-    for name in &early {
-        eventually("BTC to upgrade", || {
-            rig.status(name).filter(|it| it["versions"]["rules"] == 7 && it["ready"] == true)
-        });
-    }
+    upgrade_btc(&rig);
     assert!(!quotes_and_cancels(&other).await, "its broker is of the format before");
     // An old broker offers no new locks. So this goes through one of the group's own members only if
     // the client happens to have asked a new one too. Either way it ends at once, and truly.
@@ -70,9 +64,55 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
         unsent => assert!(matches!(unsent, Err(Error::Invalid(SubmitError::NotUpgraded)))),
     }
     let deadline = Instant::now() + PATIENCE;
-    while !quotes_and_cancels(&own).await {
+    while !matches!(
+        own.act(&maker, by_name.clone(), Options::in_group(BTC)).await,
+        Err(Error::Refused { reason: Reason::UnknownClientId, .. })
+    ) {
         assert!(Instant::now() < deadline, "a running client never hears of the upgrade");
     }
-    let ruled = own.act(&maker, by_name, Options::in_group(BTC)).await;
-    assert!(matches!(ruled, Err(Error::Refused { reason: Reason::UnknownClientId, .. })));
+    assert!(!quotes_and_cancels(&own).await, "other groups' brokers could not read it");
+
+    rig.stage(&everyone()[4..], 0);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    let deadline = Instant::now() + PATIENCE;
+    while !quotes_and_cancels(&own).await {
+        assert!(Instant::now() < deadline, "a running client never hears of the last upgrade");
+    }
+}
+
+#[tokio::test]
+async fn history_that_an_older_broker_cannot_read_is_had_from_its_group() {
+    let rig = Rig::start(Programs::from_the_last_format(), 17642);
+    upgrade_btc(&rig);
+    let genesis = harbourline_node::load_genesis(&rig.network.path("genesis.json")).unwrap();
+    let key = harbourline_link::keyfile::load(&rig.network.path("maker")).unwrap();
+    let (account, maker) = (key.public(), Trader::new(key));
+    let brokers = Vec::from_iter((8..12).map(PeerId));
+    let far = Client::connect(genesis.into(), Config { brokers, ..Config::default() }).unwrap();
+    let far = far.reading_as(&maker);
+    let mut watch = far.watch_account(BTC, account, None).await.unwrap();
+
+    let placed = rig
+        .network
+        .json("sell BTC/EUR 0.001 70000 --client-id a --key maker --broker BTC/0 --json");
+    rig.newer("cancel a --in BTC/EUR --key maker --broker BTC/0");
+    let id = placed["id"].as_str().unwrap().parse().unwrap();
+    for _ in ["placed", "cancelled"] {
+        tokio::time::timeout(PATIENCE, watch.next()).await.unwrap().unwrap();
+    }
+    assert!(far.admission(id).await.unwrap().is_some());
+    assert_eq!(far.history(BTC, account, None, 2).await.unwrap().commits.len(), 2);
+    rig.newer("statement all.csv --key maker --broker GOLD/0");
+    let statement = fs::read_to_string(rig.network.path("all.csv")).unwrap();
+    assert!(statement.contains(&id.to_string()), "{statement}");
+}
+
+fn upgrade_btc(rig: &Rig) {
+    let early = members("BTC");
+    rig.stage(&early, 0);
+    for name in &early {
+        eventually("BTC to upgrade", || {
+            rig.status(name).filter(|it| it["versions"]["rules"] == 7 && it["ready"] == true)
+        });
+    }
 }

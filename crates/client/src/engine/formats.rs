@@ -3,12 +3,15 @@
 //! Such a broker would hang up, and lose the cancels in the same frame. Locks are signed for one
 //! format, so those that brokers offer show each group's, and a broker has its own group's. A wrong
 //! guess costs a refusal or a wait, and never a right answer.
+//!
+//! A request also stays in its account's history, which such a broker then cannot serve. So what is
+//! optional is left off while any group is behind, and a fetch that one fails goes to a member.
 
 use super::Core;
-use super::jobs::{Body, Purpose, Wait, Work};
+use super::jobs::{Body, Excuse, Purpose, Wait, Work};
 use super::pace::{MS, SECOND};
 use crate::{Outcome, Unserved};
-use harbourline_types::{GroupId, Micros, PeerId, Rules, Seat, SignedLocks};
+use harbourline_types::{GroupId, Micros, PeerId, Reason, Rules, Seat, SignedLocks};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -63,16 +66,24 @@ impl Core {
             };
             if is_under(Rules::NEWEST) {
                 self.formats.upgraded.insert(group);
+                self.formats.behind.remove(&group);
                 break;
             }
             self.formats.behind.extend(is_under(Rules::PREVIOUS).then_some(group));
         }
-        self.formats.behind.contains(&group) && !self.formats.upgraded.contains(&group)
+        self.formats.behind.contains(&group)
+    }
+
+    fn is_any_behind(&mut self) -> bool {
+        while let Some((&group, _)) = self.formats.unchecked.first_key_value() {
+            self.is_behind(group);
+        }
+        !self.formats.behind.is_empty()
     }
 
     /// Whether brokers may be about to show that `groups` have upgraded. One alone may lie.
-    fn awaits_offers(&mut self, groups: [GroupId; 2], are_behind: bool) -> bool {
-        if are_behind && self.formats.asked_at + OFFERS_LAST <= self.now.monotonic {
+    fn awaits_offers(&mut self, groups: [GroupId; 2], is_any_behind: bool) -> bool {
+        if is_any_behind && self.formats.asked_at + OFFERS_LAST <= self.now.monotonic {
             self.formats.awaited.clear();
             self.ask_brokers_anew();
         }
@@ -86,20 +97,20 @@ impl Core {
     pub(super) fn is_too_new(&mut self, number: u64, broker: PeerId) -> bool {
         let job = &self.jobs.table[&number];
         let (group, is_unsent) = (job.group, job.sends == 0);
-        let (rules, admit_by) = match &job.work {
+        let (rules, admit_by, is_only_marked) = match &job.work {
             Work::Request { body: Body::Plain(it) | Body::ToSeal(it), .. } => {
-                (it.request.first_rules(), it.request.admit_by)
+                (it.request.first_rules(), it.request.admit_by, !it.request.needs_newest_format())
             }
-            Work::Read(read, _) => (read.query.first_rules(), u64::MAX),
+            Work::Read(read, _) => (read.query.first_rules(), u64::MAX, false),
             _ => return false,
         };
         if rules < Rules::NEWEST {
             return false;
         }
-        let groups = [group, broker.group()];
-        let [group_is_behind, broker_is_behind] = groups.map(|group| self.is_behind(group));
-        let are_behind = group_is_behind || broker_is_behind;
-        let must_wait = self.awaits_offers(groups, are_behind);
+        let (groups, is_any_behind) = ([group, broker.group()], self.is_any_behind());
+        let is_barred = self.is_behind(group) || is_only_marked && is_any_behind;
+        let are_behind = is_barred || self.is_behind(broker.group());
+        let must_wait = self.awaits_offers(groups, is_any_behind);
         if !are_behind && !must_wait || are_behind && self.sign_for_previous_format(number, false) {
             return false;
         }
@@ -108,7 +119,7 @@ impl Core {
             self.jobs.table.entry(number).and_modify(|job| job.sends = job.sends.max(1));
             return false;
         }
-        let member = self.untried_member(number).filter(|_| !group_is_behind && !must_wait);
+        let member = self.untried_member(number).filter(|_| !is_barred && !must_wait);
         if must_wait || member.is_some() {
             self.jobs.table.entry(number).and_modify(|job| job.insists_on = member);
             self.put_off(number, LOOK_EVERY);
@@ -117,6 +128,33 @@ impl Core {
         } else {
             self.put_off(number, OFFERS_WITHIN);
         }
+        true
+    }
+
+    /// Whether a broker that is behind may have given `excuse` for history that it cannot decode. It then
+    /// counts for nothing, and a member is asked. Such a broker also shows an upgraded group as behind.
+    pub(super) fn doubts_older_broker(
+        &mut self,
+        number: u64,
+        broker: PeerId,
+        excuse: Excuse,
+    ) -> bool {
+        let Some(job) = self.jobs.table.get(&number) else { return false };
+        let group = job.group;
+        let may_be_blind = matches!(job.work, Work::Fetch(..))
+            && matches!(excuse, Excuse::NoSuchHistory | Excuse::Rejected(Reason::Overloaded))
+            && broker.group() != group
+            && job.attempts.last().is_some_and(|last| last.peer == broker && last.excuse.is_none());
+        if !may_be_blind || !self.is_any_behind() || !self.is_behind(broker.group()) {
+            return false;
+        }
+        let member = self.untried_member(number);
+        if member.is_none() && !self.formats.upgraded.contains(&group) {
+            return false;
+        }
+        let last = self.jobs.table.get_mut(&number).and_then(|job| job.attempts.last_mut());
+        last.into_iter().for_each(|last| last.excuse = Some(Excuse::Misfit));
+        member.into_iter().for_each(|member| self.resend_to(number, member));
         true
     }
 

@@ -206,7 +206,7 @@ impl Core {
         }
     }
 
-    fn resend_to(&mut self, number: u64, peer: PeerId) {
+    pub(super) fn resend_to(&mut self, number: u64, peer: PeerId) {
         self.jobs.table.entry(number).and_modify(|job| job.insists_on = Some(peer));
         self.resend(number);
     }
@@ -351,6 +351,9 @@ impl Core {
     /// `peer` says that it will not answer a job.
     pub(super) fn excused(&mut self, number: u64, peer: PeerId, excuse: Excuse) {
         if excuse == Excuse::Rejected(Reason::BadPass) && self.mends_pass(number) {
+            return;
+        }
+        if self.doubts_older_broker(number, peer, excuse) {
             return;
         }
         let Some(job) = self.jobs.table.get_mut(&number) else { return };

@@ -1,0 +1,76 @@
+"""Brokers of the last release, beside groups that have upgraded."""
+
+import json
+import time
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, NewTrader, run
+from test_founded import MARKET, Founded
+
+import harbourline as hl
+
+
+@pytest.fixture(scope="module")
+def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
+    """Only GOLD's group, which is the last, has yet to upgrade."""
+    program = Path(BINARY).with_name("harbourline-released")
+    network = Founded(tmp_path_factory.mktemp("staggered"), program=program)
+    try:
+        network.start(network.members)
+        network.stage(network.members[:8])
+        deadline = time.monotonic() + 120
+        while not all(map(has_upgraded, network.members[:8])):
+            assert time.monotonic() < deadline, "the early groups did not upgrade"
+        yield network
+    finally:
+        network.stop(network.members)
+
+
+def has_upgraded(member: Path) -> bool:
+    said = run("status", "--local", "--config", member / "node.toml", check=False)
+    status = json.loads(said)["peer"] if said else None
+    return bool(status and status["versions"]["rules"] == 7 and status["ready"])
+
+
+async def test_old_brokers_still_serve_a_maker_that_quotes(dev: Founded, trader: NewTrader) -> None:
+    maker = await trader(dev.urls[:4], quotes=True)
+    await maker.cancel_all_orders_after(600_000)
+    order = await maker.create_order(MARKET, "limit", "sell", 1, 900)
+    async with hl.Client(dev.network, dev.urls[8:], maker._sender._key, timeout=10) as reader:
+        assert [it.id for it in await reader.fetch_orders(MARKET)] == [order.id]
+        assert (await reader.prove("limit", order.id)).holds
+
+
+async def inheriting_order(maker: hl.Client) -> hl.Order:
+    old = await maker.create_order(MARKET, "limit", "sell", 1, 900, client_id="a")
+    edit = hl.OrderRequest(MARKET, "sell", 1, 910, replaces=old.id, inherits="a")
+    (new,) = await maker.create_orders([edit])
+    assert isinstance(new, hl.Order)
+    return new
+
+
+async def test_what_old_brokers_cannot_read_is_not_denied(dev: Founded, trader: NewTrader) -> None:
+    maker = await trader(dev.urls[:4])
+    key, new = maker._sender._key, await inheriting_order(maker)
+    async with hl.Client(dev.network, dev.urls[8:], key, timeout=10) as reader:
+        for read in (partial(reader.prove, "limit"), reader.fetch_receipt):
+            with pytest.raises(hl.Unavailable) as raised:
+                await read(new.id)
+            assert not isinstance(raised.value, hl.NotKept), raised.value
+    async with hl.Client(dev.network, [*dev.urls[8:], dev.urls[4]], key) as reader:
+        assert (await reader.prove("limit", new.id)).holds
+    async with hl.Client(dev.network, [*dev.urls[8:], dev.urls[4]], key) as reader:
+        assert new.id in [it.id for it in await reader.fetch_orders(MARKET)]
+
+
+@pytest.mark.xfail(strict=True, raises=hl.Unavailable, reason="they cannot decode its request")
+async def test_known_issue_old_brokers_serve_an_order_that_inherits(
+    dev: Founded, trader: NewTrader
+) -> None:
+    maker = await trader(dev.urls[:4])
+    new = await inheriting_order(maker)
+    async with hl.Client(dev.network, dev.urls[8:], maker._sender._key, timeout=5) as reader:
+        assert new.id in [it.id for it in await reader.fetch_orders(MARKET)]
