@@ -388,4 +388,6 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 962 [The quote mark, and receipts before answers](962-the-quote-mark-and-early-receipts.md)
 - 968 [The audit replays each book](968-the-audit-replays-each-book.md)
 - 969 [Judging the one book](969-judging-the-one-book.md)
+- 976 [A bid that meets its owner's ask](976-a-bid-that-meets-its-own-ask.md)
+- 977 [Mending the one book](977-mending-the-one-book.md)
 - 990 [A reading of format 7's checks](990-a-reading-of-format-7s-checks.md)

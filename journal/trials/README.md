@@ -192,3 +192,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `old-payers.patch` applies to `05e49989`. It names the payers of withdrawals that format 4 pooled, and is untried ([the bug](../bugs/old-history-keeps-its-faults.md)).
 
 `edits-skip-the-fence.patch` lets a keeper's edit that takes run with no fence. It gains nothing at the p99, and any maker can use it to cancel first ([950](../950-edits-that-skip-the-fence.md)).
+
+`cancel-newest.patch` applies to `e94bc924`. On the one book, an order that meets its owner's offer then ends itself, and never that offer. It breaks O6. Only the book's tests were run, and one of the ledger's lacks an import ([976](../976-a-bid-that-meets-its-own-ask.md)).

@@ -7,7 +7,7 @@ use crate::taking::{Halt, Plan, Running};
 use crate::ties::Tied;
 use crate::waiting::{Need, Subject, Waiter};
 use crate::{Book, Event, VISIT, Wait};
-use harbourline_types::book::{Entry, Placing, Ticket};
+use harbourline_types::book::{Entry, LEAST_LIFE_TO_HOLD_MS, Placing, Ticket};
 use harbourline_types::{Account, ActionId, Lots, Millis, Side};
 use serde::{Deserialize, Serialize};
 
@@ -91,7 +91,9 @@ impl Book {
         self.note_hindrances(&tied);
         let mut waiter =
             Waiter { subjects: self.subjects_of(&arrival), arrival, holding: Vec::new(), needs };
-        self.hold(number, &mut waiter, &plan);
+        if !self.may_never_run(&waiter.arrival, number) {
+            self.hold(number, &mut waiter, &plan);
+        }
         waiter.subjects.extend(tied.iter().flat_map(|tied| self.uses(tied.slot)));
         self.state.waiting.insert(number, waiter);
     }
@@ -108,6 +110,8 @@ impl Book {
             Entry::Replace(replacing) => self.replace(ticket, replacing, number),
             Entry::Stop(stop) => self.stop(ticket, (stop.owner, stop.scope), number),
             Entry::Revoked { owner, key, .. } => self.revoke(ticket, (*owner, *key), number),
+            Entry::Displace { offer, .. } => self.end_passed(ticket, offer),
+            Entry::Restore { offer, .. } => self.restore_passed(ticket, offer),
             Entry::Sweep(_) => unreachable!("a sweep is tried instead"),
         }
     }
@@ -151,7 +155,12 @@ impl Book {
     /// An edit is sized once, so it waits to learn whether sweeps' picks of its order come back. Otherwise
     /// any stranger's failing sweep could shrink it. Later sweeps do not prolong that wait.
     fn wait_of_edit(&self, arrival: &mut Arrival) -> Option<Millis> {
-        let until = self.ties_of_edited(arrival)?;
+        let until = match &arrival.entry {
+            Entry::Stop(stop) if arrival.ticket.side == Side::Sell => {
+                self.wait_of_stop(stop.owner)?
+            }
+            _ => self.ties_of_edited(arrival)?,
+        };
         Some(*arrival.tied_until.get_or_insert(until)).filter(|until| self.state.now < *until)
     }
 
@@ -195,6 +204,9 @@ impl Book {
             return Some(Need::Fence(wait.fence));
         } else if entry.is_end() && wait.until > self.state.now {
             return Some(Need::Time(wait.until));
+        } else if target(entry).is_some_and(|id| self.is_aside(ticket.side, &id)) {
+            // It waits to learn whether its order is still there (D8).
+            return Some(Need::Sweeps);
         } else if self.state.waiting.len() == 0 {
             return None;
         }
@@ -212,6 +224,16 @@ impl Book {
             }
         };
         earlier.or_else(|| self.let_in_by_fence(arrival, number)).map(Need::Waiter)
+    }
+
+    /// Whether it could well end before it runs, by its expiry or by an earlier stop.
+    fn may_never_run(&self, Arrival { ticket, entry, .. }: &Arrival, number: u64) -> bool {
+        entry.placing().is_some_and(|new| {
+            let stops = Subject::Stops(ticket.side, new.party.owner);
+            let life = Order::new(new, number, 0).expires_at.saturating_sub(self.state.now);
+            life < LEAST_LIFE_TO_HOLD_MS
+                || entry.is_end() && self.state.waiting.last_before(stops, number).is_some()
+        })
     }
 
     /// An order that arrives before an end's fence has passed may have been read before that end was sent.
@@ -260,7 +282,7 @@ impl Book {
             }
             Entry::Stop(stop) => (Some(Subject::Stops(side, stop.owner)), Some(stop.owner)),
             Entry::Revoked { owner, .. } => (None, Some(*owner)),
-            Entry::Sweep(_) => (None, None),
+            Entry::Sweep(_) | Entry::Displace { .. } | Entry::Restore { .. } => (None, None),
         };
         let created = entry.placing().map(|order| Subject::Creates(side, order.party.order));
         subject
@@ -284,13 +306,15 @@ impl Book {
             Entry::Replace(replacing) if !follows(Subject::Creates(ticket.side, replacing.old)) => {
                 let old =
                     self.orders.find(ticket.side, &replacing.old).map(|slot| &self.orders[slot]);
-                let old = old.filter(|old| old.owner == new.party.owner && !self.is_dead(old));
+                let old = old.filter(|old| {
+                    old.owner == new.party.owner && !self.is_dead(old) && !old.is_aside
+                });
                 old.and_then(|old| successor(old, replacing, number).ok())
             }
             _ => Some(Order::new(new, number, new.counted)),
         };
         let order = order.filter(|order| !self.is_dead(order))?;
-        let plan = self.plan(&order, new.named.as_slice());
+        let plan = self.plan(&order, new.named.as_slice(), None);
         if !self.can_take(&order) || plan.halt == Some(Halt::DeadOffers) {
             return Some((Plan { takes: Vec::new(), ..plan }, Vec::new()));
         }

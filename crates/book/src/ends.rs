@@ -61,7 +61,9 @@ impl Book {
 
     pub(crate) fn forget(&mut self, slot: Slot) -> Order {
         self.trim_holds(slot, 0);
-        if self.state.ties.forget_offer(&self.orders[slot]) {
+        let order = &self.orders[slot];
+        let was_aside = order.is_aside && self.state.aside.remove(&(order.owner, slot));
+        if self.state.ties.forget_offer(order) || was_aside {
             self.state.waiting.wake_for_sweeps();
         }
         self.orders.remove(slot)

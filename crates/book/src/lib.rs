@@ -17,6 +17,7 @@ mod ends;
 pub mod fitting;
 mod order;
 mod orders;
+mod passing;
 mod reach;
 mod saving;
 mod sweeps;
@@ -31,10 +32,10 @@ pub use sweeps::Swept;
 use arriving::Arrival;
 use dead::Dead;
 use harbourline_types::book::{Entry, Pick, Picks, Ruling, Ticket};
-use harbourline_types::{ActionId, MarketId, Millis, Reason, Side, Ticks, limits};
+use harbourline_types::{Account, ActionId, MarketId, Millis, Reason, Side, Ticks, limits};
 use orders::Orders;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use taking::Running;
 use ties::Ties;
 use waiting::Waiting;
@@ -99,6 +100,8 @@ struct State {
     waiting: Waiting,
     dead: Dead,
     ties: Ties,
+    /// The asks that are set aside, by their owners (D8).
+    aside: BTreeSet<(Account, orders::Slot)>,
     events: VecDeque<Event>,
     /// Those that the caller has yet to count.
     looks: usize,
@@ -117,6 +120,7 @@ impl Book {
             waiting: Waiting::default(),
             dead: Dead::default(),
             ties: Ties::default(),
+            aside: BTreeSet::new(),
             events: VecDeque::new(),
             looks: 0,
         };

@@ -37,6 +37,10 @@ pub struct Order {
     pub is_withdrawn: bool,
     /// Its key has been revoked.
     pub is_unmarked: bool,
+    /// A bid of its owner's has passed it, and its sender has yet to say that it ends.
+    pub is_aside: bool,
+    /// It has been so, if only for a time.
+    pub was_passed: bool,
 }
 
 /// Sorts a side's prices, best first.
@@ -72,6 +76,8 @@ impl Order {
             held: 0,
             is_withdrawn: false,
             is_unmarked: false,
+            is_aside: false,
+            was_passed: false,
         };
         Order { expires_at: placing.expires_at.filter(|_| order.rests()).unwrap_or(NEVER), ..order }
     }
@@ -101,7 +107,7 @@ impl Order {
 
     /// The lots that a new order could take.
     pub fn free(&self) -> Lots {
-        self.unpicked().saturating_sub(self.held)
+        if self.is_aside { 0 } else { self.unpicked().saturating_sub(self.held) }
     }
 
     pub fn is_on_offer(&self) -> bool {

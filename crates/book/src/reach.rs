@@ -7,12 +7,9 @@ use crate::order::Order;
 use crate::orders::{Slot, place};
 use crate::taking::Halt;
 use crate::ties::{Sweep, Tied};
-use harbourline_types::book::Sweeping;
+use harbourline_types::book::{Sweeping, is_far_from};
 use harbourline_types::{ActionId, Lots, Ticks};
 use std::collections::BTreeSet;
-
-/// A sweep passes a tied offer only for a price that is worse by at most one part in this many.
-const NEAR: Ticks = 20;
 
 /// The lots that each leg has of each offer, by leg and then best first.
 pub type Shares = Vec<(usize, Slot, Lots)>;
@@ -60,6 +57,11 @@ impl Reach {
     pub fn halts(&self, halt: Halt) -> bool {
         self.walks.iter().any(|walk| walk.halt == Some(halt))
     }
+
+    /// Whether a walk has stopped at an offer of its owner's.
+    pub fn is_barred(&self) -> bool {
+        self.walks.iter().any(|walk| matches!(walk.halt, Some(Halt::OwnOffer(_))))
+    }
 }
 
 impl Book {
@@ -102,18 +104,23 @@ impl Book {
     }
 
     /// As many of the best offers as could cover all of a sweep's legs, and those that are named or tied.
+    /// None lies behind an offer of its owner's that it may not end (D8).
     fn walk(&mut self, sweep: &Sweeping, legs: Vec<usize>) -> Walk {
         let lots = sweep.legs.iter().map(|leg| leg.lots).fold(0, Lots::saturating_add);
         let wider = |widest, price| if sweep.side.accepts(widest, price) { widest } else { price };
         let first = &sweep.legs[legs[0]];
         let price = legs.iter().map(|leg| sweep.legs[*leg].price).fold(first.price, wider);
         let (order, named) = (Order::of_sweep(sweep, price, lots), first.named.clone());
-        let plan = self.plan(&order, &named);
+        let plan = self.plan(&order, &named, None);
         let may_take = |slot: &Slot| {
             self.orders[*slot].owner != order.owner && !self.is_dead(&self.orders[*slot])
         };
         let tied = self.ties_before((&order, &named), None).map(|(_, tied)| tied.slot);
         let others = self.named(order.side.opposite(), &named).filter(may_take).chain(tied);
+        let others = others.filter(|slot| match plan.halt {
+            Some(Halt::OwnOffer(own)) => place(&self.orders[*slot]) < place(&self.orders[own]),
+            _ => true,
+        });
         let offers = self.ranked(plan.takes.iter().map(|(slot, _)| *slot).chain(others));
         Walk { legs, order, named, offers, own: plan.own, halt: plan.halt }
     }
@@ -175,7 +182,7 @@ impl Book {
             self.ties_before((&walk.order, &[]), Some(worst)).any(|(other, tied)| {
                 let price = self.orders[tied.slot].price;
                 !counts_picks_of(sweep, other, counting)
-                    && price.abs_diff(self.orders[worst].price) > price / NEAR
+                    && is_far_from(price, self.orders[worst].price)
             })
         })
     }

@@ -78,7 +78,7 @@ impl Book {
         };
         if sweep.legs.iter().any(is_gone) {
             Reason::OfferGone
-        } else if reach.halts(Halt::OwnOffer) {
+        } else if reach.is_barred() {
             Reason::SelfTrade
         } else if reach.halts(Halt::Portion) {
             Reason::TooManyOffers

@@ -3,8 +3,8 @@
 use crate::order::Order;
 use crate::orders::{Slot, place};
 use crate::{Book, CALL, Event, PORTION, VISIT};
-use harbourline_types::book::{Ending, Pick, Picks, Ruling, Ticket};
-use harbourline_types::{ActionId, CloseCause, KeyMark, Lots, Reason, Side, TimeInForce};
+use harbourline_types::book::{Ending, Pick, Picks, Ruling, Ticket, is_far_from};
+use harbourline_types::{ActionId, CloseCause, KeyMark, Lots, Reason, Side, Ticks, TimeInForce};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -34,8 +34,10 @@ pub struct Plan {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Halt {
-    /// At an offer of its owner's that it may not end.
-    OwnOffer,
+    /// At this offer of its owner's, which it may not end.
+    OwnOffer(Slot),
+    /// At an offer that is far worse than one which a sweep has picked.
+    FarOffer,
     /// It has met a portion of live offers.
     Portion,
     /// It has met too many dead ones. They are now out of the way, so another plan gets further.
@@ -44,8 +46,8 @@ pub enum Halt {
 
 impl Book {
     /// Looks at the `named` offers, or else at all, best first. It changes nothing but to withdraw the
-    /// dead offers that it meets.
-    pub(crate) fn plan(&mut self, order: &Order, named: &[ActionId]) -> Plan {
+    /// dead offers that it meets. It goes to none that is far worse than the price `tied`.
+    pub(crate) fn plan(&mut self, order: &Order, named: &[ActionId], tied: Option<Ticks>) -> Plan {
         let other = order.side.opposite();
         let queued = self.orders.queue(other).take_while(|_| named.is_empty());
         let slots = self.named(other, named).filter(|slot| self.orders[*slot].is_on_offer());
@@ -60,8 +62,12 @@ impl Book {
             } else if self.is_dead(offer) {
                 dead.push(slot);
                 plan.halt = (dead.len() == CALL).then_some(Halt::DeadOffers);
+            } else if tied.is_some_and(|tied| {
+                order.side.accepts(offer.price, tied) && is_far_from(tied, offer.price)
+            }) {
+                plan.halt = Some(Halt::FarOffer);
             } else if offer.owner == order.owner && !self.may_end(order, offer) {
-                plan.halt = Some(Halt::OwnOffer);
+                plan.halt = Some(Halt::OwnOffer(slot));
             } else if offer.owner == order.owner && plan.own.len() < PORTION {
                 plan.own.push(slot);
             } else if offer.owner != order.owner && plan.takes.len() < PORTION {
@@ -117,7 +123,9 @@ impl Book {
             Ok(()) if !self.can_take(order) => return Some(Ruling::Rests),
             Ok(()) => {}
         }
-        let plan = self.plan(order, named);
+        let is_guarded = !order.rests() && named.is_empty();
+        let tied = is_guarded.then(|| self.best_tied(order.side.opposite())).flatten();
+        let plan = self.plan(order, named, tied);
         if plan.halt == Some(Halt::DeadOffers) {
             return None;
         } else if let Err(reason) = self.check(order, named, &plan) {
@@ -127,7 +135,8 @@ impl Book {
         self.emit_picks(order, picks);
         plan.own.iter().for_each(|slot| self.displace(order, *slot));
         match plan.halt {
-            Some(Halt::OwnOffer) => Some(Ruling::Ended(Ending::Closed(CloseCause::SelfTrade))),
+            Some(Halt::FarOffer) => refused(Reason::Contended),
+            Some(Halt::OwnOffer(_)) => Some(Ruling::Ended(Ending::Closed(CloseCause::SelfTrade))),
             Some(_) => None,
             None if order.rests() => Some(Ruling::Rests),
             None => Some(Ruling::Ended(Ending::Ran)),
@@ -161,7 +170,9 @@ impl Book {
             Err(Reason::TooManyOffers)
         } else if plan.left == 0 || !is_whole && (named.is_empty() || meets_any) {
             Ok(())
-        } else if plan.halt == Some(Halt::OwnOffer) {
+        } else if plan.halt == Some(Halt::FarOffer) {
+            Err(Reason::Contended)
+        } else if let Some(Halt::OwnOffer(_)) = plan.halt {
             Err(Reason::SelfTrade)
         } else if named.is_empty() || self.named(other, named).any(is_offered) {
             Err(Reason::NotEnoughOffered)
@@ -186,12 +197,6 @@ impl Book {
             let market = self.state.market;
             self.emit(Event::Picked(Picks { market, taker: taker.id, side: taker.side, picks }));
         }
-    }
-
-    fn displace(&mut self, taker: &Order, slot: Slot) {
-        let offer = self.orders[slot].id;
-        self.close(slot, Ending::Closed(CloseCause::SelfTrade));
-        self.rule(taker, Ruling::Displaced(offer));
     }
 
     /// The best bid and ask, the newer first, if they cross and may trade.

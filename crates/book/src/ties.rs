@@ -8,9 +8,9 @@ use crate::orders::{Slot, place};
 use crate::taking::Plan;
 use crate::{Book, Event, VISIT};
 use harbourline_types::book::{Age, Ticket};
-use harbourline_types::{ActionId, Lots, Millis, Side, TimeInForce};
+use harbourline_types::{ActionId, Lots, Millis, Side, Ticks, TimeInForce};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The ties that one order looks at. It does not wait for worse ones.
 const MOST_TIES: usize = 256;
@@ -24,6 +24,8 @@ pub struct Ties {
     /// By their tickets' numbers.
     sweeps: BTreeMap<u64, Sweep>,
     lots: BTreeMap<(Place, u64), (Slot, Lots)>,
+    /// Those of them that are picked, and not just wanted.
+    picked: BTreeSet<(Place, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +78,7 @@ impl Ties {
         for (slot, offer, lots) in shares {
             let place = (offer.side, place(offer));
             self.lots.entry((place, number)).or_insert((slot, 0)).1 += lots;
+            self.picked.extend(sweep.has_picked().then_some((place, number)));
             sweep.places.push(place);
         }
         self.sweeps.insert(number, sweep);
@@ -84,6 +87,7 @@ impl Ties {
     /// Gives the sweep, and its lots of the offers that are still in the book.
     pub fn remove(&mut self, number: u64) -> Option<(Sweep, Vec<(Slot, Lots)>)> {
         let sweep = self.sweeps.remove(&number)?;
+        sweep.places.iter().for_each(|place| _ = self.picked.remove(&(*place, number)));
         let lots =
             sweep.places.iter().filter_map(|place| self.lots.remove(&(*place, number))).collect();
         Some((sweep, lots))
@@ -92,6 +96,7 @@ impl Ties {
     /// Says whether any sweep had picked or wanted it.
     pub fn forget_offer(&mut self, offer: &Order) -> bool {
         let place = (offer.side, place(offer));
+        self.picked.extract_if((place, 0)..=(place, u64::MAX), |_| true).for_each(drop);
         self.lots.extract_if((place, 0)..=(place, u64::MAX), |_, _| true).count() > 0
     }
 
@@ -112,6 +117,20 @@ impl Ties {
 }
 
 impl Book {
+    /// The best price of a live offer that a sweep has picked.
+    pub(crate) fn best_tied(&mut self, side: Side) -> Option<Ticks> {
+        loop {
+            let ties = &self.state.ties;
+            let best = ties.picked.range(((side, (0, 0)), 0)..).next();
+            let best = *best.filter(|((of, _), _)| *of == side)?;
+            let offer = &self.orders[ties.lots[&best].0];
+            if !self.is_dead(offer) {
+                return Some(offer.price);
+            }
+            self.state.ties.picked.remove(&best);
+        }
+    }
+
     /// The live picks of sweeps that `order` could have instead, at a better price than the offer
     /// `worst`, or with none at any within its limit.
     pub(crate) fn ties_before(

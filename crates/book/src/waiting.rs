@@ -32,7 +32,7 @@ pub enum Need {
     Fence(u64),
     /// That this waiter has gone.
     Waiter(u64),
-    /// That a sweep has ended, or an offer that one has picked.
+    /// That a sweep has ended, or an offer that one has picked, or that an ask is no longer aside.
     Sweeps,
 }
 

@@ -54,7 +54,7 @@ pub struct Purge {
     pub finished: BTreeMap<(FillId, ActionId), Lots>,
     /// The markets in which it has more to do, where each has one book (D13).
     pub markets: BTreeMap<MarketId, Progress>,
-    /// The replacements that went to their books before it, and got their receipts after it (D12).
+    /// The orders from before an upgrade that it waits for.
     pub late: BTreeSet<Key>,
 }
 
@@ -80,6 +80,8 @@ impl Progress {
 pub struct Placed {
     pub key: Key,
     pub receipt: Mark,
+    /// Of a replacement, where history stood when it went to its book (D12).
+    pub entered: Option<Mark>,
     pub serial: Serial,
 }
 
@@ -116,7 +118,9 @@ impl Purge {
     /// Whether it ends this order of its owner's, which is in the markets that `is_in` picks.
     pub fn covers(&self, order: Placed, is_in: impl Fn(MarketId) -> bool) -> bool {
         step();
-        (order.receipt < self.began || self.late.contains(&order.key))
+        (order.receipt < self.began
+            || order.entered.is_some_and(|at| at <= self.began)
+            || self.late.contains(&order.key))
             && self.market.is_none_or(is_in)
             && !self.spares(order)
     }
@@ -310,23 +314,11 @@ impl Purges {
         }
     }
 
-    /// Shows a replacement that is being placed to the stops that are behind it in its book. Says whether
-    /// any of those will end it.
-    pub fn adopt(
-        &mut self,
-        (owner, market): (AccountNo, MarketId),
-        order: Placed,
-        entered: Mark,
-    ) -> bool {
-        let mut is_covered = false;
-        for purge in self.by_owner.get_mut(&owner).into_iter().flatten() {
-            let is_behind = purge.markets.get(&market).is_some_and(Progress::is_in_book);
-            if is_behind && entered <= purge.began && !purge.spares(order) {
-                purge.late.insert(order.key);
-                is_covered = true;
-            }
-        }
-        is_covered
+    /// Whether a stop that is behind a replacement in its book will end it.
+    pub fn will_end(&self, (owner, market): (AccountNo, MarketId), order: Placed) -> bool {
+        let is_behind =
+            |purge: &&Purge| purge.markets.get(&market).is_some_and(Progress::is_in_book);
+        self.of(owner).iter().filter(is_behind).any(|purge| purge.covers(order, |_| true))
     }
 
     /// Whether a stop has ended an order in its book. It may be some commits until that is closed (O11).

@@ -54,7 +54,12 @@ impl Taker {
     }
 
     pub fn placed(&self) -> Placed {
-        Placed { key: (&self.party().order).into(), receipt: self.receipt, serial: self.serial }
+        Placed {
+            entered: None,
+            key: (&self.party().order).into(),
+            receipt: self.receipt,
+            serial: self.serial,
+        }
     }
 
     pub fn party(&self) -> Party {

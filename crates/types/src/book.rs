@@ -55,6 +55,16 @@ pub enum Entry {
     },
     /// Only a keeper makes these, for either side.
     Sweep(Box<Sweeping>),
+    /// Ends an ask that a bid has [passed](Ruling::Passed), once the sender has listed it in that bid's answer.
+    Displace {
+        market: MarketId,
+        offer: ActionId,
+    },
+    /// Puts such an ask on offer again. The keeper enters one for each, and its fence lets the above in first.
+    Restore {
+        market: MarketId,
+        offer: ActionId,
+    },
 }
 
 /// Orders rival sweeps: the time of escrow, which retries keep, and then the id (C5).
@@ -139,7 +149,9 @@ impl Entry {
             Entry::Place { order, .. } => order.limit.market,
             Entry::End { market, .. }
             | Entry::Reduce { market, .. }
-            | Entry::Revoked { market, .. } => *market,
+            | Entry::Revoked { market, .. }
+            | Entry::Displace { market, .. }
+            | Entry::Restore { market, .. } => *market,
             Entry::Replace(replacing) => replacing.order.limit.market,
             Entry::Stop(stop) => stop.market,
             Entry::Sweep(sweep) => sweep.market,
@@ -155,9 +167,12 @@ impl Entry {
         }
     }
 
-    /// Whether it takes an offer back, and so waits for the market's delay and any fence.
+    /// Whether it waits for the market's delay and any fence, as all do that take an offer back.
     pub fn is_end(&self) -> bool {
-        !matches!(self, Entry::Place { .. } | Entry::Revoked { .. } | Entry::Sweep(_))
+        !matches!(
+            self,
+            Entry::Place { .. } | Entry::Revoked { .. } | Entry::Sweep(_) | Entry::Displace { .. }
+        )
     }
 }
 
@@ -202,6 +217,9 @@ pub enum Ruling {
     Displaced(ActionId),
     /// No further pick will name it.
     Ended(Ending),
+    /// As `Displaced`, for a bid that never rests. Its sender may refuse that with no word, so the offer is
+    /// only set aside, until an [`Entry::Displace`] or an [`Entry::Restore`].
+    Passed(ActionId),
 }
 
 /// Why an order has left the book, or has never rested in it.
@@ -312,6 +330,16 @@ pub enum Move {
     },
     /// An order has begun to wait, and holds what it would take.
     Waits(ActionId),
+}
+
+/// An order that expires within this time could do so while it waits, so it holds nothing. Otherwise it
+/// could hide the best offers at no risk.
+pub const LEAST_LIFE_TO_HOLD_MS: Millis = 4_500;
+
+/// Whether `price` is over 5% from that of an offer which a sweep has picked. No order that must trade at
+/// once passes such an offer for such a price, or a failing sweep could hide a book.
+pub fn is_far_from(tied: Ticks, price: Ticks) -> bool {
+    tied.abs_diff(price) > tied / 20
 }
 
 /// The most bytes of entries, replies or moves in one record.

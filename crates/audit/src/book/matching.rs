@@ -22,6 +22,8 @@ pub struct Matching {
     taker: Option<Offer>,
     /// What has been ruled, until that is taken away.
     pub rulings: Vec<(Offer, Ruling)>,
+    /// The asks that have been set aside, until their holds are cut.
+    pub passed: Vec<ActionId>,
 }
 
 /// What an order would do now, if it could trade.
@@ -82,7 +84,11 @@ impl Matching {
     }
 
     pub fn has_expired(&self, order: &Offer) -> bool {
-        order.may_rest() && order.order.expires_at.is_some_and(|time| time <= self.now)
+        order.expires_by(self.now)
+    }
+
+    pub fn is_aside(&self, id: &ActionId) -> bool {
+        self.offers.get(id).is_some_and(|offer| offer.is_aside)
     }
 
     /// Why an order can do nothing at all.
@@ -91,10 +97,17 @@ impl Matching {
             _ if self.has_expired(order) => Some(Reason::Expired),
             TimeInForce::PostOnly => self.offers.within(order).next().map(|_| Reason::WouldTake),
             _ if self.down.is_some() => self.down.filter(|_| !order.may_rest()),
+            TimeInForce::Fok if self.goes_too_far(order) => Some(Reason::Contended),
             TimeInForce::Fok => self.bar_to_whole(&self.plan(order)),
             _ if order.order.named.is_none() => None,
             _ => self.offers.within(order).next().is_none().then_some(Reason::NotEnoughOffered),
         }
+    }
+
+    fn goes_too_far(&self, order: &Offer) -> bool {
+        let plan = self.plan(order);
+        let met = plan.takes.len() + plan.own.len() + usize::from(plan.is_cut_short);
+        self.offers.within(order).take(met).any(|offer| self.offers.is_too_far(order, offer))
     }
 
     pub fn bar_to_whole(&self, plan: &Plan) -> Option<Reason> {
@@ -190,6 +203,9 @@ impl Matching {
             let next = self.offers.within(&taker).next().filter(|_| can_take).copied();
             let ruling = match next {
                 _ if self.has_expired(&taker) => Ruling::Ended(Ending::Closed(CloseCause::Expired)),
+                Some(offer) if self.offers.is_too_far(&taker, &offer) => {
+                    Ruling::Ended(refused(Reason::Contended))
+                }
                 Some(maker) if !taker.is_owners(&maker) => return,
                 Some(own) if may_end(&taker, &own) => {
                     self.displace(&taker, &own);
@@ -209,6 +225,11 @@ impl Matching {
     }
 
     fn displace(&mut self, taker: &Offer, own: &Offer) {
+        if taker.side() == Side::Buy && !taker.may_rest() {
+            self.offers.change(&own.id(), |ask| (ask.is_aside, ask.was_passed) = (true, true));
+            self.passed.push(own.id());
+            return self.rulings.push((*taker, Ruling::Passed(own.id())));
+        }
         self.end(&own.id(), Ending::Closed(CloseCause::SelfTrade));
         self.rulings.push((*taker, Ruling::Displaced(own.id())));
     }

@@ -16,7 +16,9 @@ pub use waits::target_of;
 use crate::Map;
 use crate::violation::{Check, fault, require};
 use harbourline_types::book::{Ending, Entry, Pick, Picks, Ruling, Ticket};
-use harbourline_types::{ActionId, FillId, Lots, MarketId, Millis, Reason, Side, TimeInForce};
+use harbourline_types::{
+    ActionId, CloseCause, FillId, Lots, MarketId, Millis, Reason, Side, TimeInForce,
+};
 use matching::Matching;
 use offers::Offer;
 use std::collections::VecDeque;
@@ -139,6 +141,10 @@ impl Book {
         on_bids.map(|(order, ruling)| (Bid::from(&order), ruling))
     }
 
+    pub fn is_cut_off(&self) -> bool {
+        self.matching.down == Some(Reason::GroupUnreachable)
+    }
+
     pub fn set_down(&mut self, why: Option<Reason>) {
         (self.matching.down, self.has_come_up) = (why, why.is_none());
         self.matching.go_on();
@@ -163,8 +169,19 @@ impl Book {
         };
         time < wait.delayed_until
             || wait.fence.is_some_and(|(question, _)| self.heard < question)
+            || target_of(entry).is_some_and(|id| self.matching.is_aside(&id))
             || match entry {
                 Entry::Place { .. } => waiter.order().is_some_and(is_hindered),
+                Entry::Displace { .. } | Entry::Restore { .. } => false,
+                Entry::Stop(stop)
+                    if self
+                        .matching
+                        .offers
+                        .of_owner(stop.owner, waiter.ticket.side)
+                        .any(|ask| ask.is_aside) =>
+                {
+                    true
+                }
                 Entry::End { order, .. } | Entry::Reduce { order, .. } => {
                     is_needed(order) || self.waits.has_stop_before(*arrival)
                 }
@@ -196,6 +213,9 @@ impl Book {
     }
 
     fn take_effect(&mut self, waiter: Waiter) -> Check {
+        for ask in std::mem::take(&mut self.matching.passed) {
+            self.waits.cut_holds(ask, &mut self.matching);
+        }
         self.check_turn(&waiter)?;
         let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);
         self.last = Some(waiter.ticket);
@@ -221,6 +241,14 @@ impl Book {
             }
             (&Entry::Revoked { owner, key, .. }, _) => {
                 book.disown((owner, key), side, waiter.arrival)
+            }
+            (Entry::Displace { offer, .. }, _) => {
+                if book.offers.get(offer).is_some_and(|ask| ask.was_passed) {
+                    book.end(offer, Ending::Closed(CloseCause::SelfTrade));
+                }
+            }
+            (Entry::Restore { offer, .. }, _) => {
+                book.offers.change(offer, |ask| ask.is_aside = false)
             }
             (Entry::Sweep(sweep), _) => {
                 self.sweeps.push(waiter.ticket, (**sweep).clone());

@@ -3,7 +3,7 @@
 //! An offer is in its side's queue exactly while it has lots that are neither picked nor held.
 
 use crate::Map;
-use harbourline_types::book::Placing;
+use harbourline_types::book::{Placing, is_far_from};
 use harbourline_types::{Account, ActionId, Limit, Lots, Millis, Side, Ticks, TimeInForce};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,13 +26,32 @@ pub struct Offer {
     pub rank: u64,
     /// Whether the key that signed it has been revoked since.
     pub is_disowned: bool,
+    /// Whether a bid of its owner's has set it aside, now and ever (D8).
+    pub is_aside: bool,
+    pub was_passed: bool,
+    /// The part of `unsettled` that sweeps have picked.
+    pub tied: Lots,
 }
 
 impl Offer {
     pub fn new(order: Placing, arrival: u64, number: u64) -> Offer {
         let (picked, unsettled, held, rank, is_disowned) = Default::default();
+        let (is_aside, was_passed, tied) = Default::default();
         let counted = order.counted;
-        Offer { order, picked, unsettled, held, counted, arrival, number, rank, is_disowned }
+        Offer {
+            order,
+            picked,
+            unsettled,
+            held,
+            counted,
+            arrival,
+            number,
+            rank,
+            is_disowned,
+            is_aside,
+            was_passed,
+            tied,
+        }
     }
 
     pub fn pick(&mut self, lots: Lots) {
@@ -60,8 +79,17 @@ impl Offer {
         self.order.limit.lots.saturating_sub(self.picked)
     }
 
+    /// What is on offer, or held.
+    pub fn listed(&self) -> Lots {
+        if self.is_aside { 0 } else { self.unpicked() }
+    }
+
+    pub fn expires_by(&self, time: Millis) -> bool {
+        self.may_rest() && self.order.expires_at.is_some_and(|expiry| expiry <= time)
+    }
+
     pub fn free(&self) -> Lots {
-        self.unpicked().saturating_sub(self.held)
+        self.listed().saturating_sub(self.held)
     }
 
     pub fn is_owners(&self, other: &Offer) -> bool {
@@ -83,6 +111,8 @@ impl Offer {
 pub struct Offers {
     all: Map<ActionId, Offer>,
     queues: [BTreeMap<(Ticks, u64), ActionId>; 2],
+    /// Those that sweeps have picked.
+    ties: [BTreeMap<(Ticks, u64), Ticks>; 2],
     by_owner: Map<(Account, Side), BTreeMap<u64, ActionId>>,
     expiries: BTreeSet<(Millis, ActionId)>,
     ranks: u64,
@@ -109,6 +139,7 @@ impl Offers {
     pub fn remove(&mut self, id: &ActionId) -> Option<Offer> {
         let offer = self.all.remove(id)?;
         self.queues[offer.side() as usize].remove(&offer.place());
+        self.ties[offer.side() as usize].remove(&offer.place());
         let key = (offer.order.party.owner, offer.side());
         let own = self.by_owner.get_mut(&key).expect("each offer is listed");
         own.remove(&offer.rank);
@@ -130,6 +161,11 @@ impl Offers {
             0 => queue.remove(&offer.place()),
             _ => queue.insert(offer.place(), *id),
         };
+        let ties = &mut self.ties[offer.side() as usize];
+        match offer.tied {
+            0 => ties.remove(&offer.place()),
+            _ => ties.insert(offer.place(), offer.price()),
+        };
         if offer.unpicked() == 0 && offer.unsettled == 0 {
             self.remove(id);
         }
@@ -137,6 +173,16 @@ impl Offers {
 
     pub fn best(&self, side: Side) -> Option<&Offer> {
         self.queues[side as usize].values().next().map(|id| &self.all[id])
+    }
+
+    /// Whether `taker` must trade at once, and `offer` is far worse than one that a sweep has picked (D15).
+    pub fn is_too_far(&self, taker: &Offer, offer: &Offer) -> bool {
+        let best = self.ties[offer.side() as usize].first_key_value();
+        !taker.may_rest()
+            && taker.order.named.is_none()
+            && best.is_some_and(|(place, tied)| {
+                *place < offer.place() && is_far_from(*tied, offer.price())
+            })
     }
 
     /// The offers with free lots that `taker` may trade with, best first.

@@ -102,6 +102,7 @@ impl Sweeps {
         let attempt = self.0.remove(&ticket);
         let attempt = attempt.ok_or_else(|| fault!(Priority, "{ticket:?} is no open sweep"))?;
         for (_, Pick { maker, lots, .. }) in &attempt.picks {
+            book.offers.change(maker, |offer| offer.tied -= lots);
             book.end_pick(maker, *lots, if has_settled { *lots } else { 0 });
         }
         for own in attempt.own_offers.iter().filter(|_| has_settled) {
@@ -133,7 +134,10 @@ fn take_leg(
             offer.ok_or_else(|| fault!(Priority, "{fill} may not pick {lots} of {maker}"))?;
         worst = worst.into_iter().chain([offer]).max_by_key(Offer::place);
         left -= lots;
-        book.offers.change(maker, |offer| offer.pick(*lots));
+        book.offers.change(maker, |offer| {
+            offer.pick(*lots);
+            offer.tied += lots;
+        });
     }
     worst.filter(|_| left == 0).ok_or_else(|| fault!(AllOrNone, "{fill} picks a leg in part"))
 }

@@ -6,7 +6,7 @@ use super::Wait;
 use super::matching::Matching;
 use super::offers::Offer;
 use crate::Map;
-use harbourline_types::book::{Entry, Ticket};
+use harbourline_types::book::{Entry, LEAST_LIFE_TO_HOLD_MS, Ticket};
 use harbourline_types::{ActionId, Lots, TimeInForce};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,12 @@ pub fn target_of(entry: &Entry) -> Option<ActionId> {
     match entry {
         Entry::End { order, .. } | Entry::Reduce { order, .. } => Some(*order),
         Entry::Replace(edit) => Some(edit.old),
-        Entry::Place { .. } | Entry::Stop(_) | Entry::Revoked { .. } | Entry::Sweep(_) => None,
+        Entry::Place { .. }
+        | Entry::Stop(_)
+        | Entry::Revoked { .. }
+        | Entry::Sweep(_)
+        | Entry::Displace { .. }
+        | Entry::Restore { .. } => None,
     }
 }
 
@@ -65,7 +70,8 @@ impl Waits {
         let can_take = |order: &Offer| {
             order.order.tif != TimeInForce::PostOnly
                 && book.down.is_none()
-                && !book.has_expired(order)
+                && !order.expires_by(book.now.saturating_add(LEAST_LIFE_TO_HOLD_MS - 1))
+                && !self.follows_stop(&waiter, order)
         };
         let order = self.as_it_would_run(&waiter, book).filter(can_take);
         let holds = order.map(|order| book.plan(&order).takes).unwrap_or_default();
@@ -80,6 +86,15 @@ impl Waits {
             .insert(waiter.arrival, (waiter, holds.into_iter().map(|it| it.0).collect()));
     }
 
+    /// Whether it is a replacement that an earlier stop of its owner's may leave with nothing to replace.
+    fn follows_stop(&self, waiter: &Waiter, order: &Offer) -> bool {
+        let is_owners = |arrival: &u64| {
+            let (Waiter { ticket, entry, .. }, _) = &self.by_arrival[arrival];
+            matches!(entry, Entry::Stop(stop) if (ticket.side, stop.owner) == (order.side(), order.order.party.owner))
+        };
+        waiter.entry.is_end() && self.stops.range(..waiter.arrival).any(is_owners)
+    }
+
     fn as_it_would_run(&self, waiter: &Waiter, book: &Matching) -> Option<Offer> {
         let (Entry::Replace(edit), Some(new)) = (&waiter.entry, waiter.order()) else {
             return waiter.order();
@@ -90,7 +105,7 @@ impl Waits {
         } else if is_needed(Need::Creates) {
             Some(new)
         } else {
-            book.sized(edit, new).ok()
+            book.sized(edit, new).ok().filter(|_| !book.is_aside(&edit.old))
         }
     }
 
@@ -106,12 +121,12 @@ impl Waits {
         Some(waiter)
     }
 
-    /// After a reduction, the latest holders lose what is no longer there.
+    /// After a reduction, or once it is aside, the latest holders lose what is no longer there.
     pub fn cut_holds(&mut self, id: ActionId, book: &mut Matching) {
         book.offers.change(&id, |offer| {
             for (_, need) in self.needs.range_mut((id, 0)..=(id, u64::MAX)).rev() {
                 if let Need::Holds(lots) = need {
-                    let cut = offer.held.saturating_sub(offer.unpicked()).min(*lots);
+                    let cut = offer.held.saturating_sub(offer.listed()).min(*lots);
                     (*lots, offer.held) = (*lots - cut, offer.held - cut);
                 }
             }

@@ -104,6 +104,7 @@ impl Replay {
 
     /// An offer from before an upgrade is to be entered again, in its turn. One that a fill holds has none.
     pub(super) fn expect_again(&mut self, id: ActionId) {
+        self.orders.note(&id, |order| order.made = 0);
         let Some(offer) = self.orders.get(&id) else { return };
         let order = Placing {
             party: Party { order: id, owner: offer.owner },
@@ -155,7 +156,10 @@ impl Replay {
                 require!(is_asked, StaysFillable, "{owner}'s offers are stopped without cause");
                 Ok(())
             }
-            Entry::Revoked { .. } | Entry::Sweep(_) => Ok(()),
+            Entry::Revoked { .. }
+            | Entry::Sweep(_)
+            | Entry::Displace { .. }
+            | Entry::Restore { .. } => Ok(()),
         }
     }
 

@@ -189,7 +189,7 @@ impl Replay {
                         entry.placing().inspect(|new| untold.enter(ticket.number, new.party.order));
                     }
                 }
-                let wait = self.wait_of(sender, ticket, &entry);
+                let wait = self.wait_of((sender, book), ticket, &entry);
                 book.enter(ticket, entry, wait)?;
             }
             Move::Released(ticket) => book.release(ticket)?,
@@ -249,16 +249,17 @@ impl Replay {
         Ok(())
     }
 
-    /// D10.
-    fn wait_of(&mut self, sender: GroupId, ticket: Ticket, entry: &Entry) -> Wait {
+    /// D10, D17.
+    fn wait_of(&mut self, (sender, book): (GroupId, &Book), ticket: Ticket, entry: &Entry) -> Wait {
         if !entry.is_end() {
             return Wait::default();
         }
         let wait = self.genesis.cancel_wait(entry.market());
         let lapses = self.time.saturating_add(self.genesis.timings.longest_fence_ms());
         let question = self.keeping.senders.entry(sender).or_default().asked + 1;
+        let is_delayed = wait.delay > 1 && !(ticket.side == Side::Buy && book.is_cut_off());
         Wait {
-            delayed_until: if wait.delay > 1 { self.time.saturating_add(wait.delay) } else { 0 },
+            delayed_until: if is_delayed { self.time.saturating_add(wait.delay) } else { 0 },
             fence: (ticket.side == Side::Sell).then_some((question, lapses)),
         }
     }

@@ -77,6 +77,8 @@ pub(super) struct Order {
     owes_cause: bool,
     /// Whether a granted key signed it, under rules by which it may then end at an own offer (O6).
     stops_at_own: bool,
+    /// What others have taken of it.
+    pub made: Lots,
     pub claims: Claims,
 }
 
@@ -156,6 +158,7 @@ impl Order {
             closing: false,
             owes_cause: false,
             stops_at_own: false,
+            made: 0,
             claims: Claims::default(),
         })
     }
@@ -466,6 +469,11 @@ impl Replay {
 
     pub(super) fn completed(&mut self, completed: &Completed) -> Check {
         let Completed { id, owner, filled, resting, .. } = *completed;
+        // On one book an order can be taken before it is answered. Its answer is of when it came to rest (D9).
+        let has_rested = self.has_one_book() && completed.reason.is_none();
+        let made = self.orders.get(&id).filter(|_| has_rested).map_or(0, |order| order.made);
+        require!(made <= resting, TrueRecords, "{id} has rested with {made}, not {resting}");
+        let (filled, resting) = (filled.saturating_add(made), resting - made);
         if resting == 0 {
             self.actions.client_ids.ended(&id, self.time);
         }

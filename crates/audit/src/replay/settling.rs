@@ -122,7 +122,11 @@ impl Replay {
         if order.is_some_and(|order| !order.parts[index].named.is_empty()) {
             self.evidence.named_trades.push((self.at, payee.order, order_id.admit_by));
         }
+        let is_made = self.has_one_book()
+            && trade.maker().order == order_id
+            && (fill.is_picked || !trade.offer_is_taker);
         let (cost, fee, limit) = self.change(order_id, |order| {
+            order.made += if is_made { lots } else { 0 };
             let part = &mut order.parts[index];
             let Limit { market, side: signed_side, price: limit, .. } = part.limit;
             let signed = (order.owner, market, signed_side) == (payer.owner, trade.market, side)

@@ -51,6 +51,7 @@ fn any_entry(rng: &mut ChaCha8Rng) -> Entry {
         ),
         6 => Entry::Revoked { market, owner: account(owner), key: order.signer },
         7 => Entry::Sweep(Box::new(sweeping(order, 0))),
+        8 => Entry::Displace { market, offer: old },
         _ => place(order),
     }
 }

@@ -18,6 +18,8 @@ struct Offer {
     counted: Lots,
     open: Lots,
     is_marked: bool,
+    /// `None` until a bid of its owner's has passed it.
+    is_aside: Option<bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +52,7 @@ struct Walk {
     own: Vec<ActionId>,
     left: Lots,
     is_stopped: bool,
+    is_too_far: bool,
 }
 
 #[derive(Default)]
@@ -110,7 +113,7 @@ impl Naive {
         let holds = self.waiters.iter().flat_map(|waiter| &waiter.holds);
         let held: Lots =
             holds.filter(|hold| hold.0 == offer.order.party.order).map(|hold| hold.1).sum();
-        offer.left - held
+        if offer.is_aside == Some(true) { 0 } else { offer.left - held }
     }
 
     /// Best first.
@@ -145,6 +148,18 @@ impl Naive {
     }
 
     fn walk(&self, order: &Placing, lots: Lots) -> Walk {
+        self.walk_near(order, lots, &[])
+    }
+
+    /// It stops at a price that is over 5% worse than that of any of the `tied` offers.
+    fn walk_near(&self, order: &Placing, lots: Lots, tied: &[Limit]) -> Walk {
+        let is_far = |price: Ticks| {
+            tied.iter().any(|tied| {
+                tied.side != order.limit.side
+                    && is_better(tied.side, tied.price, price)
+                    && 20 * tied.price.abs_diff(price) > tied.price
+            })
+        };
         let mut walk = Walk { left: lots, ..Walk::default() };
         for offer in self.on_offer(order.limit.side.opposite()) {
             let (Party { order: maker, owner }, price) =
@@ -156,6 +171,8 @@ impl Naive {
                 break;
             } else if order.named.is_some_and(|named| named != maker) {
                 continue;
+            } else if is_far(price) {
+                return Walk { is_too_far: true, ..walk };
             } else if owner != order.party.owner {
                 let lots = walk.left.min(self.free(&offer));
                 walk.picks.push(Pick { maker, price, lots });
@@ -202,6 +219,12 @@ impl Naive {
     }
 
     fn displace(&mut self, taker: &Placing, offer: ActionId) {
+        if taker.limit.side == Side::Buy && !rests(taker) {
+            let at = self.find(offer).unwrap();
+            self.offers[at].is_aside = Some(true);
+            self.waiters.iter_mut().for_each(|waiter| waiter.holds.retain(|hold| hold.0 != offer));
+            return self.rule(taker, Ruling::Passed(offer));
+        }
         self.close(offer, Ending::Closed(CloseCause::SelfTrade));
         self.rule(taker, Ruling::Displaced(offer));
     }
@@ -219,8 +242,19 @@ impl Naive {
 
     fn run(&mut self, order: &Placing, arrival: u64, (lots, counted): (Lots, Lots)) {
         let takes = order.tif != TimeInForce::PostOnly && self.down.is_none();
-        let walk =
-            if takes { self.walk(order, lots) } else { Walk { left: lots, ..Walk::default() } };
+        let tied = self
+            .ties
+            .iter()
+            .flat_map(|tie| &tie.picks)
+            .filter(|_| !rests(order) && order.named.is_none());
+        let tied = Vec::from_iter(
+            tied.filter_map(|pick| Some(self.offers[self.live(pick.maker)?].order.limit)),
+        );
+        let walk = if takes {
+            self.walk_near(order, lots, &tied)
+        } else {
+            Walk { left: lots, ..Walk::default() }
+        };
         let is_offered = |id| {
             self.on_offer(order.limit.side.opposite())
                 .iter()
@@ -230,6 +264,7 @@ impl Naive {
         let is_short =
             order.tif == TimeInForce::Fok && walk.left > 0 || order.named.is_some() && meets_none;
         let refusal = self.refusal(order).or(is_short.then(|| match order.named {
+            _ if walk.is_too_far => Reason::Contended,
             _ if walk.is_stopped => Reason::SelfTrade,
             Some(named) if !is_offered(named) => Reason::OfferGone,
             _ => Reason::NotEnoughOffered,
@@ -244,6 +279,8 @@ impl Naive {
         walk.own.into_iter().for_each(|own| self.displace(order, own));
         if walk.is_stopped {
             self.rule(order, Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)));
+        } else if walk.is_too_far {
+            self.rule(order, Ruling::Ended(Ending::Refused(Reason::Contended)));
         } else if rests(order) {
             let (left, open, order) = (walk.left, lots - walk.left, *order);
             self.offers.push(Offer {
@@ -254,6 +291,7 @@ impl Naive {
                 counted,
                 open,
                 is_marked: true,
+                is_aside: None,
             });
             self.rule(&order, Ruling::Rests);
         } else {
@@ -322,6 +360,17 @@ impl Naive {
                 for offer in &mut self.offers {
                     offer.is_marked &= !(is_earlier(offer, owner) && offer.order.signer == key);
                 }
+            }
+            Entry::Displace { offer, .. } => {
+                if self.live(offer).is_some_and(|at| self.offers[at].is_aside.is_some()) {
+                    self.close(offer, Ending::Closed(CloseCause::SelfTrade));
+                }
+            }
+            Entry::Restore { offer, .. } => {
+                let at = self.find(offer);
+                at.into_iter().for_each(|at| {
+                    self.offers[at].is_aside = self.offers[at].is_aside.map(|_| false)
+                });
             }
             Entry::Sweep(_) => unreachable!(),
         }
@@ -429,8 +478,13 @@ impl Naive {
                 0
             }
             Entry::Replace(new) if !earlier.iter().any(|other| creates(other, new.old)) => {
-                Naive::size(self.live(new.old).map(|at| self.offers[at]), new)
-                    .map_or(0, |size| size.0)
+                Naive::size(
+                    self.live(new.old)
+                        .map(|at| self.offers[at])
+                        .filter(|old| old.is_aside != Some(true)),
+                    new,
+                )
+                .map_or(0, |size| size.0)
             }
             _ => order.limit.lots,
         };
@@ -491,6 +545,9 @@ impl Naive {
         };
         entry.is_end() && (wait.fence > self.fence || wait.until > self.now)
             || earlier.iter().any(concerns)
+            || target(entry)
+                .and_then(|id| self.find(id))
+                .is_some_and(|at| self.offers[at].is_aside == Some(true))
     }
 
     /// The orders that came before an end's fence had passed, and hold or want what it would end.
@@ -546,7 +603,18 @@ impl Naive {
                 || self.edits_a_tie(at),
             "it waits for nothing"
         );
-        let (walk, tied) = self.outlook(at);
+        let (mut walk, tied) = self.outlook(at);
+        let Waiter { ticket, entry, .. } = &self.waiters[at];
+        let order = entry.placing().expect("only orders hold");
+        let is_its_stop = |other: &Waiter| {
+            matches!(other.entry, Entry::Stop(_))
+                && (other.ticket.side, other.owner) == (ticket.side, Some(order.party.owner))
+        };
+        if rests(order) && order.expires_at.is_some_and(|time| time < self.now + 4_500)
+            || entry.is_end() && self.waiters[..at].iter().any(is_its_stop)
+        {
+            walk.picks.clear();
+        }
         let used = walk.picks.iter().map(|pick| pick.maker).chain(tied);
         let used = used.map(|id| self.offers[self.find(id).unwrap()].order);
         self.waiters[at].uses = used.map(|order| (order.limit.side, order.party)).collect();
@@ -647,7 +715,10 @@ impl Naive {
                     || self.is_held_back(at)
                     || at > 0
                     || self.let_in(at).next().is_some()
-                    || self.edits_a_tie(at),
+                    || self.edits_a_tie(at)
+                    || matches!(waiter.entry, Entry::Stop(_))
+                        && self.offers.iter().any(|ask| ask.is_aside == Some(true)
+                            && Some(ask.order.party.owner) == waiter.owner),
                 "{waiter:?} waits for nothing"
             );
         }

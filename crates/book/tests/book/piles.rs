@@ -56,6 +56,9 @@ fn so_does_one_that_ends_a_pile_of_its_owners_offers() {
     let events = rig.place(ioc(PILE + 1, 1, 1));
     let (events, _) = drain(&mut rig, events);
     assert_eq!(ruling(&events, PILE + 1), Some(Ruling::Ended(Ending::Ran)));
+    assert_eq!(rig.book.best(Side::Sell), None);
+    let displace = |number| Entry::Displace { market: MARKET, offer: id(number) };
+    (1..=PILE).for_each(|number| _ = rig.enter(Side::Buy, &displace(number), 0));
     assert_eq!(rig.book.offers(Side::Sell), 0);
 }
 
@@ -178,4 +181,13 @@ fn past_the_room_for_waiters_an_order_passes_a_sweep() {
     rig.sweep(sweeping(order(3, 2, (Side::Buy, 100, 1)), 0));
     let taken = (4..).map(|number| trades(&rig.place(ioc(number, 3, 1))));
     assert_eq!(taken.take_while(Vec::is_empty).count(), 1_024);
+}
+
+/// A commit has 16,384 visits.
+#[test]
+#[should_panic(expected = "one trader has had a whole commit")]
+fn known_issue_one_traders_failing_foks_can_use_all_of_a_commits_visits() {
+    let mut rig = pile(|ask| ask);
+    (0..256).for_each(|_| _ = rig.place(Placing { tif: TimeInForce::Fok, ..ioc(0, 2, PILE) }));
+    assert!(rig.book.take_visits() < 4_096, "one trader has had a whole commit");
 }

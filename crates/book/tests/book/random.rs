@@ -20,6 +20,8 @@ struct Run {
     placed: Vec<Placing>,
     fills: Vec<Picks>,
     sweeps: Vec<Ticket>,
+    /// The asks that bids have set aside, which are yet to be restored.
+    passed: Vec<ActionId>,
     /// How often an end waits, and how often an order is a sweep.
     odds: (f64, f64),
     /// How many of each kind of event there have been.
@@ -41,7 +43,7 @@ fn kind(event: &Event) -> String {
 impl Run {
     fn new(seed: u64) -> Run {
         let odds = [(0.0, 0.0), (0.7, 0.0), (0.3, 0.25), (0.0, 0.35)][seed as usize % 4];
-        let (naive, placed, fills, sweeps, seen) = Default::default();
+        let (naive, placed, fills, sweeps, passed, seen) = Default::default();
         Run {
             rng: ChaCha8Rng::seed_from_u64(seed),
             rig: Rig::new(),
@@ -49,6 +51,7 @@ impl Run {
             placed,
             fills,
             sweeps,
+            passed,
             odds,
             seen,
         }
@@ -63,6 +66,7 @@ impl Run {
         for event in events {
             *self.seen.entry(kind(&event)).or_default() += 1;
             match event {
+                Event::Ruled(.., Ruling::Passed(ask)) => self.passed.push(ask),
                 Event::Picked(picks) => self.fills.push(picks),
                 Event::Swept(ticket, Swept::Picked(..) | Swept::Waits(_))
                     if !self.sweeps.contains(&ticket) =>
@@ -96,7 +100,9 @@ impl Run {
         let order = Placing {
             party: Party { owner, ..plain.party },
             signer: key(rng.random_range(0..3)),
-            expires_at: rng.random_bool(0.2).then(|| self.rig.now + rng.random_range(0..3_000)),
+            expires_at: rng
+                .random_bool(0.2)
+                .then(|| self.rig.now + rng.random_range(0..3_000) * rng.random_range(1..4)),
             named: other.filter(|_| names).map(|other| other.party.order),
             serial,
             tif,
@@ -194,6 +200,18 @@ impl Run {
         self.follow(events);
     }
 
+    /// The sender's word comes before the restoration, after it, or never.
+    fn settle_passed(&mut self) {
+        let offer = self.passed.swap_remove(self.rng.random_range(0..self.passed.len()));
+        for side in [Side::Buy, Side::Sell, Side::Buy] {
+            if side == Side::Sell {
+                self.enter(side, Entry::Restore { market: MARKET, offer });
+            } else if self.rng.random_bool(0.4) {
+                self.enter(side, Entry::Displace { market: MARKET, offer });
+            }
+        }
+    }
+
     fn advance(&mut self, ms: Millis, fences: u64) {
         self.rig.now += ms;
         (self.naive.now, self.naive.fence) = (self.rig.now, self.naive.fence + fences);
@@ -216,6 +234,7 @@ impl Run {
         match self.rng.random_range(0..100) {
             0..12 if !self.fills.is_empty() => self.end_fill(),
             12..17 if !self.sweeps.is_empty() => self.end_sweep(),
+            17..20 if !self.passed.is_empty() => self.settle_passed(),
             20..32 => {
                 let (ms, fences) = (self.rng.random_range(0..400), self.rng.random_range(0..2));
                 self.advance(ms, fences);
@@ -234,6 +253,10 @@ impl Run {
     /// Time alone ends every wait. Once all is stopped, the book is empty and wants no more calls.
     fn finish(&mut self) {
         (0..3).for_each(|_| self.advance(3_000, 3));
+        while !self.passed.is_empty() {
+            self.settle_passed();
+            (0..3).for_each(|_| self.advance(3_000, 3));
+        }
         assert_eq!(self.rig.book.waiters(), 0);
         self.close_dead(usize::MAX);
         assert!(!self.naive.has_expired_offers());

@@ -204,3 +204,76 @@ fn a_sweep_ends_its_owners_offers_only_if_it_settles() {
         assert_eq!(rig.book.best(Sell), Some(if has_settled { 102 } else { 100 }));
     }
 }
+
+#[test]
+fn a_sweep_reaches_nothing_behind_an_own_offer_that_it_may_not_end() {
+    let mut rig = book_of(&[order(3, 2, (Sell, 101, 5))]);
+    rig.sweep(sweeping(order(1, 3, (Buy, 101, 1)), 0));
+    rig.place(order(2, 1, (Sell, 100, 1)));
+    let by_key = Placing { signer: key(1), ..order(4, 1, (Buy, 110, 1)) };
+    let (sweep, events) = rig.sweep(sweeping(by_key, 0));
+    assert!(events.contains(&Event::Swept(sweep, Swept::Refused(Reason::SelfTrade))));
+}
+
+/// What an order at 900 gets where a sweep has picked the ask at 100, once it cannot wait for that.
+fn past_a_tie(tif: TimeInForce, is_crowded: bool) -> Vec<(u64, u64, Lots)> {
+    let asks = [(1, 100), (2, 105), (3, 106)];
+    let mut rig = book_of(&asks.map(|(number, price)| order(number, 1, (Sell, price, 1))));
+    rig.sweep(sweeping(order(4, 2, (Buy, 100, 1)), 0));
+    match is_crowded {
+        true => (10..1_034).for_each(|number| _ = rig.place(ioc(number, 2, (Buy, 100, 1)))),
+        false => rig.now += 2_250,
+    }
+    trades(&rig.place(Placing { tif, ..order(5, 3, (Buy, 900, 2)) }))
+}
+
+#[test]
+fn an_order_that_must_trade_at_once_passes_a_tie_for_at_most_a_twentieth_more() {
+    for is_crowded in [false, true] {
+        assert_eq!(past_a_tie(TimeInForce::Ioc, is_crowded), [(5, 2, 1)]);
+        assert_eq!(past_a_tie(TimeInForce::Fok, is_crowded), []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it paid far more")]
+fn known_issue_a_gtc_passes_a_tie_at_any_price_in_a_crowd_of_waiters() {
+    assert!(!past_a_tie(TimeInForce::Gtc, true).contains(&(5, 3, 1)), "it paid far more");
+}
+
+/// What a buyer gets behind an edit that would take the best ask, and that `dooms` leaves unplaced.
+fn behind_an_edit(expires_at: Option<Millis>, dooms: [Option<Entry>; 2]) -> Vec<(u64, u64, Lots)> {
+    let asks = [order(1, 1, (Sell, 100, 1)), order(2, 2, (Sell, 150, 1))];
+    let mut rig = book_of(&[asks[0], asks[1], order(3, 2, (Buy, 1, 1))]);
+    let [before, after] = dooms;
+    before.inspect(|stop| _ = rig.enter(Buy, stop, 1));
+    rig.enter(Buy, &replace(3, Placing { expires_at, ..order(4, 2, (Buy, 100, 1)) }), 1);
+    after.inspect(|sale| _ = rig.enter(Sell, sale, 0));
+    let bought = trades(&rig.place(ioc(5, 3, (Buy, 150, 1))));
+    rig.now = 500;
+    assert_eq!(trades(&rig.pass(1)), []);
+    bought
+}
+
+#[test]
+fn an_edit_that_may_expire_or_be_stopped_first_hides_no_offer() {
+    assert_eq!(behind_an_edit(Some(480), [None, None]), [(5, 1, 1)]);
+    let stop = stop(2, Scope::AllButFrom(Serial::default()));
+    assert_eq!(behind_an_edit(None, [Some(stop), None]), [(5, 1, 1)]);
+}
+
+#[test]
+#[should_panic(expected = "the best offer was hidden")]
+fn known_issue_an_edit_whose_old_offer_a_second_account_takes_hides_the_best_offer() {
+    let bought = behind_an_edit(None, [None, Some(place(ioc(6, 4, (Sell, 1, 1))))]);
+    assert_eq!(bought, [(5, 1, 1)], "the best offer was hidden");
+}
+
+#[test]
+#[should_panic(expected = "it was taken back first")]
+fn known_issue_a_self_trade_takes_an_offer_back_with_no_fence_or_delay() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 5))]);
+    rig.place(ioc(2, 1, (Buy, 100, 1)));
+    let (sweep, events) = rig.sweep(sweeping(order(3, 2, (Buy, 100, 5)), 0));
+    assert_eq!(outcome(&events, sweep), Some("picked"), "it was taken back first");
+}

@@ -166,6 +166,8 @@ pub struct Activity {
     pub counted: Lots,
     /// In escrow besides its cost, until it ends (O13).
     pub bond: Atoms,
+    /// Where history stood when it went to its book, if a stop came between that and its receipt (D12).
+    pub entered: Option<Mark>,
 }
 
 const UNTOUCHED: Activity = Activity {
@@ -186,6 +188,7 @@ const UNTOUCHED: Activity = Activity {
     closing: None,
     counted: 0,
     bond: 0,
+    entered: None,
 };
 
 /// How an offer appears in its book.
@@ -221,7 +224,12 @@ impl Offer {
     }
 
     pub fn placed(&self) -> Placed {
-        Placed { key: self.key, receipt: self.receipt, serial: self.serial }
+        Placed {
+            key: self.key,
+            receipt: self.receipt,
+            entered: self.activity().entered,
+            serial: self.serial,
+        }
     }
 
     /// Where it is among its owner's offers.

@@ -25,7 +25,8 @@ impl Context {
                 Entry::End { order, .. } | Entry::Reduce { order, .. } => order.group == sender,
                 Entry::Replace(edit) => edit.old.group == sender && is_bid(&edit.order),
                 Entry::Stop(_) | Entry::Revoked { .. } => true,
-                Entry::Sweep(_) => false,
+                Entry::Displace { offer, .. } => offer.group == self.group,
+                Entry::Sweep(_) | Entry::Restore { .. } => false,
             }
     }
 }
@@ -193,15 +194,21 @@ impl Exchange {
     ///
     /// No market can turn the fence off. A member here reads a bid before it is ordered here, and would
     /// cancel first.
+    ///
+    /// A sender that was cut off has closed its bids already. So their ends wait for nothing while the book
+    /// is down for that, and it is true when it comes up (D17).
     fn wait_of(&mut self, ticket: Ticket, entry: &Entry) -> Wait {
         if !entry.is_end() {
             return Wait::default();
         }
         let delay = self.cx.genesis.cancel_wait(entry.market()).delay;
-        let questions = &mut self.keeper.partner(self.cx.half(entry.market()).1).questions;
+        let partner = self.keeper.partner(self.cx.half(entry.market()).1);
+        let is_cut_off = partner.kept(entry.market()).down == Some(Reason::GroupUnreachable);
+        let is_delayed = delay > 1 && !(is_cut_off && ticket.side == Side::Buy);
+        let questions = &mut partner.questions;
         Wait {
             fence: if ticket.side == Side::Sell { questions.want() } else { 0 },
-            until: if delay > 1 { self.cx.now + delay } else { 0 },
+            until: if is_delayed { self.cx.now + delay } else { 0 },
         }
     }
 }

@@ -95,7 +95,7 @@ impl Exchange {
     }
 
     /// A claim that is over or past its deadline when its entry comes shows a cut that this group has not
-    /// noticed. The sender has refused that order by now, so it must end no own offer (D17, O10).
+    /// noticed. The sender has refused that order by now, so nothing is picked for it (D17).
     pub(crate) fn notice_late_claims(&mut self, sender: GroupId, entries: &[Entry]) {
         let is_late = |entry: &Entry| {
             let Entry::Place { claim: Some(sequence), .. } = *entry else { return false };
@@ -221,6 +221,21 @@ impl Exchange {
         Ok(fill)
     }
 
+    /// A book cannot tell an ask that has gone from one of this group's that is in another market.
+    pub(super) fn refine_ruling(&self, order: &ActionId, ruling: Ruling) -> Ruling {
+        let is_astray = || {
+            let claim = (*self.keeper.fills.arrivals.get(order)?)?;
+            let leg = &self.awaited_claim(claim, order)?.legs[0];
+            Some(self.offers[self.offers.slot_of(leg.offers.first()?)?].market != leg.limit.market)
+        };
+        match ruling {
+            Ruling::Ended(Ending::Refused(Reason::OfferGone)) if is_astray() == Some(true) => {
+                Ruling::Ended(Ending::Refused(Reason::WrongOffer))
+            }
+            _ => ruling,
+        }
+    }
+
     /// If `ruling` ends an order's arrival, refuses a claim that has had no pick.
     pub(super) fn refuse_unused_claim(
         &mut self,
@@ -229,7 +244,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         let reason = match ruling {
-            Ruling::Sized { .. } | Ruling::Displaced(_) => return,
+            Ruling::Sized { .. } | Ruling::Displaced(_) | Ruling::Passed(_) => return,
             Ruling::Ended(Ending::Refused(reason)) => reason,
             Ruling::Ended(Ending::Closed(cause)) => cause.reason(),
             Ruling::Ended(Ending::Entry(_)) => Reason::CancelledFirst,

@@ -16,7 +16,7 @@ use crate::bounds::CLAIM_WORK_PER_COMMIT;
 use crate::exchange::Exchange;
 use filling::Fills;
 use harbourline_book::Event;
-use harbourline_types::book::{Move, Reply};
+use harbourline_types::book::{Entry, Move, Reply, Ruling};
 use harbourline_types::{
     GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading, Record, Side,
 };
@@ -128,7 +128,11 @@ impl Exchange {
             Event::Hinders(ticket) => self.note_hindrance(ticket.number),
             Event::Picked(picks) => self.fill_picks(book, picks, out),
             Event::Ruled(side, order, ruling) => {
+                let ruling = self.refine_ruling(&order, ruling);
                 self.refuse_unused_claim(&order, ruling, out);
+                if let Ruling::Passed(offer) = ruling {
+                    self.keep_entry(Entry::Restore { market: book.market, offer });
+                }
                 match side {
                     Side::Sell => self.take_ruling(self.cx.group, order, ruling, out),
                     Side::Buy => {

@@ -186,7 +186,12 @@ impl Exchange {
         let successor = Successor {
             order: order.clone(),
             manner,
-            placed: Placed { key: id, receipt: Mark::next(out), serial: manner.serial },
+            placed: Placed {
+                entered: None,
+                key: id,
+                receipt: Mark::next(out),
+                serial: manner.serial,
+            },
             old: old_id.into(),
             chain,
             promised,

@@ -38,9 +38,12 @@ impl Effect {
                 old: (&replacing.old).into(),
                 new: (&replacing.order.party.order).into(),
             },
-            Entry::End { .. } | Entry::Stop(_) | Entry::Revoked { .. } | Entry::Sweep(_) => {
-                Effect::Ends
-            }
+            Entry::End { .. }
+            | Entry::Stop(_)
+            | Entry::Revoked { .. }
+            | Entry::Sweep(_)
+            | Entry::Displace { .. }
+            | Entry::Restore { .. } => Effect::Ends,
         }
     }
 }

@@ -97,7 +97,11 @@ impl Exchange {
             Entry::Place { .. } => self.holds_back(keeper),
             Entry::End { order, .. } | Entry::Reduce { order, .. } => self.is_unsent(keeper, order),
             Entry::Replace(replacing) => self.is_unsent(keeper, &replacing.old),
-            Entry::Stop(_) | Entry::Revoked { .. } | Entry::Sweep(_) => false,
+            Entry::Stop(_)
+            | Entry::Revoked { .. }
+            | Entry::Sweep(_)
+            | Entry::Displace { .. }
+            | Entry::Restore { .. } => false,
         };
         if !is_kept_back {
             return None;

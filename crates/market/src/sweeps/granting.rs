@@ -7,7 +7,7 @@
 use crate::book::offer::Slot;
 use crate::exchange::Exchange;
 use crate::trading::holds::Reserved;
-use harbourline_types::book::Swept;
+use harbourline_types::book::{Pick, Swept};
 use harbourline_types::limits::{MAX_OWN_OFFERS, MAX_TRADES};
 use harbourline_types::{
     ActionId, ClaimResult, FillId, GroupId, Leg, Lots, Millis, Note, Open, Output, Reason, Record,
@@ -102,6 +102,13 @@ impl Exchange {
         let fill = swept.fill;
         if self.awaited_sweep(fill, with).is_none() && !self.may_yet_open(fill, with) {
             return;
+        }
+        let is_open = |(_, pick): &(u16, Pick)| {
+            let slot = self.offers.slot_of(&pick.maker);
+            slot.map_or(Ok(()), |slot| self.cx.check_open(self.offers[slot].market))
+        };
+        if let Err(reason) = swept.picks.iter().try_for_each(is_open) {
+            return self.take_unswept(with, fill, reason, out);
         }
         let room = MAX_TRADES - self.batch(fill, with).trades.len();
         let allowed =

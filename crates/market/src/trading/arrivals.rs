@@ -25,6 +25,8 @@ pub struct Arrival {
     pub open_fills: u32,
     /// The records of those that have settled.
     pub fills: Vec<RecordRef>,
+    /// The lots that others have taken since it came to rest. They are no part of its answer.
+    pub made: Lots,
     pub effects: SideEffects,
     /// Why it has not had all that it might have.
     pub failure: Option<Reason>,
@@ -42,7 +44,15 @@ pub struct Arrivals(BTreeMap<Slot, Arrival>);
 impl Arrivals {
     pub(super) fn begin(&mut self, slot: Slot, named: Option<ActionId>) {
         let (fills, effects) = (Vec::new(), SideEffects::new(None));
-        let new = Arrival { named, is_ruled: false, open_fills: 0, fills, effects, failure: None };
+        let new = Arrival {
+            named,
+            is_ruled: false,
+            open_fills: 0,
+            fills,
+            made: 0,
+            effects,
+            failure: None,
+        };
         assert!(self.0.insert(slot, new).is_none(), "an order arrives once");
     }
 
@@ -88,7 +98,19 @@ impl Exchange {
     }
 
     /// Lists a fill that has settled, with its record `at`, in the answer of the order that took in it.
-    pub(super) fn credit_arrival(&mut self, slot: Slot, at: RecordRef, trades: &[Trade]) {
+    pub(super) fn credit_arrivals(&mut self, taker: Option<Slot>, at: RecordRef, trades: &[Trade]) {
+        if self.trading.arrivals.0.is_empty() {
+            return;
+        }
+        let taker = taker.or_else(|| self.offers.slot_of(&trades[0].taker().order));
+        for trade in trades {
+            let slot =
+                self.offers.slot_of(&trade.maker().order).filter(|slot| Some(*slot) != taker);
+            if let Some(arrival) = slot.and_then(|slot| self.trading.arrivals.get_mut(slot)) {
+                arrival.made += trade.lots;
+            }
+        }
+        let Some(slot) = taker else { return };
         let (offer, arrival) = (&self.offers[slot], self.trading.arrivals.get_mut(slot));
         let Some(arrival) = arrival else { return };
         arrival.fills.push(at);
@@ -115,11 +137,13 @@ impl Exchange {
         reason: Option<Reason>,
         out: &mut Output,
     ) {
-        let Some(Arrival { mut fills, effects, .. }) = self.trading.arrivals.0.remove(&slot) else {
+        let Some(Arrival { mut fills, made, effects, .. }) = self.trading.arrivals.0.remove(&slot)
+        else {
             return;
         };
         let (party @ Party { order: id, owner }, offer) = (self.party(slot), &self.offers[slot]);
         let (receipt, filled) = (offer.receipt.record(self.cx.group), offer.activity().filled);
+        let made = if reason.is_none() { made } else { 0 };
         let completed = match out.record_mut(receipt) {
             Some(Record::Escrowed(written))
                 if written.offer == Some(offer.limit(resting)) && !effects.is_news() =>
@@ -129,6 +153,7 @@ impl Exchange {
             }
             _ => {
                 fills.extend(effects.tell(party, out));
+                let (filled, resting) = (filled - made, resting + made);
                 let completed = Completed { id, owner, receipt, fills, filled, resting, reason };
                 Some(out.push(Record::Completed(completed)).into())
             }

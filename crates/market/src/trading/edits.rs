@@ -6,7 +6,7 @@ use crate::accounts::AccountNo;
 use crate::bounds::ENDS;
 use crate::orders::placing::Manner;
 use crate::tables::{Key, Mark};
-use harbourline_types::{Atoms, Height, Order, Replaced};
+use harbourline_types::{Atoms, Height, MarketId, Order, Replaced};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
@@ -25,6 +25,8 @@ pub struct Edit {
     /// the end, and this group places it afterwards.
     pub is_in_book: bool,
     pub is_cancelling: bool,
+    /// Whether a cancel-all that covers it has followed it in its request.
+    pub is_stopped: bool,
     /// What it may need of its owner's free balance.
     pub promised: Atoms,
     pub vacated: Option<Vacated>,
@@ -89,6 +91,13 @@ impl Edits {
 
     pub fn cancel(&mut self, id: &Key) {
         self.waiting.get_mut(id).into_iter().for_each(|edit| edit.is_cancelling = true);
+    }
+
+    /// Notes a cancel-all, of one market or of all.
+    pub fn stop(&mut self, id: &Key, market: Option<MarketId>) {
+        if let Some(edit) = self.waiting.get_mut(id) {
+            edit.is_stopped |= market.is_none_or(|market| market == edit.order.limit.market);
+        }
     }
 
     pub fn vacate(&mut self, id: &Key, vacated: Vacated) {

@@ -31,7 +31,7 @@ impl Exchange {
         self.follow_through(out);
     }
 
-    fn expire_offer(&mut self, slot: Slot, out: &mut Output) {
+    pub(super) fn expire_offer(&mut self, slot: Slot, out: &mut Output) {
         match self.offers[slot].side {
             Side::Sell => self.close_order(slot, CloseCause::Expired, out),
             Side::Buy => _ = self.end_offer(slot, CloseCause::Expired, out),

@@ -66,9 +66,7 @@ impl Exchange {
         }
         self.feeds.note_named(&self.cx, &open, trades);
         self.purges.note_finished(&self.cx, (&self.offers, &self.takers), (&filled.terms, at));
-        if let Some(slot) = arrival {
-            self.credit_arrival(slot, at.record(self.cx.group), trades);
-        }
+        self.credit_arrivals(arrival, at.record(self.cx.group), trades);
         self.end_picks(fill, with, trades);
         // A match has one taker, whose answer needs the whole of it (A8).
         let taker = trades[0].offer;

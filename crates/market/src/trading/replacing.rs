@@ -127,6 +127,7 @@ impl Exchange {
             counts_picks,
             is_in_book: lots.is_some(),
             is_cancelling: false,
+            is_stopped: false,
             promised: promise.amount,
             vacated: None,
         };
@@ -144,8 +145,7 @@ impl Exchange {
             || self.trading.edits.reductions_of(key, Height::MAX) > 0
     }
 
-    /// Funds against picks that have yet to happen take at most half of the free balance, so that they
-    /// seldom hold up the owner's other orders.
+    /// Picks that have yet to happen may take any of the free balance. An order that lacks it waits (S1).
     fn fund_edit(
         &mut self,
         party: Party,
@@ -158,7 +158,7 @@ impl Exchange {
             self.funded(&party.owner, sharing.least())?;
         }
         let free = self.accounts.balance(&party.owner).free;
-        Ok(sharing.promise((free / 2).saturating_sub(self.trading.edits.promised(owner))))
+        Ok(sharing.promise(free.saturating_sub(self.trading.edits.promised(owner))))
     }
 
     /// The size with which a book may place a replacement, after the reductions that overtook it. It has

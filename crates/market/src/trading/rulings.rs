@@ -6,7 +6,7 @@
 use crate::book::offer::Slot;
 use crate::exchange::Exchange;
 use crate::takers::list_own_offers;
-use harbourline_types::book::{Ending, Ruling};
+use harbourline_types::book::{Ending, Entry, Ruling};
 use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason};
 
 /// The causes for which a book ends an order by itself.
@@ -34,7 +34,12 @@ impl Exchange {
         match ruling {
             Ruling::Rests | Ruling::Ended(Ending::Ran) => self.end_taking(slot, None, out),
             Ruling::Sized { .. } => {}
-            Ruling::Displaced(own) => self.note_displaced(slot, own),
+            Ruling::Displaced(own) => _ = self.note_displaced(slot, own),
+            Ruling::Passed(offer) => {
+                if self.note_displaced(slot, offer) {
+                    self.submit(Entry::Displace { market: self.offers[slot].market, offer }, out);
+                }
+            }
             Ruling::Ended(Ending::Entry(number)) => self.end_by_entry((keeper, number), slot, out),
             Ruling::Ended(Ending::Closed(cause)) if BOOKS_OWN.contains(&cause) => {
                 self.end_by_book(slot, cause.reason(), out)
@@ -44,12 +49,13 @@ impl Exchange {
         }
     }
 
-    /// Lists an offer that an order has ended in its answer (D8, O10).
-    fn note_displaced(&mut self, slot: Slot, own: ActionId) {
+    /// Lists an offer of its owner's in an order's answer, and says whether that was still to be given (D8, O10).
+    fn note_displaced(&mut self, slot: Slot, own: ActionId) -> bool {
         let other = self.cx.half(self.offers[slot].market).1;
-        if let Some(arrival) = self.trading.arrivals.get_mut(slot).filter(|_| own.group == other) {
-            list_own_offers(&mut arrival.effects.own_offers, [own].into_iter());
-        }
+        let arrival = self.trading.arrivals.get_mut(slot).filter(|_| own.group == other);
+        arrival
+            .map(|arrival| list_own_offers(&mut arrival.effects.own_offers, [own].into_iter()))
+            .is_some()
     }
 
     /// An order that could not run as signed is refused, if it has changed nothing.

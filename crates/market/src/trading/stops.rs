@@ -33,6 +33,7 @@ impl Exchange {
     pub(crate) fn enter_stop(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
         // They share its serial with the orders behind it in its request, so no book can tell them apart.
         for key in &purge.earlier {
+            self.trading.edits.stop(key, purge.market);
             let is_covered = |slot: &Slot| purge.covers_offer(&self.offers[*slot]);
             if let Some(slot) = self.offers.find(key).filter(is_covered) {
                 purge.closed += u32::from(self.end_offer(slot, purge.cause(), out));

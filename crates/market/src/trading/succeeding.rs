@@ -80,7 +80,7 @@ impl Exchange {
             Ruling::Sized { counted, .. } => Ok(counted),
             Ruling::Ended(Ending::Refused(reason)) => Err(reason),
             Ruling::Ended(Ending::Closed(cause)) => Err(cause.reason()),
-            Ruling::Ended(_) | Ruling::Rests | Ruling::Displaced(_) => return,
+            Ruling::Ended(_) | Ruling::Rests | Ruling::Displaced(_) | Ruling::Passed(_) => return,
         };
         let Some((party, edit, old)) = self.resume_edit(&order.into()) else { return };
         let placed =
@@ -127,14 +127,24 @@ impl Exchange {
         }
         // A stop that came after it ends it in the book. One that has ended can do so no more.
         let (Manner { serial, seen, .. }, key) = (edit.manner, Key::from(&party.order));
-        let placed = Placed { key, receipt: Mark::next(out), serial };
-        if !self.purges.adopt((edit.owner, edit.order.limit.market), placed, edit.entered) {
+        let placed = Placed { key, receipt: Mark::next(out), entered: Some(edit.entered), serial };
+        let is_stopped = self.purges.will_end((edit.owner, edit.order.limit.market), placed);
+        if !is_stopped {
             let action = Action::Place(edit.order.clone());
             self.check_stops(&party.owner, &action, Signing { serial, seen })?;
         }
         // An ioc frees what it does not fill, so it may be larger here than in its book.
         let counted = if edit.order.tif == TimeInForce::Ioc { old.counted } else { counted };
-        self.escrow_edit(party, edit, Replaced { counted, ..old }, out)
+        self.escrow_edit(party, edit, Replaced { counted, ..old }, out)?;
+        let Some(slot) = self.offers.find(&key) else { return Ok(()) };
+        if is_stopped {
+            self.offers.update(slot, |offer| offer.activity_mut().entered = Some(edit.entered));
+        }
+        // It may have expired on its way back, behind the offers that have been ended for that.
+        if self.offers[slot].expires_at <= self.cx.now {
+            self.expire_offer(slot, out);
+        }
+        Ok(())
     }
 
     /// The book has done the entry of the replacement `id`. One that is still unplaced is placed now, if
@@ -165,6 +175,8 @@ impl Exchange {
         let (Edit { order, manner, .. }, action) = (edit, Action::Place(edit.order.clone()));
         if edit.is_cancelling {
             return Err(Reason::CancelledFirst);
+        } else if edit.is_stopped {
+            return Err(Reason::Stopped);
         }
         self.check_stops(
             &party.owner,

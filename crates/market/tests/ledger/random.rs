@@ -190,8 +190,7 @@ fn the_audit_follows_a_book_that_comes_up_crossed_while_ends_wait() {
 }
 
 #[test]
-#[should_panic(expected = "market 1 is crossed")]
-fn known_issue_no_book_is_left_crossed_after_a_cut() {
+fn no_book_is_left_crossed_after_a_cut() {
     run(408, true);
 }
 

@@ -331,21 +331,68 @@ fn a_refused_ioc_does_not_end_a_later_offer_of_its_owners_when_a_partition_heals
     assert_eq!(s.closed(ask), None);
 }
 
-/// The keeper ends an own offer for good (D8), and the sender gives up with no word of that (D18).
+/// Its sender gives up with no word of what the keeper has done (D8, D18, O10).
 #[test]
-#[should_panic(expected = "it was refused")]
-fn known_issue_a_bid_that_is_cut_off_from_its_keeper_is_refused_though_it_ended_an_own_offer() {
-    for is_cut in [false, true] {
-        let mut s = script(5, 1);
+fn a_bid_that_is_cut_off_from_its_keeper_ends_an_own_offer_only_if_its_answer_lists_that() {
+    let mut refusals = 0;
+    for (lead, way) in (0..4 * HOP).flat_map(|lead| (0..3).map(move |way| (lead, way))) {
+        let mut s = script(5, 2);
         let own = s.rest(0, sell(100, 1));
-        let ioc = s.place(0, buy(100, 1), Ioc);
-        s.run_for(HOP + 2);
-        s.cut.extend(is_cut.then_some(BASE));
-        let outcome = s.outcome(ioc);
+        (way > 0).then(|| s.rest(1, sell(101, 1)));
+        let bid = s.place(0, buy(101, 1), if way == 2 { Fok } else { Ioc });
+        s.run_for(lead);
+        s.cut.insert(BASE);
+        refusals += usize::from(s.outcome(bid).is_err());
         s.finish();
-        assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
-        assert!(outcome.is_ok(), "{}", if is_cut { "it was refused" } else { "with no cut" });
+        let lists =
+            |record: &Record| matches!(record, Record::Effects(all) if all.own_offers == [own]);
+        let is_listed = s.records(QUOTE).any(lists);
+        assert_eq!(
+            s.closed(own),
+            is_listed.then_some((CloseCause::SelfTrade, 0, 1)),
+            "{lead} {way}"
+        );
+        let take = s.take(1, buy(100, 1), own);
+        assert_eq!(s.outcome(take).is_ok(), !is_listed, "{lead} {way}");
     }
+    assert!((1..12 * HOP as usize).contains(&refusals));
+}
+
+#[test]
+fn an_answer_counts_only_the_trades_that_it_lists() {
+    for (side, lead) in
+        SIDES.into_iter().flat_map(|side| (0..4 * HOP).map(move |lead| (side, lead)))
+    {
+        let mut s = script(2, 3);
+        s.place(0, limit(side.opposite(), 100, 2), Gtc);
+        s.run_for(if side == Side::Buy { 0 } else { 4 * HOP });
+        let order = s.place(1, limit(side, 100, 4), Gtc);
+        s.run_for(lead);
+        s.place(2, limit(side.opposite(), 100, 2), Ioc);
+        s.finish();
+        let Record::Completed(done) = s.answer(order) else { panic!("{side} {lead}") };
+        let answer = Client::of(&s).answer(order);
+        let listed: Lots = answer.facts.trades.iter().map(|listed| listed.lots).sum();
+        assert_eq!((done.filled, done.resting), (listed, 4 - listed), "{side} {lead}");
+    }
+}
+
+#[test]
+fn a_take_of_an_ask_of_another_market_is_not_told_that_it_is_gone() {
+    let mut s = script(3, 2);
+    let ask = s.rest(0, on(1, sell(100, 1)));
+    let take = s.take(1, buy(100, 1), ask);
+    assert_eq!(s.outcome(take), Err(Reason::WrongOffer));
+    s.finish();
+}
+
+#[test]
+#[should_panic(expected = "it is still there")]
+fn known_issue_a_take_of_a_bid_of_another_market_is_told_that_it_is_gone() {
+    let mut s = script(3, 2);
+    let bid = s.rest(0, on(1, buy(100, 1)));
+    let take = s.take(1, on(2, sell(100, 1)), bid);
+    assert_eq!(s.outcome(take), Err(Reason::WrongOffer), "it is still there");
 }
 
 #[test]

@@ -99,10 +99,10 @@ fn it_counts_what_is_picked_until_its_turn_though_that_has_yet_to_settle() {
 
 #[test]
 fn one_at_full_size_is_placed_only_if_the_funds_that_were_set_aside_cover_what_was_picked() {
-    // Half of the free balance may be set aside. A lot takes 10 atoms of an ask, and 100 of a bid.
+    // All of the free balance may be set aside. A lot takes 10 atoms of an ask, and 100 of a bid.
     for side in SIDES {
         for (spare_lots, taken, is_placed) in
-            [(100, 9, true), (8, 4, true), (8, 5, false), (0, 1, false)]
+            [(100, 9, true), (8, 8, true), (8, 9, false), (0, 1, false)]
         {
             let mut s = delaying((2, 2), DELAY);
             let old = s.rest(0, quote(side, 0, 10));

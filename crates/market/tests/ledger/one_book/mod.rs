@@ -9,6 +9,7 @@ mod expiry;
 mod false_keeper;
 mod false_sender;
 mod instant;
+mod interplay;
 mod keeping;
 mod signers;
 mod stops;
