@@ -9,7 +9,7 @@ CCXT did cancel by name, in up to six trips: reads, two orders that only asked w
 
 The ledger already knew which order holds each client id. So `CancelNamed` and `ReduceNamed` look that up, and go on as if they had given the order's id. With no holder they are refused, and that bars tries in flight as any refusal under the id does. It takes one trip, to each group that may hold the order.
 
-This deleted the ledger's table of retries with its 90 bytes for each, the answer that said "sign again for that id", and both clients' searches for a first try.
+This replaced both clients' searches for a first try, except against a group of format 6. At first it also deleted the ledger's table of retries, and the answer that says "sign again for that id". That [broke a released promise](bugs/cancel-of-a-retrys-id.md#deleted-and-put-back), so both are back.
 
 | Question | Answer |
 |---|---|

@@ -1156,7 +1156,7 @@ components:
         | refused | reason, message | It changed nothing. |
         | transferred | to, asset, amount | |
         | acknowledged | closed | The orders that a cancel-all closed. For a revocation, 0 if the key had not been granted. |
-        | duplicate | first, same | It did not run, since the action `first` has its client id. |
+        | duplicate | first, same | It did not run, since the action `first` has its client id. Or it is a cancel or reduction that named a retry: see `record.names_retry`. |
 
         An order's fields are those from `market` on. A sweep over several markets has null for its sizes.
       properties:
@@ -1374,7 +1374,7 @@ components:
         | reading | id, query (its kind), `action` and `fate` for a fate, and `in_doubt` if it leaves out undecided fills | The answer to a read. |
         | gone | offers, each with offer and named_until (a string) | Offers that this commit ended. |
         | handover | epoch, member | A seat changed hands. |
-        | duplicate | id, owner, first, same, fate (of the first) | The action did not run, since `first` has its client id. |
+        | duplicate | id, owner, first, same, fate (of the first), names_retry | The action did not run, since `first` has its client id. With `names_retry`, it is instead a cancel or reduction of a retry, whose order ran as `first`: sign it again for that id. `fate` then says nothing. |
         | effects | id, owner, replaced, own_offers, totals (or null) | What an order did to its owner's other orders, and the sums of its trades if it had 8 fills or more. It is the last of a `completed` record's `fills`. |
         | stopped | owner, market (or null), by (a cancel-all, or null for the switch), under_way | None of the owner's earlier orders takes on another fill. The fills `under_way` follow their course. |
         | restated | as `admitted` | A request that waited while its owner had no account in this asset. |

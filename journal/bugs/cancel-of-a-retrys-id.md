@@ -1,6 +1,6 @@
 # A cancel of a retry's id left the order open
 
-**Fixed,** at last by [cancelling by client id](../912-cancelling-by-client-id.md). That replaced all that follows, with its tests.
+**Fixed for a retry that its group has had,** and for any retry in the client that sent it. Another program must [cancel by client id](../912-cancelling-by-client-id.md) if the retry never arrived. The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
 
 **Found by** reading, in an independent test of the clients.
 
@@ -40,4 +40,25 @@ That format keeps no table of retries. Python now does as Rust: if a cancel's fa
 
 **That left** bare HTTP, whose caller must fetch that answer and sign again itself. So it is for another program's reduction, and for its cancel once the fate is forgotten after 20 s. The answer comes from a released program, and its rows have nothing for the new one to import.
 
-The tests, with an expected failure, are in `test_old_retries.py`.
+That search and its tests have since been deleted.
+
+## Deleted, and put back
+
+Cancelling by client id at first deleted the table of retries, `RanAs` and their tests, as a second way to do one thing. A review put the tests back, and they failed on real peers:
+
+- In format 7, another program's cancel by the id of a retry that had arrived was told "not an open order", and the order stayed. Release 0.6.0 had promised to follow it for a day (O9).
+- A group of format 6 still named the first try, and a new client read that as "that client id belongs to another action". So in the first step of the upgrade even the sender's cancel failed.
+
+The wrong guess was that a better call frees a released promise. A program that follows the manual of 0.6.0 has only the retry's id.
+
+| Option | Verdict |
+|---|---|
+| Clients follow format 6's answer, and format 7 has no table | Fixes only the second. |
+| The ledger closes the first try itself | Clients, proofs and the audit take that for a lie, and format 6 would still need `RanAs`. |
+| **Put back the table, its rows and `RanAs`** | Chosen. It is one way for both formats, and an upgrade keeps the day's retries. |
+
+Against format 6, the Rust sender of a retry that never arrived also got `NotUpgraded`. It now looks the order up, as Python does.
+
+The search for a retry that ran in format 5 stays deleted, since clients now need format 6 or 7. Such a retry has no row, so after an upgrade from format 5 only its sender or the client id finds the order.
+
+The tests are those under "Test" above, `test_old_retries.py`, `upgrading::early_clients` and `test_another_program_takes_back_the_first_try_by_a_retrys_id`.

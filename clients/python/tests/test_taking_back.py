@@ -257,6 +257,23 @@ async def test_a_retrys_id_takes_back_the_first_try(desk: Desk, way: str) -> Non
     assert left == ([(first, 0.01)] if way in SHRINKS else [])
 
 
+@pytest.mark.parametrize("is_reduced", [False, True])
+async def test_another_program_takes_back_the_first_try_by_a_retrys_id(
+    desk: Desk, is_reduced: bool
+) -> None:
+    await desk.offer("resting")
+    first, desk.id = desk.id, ""
+    await desk.client.create_order(MARKET, "limit", "sell", "0.1", 1000, client_id="ask")
+    assert desk.id not in ("", first)
+    other = desk.owner
+    done = (
+        other.reduce_order(desk.id, MARKET, "0.01") if is_reduced else other.cancel_order(desk.id)
+    )
+    assert (await done).id == first
+    left = [float(it.amount) for it in await other.fetch_open_orders()]
+    assert left == ([0.01] if is_reduced else [])
+
+
 async def test_a_cancel_has_its_sizes_though_its_order_was_not_open_when_looked_for(
     desk: Desk, bank: hl.Client
 ) -> None:

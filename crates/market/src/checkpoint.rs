@@ -72,6 +72,7 @@ pub enum Section {
     Swept,
     Lapsed(Millis),
     Book(harbourline_types::MarketId),
+    Retries(Millis),
 }
 
 /// The chunks of a section that holds one value.

@@ -62,10 +62,17 @@ pub struct Duplicate {
     pub same: bool,
     /// What has become of the first.
     pub fate: Fate,
-    /// The first one's action, if it is the same order in another market of that name (L2). Under
-    /// rules 6, if they are not the `same`, this named a retry of `first`, and that is the action to sign.
+    /// The first one's action, if it is the same order in another market of that name (L2). Unless
+    /// they are the `same`, see [`Duplicate::instead`].
     #[serde(with = "crate::later::trailing")]
     pub first_action: Option<crate::Action>,
+}
+
+impl Duplicate {
+    /// If it answers a cancel or a reduction that named a retry of `first`: the one that names `first`.
+    pub fn instead(&self) -> Option<&crate::Action> {
+        self.first_action.as_ref().filter(|it| !self.same && it.taken_back() == Some(self.first))
+    }
 }
 
 /// The answer to a reduction that leaves its order in the book (O17).

@@ -142,6 +142,8 @@ def _outcome(
             at, id, first_action = said[first][0], first, retry.first_action
         case [r.Duplicate(same=True, fate=r.Pending() | r.Answered())]:
             raise errors.Forged("the first answer is left out")
+        case [r.Duplicate(same=False, first=first, first_action=wire.Cancel() | wire.Reduce())]:
+            return errors.RanAs(str(first))
         case [r.Duplicate(first=first)]:
             return errors.DuplicateId(str(first))
         case [_, _, *_]:

@@ -27,6 +27,7 @@ from .errors import (
     OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
+    RanAs,
     Refused,
     RetryTooOld,
     Unavailable,
@@ -525,6 +526,8 @@ class Client(Reader):
         order, market = self._action_id(id), self.network.market(symbol)
         lots = market.size.count(amount)
         (said,) = await self.batch([(order.group, wire.Reduce(order, market.number, lots))])
+        if isinstance(said, RanAs):
+            return await self._reduce(said.first, symbol, amount)
         if _is_refused(said, wire.Reason.NOTHING_TO_REPLACE):
             said = await self._as_retry(order, said, (market, lots))
         if _is_refused(said, wire.Reason.WRONG_MARKET):
@@ -627,8 +630,8 @@ class Client(Reader):
     async def _as_retry(
         self, id: wire.Id, missed: Outcome, reduction: tuple[Market, int] | None = None
     ) -> Outcome:
-        """An id that this client has signed under a client id may be a retry's. So a cancel or a
-        reduction that has `missed` goes on by that."""
+        """A group knows nothing of a retry that has not arrived. So if this client has signed `id`
+        under a client id, a cancel or a reduction that has `missed` goes on by that."""
         if not (named := self._sender.named_order(id)):
             return missed
         action = wire.CancelNamed(named)
@@ -657,6 +660,11 @@ class Client(Reader):
             for n, said in zip(missed, again, strict=True):
                 outcomes[n] = said
         results = [_cancellation(each) if isinstance(each, Answer) else each for each in outcomes]
+        if firsts := {n: it.first for n, it in enumerate(results) if isinstance(it, RanAs)}:
+            distinct = [*dict.fromkeys(firsts.values())]
+            done = await self.cancel_orders(distinct, return_errors=True)
+            by_id = dict(zip(distinct, done, strict=True))
+            results = [by_id[firsts[n]] if n in firsts else it for n, it in enumerate(results)]
         if not return_errors and any(isinstance(each, HarbourlineError) for each in results):
             raise CancelFailed(ids, results)
         return results

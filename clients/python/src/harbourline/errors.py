@@ -118,6 +118,14 @@ class DuplicateId(HarbourlineError):
         self.first = first
 
 
+class RanAs(HarbourlineError):
+    """A cancel or reduction in a `batch` named a retry, whose order ran as `first`."""
+
+    def __init__(self, first: str) -> None:
+        super().__init__(f"that is the id of a retry, and its order ran as {first}")
+        self.first = first
+
+
 class AlreadyRan(DuplicateId):
     """The same action ran as `first`, and its answer is no longer kept. Do not sign it anew."""
 

@@ -582,8 +582,14 @@ impl Reduce {
                 Action::ReduceNamed { lots: lots_in(order.market)?, order: order.into() }
             }
             None => {
-                let (order, owner) = (order_id(&self.order)?, self.acting.online.signer.account()?);
-                let market = client.market_of_own(owner, order).await?;
+                let (mut order, signer) = (order_id(&self.order)?, &self.acting.online.signer);
+                let owner = signer.account()?;
+                let mut market = client.market_of_own(owner, order).await?;
+                if market.is_none()
+                    && let Some(first) = client.first_try_of(&signer.trader()?, order).await?
+                {
+                    (order, market) = (first, client.market_of_own(owner, first).await?);
+                }
                 let market = market.with_context(|| show::not_open(order))?;
                 Action::Reduce { order, market, lots: lots_in(Some(market))? }
             }

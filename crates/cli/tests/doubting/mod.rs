@@ -95,6 +95,22 @@ fn no_replacement_is_signed_without_the_terms_of_an_order_that_is_still_on_its_w
 }
 
 #[test]
+fn a_retrys_id_reduces_and_cancels_the_first_try() {
+    let api = Api::start();
+    let bid = order("buy", "1", "50000", json!({ "client_id": "a" }));
+    let first = api.act(1, bid.clone())["id"].take();
+    let retry = api.act(1, bid)["duplicate"]["id"].take();
+    assert_ne!(retry, first);
+    let retry = retry.as_str().unwrap();
+    for (command, status) in
+        [(format!("reduce {retry} 0.5"), "reduced"), (format!("cancel {retry}"), "cancelled")]
+    {
+        let said = as_bob(&api, &command);
+        assert_eq!(json!([said["status"], said["order"]]), json!([status, first]));
+    }
+}
+
+#[test]
 fn a_client_id_reduces_and_cancels_the_order_that_has_it() {
     let api = Api::start();
     let bid = |name| order("buy", "1", "50000", json!({ "client_id": name }));

@@ -55,6 +55,21 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
     assert!(matches!(too_new.await, Err(Error::Invalid(SubmitError::NotUpgraded))));
     plain.await.unwrap();
 
+    // A retry's id takes back the first try: any client's if it has arrived, and else its sender's.
+    for (name, arrives) in [(1, true), (2, false)] {
+        let named = Options { client_id: Some(name.into()), ..Options::default() };
+        let first = own.act(&maker, place.clone(), named).await.unwrap().id;
+        let admit_by = (!arrives).then_some(first.admit_by + 200_000);
+        let sent = own.send(&maker, vec![(place.clone(), Options { admit_by, ..named })]).await;
+        let sent = sent.unwrap().remove(0).unwrap();
+        let retry = sent.id;
+        if arrives {
+            assert_eq!(sent.answer().await.unwrap().id, first);
+        }
+        (if arrives { &other } else { &own }).cancel(&maker, retry).await.unwrap();
+        assert_eq!(own.open_order(first).await.unwrap(), None, "arrives: {arrives}");
+    }
+
     upgrade_btc(&rig);
     assert!(!quotes_and_cancels(&other).await, "its broker is of the format before");
     // An old broker offers no new locks. So this goes through one of the group's own members only if

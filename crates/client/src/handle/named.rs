@@ -3,7 +3,8 @@
 use super::{Client, Error};
 use crate::{Answer, Effect, Options, SubmitError, Trader};
 use harbourline_types::{
-    Action, ClientId, Fate, GroupId, Lots, MarketId, NamedOrder, Reason, Record,
+    Action, ActionId, ClientId, Fate, GroupId, Lots, MarketId, NamedOrder, Query, Reading, Reason,
+    Record, Which,
 };
 use tokio::task::JoinSet;
 
@@ -44,7 +45,8 @@ impl Client {
         self.act(trader, Action::ReduceNamed { order, lots }, Options::default()).await
     }
 
-    /// An id that this client has signed under a client id may be a retry's, so a miss goes on by that.
+    /// The order's id may be a retry's. A group names the first try of one that it has had. It knows
+    /// nothing of any other, so if this client has signed that, a miss goes on by its client id.
     pub(super) async fn take_back(
         &self,
         trader: &Trader,
@@ -54,7 +56,7 @@ impl Client {
         let Some(id) = action.taken_back() else {
             return self.take_back_named(trader, action, options).await;
         };
-        let result = self.act_in_time(trader, action.clone(), options).await;
+        let result = self.take_back_by_id(trader, action.clone(), options).await;
         if action.is_bar() || !has_missed(&result) {
             return result;
         }
@@ -66,8 +68,88 @@ impl Client {
             },
             None => Action::CancelNamed { order: order.into() },
         };
-        let second = self.take_back_in(trader, named, Options::in_group(id.group)).await;
+        let second = match self.take_back_in(trader, named, Options::in_group(id.group)).await {
+            Err(Error::Invalid(SubmitError::NotUpgraded)) => {
+                let found = Box::pin(self.take_back_by_look_up(trader, &action, id, order));
+                return found.await?.map_or(result, Ok);
+            }
+            second => second,
+        };
         if has_missed(&second) { result } else { second }
+    }
+
+    async fn take_back_by_id(
+        &self,
+        trader: &Trader,
+        action: Action,
+        options: Options,
+    ) -> Result<Answer, Error> {
+        match self.act_in_time(trader, action.clone(), options).await {
+            Err(Error::RanAs { first, .. }) => {
+                let options = Options { client_id: None, first_tried: None, ..options };
+                self.act_in_time(trader, action.taking_back(first), options).await
+            }
+            result => result,
+        }
+    }
+
+    /// A group of format 6 takes nothing back by a client id. So this goes by the ids of the tries before
+    /// `retry` that have no outcome, and then of the open order. `None` if none of them is open.
+    async fn take_back_by_look_up(
+        &self,
+        trader: &Trader,
+        action: &Action,
+        retry: ActionId,
+        named: NamedOrder,
+    ) -> Result<Option<Answer>, Error> {
+        let take_back = async |id| {
+            let result =
+                self.take_back_by_id(trader, action.taking_back(id), Options::default()).await;
+            if has_missed(&result) { Ok(None) } else { result.map(Some) }
+        };
+        let own = trader.clone();
+        let earlier = self.call(move |hub| {
+            let mut tries = hub.tries.under(&own, retry.group, named.client_id);
+            tries.retain(|id| {
+                *id != retry && id.admit_by <= retry.admit_by && hub.tries.named(*id) == Some(named)
+            });
+            tries
+        });
+        for id in earlier.await? {
+            if let found @ Some(_) = take_back(id).await? {
+                return Ok(found);
+            }
+        }
+        let which = Which::Named { signer: trader.signer, client_id: named.client_id.into() };
+        let query = Query::Orders { owner: trader.account(), which };
+        let Reading::Orders(held) = self.reading_as(trader).read(retry.group, query).await?.value
+        else {
+            return Err(Error::Nonsense);
+        };
+        let first = held.iter().map(|detail| &detail.open).find(|open| {
+            open.id.admit_by <= retry.admit_by
+                && (named.market, named.price) == (Some(open.limit.market), Some(open.limit.price))
+        });
+        let Some(first) = first else { return Ok(None) };
+        take_back(first.id).await
+    }
+
+    /// The order that ran in the place of `id`, if that was a retry under its client id (O9).
+    pub async fn first_try_of(
+        &self,
+        trader: &Trader,
+        id: ActionId,
+    ) -> Result<Option<ActionId>, Error> {
+        // It is in no market, so it changes nothing.
+        let question = Action::Reduce { order: id, market: MarketId::LAST, lots: Lots::MAX - 1 };
+        match self.act_in_time(trader, question, Options::default()).await {
+            Err(Error::RanAs { first, .. }) => Ok(Some(first)),
+            Ok(_)
+            | Err(Error::Refused {
+                reason: Reason::NothingToReplace | Reason::WrongMarket, ..
+            }) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// With no group in `options`, it goes to both of its market's, and the first to find the order answers.

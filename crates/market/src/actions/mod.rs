@@ -7,12 +7,14 @@
 mod horizon;
 mod lapsed;
 pub mod names;
+mod retries;
 mod rows;
 mod tries;
 
 use crate::actions::horizon::Horizon;
 use crate::actions::lapsed::Lapsed;
 use crate::actions::names::Names;
+use crate::actions::retries::Retries;
 use crate::actions::tries::Tries;
 use crate::book::offer::Offer;
 use crate::checkpoint::{Section, buckets, read_bucket};
@@ -58,6 +60,7 @@ pub struct Actions {
     pub names: Names,
     pub tries: Tries,
     pub lapsed: Lapsed,
+    pub retries: Retries,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -181,6 +184,7 @@ impl Actions {
         let horizon = self.remembers_from(cx);
         self.tries.forget(cx);
         self.lapsed.0.forget_before(cx.citations.covers_before());
+        self.retries.forget((cx.now, horizon), cx.room.order_answers);
         self.prompt.forget_before(horizon);
         self.late.forget_before(horizon);
         self.barred.forget_before(cx.now);
@@ -194,7 +198,8 @@ impl Actions {
             .chain(buckets(Section::Late, self.late.freeze()))
             .chain(buckets(Section::Barred, self.barred.freeze()))
             .chain(buckets(Section::Lapsed, self.lapsed.0.freeze()))
-            .chain(buckets(Section::Tries, self.tries.0.freeze()));
+            .chain(buckets(Section::Tries, self.tries.0.freeze()))
+            .chain(buckets(Section::Retries, self.retries.0.freeze()));
         (SavedActions(self.under_way.sorted(), self.horizon.clone()), tables)
     }
 
@@ -205,6 +210,7 @@ impl Actions {
             Section::Late(at) => read_bucket(bytes, at, &mut self.late),
             Section::Barred(at) => read_bucket(bytes, at, &mut self.barred),
             Section::Tries(at) => read_bucket(bytes, at, &mut self.tries.0),
+            Section::Retries(at) => read_bucket(bytes, at, &mut self.retries.0),
             Section::Lapsed(at) => read_bucket(bytes, at, &mut self.lapsed.0),
             _ => self.names.load(section, bytes),
         }

@@ -99,6 +99,9 @@ impl Exchange {
         if !request.extras.is_empty() {
             self.post_owed_bond(party, out)?;
         }
+        if self.refer_to_first_try(party, action, out) {
+            return Ok(());
+        }
         let serial = signing.serial;
         match action {
             Action::Place(order) => {

@@ -133,8 +133,33 @@ impl Exchange {
             self.refuse(party, Reason::RetryTooOld, out);
             return false;
         }
+        if same && asked.is_order() {
+            self.actions.retries.note((&id).into(), (&first).into(), owner);
+        }
         self.answer_duplicate(Duplicate { id, owner, first, same, fate, first_action }, out);
         false
+    }
+
+    /// If `action` takes back a retry, answers it with the action to
+    /// sign instead, and says so. An answer may tell only of the order that was signed for.
+    pub(super) fn refer_to_first_try(
+        &mut self,
+        party: Party,
+        action: &Action,
+        out: &mut Output,
+    ) -> bool {
+        let (Party { order: id, owner }, group) = (party, self.cx.group);
+        let retry = action.taken_back().filter(|it| it.group == group && !action.is_bar());
+        let first = retry.and_then(|it| self.actions.retries.first_try_of((&it).into(), &owner));
+        let Some(first) = first.map(|it| it.id(group)) else {
+            return false;
+        };
+        // It changes nothing, so it must not show the order to a key that may only cancel (O7).
+        let (fate, first_action) = (Fate::Forgotten, Some(action.taking_back(first)));
+        let duplicate = Duplicate { id, owner, first, same: false, fate, first_action };
+        self.actions.names.open.remove(&(&id).into());
+        self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
+        true
     }
 
     fn answer_duplicate(&mut self, duplicate: Duplicate, out: &mut Output) {

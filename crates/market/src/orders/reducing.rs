@@ -137,9 +137,10 @@ impl Exchange {
         };
         if !self.trading.early.of((id.into(), *owner)).is_empty() && !may_be_placed() {
             for (party, it) in self.take_early(order) {
+                let reduction = Action::Reduce { order: *id, market: it.market, lots: it.lots };
                 if it.has_cancelled {
                     self.nothing_to_cancel(party, id, out);
-                } else {
+                } else if !self.refer_to_first_try(party, &reduction, out) {
                     self.refuse_alone(party, Reason::NothingToReplace, out);
                 }
             }

@@ -397,6 +397,37 @@ fn an_id_from_the_last_minute_of_format_2_holds_for_the_term_of_the_action_that_
 }
 
 #[test]
+fn taking_back_a_retry_leads_to_the_first_try_and_shows_nothing_of_it() {
+    let mut s = Script::new(2, 2);
+    let order = Action::Place(Order::new(sell(9, 10), Gtc));
+    let first = named(&mut s, 0, "a", &order);
+    let retry = new_try(&mut s, order);
+    let cancel = Action::Cancel { order: retry.id_at(0) };
+    let reduction = Action::Reduce { order: retry.id_at(0), market: MarketId(0), lots: 1 };
+    let instead = |s: &mut Script, id| duplicate(s, id).and_then(|it| it.instead().cloned());
+
+    let overtaking = s.act(0, BASE, reduction.clone());
+    s.run_for(100);
+    s.submit(0, &retry);
+    assert_eq!(instead(&mut s, overtaking), Some(reduction.taking_back(first)));
+    wait(&mut s, 3_600_000);
+    while s.read(BASE, Query::Fate(retry.id_at(0))) != Reading::Fate(Fate::Forgotten) {
+        s.run_for(1_000);
+    }
+    for action in [&cancel, &reduction] {
+        let [own, strangers] = [0, 1].map(|trader| named(&mut s, trader, "b", action));
+        assert_eq!(instead(&mut s, own), Some(action.taking_back(first)));
+        assert_eq!(duplicate(&mut s, own).map(|it| it.fate), Some(Fate::Forgotten));
+        assert_eq!(instead(&mut s, strangers), None);
+    }
+    let end = named(&mut s, 0, "b", &cancel.taking_back(first));
+    let late = s.act(0, BASE, cancel);
+    assert_eq!(instead(&mut s, late), Some(Action::Cancel { order: first }));
+    s.finish();
+    assert_eq!(s.closed(first), Some((CloseCause::Cancel(end), 0, 10)));
+}
+
+#[test]
 fn an_edit_that_keeps_its_size_is_no_repeat_of_one_that_gave_a_size() {
     for (first_keeps, second_keeps) in [(false, true), (true, true), (false, false)] {
         let mut s = Script::new(2, 2);
@@ -444,6 +475,21 @@ fn known_issue_a_crowded_group_soon_forgets_a_retrys_answer() {
     assert!(is_answered(Room::STANDARD));
     let crowded = Room { order_answers: 2, ..Room::STANDARD };
     assert!(is_answered(crowded), "a retry after three minutes gets no answer");
+}
+
+#[test]
+#[should_panic(expected = "the first try stays open")]
+fn known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived() {
+    let is_followed = |arrives: bool| {
+        let mut s = Script::new(2, 1);
+        named(&mut s, 0, "a", &quote(9));
+        let retry = new_try(&mut s, quote(9));
+        arrives.then(|| outcome_of(&mut s, &retry));
+        let cancel = s.cancel(0, retry.id_at(0));
+        duplicate(&mut s, cancel).is_some()
+    };
+    assert!(is_followed(true));
+    assert!(is_followed(false), "the first try stays open");
 }
 
 #[test]

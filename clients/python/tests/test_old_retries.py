@@ -1,0 +1,37 @@
+"""A group of format 6 answers a cancel or reduction of a retry with the id of its first try."""
+
+from conftest import NewTrader
+from test_founded import MARKET
+from test_upgrade import dev
+
+import harbourline as hl
+from harbourline import wire
+from harbourline.answers import action_ids
+
+__all__ = ["dev"]
+
+
+async def answered_retry(client: hl.Client) -> str:
+    order = hl.OrderRequest(MARKET, "sell", 1, 5000, client_id="ask")
+    await client.create_orders([order])
+    place = client._place(order)
+    signed = await client.sign(client._payer(place.limit), [place], {0: [wire.ClientId("ask")]})
+    await client.submit(signed)
+    return str(action_ids(signed.request)[0])
+
+
+def restarted(client: hl.Client) -> hl.Client:
+    return hl.Client(client.network, client._brokers.urls, client._sender._key)
+
+
+async def test_any_client_cancels_the_first_try_by_its_retrys_id(trader: NewTrader) -> None:
+    client = await trader()
+    async with restarted(client) as other:
+        await other.cancel_order(await answered_retry(client))
+    assert not await client.fetch_open_orders()
+
+
+async def test_its_sender_reduces_it(trader: NewTrader) -> None:
+    client = await trader()
+    await client.reduce_order(await answered_retry(client), MARKET, "0.5")
+    assert [float(it.amount) for it in await client.fetch_open_orders()] == [0.5]
