@@ -58,3 +58,16 @@ async def test_a_timeout_names_the_client_id_by_which_another_program_takes_the_
         for name in ("b", "unused"):
             with pytest.raises(hl.OrderNotFound):
                 await other.cancel_order_by_client_id(name, MARKET)
+
+
+async def test_the_id_of_an_order_that_was_turned_down_leads_to_no_other(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
+    place = partial(client.create_order, MARKET, "limit", "buy", price=1000, client_id="b")
+    with pytest.raises(hl.InsufficientFunds) as refusal:
+        await place(10**9)
+    live = await place(1)
+    with pytest.raises(hl.OrderNotFound):
+        await client.cancel_order(refusal.value.id)
+    assert [it.id for it in await client.fetch_open_orders()] == [live.id]

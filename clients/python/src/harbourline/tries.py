@@ -177,8 +177,8 @@ class Tries:
             if it.is_unknown:
                 it.outcome = outcomes[it.position]
             line = self._unknown.get(it.name, [])
-            if isinstance(it.outcome, Answer) and it.outcome.id == ids[it.position]:
-                self._unplaced.pop(it.outcome.id, None)
+            if _is_no_retry(ids[it.position], it.outcome):
+                self._unplaced.pop(ids[it.position], None)
             # The ledger stops every other try once one has run. A plain `DuplicateId` settles none:
             # the id's holder may be one of them, or may yet be refused and let them run.
             has_run = isinstance(it.outcome, Answer | AlreadyRan)
@@ -187,7 +187,7 @@ class Tries:
                 self._unknown.pop(it.name, None)
 
     def _keep_unplaced(self, tries: Sequence[_Try]) -> None:
-        """Until an order is known to have run itself, its id may be a retry's."""
+        """Until an order has an answer of its own, its id may be a retry's."""
         ids = action_ids(tries[0].signed.request) if tries else []
         for it in tries:
             if isinstance(action := it.asked[0], wire.Place) and is_order(action):
@@ -205,6 +205,11 @@ class Tries:
             self._note(shared, await self._send(shared[0].signed))
 
         await asyncio.gather(*map(settle, by_request.values()))
+
+
+def _is_no_retry(id: wire.Id, outcome: Outcome | None) -> bool:
+    """Whether `id` ran or was refused itself, so that no other order stands for it."""
+    return isinstance(outcome, Refused) or (isinstance(outcome, Answer) and outcome.id == id)
 
 
 def is_order(action: wire.Action) -> bool:
