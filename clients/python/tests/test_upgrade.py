@@ -40,6 +40,7 @@ async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader:
     maker, taker = await trader(), await trader()
     # Format 6 knows neither a quote's mark nor that of a switch for all assets.
     await maker.cancel_all_orders_after(600_000)
+    await (await trader(seal=True)).cancel_all_orders_after(600_000)
     maker.quotes = True
     await maker.create_order(MARKET, "limit", "sell", 2, 500)
     before = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")

@@ -4,20 +4,22 @@ import asyncio
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from test_founded import Founded
 from test_listings import add_tin, decide
 
 import harbourline as hl
 
 
+@pytest.mark.parametrize("seal", [False, True])
 async def test_a_dead_watchdogs_switch_ends_an_offer_of_an_asset_that_joined_since(
-    tmp_path: Path, stack: ExitStack
+    tmp_path: Path, stack: ExitStack, seal: bool
 ) -> None:
     dev = Founded(tmp_path)
     stack.callback(dev.stop, dev.members)
     dev.start(dev.members)
     key = hl.Key.load(dev.key("carol"))
-    async with hl.Client(dev.network, dev.urls, key) as watchdog:
+    async with hl.Client(dev.network, dev.urls, key, seal=seal) as watchdog:
         await watchdog.cancel_all_orders_after(20_000)
 
     founders = [it / "node.toml" for it in dev.members if not it.name.endswith("3")]

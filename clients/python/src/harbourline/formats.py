@@ -1,22 +1,27 @@
-"""Finds out whether a group can take an order back by its client id, as format 6 cannot (V7)."""
+"""Finds out whether a group is still of format 6, which lacks some actions and extras (V7)."""
 
 import base64
 import secrets
 import time
+from collections.abc import Awaitable, Callable
 
 from . import wire
+from .brokers import Brokers
+from .keys import Key
+from .network import Domain
 from .postcard import encode
-from .sending import Sender
 from .transport import BROKER_FAULTS, BrokerError
 
 # Seconds for which the brokers' word of an old format is gone by.
 _BEHIND_FOR = 10.0
+_ADMIT_WITHIN_MS = 2_000
 _TOO_NEW = "malformed", "not_upgraded"
 
 
 class Formats:
-    def __init__(self, sender: Sender) -> None:
-        self._sender, self._upgraded, self._behind_at = sender, set[int](), dict[int, float]()
+    def __init__(self, brokers: Brokers, group_time: Callable[[int], Awaitable[int]]) -> None:
+        self._brokers, self._group_time = brokers, group_time
+        self._upgraded, self._behind_at = set[int](), dict[int, float]()
 
     def was_behind(self, group: int) -> bool:
         return group in self._behind_at and time.monotonic() < self._behind_at[group] + _BEHIND_FOR
@@ -25,8 +30,7 @@ class Formats:
         """Whether brokers say that they cannot pass on a cancel by client id, and none takes it."""
         if group in self._upgraded or self.was_behind(group):
             return group not in self._upgraded
-        nothing = wire.CancelNamed(wire.NamedOrder(secrets.token_hex(16)))
-        signed, brokers = await self._sender.sign([(group, nothing)]), self._sender._brokers
+        signed, brokers = await self._question(group), self._brokers
         request = base64.b64encode(encode(signed.request)).decode()
         body, is_refused = {"request": request, "signature": signed.signature.hex()}, False
         for url in [*brokers.urls]:
@@ -40,3 +44,14 @@ class Formats:
         if is_refused:
             self._behind_at[group] = time.monotonic()
         return is_refused
+
+    async def _question(self, group: int) -> wire.SignedRequest:
+        """It goes plain, so a key of its own signs it, and none that is hidden shows."""
+        key, now = Key.generate(), await self._group_time(group)
+        nothing = wire.CancelNamed(wire.NamedOrder(secrets.token_hex(16)))
+        owner, stamp = bytes.fromhex(key.public), wire.Stamp(now, 0, 0)
+        request = wire.Request(
+            owner, None, group, now + _ADMIT_WITHIN_MS, ((0, nothing),), stamp, (), ((group, 0),)
+        )
+        message = self._brokers.network.message(Domain.REQUEST, request)
+        return wire.SignedRequest(request, key.sign(message))

@@ -26,6 +26,7 @@ from .errors import (
     Refused,
     Unavailable,
 )
+from .formats import Formats
 from .keys import Key
 from .loose_ends import LooseEnds, narrow
 from .merging import MOST_MERGED, Call, Merged, Merger, lane_of
@@ -78,6 +79,7 @@ class Sender:
 
     def __init__(self, brokers: Brokers, key: Key, owner: bytes, seals: bool) -> None:
         self.sealers = Sealers(brokers, hides=seals)
+        self.formats = Formats(brokers, self.group_time)
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._places = brokers.places
@@ -206,7 +208,7 @@ class Sender:
         return Name(self._owner, self.signer, group, client_id) in self._tries
 
     def named_order(self, id: wire.Id) -> wire.NamedOrder | None:
-        """The client id and terms of an order that this key has sent, unless it has run itself."""
+        """The client id and terms of an order that this key has sent, if it may be a retry."""
         return self._tries.named_order(id, (self._owner, self.signer))
 
     def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
@@ -371,6 +373,7 @@ class Sender:
         clocks, others = self._brokers.clocks, self._other_payers(group, actions[0])
         if any(map(_reverses, actions)):
             clocks.forget(group)
+        keeps_marks = await self._keeps_marks(items)
         await self._prepare(items)
         now = await self._time_for(group, actions)
         stops = any(isinstance(action, wire.CancelAll) for action in actions)
@@ -389,10 +392,17 @@ class Sender:
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
             network.citing(cited),
         )
-        if self.sealers.want(actions):
-            # No broker can tell that a seal holds more than its group can decode.
+        if self.sealers.want(actions) and not keeps_marks:
             request = _for_previous_format(request)
         return self.sealers.cover(request, self._key) or self._signed(request)
+
+    async def _keeps_marks(self, items: Sequence[Item]) -> bool:
+        """No broker can tell that a seal holds more than its group can decode, so this asks first.
+        Only a switch for all assets is worth that."""
+        if not any(wire.AllAssets() in item[2:] for item in items):
+            return False
+        is_sealed = self.sealers.want(item[1] for item in items)
+        return is_sealed and not await self.formats.is_behind(items[0][0])
 
     def _dated(self, item: Item) -> Item:
         """So whoever holds back an arming does not put off the switch (O8)."""
