@@ -217,6 +217,9 @@ impl Exchange {
 
     /// Leaves the ledger as it is between two commits, with each best price still to be told.
     fn finish_import(&mut self) {
+        self.actions.names.finish_import(self.cx.group, |id| {
+            self.offers.slot_of(id).is_some() || self.takers.get(id).is_some()
+        });
         self.cx.engine.begin_crossing();
         self.takers.take_escrow_change();
         self.purges.count_all_takers(&self.takers);

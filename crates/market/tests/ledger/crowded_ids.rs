@@ -188,3 +188,25 @@ fn ids_hold_across_an_upgrade_from_when_all_actions_shared_them() {
         assert!(duplicate(&mut s, retry).is_some_and(|it| it.same && it.first == first), "{id}");
     }
 }
+
+#[test]
+fn an_open_order_to_which_format_4_gave_the_short_term_keeps_its_id() {
+    use harbourline_market::rows::{IdTerm, Row};
+    let mut s = crowded_group();
+    let quote = Action::Place(Order::new(sell(99, 1), Gtc));
+    let first = named(&mut s, 0, "quote", &quote);
+    s.groups[BASE.index()].import(|row| match row {
+        Row::OrdersApart => Row::IdLimits { known_from: None, cut_short_at: None },
+        Row::OpenId(mut open) => {
+            let plain = Digest::of(&[&account(0).0, &b"quote"[..]].concat());
+            (open.name, open.term) = (*plain.0.first_chunk().unwrap(), IdTerm::Minute);
+            Row::OpenId(open)
+        }
+        other => other,
+    });
+    for _ in ["from format 4", "from this format"] {
+        let retry = named(&mut s, 0, "quote", &quote);
+        assert!(duplicate(&mut s, retry).is_some_and(|it| it.same && it.first == first));
+        s.groups[BASE.index()].import(|row| row);
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names, Term};
 use crate::rows::{IdTerm, OpenIdRow, Row};
-use harbourline_types::GroupId;
+use harbourline_types::{ActionId, GroupId};
 
 impl Names {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
@@ -41,6 +41,17 @@ impl Names {
             .chain([Row::IdLimits { known_from: self.known_from, cut_short_at: self.cut_short_at }])
             .chain(self.traces.rows())
             .chain(self.ranges.rows())
+    }
+
+    /// Format 4 gave some orders the short term, so an older row does not show that it is an order's.
+    pub fn finish_import(&mut self, group: GroupId, is_order: impl Fn(&ActionId) -> bool) {
+        let is_misfiled = |named: &Named| {
+            !self.are_rows_apart && named.term == Term::Minute && is_order(&named.key.id(group))
+        };
+        for named in Vec::from_iter(self.open.frozen().filter(is_misfiled)) {
+            self.open.remove(&named.key);
+            self.open.insert(Named { name: named.name.of_order(), ..named });
+        }
     }
 
     /// Gives the row back unless it is one of those that [`Names::rows`] gives.
