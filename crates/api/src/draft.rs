@@ -333,6 +333,10 @@ impl Draft {
         })
     }
 
+    pub fn arms_switch(&self) -> bool {
+        self.actions.iter().any(|entry| matches!(entry.action, DraftAction::CancelAllAfter { .. }))
+    }
+
     /// The request as made at the group's `time`, which may be as late as `at_most`. It has yet to cite
     /// any height.
     pub fn build(&self, genesis: &Genesis, (time, at_most): (Millis, Millis)) -> Result<Request> {

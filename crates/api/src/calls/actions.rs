@@ -110,9 +110,12 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     join_all(confirmations).await;
     let group = draft.group(&app.genesis)?;
     let time = app.gateway.time(group).await?;
-    let at_most = app.gateway.client().await?.time_at_most(group).await?;
-    let times = (time.unwrap_or_else(crate::app::wall_clock), at_most);
-    let mut request = draft.build(&app.genesis, times)?;
+    let now = time.unwrap_or_else(crate::app::wall_clock);
+    let at_most = match draft.arms_switch() {
+        true => app.gateway.client().await?.time_at_most(group).await?,
+        false => now,
+    };
+    let mut request = draft.build(&app.genesis, (now, at_most))?;
     // A cancel goes by this machine's clock, though no answer to it can be believed (T3).
     if time.is_none() && !request.actions.iter().all(|(_, action)| action.is_protective()) {
         return Err(harbourline_client::Error::Unconfirmed.into());

@@ -20,8 +20,9 @@ impl Client {
     }
 
     /// A time that `group` has yet to pass. A renewal of the switch that is signed elsewhere must have it
-    /// as its `FirstTried`.
+    /// as its `FirstTried`. The group is read first, since its time may be running at double speed (G5).
     pub async fn time_at_most(&self, group: GroupId) -> Result<Millis, Error> {
+        self.try_to_read([group].into()).await;
         self.call(move |hub| {
             let now = hub.driver.now();
             hub.driver.core().time_at_most(now, group)
