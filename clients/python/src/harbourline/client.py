@@ -32,7 +32,6 @@ from .errors import (
     RetryTooOld,
     Unavailable,
 )
-from .formats import Formats
 from .grants import granting
 from .keys import Key, parse_key
 from .lapsed_ids import old_order
@@ -120,7 +119,7 @@ class Client(Reader):
         self._resting: OrderedDict[str, Order] = OrderedDict()
         self._edited = OrderedDict[str, OrderChanges]()
         self._switch: Switch | None = None
-        self._formats = Formats(self._sender)
+        self._formats = self._sender.formats
 
     @property
     def seal(self) -> bool:
@@ -563,18 +562,20 @@ class Client(Reader):
     ) -> Cancellation:
         """Closes the order that has this key's `client_id`, whichever try placed it.
 
-        After `OrderNotFound`, no order that is on its way under that id can run.
+        After `OrderNotFound`, no order that is on its way under that id can run. If orders in two
+        assets have it, this raises `BadRequest`, and both stay.
         """
         market = None if symbol is None else self.network.market(symbol).number
         action = wire.CancelNamed(wire.NamedOrder(_named(client_id).text, market))
         return _cancellation(await self._take_back_named(action, symbol))
 
     async def _take_back_named(self, action: wire.CancelNamed, symbol: str | None) -> Answer:
-        """Asks each group that may hold the order. Only all of them can say that none does."""
+        """Asks the group that holds the order, or else each that may."""
         name = action.order.client_id
 
         async def found_in(asset: Asset) -> list[Answer]:
-            self._sender.withdrawals.add(asset.group, name)
+            if asset not in known:
+                self._sender.withdrawals.add(asset.group, name)
             said = await self._in_group(asset, action)
             is_absent = _is_refused(said, wire.Reason.NOTHING_TO_REPLACE)
             return [] if is_absent or isinstance(said, OrderNotFound) else [_raising(said)]
@@ -583,14 +584,28 @@ class Client(Reader):
             return await _any_found([*map(found_in, assets)], HarbourlineError)
 
         known = self._assets_of(symbol) or [*filter(self._actions.expects, self.network.assets)]
-        found = await found_among(known)
-        if not found and symbol is None:
+        for asset in known:
+            self._sender.withdrawals.add(asset.group, name)
+        holder = await self._asset_of_named(name, symbol)
+        found = await found_among([holder] if holder else known)
+        if not (found or holder) and symbol is None:
             found = await self._actions.run(
                 None, lambda all: found_among(it for it in all if it not in known)
             )
         if not found:
             raise OrderNotFound(f"no open order has the client id {name!r}")
+        if len(found) > 1:
+            both = " and ".join(_taken_back(it) for it in found)
+            raise HarbourlineError(f"{both} had the client id {name!r}, and each was taken back")
         return found[0]
+
+    async def _asset_of_named(self, client_id: str, symbol: str | None) -> Asset | None:
+        """Raises if two assets' orders have the id. No failed read stops a cancel."""
+        with suppress(OrderNotFound, Unavailable, TimeoutError):
+            async with asyncio.timeout(_NAMESAKES_WITHIN + 1):
+                order = await self.fetch_open_order(client_id, symbol)
+            return self.network.assets[self._action_id(order.id).group]
+        return None
 
     async def _in_group(self, asset: Asset, action: wire.CancelNamed) -> Outcome:
         if not self._formats.was_behind(asset.group):
@@ -1041,6 +1056,10 @@ def _order_extras(order: OrderRequest) -> list[Extra]:
             raise BadRequest("only a replacement inherits a client id")
         extras.append(wire.Inherits(_named(order.inherits).text))
     return extras
+
+
+def _taken_back(answer: Answer) -> str:
+    return str(it.order) if isinstance(it := answer.record, r.Reduced) else _cancellation(answer).id
 
 
 def _reduction(answer: Answer, market: Market) -> Reduction | Cancellation:

@@ -91,3 +91,23 @@ fn another_program_takes_back_by_client_id_what_a_lost_retry_was_for() {
         ));
     });
 }
+
+#[test]
+fn a_client_id_that_two_orders_have_takes_back_neither() {
+    with_client(async |client| {
+        let trader = Trader::new(trader_key(1));
+        let named = Options { client_id: Some(7.into()), ..Options::default() };
+        let limits = [limit(&client, Side::Buy, "100"), limit(&client, Side::Sell, "90000")];
+        let mut ids = Vec::new();
+        for limit in limits {
+            let order = Action::Place(Order::new(limit, TimeInForce::Gtc));
+            ids.push(client.act(&trader, order, named).await.unwrap().id);
+        }
+        for left in [2, 1] {
+            let said = client.cancel_by_client_id(&trader, 7.into(), limits[0].market).await;
+            assert_eq!(said.is_ok(), left == 1, "{said:?}");
+            assert_eq!(client.open_order(ids[0]).await.unwrap().is_some(), left == 2);
+            client.cancel(&trader, ids[1]).await.unwrap();
+        }
+    });
+}

@@ -3,10 +3,14 @@
 use super::{Client, Error};
 use crate::{Answer, Effect, Options, SubmitError, Trader};
 use harbourline_types::{
-    Action, ActionId, ClientId, Fate, GroupId, Lots, MarketId, NamedOrder, Query, Reading, Reason,
-    Record, Which,
+    Action, ActionId, ClientId, Fate, GroupId, Limit, Lots, MarketId, NamedOrder, Query, Reading,
+    Reason, Record, Which,
 };
-use tokio::task::JoinSet;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How long a cancel waits to learn which group holds its order.
+const LOOK_WITHIN: Duration = Duration::from_secs(1);
 
 /// Whether a cancel or a reduction has found no open order.
 fn has_missed(result: &Result<Answer, Error>) -> bool {
@@ -152,29 +156,23 @@ impl Client {
         }
     }
 
-    /// With no group in `options`, it goes to both of its market's, and the first to find the order answers.
+    /// With no group in `options`, it goes to its market's in turn, until one finds the order.
     async fn take_back_named(
         &self,
         trader: &Trader,
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let market = action.named_order().and_then(|order| self.genesis.market(order.market?));
-        let groups = match (options.group, market) {
+        let groups = match (options.group, action.named_order()) {
             (Some(group), _) => vec![group],
-            (None, Some(market)) => vec![market.base, market.quote],
+            (None, Some(named)) => self.possible_holders(trader, named).await?,
             (None, None) => return Err(SubmitError::UnknownGroup.into()),
         };
-        let mut calls = JoinSet::new();
-        for group in groups {
-            let (client, trader, action) = (self.clone(), trader.clone(), action.clone());
-            let options = Options { group: Some(group), ..options };
-            calls.spawn(async move { client.take_back_in(&trader, action, options).await });
-        }
         let mut others = Vec::new();
-        while let Some(Ok(result)) = calls.join_next().await {
+        for group in groups {
+            let options = Options { group: Some(group), ..options };
+            let result = self.take_back_in(trader, action.clone(), options).await;
             if result.is_ok() && !has_missed(&result) {
-                calls.detach_all();
                 return result;
             }
             others.push(result);
@@ -187,6 +185,37 @@ impl Client {
             _ => 3,
         };
         others.into_iter().max_by_key(telling).unwrap_or(Err(Error::Closed))
+    }
+
+    /// Each asset has its own client ids, so both of a market's groups may have an order under one.
+    /// A group that does not say comes last, so that it holds up no cancel in the other.
+    async fn possible_holders(
+        &self,
+        trader: &Trader,
+        named: &NamedOrder,
+    ) -> Result<Vec<GroupId>, Error> {
+        let assets = |market| self.genesis.market(market).map(|pair| (pair.base, pair.quote));
+        let (base, quote) = named.market.and_then(assets).ok_or(SubmitError::UnknownGroup)?;
+        let own = &self.reading_as(trader);
+        let held_in = |group: GroupId| async move {
+            let which = Which::Named { signer: trader.signer, client_id: named.client_id.into() };
+            let query = Query::Orders { owner: trader.owner, which };
+            let is_meant = |limit: Limit| {
+                assets(limit.market) == Some((base, quote))
+                    && named.price.is_none_or(|price| price == limit.price)
+            };
+            let read = own.read_as((group, query), |reading| match reading {
+                Reading::Orders(orders) => Some(orders.into_iter().map(|order| order.open)),
+                _ => None,
+            });
+            let mut orders = timeout(LOOK_WITHIN, read).await.ok()?.ok()?.value;
+            Some(orders.find(|order| is_meant(order.limit)).map(|order| order.id))
+        };
+        match tokio::join!(held_in(base), held_in(quote)) {
+            (Some(Some(ask)), Some(Some(bid))) => Err(Error::TwoOrders { ask, bid }),
+            (_, Some(Some(_))) | (None, Some(None)) => Ok(vec![quote, base]),
+            _ => Ok(vec![base, quote]),
+        }
     }
 
     /// A try that this client has yet to sign would cite the refusal, so each is taken back by its id.
