@@ -190,11 +190,30 @@ fn requests(genesis: &Genesis) -> Value {
     ];
     let edit = (0, batch[..1].to_vec(), stamp, vec![(0, Extra::KeptSize)], citing(&[(1, 300)]));
     let quote = (0, batch[..1].to_vec(), stamp, vec![(0, Extra::Quote)], citing(&[(1, 300)]));
+    let mark = HeaderMark::from(Digest::of(b"a header"));
+    let marked = Seen::from_iter([(GroupId(1), Citation { height: 300, mark })]);
+    let by_name = |price| {
+        let order = NamedOrder::new("quote-17".parse().unwrap(), Some(MarketId(0)));
+        NamedOrder { price, ..order }.into()
+    };
+    let newest = [
+        (Action::CancelNamed { order: by_name(None) }, vec![]),
+        (Action::ReduceNamed { order: by_name(Some(LIMIT.price)), lots: 2 }, vec![]),
+        (batch[0].clone(), vec![(0, Extra::Inherits("quote-17".parse().unwrap()))]),
+        (batch[5].clone(), vec![(0, Extra::FirstTried(TIME - 15_000)), (0, Extra::AllAssets)]),
+    ]
+    .map(|(action, extras)| (0, vec![action], stamp, extras, marked.clone()));
     let plain = [(0, place.clone()), (2, place), (0, batch), (0, sweep)]
         .map(|(trader, actions)| (trader, actions, None, Vec::new(), Seen::default()));
     let older = plain.into_iter().chain(stamped.clone()).map(|it| vector(Form::Older, it));
     older
-        .chain(stamped.into_iter().chain([edit, quote]).map(|it| vector(Form::Fifth, it)))
+        .chain(
+            stamped
+                .into_iter()
+                .chain([edit, quote])
+                .chain(newest)
+                .map(|it| vector(Form::Fifth, it)),
+        )
         .collect()
 }
 
