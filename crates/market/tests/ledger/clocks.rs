@@ -279,6 +279,27 @@ fn after_a_stop(action: &Action, ahead: Height, has_mark: bool) -> Result<Lots, 
     outcome_of(&mut s, 0, &held)
 }
 
+/// journal/bugs/invented-height-outlives-a-stop.md
+#[test]
+#[should_panic(expected = "the arming undid a later one")]
+fn known_issue_an_arming_that_invents_a_height_undoes_a_later_setting() {
+    let runs = |ahead: Height| {
+        let arming = |after_ms| Action::CancelAllAfter { after_ms: Some(after_ms) };
+        let mut s = Script::new(2, 2);
+        let mut held = s.request(0, BASE, vec![arming(60_000)]);
+        held.seen = Seen::from_iter([(BASE, held.seen.of(BASE) + ahead)]);
+        s.session = Some(2);
+        let later = s.act(0, BASE, arming(10_000));
+        assert_eq!(s.outcome(later), Ok(0));
+        while s.groups[BASE.index()].height < held.seen.of(BASE) {
+            s.read(BASE, Query::Health);
+        }
+        outcome_of(&mut s, 0, &held).is_ok()
+    };
+    assert!(!runs(0));
+    assert!(!runs(10), "the arming undid a later one");
+}
+
 #[test]
 fn nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made() {
     let sale = Action::Place(Order::new(sell(100, 1), Ioc));

@@ -404,6 +404,20 @@ fn a_newcomer_heeds_no_switch_that_names_its_assets_or_that_few_founders_tell_of
     assert!(!is_covered(|s| s.arm_in(&[0, 1], 0, true), |_| {}));
 }
 
+/// journal/bugs/watchdogs-switch-misses-joined-asset.md
+#[test]
+#[should_panic(expected = "the offer stays")]
+fn known_issue_a_switch_covers_an_asset_that_joined_just_before_its_first_arming() {
+    assert!(is_covered(|_| {}, |s| s.arm_in(&ALL, 0, true)), "the offer stays");
+}
+
+#[test]
+#[should_panic(expected = "the offer stays")]
+fn known_issue_a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off() {
+    let cut = |s: &mut Script| s.cut.extend([2, 3].map(GroupId));
+    assert!(is_covered(|s| s.arm_in(&ALL, 0, true), cut), "the offer stays");
+}
+
 #[test]
 fn a_setting_in_a_newcomer_stands_in_place_of_the_founders_switch() {
     let disarm = |s: &mut Script| _ = s.act(0, TIN, Action::CancelAllAfter { after_ms: None });
