@@ -12,4 +12,15 @@
 
 **Open** for a grant or a disarming that is held until its invented height is four minutes old, and for an arming. A cold key needs such old citations, and a ledger that kept every mark for good would grow by 70 MB a day at 200 commits a second. An arming needs no mark, so that an older watchdog goes on working. Only the account's own key, or for the switch one that it has granted, can sign these.
 
-**Test.** `market` `clocks::nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made`, which fails without the fix. The expected failure after it is for a grant.
+We have no proof that these cannot be fixed. What was weighed:
+
+| Option | Why it was left |
+|---|---|
+| An arming must show a mark | A watchdog of format 6 could no longer renew, so its switch would fire at the upgrade. It can be asked once no such client is served. |
+| Check an arming's mark only if it has one | Whoever invents a height leaves the mark out. |
+| An unmarked arming counts as citing nothing | An old watchdog would be refused for good once another program had set the switch. |
+| Keep the mark of each revocation's or setting's own commit, and have an old citation name exactly that | It would do, but each signer must first read that header, and an account's rows and the audit change. |
+
+The expected failures are `clocks::known_issue_an_arming_that_invents_a_height_undoes_a_later_setting` and `known_issue_a_grant_that_is_held_until_its_invented_height_is_old_outlives_a_revocation`. A held disarming goes by the grant's check, and has no test of its own.
+
+**Test.** `market` `clocks::nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made`, which fails without the fix.

@@ -25,6 +25,14 @@ The newcomer's history shows only the firing. So its audit allows one for an acc
 - An arming from a client of format 6, or from `prepare` without `all_assets`, is the same bytes as one that names its assets.
 - If the founders admit an asset between a first call's look for assets and its arming, only the next renewal covers it.
 
+The last three have no proof that no fix exists.
+
+- The wait is the price of not trusting half of the founders. They could instead hand the newcomer the switch while they are up, which is the second option above.
+- An unmarked arming could be taken for one of all assets only by ending offers that a watchdog which names its assets meant to keep. No ledger can tell those two apart, but a client could refuse to arm unmarked.
+- The first arming could say how many assets its signer knew. That changes the extra in three clients and the audit. Telling every newcomer, whenever it joined, is simpler, but shows each the accounts that never use it.
+
+The first and the third have expected failures in `newcomers`: `known_issue_a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off` and `known_issue_a_switch_covers_an_asset_that_joined_just_before_its_first_arming`. The second is asserted as it stands, in `a_newcomer_heeds_no_switch_that_names_its_assets_or_that_few_founders_tell_of`.
+
 FIX's `cancel_on_disconnect` never had this gap: each request of orders sets its own switch.
 
 **Tests.** `newcomers::a_switch_for_all_assets_covers_one_that_joins_before_it_fires` and the next three. On real peers, `another_programs_switch_covers_an_asset_that_has_joined_since`.
