@@ -330,3 +330,23 @@ fn a_checkpoint_has_a_books_orders_in_chunks_of_their_own() {
     assert_eq!(s.outcome(taker), Ok(20_001));
     s.finish();
 }
+
+/// The audit objects to any reservation in a market that its group has halted (L2).
+#[test]
+fn a_sender_that_has_halted_a_market_reserves_nothing_there_for_a_sweep() {
+    let (mut s, home) = (script(4, 2), GroupId(3));
+    let far = s.genesis.find_market("A2/A3").unwrap().0;
+    let bid = s.rest(0, buy(100, 1));
+    s.apart.extend([(BASE, QUOTE), (QUOTE, home)]);
+    s.sweep(1, &[(Limit { market: far, ..buy(100, 1) }, &[]), (sell(100, 1), &[])]);
+    s.deaf.insert(GroupId(2));
+    s.decide(&[QUOTE], MarketId(0), Halt);
+    s.apart.remove(&(BASE, QUOTE));
+    s.run_for(1_000);
+    s.deaf.clear();
+    s.finish();
+    assert!(
+        !s.records(QUOTE)
+            .any(|record| matches!(record, Record::Claimed(claim) if claim.offer == bid))
+    );
+}

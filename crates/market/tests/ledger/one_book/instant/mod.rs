@@ -62,3 +62,15 @@ fn few_races_are_explained_once_a_lot_is_taken_from_their_trades() {
     }
     assert!(tried > 50 && explained <= 3, "{explained} of {tried}");
 }
+
+#[test]
+#[should_panic(expected = "nothing explains")]
+fn known_issue_a_plain_order_holds_lots_while_an_edit_holds_an_offer_of_its_owners() {
+    needs_exception(1_006_605);
+}
+
+#[test]
+#[should_panic(expected = "nothing explains")]
+fn known_issue_a_reduction_that_overtakes_and_shrinks_an_edit_is_refused() {
+    needs_exception(1_011_035);
+}
