@@ -6,7 +6,7 @@
 
 **How it showed.** A maker placed one marked quote in an upgraded group. Brokers of release 0.6.0 then failed that account's reads as `overloaded`, said that history showed no request, or ended a page before that commit. Python's `prove` raised `NotKept`.
 
-**Cause.** The client marked a request once its group and its own broker had upgraded. But the request stays in history, and any broker may be asked for that. An older one decodes the records that it serves. A switch for all assets, which is the default, a cancel by client id and an inherited id did the same. A citation's mark does not, since it is written as a height.
+**Cause.** The client marked a request once its group and its own broker had upgraded. But the request stays in history, and any broker may be asked for that. An older one decodes the records that it serves. An inherited id did the same. A switch for all assets, which is the default, and a cancel by client id are as undecodable, but were not shown to fail a read: the Rust test passed without its fix while it used such a cancel. A citation's mark does not, since it is written as a height.
 
 **Fix.** [Entry 902](../902-history-beside-older-brokers.md) has the options.
 
@@ -15,6 +15,6 @@
 - The Rust client does not count an older broker's `overloaded` or denial of a fetch, and asks a member of the group.
 - A new broker's `not_found` names its format. Without that, Python takes a denial of a request, receipt or proof as `HistoryAway`, and never as `NotKept`.
 
-**What is open.** A cancel or reduction by client id, or an edit that inherits one, runs as soon as its group has upgraded. A caller that has only brokers of format 6 then gets no history of that account from that commit on. Python raises `Unavailable`. Over bare HTTP the answer can be a 404, or a page that ends early.
+**What is open.** A cancel or reduction by client id, or an edit that inherits one, runs as soon as its group has upgraded. A caller that has only brokers of format 6 may then get no history of that account past that commit. Python raises `Unavailable`. Over bare HTTP the answer can be a 404, or a page that ends early.
 
 **Tests.** `history_that_an_older_broker_cannot_read_is_had_from_its_group`, the end of `what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_cancel`, and Python's `test_staggered.py`, which has the expected failure.

@@ -102,17 +102,21 @@ async fn history_that_an_older_broker_cannot_read_is_had_from_its_group() {
     let genesis = harbourline_node::load_genesis(&rig.network.path("genesis.json")).unwrap();
     let key = harbourline_link::keyfile::load(&rig.network.path("maker")).unwrap();
     let (account, maker) = (key.public(), Trader::new(key));
-    let brokers = Vec::from_iter((8..12).map(PeerId));
-    let far = Client::connect(genesis.into(), Config { brokers, ..Config::default() }).unwrap();
-    let far = far.reading_as(&maker);
+    let limit = genesis.parse_limit("BTC/EUR", Side::Sell, "0.001", "70000").unwrap();
+    let genesis = std::sync::Arc::new(genesis);
+    let [own, far] = [0..4, 8..12].map(|peers| {
+        let config = Config { brokers: peers.map(PeerId).collect(), ..Config::default() };
+        Client::connect(genesis.clone(), config).unwrap().reading_as(&maker)
+    });
     let mut watch = far.watch_account(BTC, account, None).await.unwrap();
 
-    let placed = rig
-        .network
-        .json("sell BTC/EUR 0.001 70000 --client-id a --key maker --broker BTC/0 --json");
-    rig.newer("cancel a --in BTC/EUR --key maker --broker BTC/0");
-    let id = placed["id"].as_str().unwrap().parse().unwrap();
-    for _ in ["placed", "cancelled"] {
+    let (order, name) = (Order::new(limit, TimeInForce::PostOnly), "a".parse().ok());
+    let named = Options { client_id: name, ..Options::default() };
+    let old = own.act(&maker, Action::Place(order.clone()), named).await.unwrap().id;
+    let edit = Action::Place(Order { replaces: Some(old), ..order });
+    let id = own.act(&maker, edit, Options { inherits: name, ..Options::default() });
+    let id = id.await.unwrap().id;
+    for _ in ["placed", "edited"] {
         tokio::time::timeout(PATIENCE, watch.next()).await.unwrap().unwrap();
     }
     assert!(far.admission(id).await.unwrap().is_some());
