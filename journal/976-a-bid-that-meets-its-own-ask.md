@@ -27,13 +27,15 @@ Only a bid that never rests can be refused with no word, so only that is treated
 - The book sets the ask aside, so nothing meets it, and rules `Passed`.
 - If the bid has no answer yet, the sender lists the ask in that, and enters `Displace`. Otherwise it says nothing.
 - The keeper enters `Restore` behind a fence. So that comes behind any `Displace`, or after 2 s. It needs no timer or table.
-- An end of the ask waits for one of the two.
+- An end of the ask waits for one of the two. So do its owner's reads, and its actions that lack funds.
 
 So an ask ends only if an answer lists it, and comes back only after a fault, as picked lots do. Its `Closed` comes two commits later than before. No claim is granted empty, so this also serves a replacement, which has no claim.
 
 ## What failed
 
 At first only edits waited for an ask that was aside, since a cancel ends it either way. The instant judge objected in seed 351: a cancel-all closed an ask that an ioc had already passed, and gave the wrong cause.
+
+Nor did reads or transfers wait at first, so one that followed the bid's answer still found the ask. A test of the old path caught that.
 
 ## What remains
 

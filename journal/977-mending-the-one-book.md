@@ -6,7 +6,7 @@ These faults were found by its builders' notes, by the old path's tests, and by 
 
 | Fault | Cause | Now |
 |---|---|---|
-| An edited bid never expired, and kept its escrow | Its row came after its expiry, behind the cursor of expiries | It is ended as it gets its row |
+| An edited bid never expired, kept its escrow, and left the depth crossed (random seed 408) | Its row came after its expiry, behind the cursor of expiries | It is ended as it gets its row |
 | An edit outlived the cancel-all behind it in its request | One that its book does not place has no row, and shares the stop's serial | The stop marks it |
 | A bid that was closed in a cut ended a later ask | Its end waited for the delay again, and `Heard` did not | A sender's ends wait for no delay while the book is down for it |
 | An edit lacked funds that were free | It was promised only half of the free balance | All of it. Another order that lacks those funds waits (S1). |
@@ -15,7 +15,7 @@ These faults were found by its builders' notes, by the old path's tests, and by 
 | A key's sweep passed its owner's offer, and failed the audit | It reached tied offers behind that | It does not |
 | An ioc or fok passed a sweep's lots at any price, after 2.25 s or in a crowd | The bound of 5% held only for sweeps | It holds for them too, and they end as `contended` |
 | A take of an ask in another market was told `offer_gone` | A book knows only its own offers | The keeper looks in its escrow |
-| 256 stops behind 2,048 edits made a snapshot of 19 MB | Each stop listed each edit | The order keeps when it was entered |
+| 256 stops behind 2,048 edits made a snapshot of 19 MB | Each stop listed each edit | The order keeps when it was entered: 6 to 10 MB. Its steps are still 3% past their bound. |
 | A sender reserved a sweep's picks in a halted market | Only the grant checked | The reservation does too |
 
 ## Left, each with an expected failure

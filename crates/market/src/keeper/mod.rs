@@ -14,6 +14,7 @@ mod telling;
 
 use crate::bounds::CLAIM_WORK_PER_COMMIT;
 use crate::exchange::Exchange;
+use crate::trading::errands::Purpose;
 use filling::Fills;
 use harbourline_book::Event;
 use harbourline_types::book::{Entry, Move, Reply, Ruling};
@@ -130,8 +131,11 @@ impl Exchange {
             Event::Ruled(side, order, ruling) => {
                 let ruling = self.refine_ruling(&order, ruling);
                 self.refuse_unused_claim(&order, ruling, out);
-                if let Ruling::Passed(offer) = ruling {
-                    self.keep_entry(Entry::Restore { market: book.market, offer });
+                if let Ruling::Passed(offer) = ruling
+                    && let Some(slot) = self.offers.slot_of(&offer)
+                {
+                    let entry = Entry::Restore { market: book.market, offer };
+                    self.submit_for(entry, (self.offers[slot].owner, Purpose::Restore), out);
                 }
                 match side {
                     Side::Sell => self.take_ruling(self.cx.group, order, ruling, out),

@@ -173,10 +173,11 @@ impl Exchange {
             Subject::Order(order) => self.offers.slot_of(&order).map(|it| self.offers[it].owner),
             _ => None,
         };
-        self.endings.has_any_self_trades()
+        let errands = &self.trading.errands;
+        (self.endings.has_any_self_trades() || errands.has_any_aside())
             && subjects(query)
                 .filter_map(owner_of)
-                .any(|it| self.endings.has_self_trades(it, height))
+                .any(|it| self.endings.has_self_trades(it, height) || errands.has_aside(it, height))
     }
 
     fn work_of_read(&self, query: &Query) -> usize {

@@ -26,6 +26,8 @@ pub enum Purpose {
     Close { order: Key, cause: CloseCause },
     /// One market's part of a cancel-all or a fired switch.
     Stop(MarketId),
+    /// The wait to hear whether a bid has ended an ask of its owner's (D8).
+    Restore,
 }
 
 impl Purpose {
@@ -33,7 +35,9 @@ impl Purpose {
     fn action(&self) -> Option<Key> {
         match self {
             Purpose::Cancel { id, .. } | Purpose::Reduce { id, .. } => Some(*id),
-            Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) => None,
+            Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) | Purpose::Restore => {
+                None
+            }
         }
     }
 }
@@ -50,6 +54,17 @@ pub struct Errand {
 pub struct Errands {
     open: BTreeMap<EntryId, Errand>,
     by_owner: BTreeSet<(AccountNo, Height, EntryId)>,
+    /// Those of them that are for asks which are aside.
+    restoring: BTreeSet<(AccountNo, Height, EntryId)>,
+}
+
+fn has_since(
+    all: &BTreeSet<(AccountNo, Height, EntryId)>,
+    owner: AccountNo,
+    height: Height,
+) -> bool {
+    let oldest = all.range((owner, 0, (GroupId(0), 0))..).next();
+    oldest.is_some_and(|&(other, since, _)| other == owner && since <= height)
 }
 
 impl Errands {
@@ -64,13 +79,22 @@ impl Errands {
     fn take(&mut self, entry: EntryId) -> Option<Errand> {
         let errand = self.open.remove(&entry)?;
         self.by_owner.remove(&(errand.owner, errand.height, entry));
+        self.restoring.remove(&(errand.owner, errand.height, entry));
         Some(errand)
     }
 
     /// Whether an end of `owner` from `height` or before is still to be done, and may free funds (S1).
     pub fn has_any(&self, owner: AccountNo, height: Height) -> bool {
-        let oldest = self.by_owner.range((owner, 0, (GroupId(0), 0))..).next();
-        oldest.is_some_and(|&(other, since, _)| other == owner && since <= height)
+        has_since(&self.by_owner, owner, height)
+    }
+
+    pub fn has_any_aside(&self) -> bool {
+        !self.restoring.is_empty()
+    }
+
+    /// Whether an answer may list an ask of `owner` as ended that was set aside at `height` or before (S2).
+    pub fn has_aside(&self, owner: AccountNo, height: Height) -> bool {
+        has_since(&self.restoring, owner, height)
     }
 
     pub fn actions(&self) -> impl Iterator<Item = Key> {
@@ -100,6 +124,9 @@ impl Exchange {
         let id = (self.cx.market(entry.market()).base, self.submit(entry, out));
         let (errands, height) = (&mut self.trading.errands, out.height());
         errands.by_owner.insert((owner, height, id));
+        errands
+            .restoring
+            .extend(matches!(purpose, Purpose::Restore).then_some((owner, height, id)));
         let earlier = errands.open.insert(id, Errand { owner, height, purpose });
         assert!(earlier.is_none(), "an entry's number is its own");
         id
@@ -121,7 +148,8 @@ impl Exchange {
             Purpose::Cancel { .. }
             | Purpose::Reduce { .. }
             | Purpose::Close { .. }
-            | Purpose::Stop(_) => {}
+            | Purpose::Stop(_)
+            | Purpose::Restore => {}
         }
     }
 
@@ -155,6 +183,7 @@ impl Exchange {
                 .into_iter()
                 .for_each(|slot| self.close_order(slot, cause, out)),
             Purpose::Stop(market) => self.finish_stop((account, market), number, out),
+            Purpose::Restore => {}
         }
     }
 }

@@ -359,6 +359,19 @@ fn a_bid_that_is_cut_off_from_its_keeper_ends_an_own_offer_only_if_its_answer_li
 }
 
 #[test]
+fn what_follows_a_bids_answer_finds_the_ask_that_it_lists_closed() {
+    let mut s = script(2, 2);
+    s.rest(0, sell(100, FUNDS / 10));
+    let bid = s.place(0, buy(100, 1), Ioc);
+    s.run_for(2 * HOP + 1);
+    let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: FUNDS });
+    let open = s.read(BASE, Query::OpenOrders { owner: account(0), after: None, limit: 9 });
+    assert_eq!(open, Reading::OpenOrders(Vec::new()));
+    assert_eq!([bid, transfer].map(|id| s.outcome(id)), [Ok(0); 2]);
+    s.finish();
+}
+
+#[test]
 fn an_answer_counts_only_the_trades_that_it_lists() {
     for (side, lead) in
         SIDES.into_iter().flat_map(|side| (0..4 * HOP).map(move |lead| (side, lead)))
