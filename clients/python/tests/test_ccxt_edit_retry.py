@@ -35,6 +35,28 @@ async def test_an_edit_by_name_that_is_repeated_gives_the_replacement(
     assert (again["id"], again["status"]) == (resting.id, "open")
 
 
+async def test_a_program_that_has_restarted_gets_the_first_answer_to_an_edit_by_name(
+    dev: Dev, trader: NewTrader
+) -> None:
+    async def edit(name: str, price: int, **params: Any) -> Any:
+        async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner)) as bot:
+            terms = MARKET, "limit", "sell", 1, price, params
+            return await bot.edit_order_with_client_order_id(name, *terms)
+
+    owner, buyer = await trader(), await trader()
+    await buyer.create_order(MARKET, "limit", "buy", 1, 990)
+    for name, price in ("rests", 1010), ("trades", 990):
+        await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id=name)
+        assert (await edit(name, price))["id"] == (await edit(name, price))["id"]
+    # None of these repeats the last edit, though some repeat an earlier one.
+    expiry = (await edit("rests", 1020))["timestamp"] + 3_600_000
+    edits = [await edit("rests", 1010), await edit("rests", 1010, expiresAt=expiry)]
+    (resting,) = await owner.fetch_open_orders(MARKET)
+    assert edits[0]["id"] != edits[1]["id"] == resting.id
+    assert (resting.price, resting.expires_at) == (1010, expiry)
+    await owner.cancel_order(resting.id)
+
+
 async def test_a_name_follows_its_edits_until_the_last_has_ended(
     trader: NewTrader, exchange: Callable[..., Any]
 ) -> None:
@@ -53,9 +75,10 @@ async def test_a_name_follows_its_edits_until_the_last_has_ended(
     await buyer.create_order(MARKET, "limit", "buy", 2, 1010, time_in_force="IOC")
     ended = await bot.fetch_order_with_client_order_id("edited", MARKET)
     assert (ended["id"], ended["status"], ended["clientOrderId"]) == (new["id"], "closed", "edited")
+    assert (await edit("edited", 1010))["id"] == new["id"]
     for name in ("filled", "edited", "unused"):
         with pytest.raises(ccxt.OrderNotFound):
-            await edit(name, 1010)
+            await edit(name, 1015)
     new = await edit("cancelled", 1040)
     reduced = await bot.reduce_order(None, MARKET, 0.5, {"clientOrderId": "cancelled"})
     cancelled = await bot.cancel_order_with_client_order_id("cancelled", MARKET)

@@ -28,7 +28,9 @@ async def test_before_it_ccxt_still_edits_and_cancels_by_name(
     bot = await exchange()
     for name in ("kept", "edited"):
         await bot.create_order(MARKET, "limit", "sell", 1, 900, {"clientOrderId": name})
-    new = await bot.edit_order_with_client_order_id("edited", MARKET, "limit", "sell", 1, 910)
+    edit = "edited", MARKET, "limit", "sell", 1, 910
+    new = await bot.edit_order_with_client_order_id(*edit)
+    assert (await bot.edit_order_with_client_order_id(*edit))["id"] == new["id"]
     await bot.cancel_order_with_client_order_id("kept", MARKET)
     with pytest.raises(ccxt.OrderNotFound):
         await bot.cancel_order_with_client_order_id("unused", MARKET)

@@ -79,6 +79,11 @@ class OrderHistory:
             await self._leg_elsewhere(id, market, found[0])
         ]
 
+    async def replaced_by(self, id: Id) -> Id | None:
+        """The order that `id` was signed to replace. Raises `HistoryEnds` if that is not kept."""
+        action, _ = (await self._request_of(id))[id]
+        return action.replaces if isinstance(action, Place) else None
+
     async def _search(self, id: Id, earliest: int) -> list[Order]:
         async for placed in self._placed(None, earliest):
             if placed == id:
@@ -349,16 +354,18 @@ class OrderHistory:
 
     async def _signed(self, id: Id) -> Signed | None:
         """The request of an order that waited is in an earlier commit, and may have been pruned."""
+        if id not in self._fetched:
+            with suppress(HistoryEnds):
+                self._fetched = await self._request_of(id)
+        return self._fetched.get(id)
 
+    async def _request_of(self, id: Id) -> dict[Id, Signed]:
         def use(read: Read) -> dict[Id, Signed]:
             if id not in (found := _signed_in(read.evidence, id.group, self._owner)):
                 raise Forged("the order's request is left out")
             return found
 
-        if id not in self._fetched:
-            with suppress(HistoryEnds):
-                self._fetched = await self._brokers.read(f"/v1/actions/{id}/request", {}, use)
-        return self._fetched.get(id)
+        return await self._brokers.read(f"/v1/actions/{id}/request", {}, use)
 
 
 def _merged(sweep: Sweep) -> list[Limit]:

@@ -399,7 +399,7 @@ class Calls(Connection):
             if name is None:
                 raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
             under = partial(self._edit_under, terms, changes)
-            return await self._named_edits.run(name, market, side, under)
+            return await self._named_edits.run(name, market, side, (size, limit), under)
 
         return self._orders([await self._by_present_steps(symbol, edit)])[0]
 

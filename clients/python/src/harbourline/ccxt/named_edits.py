@@ -1,20 +1,23 @@
 """Edits that give only their order's client id. They run once, and can be repeated.
 
 The new order inherits that id. The caller has no second id for the edit itself, so that takes one
-from the order that it replaces.
+from the order that it replaces. An edit is a repeat if its terms are those of the last edit under
+the name, which the ledger tells when it is sent again for the order that that one replaced.
 """
 
 import asyncio
 import re
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from decimal import Decimal
 from functools import partial
 from typing import Any
 
 from ..brokers import EXPLAIN_AFTER, FIRST_PAUSE
 from ..client import Client
-from ..errors import DuplicateId, OrderNotFound, Refused, Unavailable
+from ..errors import DuplicateId, HistoryEnds, MayHaveRun, OrderNotFound, Refused, Unavailable
 from ..network import Market
+from ..order_history import OrderHistory
 from ..records import Pending
 from ..results import Order
 from ..wire import Reason, Side
@@ -36,6 +39,14 @@ def _id_for_edit_of(order: str) -> str:
     return f"edit of {order}"
 
 
+def _none_open(name: str) -> OrderNotFound:
+    return OrderNotFound(f"no open order has the client id {name!r}")
+
+
+def _may_come_from(order: Order, amount: Decimal | None, price: Decimal | None) -> bool:
+    return amount in (None, order.amount) and price in (None, order.price)
+
+
 class NamedEdits:
     def __init__(self, client: Client) -> None:
         self._client = client
@@ -43,17 +54,30 @@ class NamedEdits:
         self._unanswered: dict[tuple[int, str], str] = {}
 
     async def run(
-        self, name: str, market: Market, side: Any, edit: Callable[[str, str], Awaitable[Order]]
+        self,
+        name: str,
+        market: Market,
+        side: Any,
+        wanted: tuple[Decimal | None, Decimal | None],
+        edit: Callable[[str, str], Awaitable[Order]],
     ) -> Order:
-        """`edit` is given the old order's id, and its own client id."""
+        """`wanted` is an amount and price. `edit` gets the old order's id and its own client id."""
         key = payer(market, side), name
-        old = self._unanswered.get(key) or await self._find(name, market, side)
+        if not (old := self._unanswered.get(key)):
+            old, resting = await self._find(name, market, side)
+            if not resting or _may_come_from(resting, *wanted):
+                with suppress(OrderNotFound):
+                    if last := await self._last_edited(old, market, side, is_open=bool(resting)):
+                        return await self._replace(key, last, edit)
+            if not resting:
+                raise _none_open(name)
         for _ in range(_MOST_RIVALS):
             try:
                 return await self._replace(key, old, edit)
             except OrderNotFound:
                 # Another edit may have passed the name on.
-                if (latest := await self._find(name, market, side)) == old:
+                latest, resting = await self._find(name, market, side)
+                if not resting or latest == old:
                     raise
                 old = latest
         raise Unavailable(f"other edits of {name!r} kept coming first, and this one did not run")
@@ -105,11 +129,34 @@ class NamedEdits:
         except TimeoutError:
             raise Unavailable(f"the edit {rival} has no answer yet; this one did not run") from None
 
-    async def _find(self, name: str, market: Market, side: Any) -> str:
-        """The open order that has that client id now."""
+    async def _find(self, name: str, market: Market, side: Any) -> tuple[str, Order | None]:
+        """The id of the last order to have that client id, and the order if it is open."""
         with suppress(OrderNotFound):
-            return (await self._client.fetch_open_order(name, market.symbol)).id
+            resting = await self._client.fetch_open_order(name, market.symbol)
+            return resting.id, resting
         # It may be on its way, or between an edit's close and its placing.
         if holder := await self._client._last_holder(name, market, Side(side)):
             await self._client._until_decided(holder)
-        return (await self._client.fetch_open_order(name, market.symbol)).id
+        with suppress(OrderNotFound):
+            resting = await self._client.fetch_open_order(name, market.symbol)
+            return resting.id, resting
+        if not holder:
+            raise _none_open(name)
+        return holder, None
+
+    async def _last_edited(
+        self, holder: str, market: Market, side: Any, *, is_open: bool
+    ) -> str | None:
+        """The order that was last edited under the name which `holder` has, if any."""
+        client, id = self._client, self._client._action_id(holder)
+        # In format 6 the name stays with the order that was replaced.
+        if not is_open and await client._holder(_id_for_edit_of(holder), market, Side(side)):
+            return holder
+        history = OrderHistory(client._brokers, client.network.assets[id.group], client._owner)
+        try:
+            replaced = await history.replaced_by(id)
+        except HistoryEnds as error:
+            if is_open:
+                return None
+            raise MayHaveRun(holder) from error
+        return None if replaced is None else str(replaced)
