@@ -16,6 +16,8 @@ A deposit was [paid again](bugs/id-that-looks-alike-pays-again.md) under an id w
 
 Two ids with one skeleton need not mean the same: Katakana `カ` and the ideograph `力` have one. So an action is a retry only if its id also has the same *spelling*, which evens out spaces and accents alone. Otherwise it is told that the id is used, and by which action.
 
+At first the skeleton was taken of the whole of such an id, which [confused its ASCII characters](bugs/ascii-characters-of-two-ids-are-confused.md). Now it is taken of each other character alone. Where several ASCII characters share that skeleton, the character's compatibility form picks one, or else its kind: a digit, a capital or a sign.
+
 The skeleton is taken of the text as displayed, since a Hebrew letter and a digit show the same in either order. Unassigned and private characters all show as a box, and are refused.
 
 ## The price

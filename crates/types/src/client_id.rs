@@ -41,30 +41,25 @@ impl ClientId {
         String::from_iter(characters).into()
     }
 
-    /// What it has in common with every id that looks like it: Unicode's skeleton (UTS 39) of the text
-    /// as it is displayed. ASCII stands for itself, since counters have both `0` and `O`.
+    /// What it has in common with every id that looks like it. One that only passes for ASCII is kept
+    /// apart from that, so that it is refused, and never taken for a retry.
     pub fn look(&self) -> Cow<'_, str> {
         let spelling = self.spelling();
         if spelling.is_ascii() {
             return spelling;
         }
-        let line = ParagraphBidiInfo::new(&spelling, Some(Level::ltr()));
-        let displayed = line.reorder_line(0..spelling.len());
-        // Some characters have a twin only before they are decomposed, and others only after.
-        let twins = String::from_iter(skeleton(&displayed).nfkd());
-        let mut characters = Vec::from_iter(skeleton(&twins));
-        characters.dedup_by(|next, last| next == last && is_combining_mark(*next));
-        String::from_iter(characters).into()
+        Some(twins(&spelling)).filter(|look| !look.is_ascii()).map_or(spelling, Cow::Owned)
     }
 
     /// Whether a new action may take it. Any other hides something, as an id does that was read with its
     /// file's line ending, or passes for ASCII, or has a character that every font shows as a box.
     pub fn is_plain(&self) -> bool {
         use hidden::{controls, has_no_width, is_space};
+        let spelling = self.spelling();
         let is_box = |it: char| !it.is_ascii() && (!is_public_assigned(it) || it == '\u{fffd}');
         !self.0.contains(|it| controls(it) || has_no_width(it) || is_box(it))
             && self.0.trim_matches(is_space) == self.as_str()
-            && (self.spelling().is_ascii() || !self.look().is_ascii())
+            && (spelling.is_ascii() || !twins(&spelling).is_ascii())
     }
 
     /// The usual other ways in which files and editors write it. Formats 5 and 6 kept only a hash of
@@ -97,6 +92,37 @@ impl ClientId {
             u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a number"))
         };
         self.0.parse().ok().filter(|n| *self == ClientId::from(*n)).unwrap_or_else(hashed)
+    }
+}
+
+/// The text as it is displayed, by Unicode's skeletons (UTS 39). Each ASCII character stands for itself,
+/// since counters have both `0` and `O`.
+fn twins(text: &str) -> String {
+    let line = ParagraphBidiInfo::new(text, Some(Level::ltr()));
+    let twins = String::from_iter(line.reorder_line(0..text.len()).nfd().map(twin));
+    let mut characters = Vec::from_iter(twins.nfd());
+    characters.dedup_by(|next, last| next == last && is_combining_mark(*next));
+    String::from_iter(characters)
+}
+
+/// What `character` passes for. Where ASCII characters share a skeleton, it is the nearest of them.
+fn twin(character: char) -> String {
+    let text = character.to_string();
+    if character.is_ascii() {
+        return text;
+    }
+    // Some characters have a twin only before they are decomposed, and others only after.
+    let shape = |text: &str| String::from_iter(skeleton(&String::from_iter(skeleton(text).nfkd())));
+    let (own, plain) = (shape(&text), String::from_iter(text.nfkd()));
+    if plain.is_ascii() && shape(&plain) == own {
+        return plain;
+    }
+    let own = own.replace("rn", "m").replace("''", "\"").replace(&shape("%"), "%");
+    match character {
+        _ if character.is_numeric() => own.replace('l', "1").replace('O', "0"),
+        _ if character.is_uppercase() => own.replace('l', "I"),
+        _ if own == "l" && !character.is_alphabetic() => "|".into(),
+        _ => own,
     }
 }
 
@@ -151,6 +177,17 @@ mod tests {
             ("Müller", "Mu\u{308}\u{308}ller"),
             ("Müller", "\u{41c}üller"),
             ("Müller-1", "Müller\u{2212}\u{ff11}"),
+            ("Müller-I", "Müller-\u{406}"),
+            ("Müller-O", "Müller-\u{41e}"),
+            ("Müller-0", "Müller-\u{1d7ce}"),
+            ("Müller-1", "Müller-\u{661}"),
+            ("Müller-II", "Müller-\u{2161}"),
+            ("Müller-m", "Müller-\u{ff4d}"),
+            ("Müller|", "Müller\u{2223}"),
+            ("Müller\"", "Müller\u{201d}"),
+            ("Müller%", "Müller\u{66a}"),
+            ("Ï", "\u{407}"),
+            ("A%", "\u{410}%"),
             ("счёт", "cчëт"),
             ("한", "\u{1112}\u{1161}\u{11ab}"),
             ("ガ", "\u{ff76}\u{ff9e}"),
@@ -171,6 +208,25 @@ mod tests {
         assert_eq!(std::collections::BTreeSet::from_iter(looks).len(), all.len());
     }
 
+    #[test]
+    fn ascii_stays_distinct_beside_any_other_letter() {
+        let ends =
+            Vec::from_iter(('!'..='~').map(String::from).chain(["rn", "''"].map(Into::into)));
+        for (before, after) in [("Zürich-", ""), ("счёт ", ""), ("\u{5d0}", ""), ("", "\u{301}")]
+        {
+            let looks =
+                ends.iter().map(|end| id(&[before, end, after].concat()).look().to_string());
+            assert_eq!(std::collections::BTreeSet::from_iter(looks).len(), ends.len(), "{before}");
+        }
+    }
+
+    #[test]
+    fn an_id_that_passes_for_ascii_is_not_taken_for_it() {
+        for (ascii, odd) in [("A-7", "\u{410}-7"), ("A-10", "A\u{2013}10")] {
+            assert!(id(ascii).look() != id(odd).look() && !id(odd).is_plain(), "{odd}");
+        }
+    }
+
     /// If this fails, a library's tables have changed, and members would disagree.
     #[test]
     fn every_character_has_the_look_that_ledgers_have_kept() {
@@ -179,6 +235,6 @@ mod tests {
             let id = id(&format!("{character}1"));
             hash.update(id.look().as_bytes()).update(&[id.is_plain().into()]);
         }
-        assert_eq!(&hash.finalize().to_hex()[..16], "5360198d039dd132");
+        assert_eq!(&hash.finalize().to_hex()[..16], "b601857c1632395d");
     }
 }
