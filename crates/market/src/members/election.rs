@@ -132,10 +132,12 @@ impl Election {
             + usize::from(candidate.approved_by.iter().any(saw_it))
     }
 
-    /// Other consents stand, but for those of the member that has left.
-    pub fn begin_epoch(&mut self, done: &Replacement) {
+    /// Other consents stand, but for those of a key that has left. A member that has only moved keeps its own.
+    pub fn begin_epoch(&mut self, done: &Replacement, is_move: bool) {
         self.standing.retain(|(seat, by), standing| {
-            ![*seat, *by].contains(&done.seat) && standing.candidate.key != done.member.key
+            *seat != done.seat
+                && (is_move || *by != done.seat)
+                && standing.candidate.key != done.member.key
         });
         (self.chosen, self.present_at) = Default::default();
     }

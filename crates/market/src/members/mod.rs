@@ -266,9 +266,10 @@ impl Members {
         self.note_pins(cx, out.time());
         (self.checks, self.forgers) = Default::default();
         self.inquiries.expire(out);
+        let is_move = self.succession.has_decided_a_move(&cx.genesis, cx.group);
         if let Some(replacement) = self.succession.conclude(out) {
             self.disclosures.set(replacement.seat, &Default::default());
-            self.election.begin_epoch(replacement);
+            self.election.begin_epoch(replacement, is_move);
             self.gap.handed_over(&cx.genesis, self.succession.lineage());
             self.tidings = None;
             self.revision += 1;

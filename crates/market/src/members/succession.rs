@@ -58,6 +58,13 @@ impl Succession {
         }
     }
 
+    /// Whether this commit's handover leaves its seat with the same key.
+    pub fn has_decided_a_move(&mut self, genesis: &Genesis, group: GroupId) -> bool {
+        let next = self.decided.as_ref().map(|done| &done.replacement);
+        let next = next.map(|replacement| (replacement.seat, replacement.member.key));
+        next.is_some_and(|(seat, key)| self.committee(genesis, group).key(seat) == Some(key))
+    }
+
     /// Ends the commit with the handover that it decided, if any.
     pub fn conclude(&mut self, out: &mut Output) -> Option<&Replacement> {
         let handover = self.decided.take()?;

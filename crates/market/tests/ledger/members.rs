@@ -214,6 +214,18 @@ fn of_two_replacements_at_once_each_keeps_the_approvals_of_those_who_stay() {
 }
 
 #[test]
+fn a_member_that_moves_keeps_the_approvals_that_it_gave() {
+    let mut ledger = Ledger::new();
+    ledger.approve_move(&[0], 3);
+    ledger.approve_move(&[3, 1, 2], 0);
+    assert_eq!(ledger.run(&[0, 1, 2, 3]), Some(0));
+    ledger.hear_other();
+    ledger.approve_move(&[1, 2], 3);
+    assert_eq!(ledger.run(&[0, 1, 2, 3]), Some(3));
+    assert_eq!(ledger.approvers(), []);
+}
+
+#[test]
 fn seats_that_were_approved_together_change_hands_only_as_the_other_group_hears_of_them() {
     let mut ledger = Ledger::new();
     ledger.approve(&[0, 1, 3], (2, 1));
