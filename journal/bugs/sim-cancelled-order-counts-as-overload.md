@@ -11,4 +11,4 @@ The simulator counts every `NotSent` as turned away by brokers. A broker calls a
 
 **Fix.** None yet.
 
-**Test.** The seed, as the expected failure `known_issue_an_order_that_is_cancelled_unsent_meets_overload`.
+**Test.** None. The seed fails at `05e49989`, but [runs differently in format 7](sim-seeds-that-wait-too-long.md).

@@ -10,4 +10,15 @@
 | 9244758 | An order was turned away as in an overload, with the same words as [seed 8135273](sim-cancelled-order-counts-as-overload.md). |
 | 9130776 | A group with a twin, on links of 10 to 30 ms, stalled for 309 ms. The limit is 250. |
 
-**Tests.** Each is an expected failure in the simulator's `seeds`.
+**In format 7** requests have other bytes, so a seed runs differently. 9238265, 9244758 and 8135273 pass, though nothing was fixed. They still fail at `05e49989`, so trace them there.
+A search of some thousands of fresh seeds, from 9300000 and 9340000, met neither kind again, but these:
+
+| Seed | How it shows |
+|---|---|
+| 9300874 | At 522 ms a take is refused as `group_unreachable`. Each group has a censor, and a third group's members are being wiped. |
+| 9340251 | An order has filled against a forging group. Its repeat, 20 s later and through that group's broker, waits 15.7 s and ends as a conflict. |
+| 9343472 | A group stalled for 258 ms. |
+
+We do not know whether format 6 could do the first two.
+
+**Tests.** 9130776, 9300874 and 9340251 are expected failures in the simulator's `seeds`.

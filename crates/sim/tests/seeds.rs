@@ -159,9 +159,9 @@ fn a_sweep_through_a_forging_group_ends_within_ten_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "a racer waited")]
-fn known_issue_a_racer_waits_over_a_second() {
-    simulate(9_238_265, &[], false).unwrap();
+#[should_panic(expected = "ms for sound groups")]
+fn known_issue_a_late_repeat_through_a_forging_group_waits_too_long() {
+    simulate(9_340_251, &[], false).unwrap();
 }
 
 #[test]
@@ -171,13 +171,7 @@ fn known_issue_a_group_with_a_twin_stalls_too_long() {
 }
 
 #[test]
-#[should_panic(expected = "met overload")]
-fn known_issue_an_order_that_is_cancelled_unsent_meets_overload() {
-    simulate(8_135_273, &[], false).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "met overload")]
-fn known_issue_an_order_for_a_sound_group_meets_overload() {
-    simulate(9_244_758, &[], false).unwrap();
+#[should_panic(expected = "is refused as GroupUnreachable")]
+fn known_issue_a_take_is_refused_between_sound_groups_that_have_just_started() {
+    simulate(9_300_874, &[], false).unwrap();
 }
