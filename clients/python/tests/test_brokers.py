@@ -207,8 +207,9 @@ async def test_the_rest_of_a_batch_ends_once_its_group_is_out_of_reach(
     async def cut_off(_: object, items: list[Any], sequence: int) -> list[Any]:
         sent.append(sequence)
         await asyncio.sleep(0.01)
-        return [hl.CutOff("", None, "")] * len(items)
+        return [hl.CutOff("", unsigned, "")] * len(items)
 
+    unsigned = wire.SignedRequest(wire.Request(bytes(32), None, 1, 0, ()), bytes(64))
     sent: list[int] = []
     monkeypatch.setattr(sending.Sender, "_run", cut_off)
     async with hl.Client(dev.network, dev.urls, hl.Key.generate()) as client:

@@ -31,6 +31,7 @@ from harbourline.postcard import encode
 from harbourline.records import Claimed, Record, Tape
 
 MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
+EDITED = D(1), D(1010)
 SPEC = 'name = "founded"\n' + "".join(
     f'[[asset]]\nsymbol = "{symbol}"\ndecimals = {decimals}\n'
     for symbol, decimals in ASSETS.items()
@@ -158,7 +159,7 @@ async def test_an_edit_by_name_waits_for_the_fate_of_one_that_holds_its_id(
 
     owner, met = await trader(), list[hl.Order | hl.HarbourlineError]()
     await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
-    editing = NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", edit)
+    editing = NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", EDITED, edit)
     (result,) = await asyncio.gather(editing, return_exceptions=True)
     (resting,) = await owner.fetch_open_orders(MARKET)
     if rival_runs:
@@ -187,7 +188,7 @@ async def test_an_edit_by_name_runs_once_the_holder_of_its_id_has_been_refused(
 
     owner, met = await trader(), list[hl.Order | hl.HarbourlineError]()
     await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
-    result = await NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", edit)
+    result = await NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", EDITED, edit)
     (resting,) = await owner.fetch_open_orders(MARKET)
     assert (len(met), resting.id, resting.price) == (2, result.id, 1010)
 
