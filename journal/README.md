@@ -375,7 +375,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 943 [Who waits in the book](943-who-waits-in-the-book.md)
 - 944 [Sweeps on one book](944-sweeps-on-one-book.md)
 - 945 [Picks that come ahead of their Open](945-picks-ahead-of-their-open.md)
-- 975 [The one book's first runs on real peers](975-the-one-books-first-runs.md)
+- 946 [The book's exact rules](946-the-books-exact-rules.md)
 - 947 [What a keeper holds, and in what order it calls its books](947-what-a-keeper-holds.md)
 - 948 [The fence, tried against a buyer](948-the-fence-and-a-buyer.md)
 - 949 [One escrow for an offer and its replacement](949-one-escrow-for-two-orders.md)
@@ -388,6 +388,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 962 [The quote mark, and receipts before answers](962-the-quote-mark-and-early-receipts.md)
 - 968 [The audit replays each book](968-the-audit-replays-each-book.md)
 - 969 [Judging the one book](969-judging-the-one-book.md)
+- 975 [The one book's first runs on real peers](975-the-one-books-first-runs.md)
 - 976 [A bid that meets its owner's ask](976-a-bid-that-meets-its-own-ask.md)
 - 977 [Mending the one book](977-mending-the-one-book.md)
+- 980 [What the one book still lacks](980-what-the-one-book-still-lacks.md)
 - 990 [A reading of format 7's checks](990-a-reading-of-format-7s-checks.md)
