@@ -536,23 +536,27 @@ struct Naming {
 }
 
 impl Naming {
+    /// Whether `order` must be an id depends on `--in`, so clap cannot check it. This exits as clap would.
+    fn check(&self, order: &str) {
+        if let (None, Err(error)) = (&self.market, order.parse::<ActionId>()) {
+            let message = format!("{order:?}: {error}; for a client id, add --in MARKET\n");
+            clap::Error::raw(clap::error::ErrorKind::InvalidValue, message).exit();
+        }
+    }
+
     async fn named(&self, client: &Client, order: &str) -> Result<Option<NamedOrder>> {
         let Some(name) = &self.market else { return Ok(None) };
         Ok(Some(NamedOrder::new(order.parse()?, Some(client.find_market(name).await?))))
     }
 }
 
-fn order_id(text: &str) -> Result<ActionId> {
-    let hint = || format!("{text:?} is not an order's id; for a client id, add --in MARKET");
-    text.parse().ok().with_context(hint)
-}
-
 impl Cancel {
     pub async fn run(self) -> Result<()> {
+        self.naming.check(&self.order);
         let (client, _) = self.acting.online.connect().await?;
         let action = match self.naming.named(&client, &self.order).await? {
             Some(order) => Action::CancelNamed { order: order.into() },
-            None => Action::Cancel { order: order_id(&self.order)? },
+            None => Action::Cancel { order: self.order.parse().map_err(anyhow::Error::msg)? },
         };
         self.acting.act(&client, action, Options::default()).await
     }
@@ -572,6 +576,7 @@ pub struct Reduce {
 
 impl Reduce {
     pub async fn run(self) -> Result<()> {
+        self.naming.check(&self.order);
         let (client, genesis) = self.acting.online.connect().await?;
         let lots_in = |market: Option<MarketId>| {
             let pair = market.and_then(|market| genesis.market(market)).ok_or(Error::Nonsense)?;
@@ -582,7 +587,8 @@ impl Reduce {
                 Action::ReduceNamed { lots: lots_in(order.market)?, order: order.into() }
             }
             None => {
-                let (mut order, signer) = (order_id(&self.order)?, &self.acting.online.signer);
+                let (mut order, signer) =
+                    (self.order.parse().map_err(anyhow::Error::msg)?, &self.acting.online.signer);
                 let owner = signer.account()?;
                 let mut market = client.market_of_own(owner, order).await?;
                 if market.is_none()
