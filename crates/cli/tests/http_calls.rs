@@ -386,17 +386,18 @@ fn a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote() {
         let signed = api.sign(trader, json!({ "owner": account(trader), "actions": [action] }));
         api.call(1, &format!("/v1/requests{query}"), Some(&signed))["answers"][0].take()
     };
-    // The liar trades as trader 0. A bid that it has jumped stays unfilled.
+    // The liar trades as trader 0. A bid that it has jumped is not filled.
     let is_jumped = |liar: usize, query: &str| {
         let data = api.dir.path().join(format!("net/peers/{liar}"));
-        act(1, order("sell", "0.01", "60000", json!({})), "");
+        // A new liar copies the probe twice, if that is in a recent block. The ask has enough for both.
+        act(1, order("sell", "0.012", "60000", json!({})), "");
         // A bid would also rest if the ask's price had yet to reach its group.
-        let probe = || act(2, order("buy", "0.01", "60000", json!({ "tif": "post_only" })), "");
+        let probe = || act(2, order("buy", "0.001", "60000", json!({ "tif": "post_only" })), "");
         assert!((0..200).any(|_| probe().to_string().contains("would_take")), "no ask is heard of");
         admin::inject(&data, Fault::Lie(Some(Lie::Jump))).unwrap();
         let bid = act(2, order("buy", "0.01", "60000", json!({})), query);
         admin::inject(&data, Fault::Lie(None)).unwrap();
-        bid["result"]["status"] == "resting"
+        bid["result"]["filled"] != "0.010"
     };
     let on_a_route = [4, 5, 6].repeat(2);
     assert!(!on_a_route.iter().any(|liar| is_jumped(*liar, "")), "an order was jumped");
