@@ -202,11 +202,13 @@ fn known_issue_two_seconds_after_three_times_its_best_a_network_is_still_slow() 
     assert!(over.longest_after_ms < 500, "waits are still long: {over:?}");
 }
 
-/// Neighbouring rates fill 60 to 85% (journal 680).
+/// Neighbouring rates fill 60 to 85% (journal 680), so the worst of three counts.
 #[test]
 #[should_panic(expected = "too few takers fill in the surge")]
 fn known_issue_at_three_times_its_best_a_network_fills_too_few_takers() {
-    let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run(rate, 2 * SECOND));
+    let (best, rate) = (run(BEST_RATE, 2 * SECOND), 3 * BEST_RATE);
+    let surges = [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run(rate, 2 * SECOND));
+    let over = surges.min_by_key(|surge| surge.filled).expect("there are three");
     assert!(100 * over.filled >= 55 * best.filled, "fills have collapsed: {over:?}");
     assert!(100 * over.filled >= 70 * best.filled, "too few takers fill in the surge");
 }
