@@ -44,8 +44,9 @@ async def test_orders_that_are_cut_off_keep_no_cancel_from_being_sent(
 ) -> None:
     async def run(_: object, items: Sequence[sending.Item], sequence: int) -> list[Any]:
         await asyncio.sleep(0.01 if CANCEL in items else 0)
-        return [None if item == CANCEL else hl.CutOff("", None, "") for item in items]
+        return [None if item == CANCEL else hl.CutOff("", unsigned, "") for item in items]
 
+    unsigned = wire.SignedRequest(wire.Request(bytes(32), None, 1, 0, ()), bytes(64))
     monkeypatch.setattr(sending.Sender, "_run", run)
     async with hl.Client(dev.network, dev.urls, hl.Key.generate()) as client:
         outcomes = await client.batch([order] * 2048 + [CANCEL] * 2048)

@@ -166,7 +166,7 @@ fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
             let (status, body) = caller.get(path);
             // A search finds only what its asker may see.
             let (due, body) = (
-                if path.ends_with("request") { 404 } else { 403 },
+                if path.ends_with("request") || path.ends_with("receipt") { 404 } else { 403 },
                 String::from_utf8(body).unwrap(),
             );
             assert!(status == due && body.contains("private"), "{path}: {status} {body}");
