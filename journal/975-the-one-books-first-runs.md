@@ -30,7 +30,21 @@ A taker's p50 / p99, in ms:
 
 With no edits, all peers together took 144, 133 and 152 s of processor time at 10,000 a second, against 134, 128 and 129. Every run passed its audit.
 
+## Again, with sweeps and the first fixes
+
+`c06c001c` at 10,000 a second, on seeds 31, 32 and 33. This machine waited more for its host.
+
+| | Baseline | One book | p99's ratio |
+|---|---|---|---|
+| A taker, on the standard load | 786 / 1,753; 742 / 1,636; 752 / 1,866 | 638 / 966; 632 / 906; 717 / 1,096 | 0.55; 0.55; 0.59 |
+| An edit that takes | 1,149 / 1,829; 1,100 / 1,864; 1,133 / 2,038 | 1,005 / 1,405; 1,027 / 1,333; 1,161 / 1,559 | 0.77; 0.72; 0.76 |
+| `contended` | 366; 276; 341 | 0 | |
+| A taker, with no edits | 654 / 975; 669 / 1,012; 687 / 1,137 | 683 / 1,026; 670 / 1,031; 647 / 1,043 | 1.05; 1.02; 0.92 |
+| Peers' processor time with no edits, s | 130; 138; 128 | 151; 141; 139 | |
+
+With the flag off, that commit's takers waited 754 / 1,763, 777 / 1,774 and 728 / 1,696 on the standard load. So the gain is the one book's alone.
+
 ## What follows
 
 - Edits no longer cost takers anything, and an edit that takes waits 1.4 to 1.5 times a taker's p99. So the design goes on.
-- **With no edits at 10,000 a second it misses the 5%** in two runs of three. That was not traced. The suspects are new bytes: each bid now travels to its keeper, `Ran` repeats every entry, and a resting bid gets a `Completed`.
+- **With no edits at 10,000 a second it misses the 5%** in two of the first three runs, and only just meets it in the second three. Peers use 2 to 18% more processor time. That was not traced. The suspects are new bytes: each bid now travels to its keeper, `Ran` repeats every entry, and a resting bid gets a `Completed`.
