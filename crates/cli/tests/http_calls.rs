@@ -387,21 +387,25 @@ fn a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote() {
         api.call(1, &format!("/v1/requests{query}"), Some(&signed))["answers"][0].take()
     };
     // The liar trades as trader 0. A bid that it has jumped is not filled.
-    let is_jumped = |liar: usize, query: &str| {
+    let race = |liar: usize, query: &str| {
         let data = api.dir.path().join(format!("net/peers/{liar}"));
-        // A new liar copies the probe twice, if that is in a recent block. The ask has enough for both.
-        act(1, order("sell", "0.012", "60000", json!({})), "");
+        // A new liar copies each probe in a recent block. The ask has enough for those copies, but not
+        // for one of the bid.
+        let ask = act(1, order("sell", "0.019", "60000", json!({})), "");
         // A bid would also rest if the ask's price had yet to reach its group.
         let probe = || act(2, order("buy", "0.001", "60000", json!({ "tif": "post_only" })), "");
         assert!((0..200).any(|_| probe().to_string().contains("would_take")), "no ask is heard of");
         admin::inject(&data, Fault::Lie(Some(Lie::Jump))).unwrap();
         let bid = act(2, order("buy", "0.01", "60000", json!({})), query);
         admin::inject(&data, Fault::Lie(None)).unwrap();
-        bid["result"]["filled"] != "0.010"
+        act(1, json!({ "type": "cancel", "order": ask["id"] }), "");
+        bid["result"].clone()
     };
     let on_a_route = [4, 5, 6].repeat(2);
-    assert!(!on_a_route.iter().any(|liar| is_jumped(*liar, "")), "an order was jumped");
-    assert!(on_a_route.iter().any(|liar| is_jumped(*liar, "?quote=true")), "the liar is harmless");
+    let is_filled = |liar: &usize| race(*liar, "")["filled"] == "0.010";
+    assert!(on_a_route.iter().all(is_filled), "an order was jumped");
+    let quote_rests = |liar: &usize| race(*liar, "?quote=true")["status"] == "resting";
+    assert!(on_a_route.iter().any(quote_rests), "the liar is harmless");
 }
 
 #[test]

@@ -158,6 +158,14 @@ fn a_sweep_through_a_forging_group_ends_within_ten_seconds() {
     simulate(7_111_086, &[], false).unwrap();
 }
 
+/// These failed in format 6. They run differently now, and their bugs are open.
+#[test]
+fn the_seeds_of_a_slow_racer_and_of_false_overloads_keep_every_promise() {
+    for seed in [9_238_265, 9_244_758, 8_135_273] {
+        simulate(seed, &[], false).unwrap();
+    }
+}
+
 #[test]
 #[should_panic(expected = "ms for sound groups")]
 fn known_issue_a_late_repeat_through_a_forging_group_waits_too_long() {
