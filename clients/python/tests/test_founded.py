@@ -196,8 +196,8 @@ async def test_an_edit_by_name_runs_once_the_holder_of_its_id_has_been_refused(
 async def test_a_broker_answers_large_batches_of_retries_without_a_second_call(
     trader: NewTrader, liar: Liar
 ) -> None:
-    # With one book only a quote's answer is its receipt. Any other bid's takes a call of its own.
-    client = await trader([liar.url], patience=20, quotes="HARBOURLINE_ONE_BOOK" in os.environ)
+    # Only a quote's answer is its receipt. Any other bid's takes a call of its own.
+    client = await trader([liar.url], patience=20, quotes=True)
     bids = [
         hl.OrderRequest(MARKET, "buy", "0.001", 10, "PO", client_id=f"{n}") for n in range(1024)
     ]

@@ -17,7 +17,7 @@ import harbourline as hl
 
 @pytest.fixture(scope="module")
 def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
-    network = Founded(tmp_path_factory.mktemp("one-book"), SPEC.replace('"', '"one-book-', 1))
+    network = Founded(tmp_path_factory.mktemp("one-book"), SPEC)
     try:
         network.start(network.members)
         yield network

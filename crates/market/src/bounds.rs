@@ -54,9 +54,7 @@ impl Room {
     /// Only a test network can have other room than the standard.
     pub fn of(genesis: &Genesis) -> Room {
         let room = Room::STANDARD;
-        if !(genesis.test_network
-            && genesis.name.trim_start_matches(fixture::ONE_BOOK) == fixture::CROWDED)
-        {
+        if !(genesis.test_network && genesis.name == fixture::CROWDED) {
             return room;
         }
         Room {

@@ -58,7 +58,7 @@ impl Spec {
         let assets = self.assets.iter().map(|asset| asset.seated(descriptors));
         let mut file = GenesisFile {
             version: codec::FORMAT_VERSION,
-            name: harbourline_types::fixture::flagged(&self.name),
+            name: self.name.clone(),
             test_network: self.test_network,
             assets: assets.collect::<Result<_>>()?,
             markets: Vec::new(),

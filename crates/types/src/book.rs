@@ -364,6 +364,6 @@ pub fn in_parts<T: Serialize>(mut items: Vec<T>) -> Vec<Vec<T>> {
 impl crate::Genesis {
     /// Whether each market has one book, and not a half in each of its groups.
     pub fn has_one_book(&self) -> bool {
-        self.name.starts_with(crate::fixture::ONE_BOOK)
+        true
     }
 }

@@ -17,14 +17,6 @@ fn key(role: &str, number: u64) -> SecretKey {
 pub const CROWDED: &str = "crowded";
 /// Ends the name of a test network whose accounts are private, as a real network's are (A1).
 pub const AS_FOUNDED: &str = "-as-founded";
-/// Begins the name of a test network whose markets each have one book.
-pub const ONE_BOOK: &str = "one-book-";
-
-/// A new test network's name. It has one book for each market if `HARBOURLINE_ONE_BOOK` is set.
-pub fn flagged(name: &str) -> String {
-    let is_flagged = std::env::var_os("HARBOURLINE_ONE_BOOK").is_some();
-    [if is_flagged && !name.starts_with(ONE_BOOK) { ONE_BOOK } else { "" }, name].concat()
-}
 
 /// The key of a test network's peer.
 pub fn peer_key(peer: PeerId) -> SecretKey {
@@ -57,7 +49,7 @@ pub fn network(
     };
     Genesis::new(GenesisFile {
         version: codec::FORMAT_VERSION,
-        name: flagged(name),
+        name: name.into(),
         test_network: true,
         assets: assets.iter().enumerate().map(asset).collect::<Result<_, _>>()?,
         markets,

@@ -22,8 +22,7 @@ pub(super) struct Crowding {
 
 impl Crowding {
     pub fn new(genesis: &Genesis) -> Crowding {
-        let is_cramped = genesis.test_network
-            && genesis.name.trim_start_matches(fixture::ONE_BOOK) == fixture::CROWDED;
+        let is_cramped = genesis.test_network && genesis.name == fixture::CROWDED;
         Crowding { is_cramped, ..Crowding::default() }
     }
 

@@ -265,7 +265,7 @@ impl Replay {
     }
 
     fn has_one_book(&self) -> bool {
-        self.genesis.has_one_book() && self.rules.has(Rule::OneBook)
+        self.rules.has(Rule::OneBook)
     }
 
     /// Notes a fault that another group could have caused, if it is over-faulted.

@@ -342,7 +342,7 @@ fn a_third_groups_broker_prepares_its_next_order_for_the_successor() {
 async fn a_bid_is_saved_and_a_quote_is_answered_while_their_keeper_is_paused() {
     use harbourline_types::Record;
     use rustix::process::Signal;
-    let api = Api::start_one_book();
+    let api = Api::start();
     let config = harbourline_client::Config {
         brokers: (4..8).map(harbourline_types::PeerId).collect(),
         ..Default::default()

@@ -84,13 +84,6 @@ impl Api {
         Api::start_by(Command::new(PROGRAM), flags)
     }
 
-    /// On a network whose markets each have one book.
-    pub fn start_one_book() -> Api {
-        let mut command = Command::new(PROGRAM);
-        command.env("HARBOURLINE_ONE_BOOK", "1");
-        Api::start_by(command, &[])
-    }
-
     fn start_by(mut command: Command, flags: &[&str]) -> Api {
         let dir = tempfile::tempdir().unwrap();
         command.args(["dev", "--dir", "net"]).args(flags).current_dir(&dir).stdout(Stdio::null());

@@ -1,7 +1,7 @@
 //! D18 and D19: a sender that cannot reach its keeper still saves, answers and releases.
 
 use crate::harness::Conditions;
-use crate::one_book::{flagged, script, script_with};
+use crate::one_book::{script, script_with};
 use crate::script::*;
 use harbourline_market::bounds::MAX_UNSENT;
 use harbourline_types::*;
@@ -63,7 +63,7 @@ fn so_does_it_when_they_expire() {
 
 #[test]
 fn going_alone_is_no_quicker_than_the_markets_delay() {
-    let mut s = Script::on(flagged(with_delay((2, 3), 900)), Conditions::CALM, 1);
+    let mut s = Script::on(with_delay((2, 3), 900), Conditions::CALM, 1);
     let bid = s.rest(0, buy(100, 1));
     cut_off(&mut s);
     let (sent, cancel) = (s.now + 5, s.cancel(0, bid));
@@ -107,7 +107,7 @@ fn unsent_offers_are_saved_at_once_and_keep_their_order() {
 
 #[test]
 fn an_unsent_offer_that_is_stopped_never_reaches_the_book() {
-    let mut s = Script::on(flagged(with_delay((2, 3), 900)), Conditions::CALM, 1);
+    let mut s = Script::on(with_delay((2, 3), 900), Conditions::CALM, 1);
     cut_off(&mut s);
     s.rest(0, buy(100, 1));
     s.act(0, QUOTE, Action::CancelAll { market: None });

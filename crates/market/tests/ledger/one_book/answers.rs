@@ -1,7 +1,7 @@
 //! D9, O10 and O14: receipts, answers and cancels, which are the same on both sides of a market.
 
 use super::client::Client;
-use super::{flagged, script, script_with};
+use super::{script, script_with};
 use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_types::*;
@@ -170,7 +170,7 @@ fn a_bid_that_is_the_offer_of_a_match_has_an_answer_and_proofs_that_verify() {
 
 #[test]
 fn where_accounts_are_private_a_match_is_whole_only_for_its_taker() {
-    let (genesis, opening) = flagged(fixture::small_network(2, 3, FUNDS));
+    let (genesis, opening) = fixture::small_network(2, 3, FUNDS);
     let name = genesis.name.clone() + fixture::AS_FOUNDED;
     let genesis = Genesis::new(GenesisFile { name, ..GenesisFile::clone(&genesis) }).unwrap();
     let mut s = Script::on((genesis.into(), opening), Conditions::CALM, 1);
@@ -239,7 +239,7 @@ fn a_gone_offer_never_excludes_a_take_that_had_it_or_ended_it() {
 #[test]
 fn a_cancel_loses_to_an_order_that_came_with_it_and_frees_the_rest() {
     for side in SIDES {
-        let mut s = Script::on(flagged(with_delay((2, 2), 1)), Conditions::CALM, 1);
+        let mut s = Script::on(with_delay((2, 2), 1), Conditions::CALM, 1);
         let offer = s.rest(0, limit(side, 100, 10));
         let taker = s.place(1, limit(side.opposite(), 100, 4), Ioc);
         let [first, second] = [(); 2].map(|()| s.cancel(0, offer));

@@ -1,7 +1,6 @@
 //! The audit finds a keeper or a sender that has strayed from the book's rules (D23). Each test has a
 //! group sign a true history anew, with one change.
 
-use super::flagged;
 use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_audit::{Report, Scope};
@@ -9,7 +8,7 @@ use harbourline_types::book::{Ending, Entry, Move, Reply, Ruling};
 use harbourline_types::*;
 
 fn script(delay: Millis) -> Script {
-    Script::on(flagged(with_delay((2, 3), delay)), Conditions::CALM, 1)
+    Script::on(with_delay((2, 3), delay), Conditions::CALM, 1)
 }
 
 /// `edit` gets each record with its commit's time.

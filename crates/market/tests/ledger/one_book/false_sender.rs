@@ -189,7 +189,7 @@ fn a_sender_with_more_bids_than_a_group_can_hold_has_the_rest_refused() {
 fn a_sender_is_not_heard_while_it_takes_no_replies_or_its_entries_pile_up() {
     for has_pile in [false, true] {
         let mut liar = Liar::new();
-        liar.s = Script::on(super::flagged(with_delay((3, 3), 1_000)), liar.s.conditions, 1);
+        liar.s = Script::on(with_delay((3, 3), 1_000), liar.s.conditions, 1);
         liar.s.conditions.repeats = 0.0;
         liar.s.cut.insert(QUOTE);
         liar.ack = if has_pile { u64::MAX } else { 0 };

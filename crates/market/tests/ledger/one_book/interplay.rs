@@ -1,6 +1,6 @@
 //! Where an edit or an end meets an expiry, a stop, a cut or a sweep.
 
-use super::{flagged, script, script_with};
+use super::{script, script_with};
 use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_types::*;
@@ -12,7 +12,7 @@ fn edit(old: ActionId, limit: Limit) -> Order {
 }
 
 fn delaying(groups: u16, delay: Millis) -> Script {
-    Script::on(flagged(with_delay((groups, 3), delay)), Conditions::CALM, 1)
+    Script::on(with_delay((groups, 3), delay), Conditions::CALM, 1)
 }
 
 /// Has the groups of market 0 each find the other out of reach.

@@ -1,7 +1,7 @@
 //! The keeper: the fence and the delay (D10), lots that come back (D16), markets that are down (D17),
 //! its messages and records (D3, D23), and its bounds (D24).
 
-use super::{flagged, script, script_with};
+use super::{script, script_with};
 use crate::endings::{DELAY, replacing};
 use crate::harness::Conditions;
 use crate::script::*;
@@ -13,7 +13,7 @@ use harbourline_types::*;
 /// As [`script`], with a delay for cancels in market 0.
 pub fn delaying(size: (u16, u32), delay: Millis) -> Script {
     let conditions = Conditions { repeats: 1.0, restores: 0.2, ..Conditions::CALM };
-    Script::on(flagged(with_delay(size, delay)), conditions, 1)
+    Script::on(with_delay(size, delay), conditions, 1)
 }
 
 pub fn on_side(side: Side, limit: Limit) -> Limit {
@@ -246,7 +246,7 @@ fn a_hint_is_answered_and_opens_nothing() {
 #[test]
 fn a_commit_picks_only_its_share_and_no_cancel_passes_the_orders_that_are_left_over() {
     const OFFERS: usize = 3 * CLAIM_WORK_PER_COMMIT;
-    let mut s = Script::on(flagged(with_delay((2, 4), FENCED)), Conditions::CALM, 1);
+    let mut s = Script::on(with_delay((2, 4), FENCED), Conditions::CALM, 1);
     s.flood(0, Order::new(sell(1, 1), Gtc), OFFERS);
     let last = s.rest(1, sell(2, 1));
     s.run_for(100);
@@ -289,7 +289,7 @@ fn own_orders_past_a_full_queue_are_refused_but_a_cancel_is_not() {
 
 #[test]
 fn replies_and_moves_are_cut_into_parts_and_a_question_goes_with_the_last() {
-    let mut s = Script::on(flagged(with_delay((2, 3), FENCED)), Conditions::CALM, 1);
+    let mut s = Script::on(with_delay((2, 3), FENCED), Conditions::CALM, 1);
     let ask = s.rest(2, sell(1_000, 1));
     s.conditions.seats = 4;
     s.conditions.commit_ms = 100;

@@ -18,19 +18,11 @@ mod upgrades;
 
 use crate::harness::Conditions;
 use crate::script::{FUNDS, Script};
-use harbourline_types::{Genesis, GenesisFile, Opening, fixture};
-use std::sync::Arc;
-
-/// `network` with one book for each market.
-pub fn flagged((genesis, opening): (Arc<Genesis>, Arc<Opening>)) -> (Arc<Genesis>, Arc<Opening>) {
-    let name = [fixture::ONE_BOOK, genesis.name.trim_start_matches(fixture::ONE_BOOK)].concat();
-    let genesis = Genesis::new(GenesisFile { name, ..GenesisFile::clone(&genesis) });
-    (genesis.expect("only the name has changed").into(), opening)
-}
+use harbourline_types::fixture;
 
 /// As [`Script::with`].
 pub fn script_with(groups: u16, traders: u32, conditions: Conditions, seed: u64) -> Script {
-    Script::on(flagged(fixture::small_network(groups, traders, FUNDS)), conditions, seed)
+    Script::on(fixture::small_network(groups, traders, FUNDS), conditions, seed)
 }
 
 /// As [`Script::new`]: every input arrives twice, and every ledger has a restored twin.

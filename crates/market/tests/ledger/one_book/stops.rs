@@ -1,7 +1,7 @@
 //! D13: a stop is one step in each book, for asks and for bids, and a switch is just a stop.
 
 use crate::harness::Conditions;
-use crate::one_book::{flagged, script, script_with};
+use crate::one_book::{script, script_with};
 use crate::script::*;
 use harbourline_types::*;
 
@@ -24,7 +24,7 @@ fn stops(s: &Script) -> [(Action, CloseCause); 3] {
 /// With a fence in market 0, and no delay to speak of.
 fn fenced(groups: u16, traders: u32) -> Script {
     let conditions = Conditions { repeats: 1.0, restores: 0.2, ..Conditions::CALM };
-    Script::on(flagged(with_delay((groups, traders), 1)), conditions, 1)
+    Script::on(with_delay((groups, traders), 1), conditions, 1)
 }
 
 fn offer(limit: Limit) -> Action {
@@ -71,7 +71,7 @@ fn a_stop_passes_no_earlier_order_and_its_end_lists_what_that_took() {
 fn an_order_gets_nothing_once_a_stop_has_had_its_delay_and_one_exchange() {
     for (delay, way) in [0, 200].into_iter().flat_map(|delay| [0, 1, 2].map(|way| (delay, way))) {
         for (group, maker, taker) in sides() {
-            let mut s = Script::on(flagged(with_delay((2, 2), delay)), Conditions::CALM, 1);
+            let mut s = Script::on(with_delay((2, 2), delay), Conditions::CALM, 1);
             let offer = s.rest(0, maker);
             let (stop, expected) = stops(&s)[way].clone();
             s.act(0, group, stop);
@@ -86,7 +86,7 @@ fn an_order_gets_nothing_once_a_stop_has_had_its_delay_and_one_exchange() {
 #[test]
 fn an_offer_is_listed_until_its_book_has_stopped_it() {
     for (group, maker, _) in sides() {
-        let mut s = Script::on(flagged(with_delay((2, 2), 200)), Conditions::CALM, 1);
+        let mut s = Script::on(with_delay((2, 2), 200), Conditions::CALM, 1);
         let offer = s.rest(0, maker);
         let stop = s.act(0, group, CANCEL_ALL);
         s.run_for(100);

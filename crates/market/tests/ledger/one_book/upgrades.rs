@@ -1,7 +1,7 @@
 //! D25: no book outlives an upgrade, and every offer keeps its id, receipt and rank.
 
 use crate::harness::Conditions;
-use crate::one_book::{flagged, script, script_with};
+use crate::one_book::{script, script_with};
 use crate::script::*;
 use crate::upgrades::upgrade_all;
 use harbourline_market::bounds::{ENTRY_WINDOW, MAX_UNSENT};
@@ -102,7 +102,7 @@ fn no_taker_passes_an_offer_of_a_large_book_and_new_offers_have_room() {
 #[test]
 fn ends_and_edits_that_are_under_way_are_finished_first() {
     for (maker, _) in sides() {
-        let mut s = Script::on(flagged(with_delay((2, 1), 900)), Conditions::CALM, 1);
+        let mut s = Script::on(with_delay((2, 1), 900), Conditions::CALM, 1);
         let [cancelled, old, _] = [(); 3].map(|_| s.rest(0, maker));
         [BASE, QUOTE].into_iter().for_each(|group| s.stage(group, &[0, 1, 2], Some(AT_ONCE)));
         s.run_for(900);

@@ -2,7 +2,6 @@
 
 use super::judge::{Call, Deed, Placed, Trades};
 use crate::harness::{Conditions, START};
-use crate::one_book::flagged;
 use crate::script::*;
 use harbourline_types::*;
 use rand::Rng;
@@ -28,7 +27,7 @@ struct Sent {
 /// A market with a fence, with a delay as well, or with neither.
 fn network(seed: u64) -> (std::sync::Arc<Genesis>, std::sync::Arc<Opening>) {
     let delay = [FENCED, FENCED, FENCED, FENCED, FENCED, 30, 0][seed as usize % 7];
-    flagged(with_delay((2, MOST_TRADERS as u32), delay))
+    with_delay((2, MOST_TRADERS as u32), delay)
 }
 
 impl Race {
