@@ -1,13 +1,13 @@
 //! Cancels and reductions by client id, which reach an order whichever try placed it (O9).
 
 use super::{Client, Error};
+use crate::rt::timeout;
 use crate::{Answer, Effect, Options, SubmitError, Trader};
 use harbourline_types::{
     Action, ActionId, ClientId, Fate, GroupId, Limit, Lots, MarketId, NamedOrder, Query, Reading,
     Reason, Record, Which,
 };
 use std::time::Duration;
-use tokio::time::timeout;
 
 /// How long a cancel waits to learn which group holds its order.
 const LOOK_WITHIN: Duration = Duration::from_secs(1);

@@ -2,10 +2,10 @@
 
 use super::trade::POLL_GAP;
 use super::{Client, Error, Sent};
+use crate::rt::{Instant, sleep};
 use crate::{Certified, Proven, Trader};
 use harbourline_types::{ActionId, Escrowed, Record};
 use std::sync::Arc;
-use tokio::time::{Instant, sleep};
 
 fn receipt_in(proof: &Arc<Proven>, order: ActionId) -> Option<Certified<Escrowed>> {
     proof.records().iter().find_map(|(at, record)| match record {
