@@ -17,8 +17,9 @@ use crate::unseal::parts_in;
 pub const MAX_PAYLOAD: usize = 8 << 20;
 /// Inputs in one block.
 pub const MAX_INPUTS: usize = 16_384;
-/// Slots for seals in one block. A seal may cost a member three scalar multiplications, and runs at once.
-pub const MAX_SEALS: usize = 256;
+/// Slots for seals in one block, which bound the work that must run at once. So many of the smallest
+/// fill the largest block that a member makes by default (journal 1052).
+pub const MAX_SEALS: usize = 1024;
 
 /// Rounds in an epoch: far above real use, and low enough that sums of rounds cannot overflow.
 pub const MAX_ROUND: Round = 1 << 56;

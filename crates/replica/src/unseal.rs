@@ -265,6 +265,7 @@ impl<M: Machine> Unsealer<M> {
         let holder = keyholder.get_or_insert_with(|| {
             Keyholder::new(cx.network, committee.clone(), cx.me, cx.key.clone())
         });
+        holder.set_time(cx.now.monotonic);
         for word in holder.follow(sealing) {
             // A queue that is full is far past any use of one more input, and the others deal too.
             _ = order.submit(cx, Input::Unsealing(word), Urgency::Urgent);

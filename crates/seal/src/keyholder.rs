@@ -2,18 +2,19 @@
 
 use crate::cipher::{self, Agreed, Secret};
 use crate::dealing::Dealing;
+use crate::known::Known;
 use crate::mask;
 use crate::sealing::Sealing;
-use harbourline_flow::Generations;
+use harbourline_curve::Secrets;
+use harbourline_flow::crew;
 use harbourline_types::{
-    Committee, Deal, Digest, NetworkId, Parts, PublicKey, SEATS, Seal, Seat, SecretKey,
+    Committee, Deal, Digest, Micros, NetworkId, Parts, PublicKey, SEATS, Seal, Seat, SecretKey,
     SignedRequest, SignedSeal, Tag, Unsealing,
 };
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Sealers whose agreed secrets are remembered. A new one costs three scalar multiplications.
-const SEALERS: usize = 4096;
+/// New sealers that one thread meets at a time. They fill its lanes, and are worth waking it for.
+const PIECE: usize = 16;
 
 pub struct Keyholder {
     network: NetworkId,
@@ -23,10 +24,10 @@ pub struct Keyholder {
     /// What it shares with each member.
     shared: [Secret; SEATS],
     /// The secrets of the three locks that it holds, once they are all fixed.
-    locks: Option<[SecretKey; SEATS - 1]>,
+    locks: Option<Arc<Secrets>>,
     /// The keys of their masks.
     masks: [Secret; SEATS - 1],
-    sealers: Generations<BTreeMap<PublicKey, Box<[Agreed; SEATS - 1]>>>,
+    sealers: Known<[Agreed; SEATS - 1]>,
     said: Vec<Unsealing>,
 }
 
@@ -45,6 +46,11 @@ impl Keyholder {
         self.committee.epoch()
     }
 
+    /// Lets it forget the sealers that have long been silent.
+    pub fn set_time(&mut self, now: Micros) {
+        self.sealers.now = now;
+    }
+
     /// Takes what it can from the ledger, and gives what it has yet to say there about the locks.
     pub fn follow(&mut self, sealing: &Sealing) -> Vec<Unsealing> {
         let unstarted = Dealing::new(self.epoch());
@@ -52,8 +58,8 @@ impl Keyholder {
             Some(&sealing.dealing).filter(|d| d.epoch == self.epoch()).unwrap_or(&unstarted);
         if self.locks.is_none() && !dealing.fixed.contains(&None) {
             let [a, b, c] = cipher::held_by(self.me).map(|lock| self.first_secret(dealing, lock));
-            self.locks = a.zip(b).zip(c).map(|((a, b), c)| [a, b, c]);
-            if let Some(locks) = &self.locks {
+            if let Some(locks) = a.zip(b).zip(c).map(|((a, b), c)| [a, b, c]) {
+                self.locks = Some(Secrets::new(locks.each_ref().map(cipher::scalar)).into());
                 self.masks = locks.each_ref().map(|lock| mask::key(&lock.seed()));
             }
         }
@@ -108,12 +114,9 @@ impl Keyholder {
         place: &Digest,
         seals: impl IntoIterator<Item = &'a Seal>,
     ) -> Option<Parts> {
-        self.locks.as_ref()?;
-        let named = seals.into_iter().map(|seal| {
-            let name = seal.name();
-            Some((name, self.parts(seal, &name)?))
-        });
-        let (names, parts): (Vec<_>, Vec<_>) = named.collect::<Option<_>>()?;
+        let seals = Vec::from_iter(seals);
+        let (parts, names) =
+            (self.parts(&seals)?, Vec::from_iter(seals.iter().map(|it| it.name())));
         let (context, held) = (mask::context(place, &names), cipher::held_by(self.me));
         let locks = std::array::from_fn(|at| {
             let parts = parts.iter().map(|parts| parts[at]);
@@ -122,22 +125,30 @@ impl Keyholder {
         Some(Parts { context, locks })
     }
 
-    /// Its bare parts of the key of `seal`, if that is of this epoch.
-    fn parts(&mut self, seal: &Seal, name: &Digest) -> Option<[Tag; SEATS - 1]> {
-        let locks = self.locks.as_ref().filter(|_| seal.is_for(&self.committee))?;
-        let shared = || locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer));
-        let parts = |secrets: &[Agreed; SEATS - 1]| secrets.each_ref().map(|it| it.part(name));
-        if let Some(secrets) = self.sealers.iter().find_map(|known| known.get(&seal.sealer)) {
-            return Some(parts(secrets));
+    /// Its bare parts of the keys of `seals`, if they are of this epoch.
+    fn parts(&mut self, seals: &[&Seal]) -> Option<Vec<[Tag; SEATS - 1]>> {
+        let locks = self.locks.as_ref()?;
+        seals.iter().all(|seal| seal.is_for(&self.committee)).then_some(())?;
+        let known = Vec::from_iter(seals.iter().map(|seal| self.sealers.get(&seal.sealer)));
+        let strangers = seals.iter().zip(&known).filter(|(_, known)| known.is_none());
+        let mut strangers = Vec::from_iter(strangers.map(|(seal, _)| seal.sealer.0));
+        strangers.sort_unstable();
+        strangers.dedup();
+        let pieces = strangers.chunks(PIECE).map(|keys| (locks.clone(), keys.to_vec()));
+        let met = crew::map(pieces.collect(), meet).concat();
+        for (sealer, agreed) in strangers.iter().zip(&met) {
+            self.sealers.insert(PublicKey(*sealer), *agreed);
         }
-        let secrets = Box::new(shared().map(|it| Agreed::new(&it.unwrap_or_default())));
-        let known = self.sealers.with_room(|known| known.len() >= SEALERS);
-        Some(parts(known.entry(seal.sealer).or_insert(secrets)))
+        let parts = seals.iter().zip(known).map(|(seal, known)| {
+            let agreed = known.or_else(|| Some(met[strangers.binary_search(&seal.sealer.0).ok()?]));
+            Some(agreed?.map(|it| it.part(&seal.name())))
+        });
+        parts.collect()
     }
 
     /// Tries to read a seal with its own secrets and what it has `heard`, as a liar would.
     pub fn peek(&mut self, signed: &SignedSeal, heard: &[(Seat, &Parts)]) -> Option<SignedRequest> {
-        let ours = self.parts(&signed.seal, &signed.seal.name())?;
+        let ours = self.parts(&[&signed.seal])?[0];
         mask::guesses(self.me, heard).into_iter().find_map(|guess| {
             let mut parts = [guess; SEATS];
             for (lock, part) in cipher::held_by(self.me).into_iter().zip(ours) {
@@ -146,4 +157,8 @@ impl Keyholder {
             cipher::decrypt(&cipher::key(&parts), signed)
         })
     }
+}
+
+fn meet((locks, sealers): (Arc<Secrets>, Vec<Secret>)) -> Vec<[Agreed; SEATS - 1]> {
+    locks.agree(&sealers).iter().map(|shared| shared.each_ref().map(Agreed::new)).collect()
 }

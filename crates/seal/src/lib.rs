@@ -7,6 +7,7 @@
 mod cipher;
 mod dealing;
 mod keyholder;
+mod known;
 mod mask;
 mod opening;
 mod sealer;
