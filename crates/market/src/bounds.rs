@@ -98,10 +98,6 @@ pub const MOST_SESSION_SWITCHES: usize = 512;
 pub const LONGEST_SESSION_SWITCH_MS: Millis = 86_400_000;
 /// A keeper's own orders that wait for the books that it keeps for one sender (D24).
 pub const MAX_QUEUED_ORDERS: usize = 16_384;
-/// Claims queued on one offer.
-pub const MAX_QUEUE: usize = 4096;
-/// Offers that one claim queues on.
-pub const MAX_PLACES: usize = 256;
 /// Cancels that wait on one order, and again reductions.
 pub const MAX_WAITING: usize = 256;
 /// Actions in the requests that wait for another group (S1), and those of one owner (B4).
@@ -130,14 +126,8 @@ pub const MAX_UNSENT: usize = 65_536;
 pub const REQUEST_WORK_PER_COMMIT: usize = 8192;
 /// The work of one seat's requests that may wait. Any more are dropped, as if never ordered.
 pub const MAX_BACKLOG: usize = 16 * REQUEST_WORK_PER_COMMIT;
-/// Offers that the claims of one commit visit: in all, and past each claim's first few (B2).
+/// Offers that a keeper's books visit in one commit (B2).
 pub const CLAIM_WORK_PER_COMMIT: usize = 16_384;
-pub const LONG_CLAIM_WORK_PER_COMMIT: usize = 1792;
-/// Offers out of the book that they look at, so as not to pass them (M7).
-pub const CLAIM_LOOKS_PER_COMMIT: usize = 262_144;
-/// Offers that a claim may use when long claims have had their share, and when its trader has.
-pub const LEAST_OFFERS: usize = 16;
-pub const SPENT_OFFERS: usize = 4;
 /// Entries in a commit's answers to one seat's short reads, and again to its long ones (B3).
 pub const READ_WORK_PER_COMMIT: usize = 4096;
 pub const LONG_READ: usize = 64;
@@ -149,13 +139,9 @@ pub const LEAST_STOP_WORK: usize = 64;
 /// Stops that a commit takes further. Their owners take turns.
 pub(crate) const PURGES_PER_COMMIT: usize = 4096;
 
-/// Ends that a commit carries out before its requests, and again after them: as many as it can admit (J7).
+/// Ends that a sender carries out alone in one commit: as many as a commit can admit (D18).
 pub(crate) const ENDS_PER_COMMIT: usize = 4 * REQUEST_WORK_PER_COMMIT;
 /// Orders that one commit closes by expiry, and again by cancel-all. The rest wait for the next.
 pub(crate) const CLOSES_PER_COMMIT: usize = 1024;
 /// Dead offers that one commit takes out of the books for expiry, and again for stops (O11).
 pub(crate) const WITHDRAWALS_PER_COMMIT: usize = 65_536;
-/// The same while a claim waits for a later commit.
-pub(crate) const URGENT_WITHDRAWALS_PER_COMMIT: usize = 1 << 21;
-/// How long a best price that got worse may go untold (M3).
-pub(crate) const LAZY_TOP_MS: Millis = 100;

@@ -7,13 +7,10 @@ use crate::actions::{Actions, SavedActions};
 use crate::book::offers::{Offers, SavedOffers, Stored};
 use crate::bounds::Room;
 use crate::citations::Citations;
-use crate::claims::Claims;
 use crate::clocks::Clocks;
 use crate::context::Context;
-use crate::endings::Endings;
 use crate::exchange::{Exchange, Origin};
 use crate::feeds::Feeds;
-use crate::feeds::tops::Tops;
 use crate::keeper::Keeper;
 use crate::members::Members;
 use crate::purges::Purges;
@@ -157,11 +154,8 @@ struct Head {
     sender: Sender,
     sweeps: Sweeps,
     rivals: Rivals,
-    endings: Endings,
     purges: Purges,
     unlisted: Unlisted,
-    claims: Claims,
-    tops: Tops,
     feeds: Feeds,
     members: Members,
     sealing: Sealing,
@@ -190,11 +184,8 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         sender: ledger.sender.clone(),
         sweeps: ledger.sweeps.clone(),
         rivals: ledger.rivals.clone(),
-        endings: ledger.endings.clone(),
         purges: ledger.purges.clone(),
         unlisted: ledger.unlisted.clone(),
-        claims: ledger.claims.clone(),
-        tops: ledger.tops.clone(),
         feeds: ledger.feeds.clone(),
         members: ledger.members.clone(),
         sealing: ledger.sealing.clone(),
@@ -299,11 +290,8 @@ impl Parts {
             sender: head.sender,
             sweeps: head.sweeps,
             rivals: head.rivals,
-            endings: head.endings.restored(),
             purges: head.purges,
             unlisted: head.unlisted,
-            claims: head.claims,
-            tops: head.tops,
             feeds: head.feeds,
             members: head.members,
             sealing: head.sealing,

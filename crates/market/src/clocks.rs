@@ -1,7 +1,7 @@
 //! What this group has heard of the other groups' times, which may be minutes from its own (G5).
 
 use crate::rows::Row;
-use harbourline_types::{GroupId, Header, Millis, Output, Record};
+use harbourline_types::{GroupId, Header, Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -11,8 +11,6 @@ pub const MOST_SKEW_MS: Millis = 600_000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Clocks {
     heard: BTreeMap<GroupId, Millis>,
-    /// What history says of those.
-    recorded: BTreeMap<GroupId, Millis>,
 }
 
 impl Clocks {
@@ -30,17 +28,6 @@ impl Clocks {
     /// Whether `after` cannot come after all that `other` has said.
     pub fn is_far_ahead(&self, other: GroupId, now: Millis) -> bool {
         self.heard.get(&other).is_some_and(|time| *time >= self.after(other, now))
-    }
-
-    /// As `after`, for an offer, with a record by which an audit can work out that time.
-    pub fn date_offer(&mut self, other: GroupId, out: &mut Output) -> Millis {
-        let date = self.after(other, out.time());
-        if let Some(&time) = self.heard.get(&other).filter(|_| date > out.time())
-            && self.recorded.insert(other, time) != Some(time)
-        {
-            out.push(Record::Heard { group: other, time });
-        }
-        date
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {

@@ -6,11 +6,8 @@ use crate::actions::Actions;
 use crate::book::offer::{Offer, Slot};
 use crate::book::offers::Offers;
 use crate::bounds::Room;
-use crate::claims::{Claims, Desk};
 use crate::context::Context;
-use crate::endings::Endings;
 use crate::feeds::Feeds;
-use crate::feeds::tops::Tops;
 use crate::keeper::Keeper;
 use crate::members::Members;
 use crate::purges::Purges;
@@ -51,10 +48,7 @@ pub struct Exchange {
     pub(crate) sender: Sender,
     pub(crate) sweeps: Sweeps,
     pub(crate) rivals: Rivals,
-    pub(crate) endings: Endings,
     pub(crate) purges: Purges,
-    pub(crate) claims: Claims,
-    pub(crate) tops: Tops,
     pub(crate) feeds: Feeds,
     pub(crate) members: Members,
     pub(crate) sealing: Sealing,
@@ -117,12 +111,6 @@ impl Exchange {
             && !ends.any(|it| leave.is_ended_by(self.cx.group, it))
     }
 
-    pub(crate) fn desk(&mut self) -> Desk<'_> {
-        let Exchange { cx, accounts, actions, offers, purges, claims, rivals, tops, feeds, .. } =
-            self;
-        Desk { cx, claims, rivals, offers, tops, feeds, accounts, actions, purges }
-    }
-
     pub(crate) fn settlement(&mut self) -> Settlement<'_> {
         let Exchange { cx, accounts, offers, takers, feeds, .. } = self;
         Settlement { cx, accounts, offers, takers, tape: &mut feeds.tape }
@@ -132,7 +120,8 @@ impl Exchange {
         self.offers.party(slot, &self.accounts)
     }
 
+    /// Whether an offer may still trade. It may be some commits until one that may not is closed.
     pub(crate) fn is_live(&self, offer: &Offer) -> bool {
-        self.purges.is_live(&self.cx, &self.accounts, offer)
+        offer.is_live(self.cx.now) && !self.purges.have_ended(offer)
     }
 }

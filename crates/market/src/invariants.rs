@@ -26,9 +26,6 @@ impl Exchange {
         let mut find = |id: &ActionId, stage| {
             assert_eq!(found.insert(Key::from(id), stage), None, "{id} is in two places");
         };
-        for (slot, lots) in self.claims.holds().values().flat_map(|hold| &hold.reserved) {
-            *reserved.entry(*slot).or_default() += lots;
-        }
         for held in self
             .trading
             .holds
@@ -62,10 +59,6 @@ impl Exchange {
                 find(id, Stage::Claiming);
             }
         }
-        for owner in self.endings.iter().map(|it| it.owner) {
-            let free = self.balance(self.accounts.key(owner)).free;
-            assert!(self.endings.successors.promised(owner) <= free, "funds are promised twice");
-        }
         for (id, edit) in self.trading.edits.all() {
             let free = self.balance(self.accounts.key(edit.owner)).free;
             assert!(self.trading.edits.promised(edit.owner) <= free, "funds are promised twice");
@@ -83,8 +76,7 @@ impl Exchange {
         self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
         let deferred = self.purges.deferring().flat_map(|owner| self.purges.deferred(owner));
         deferred.filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Ending));
-        let ends = self.endings.iter().filter_map(|it| it.end.action());
-        for id in ends.chain(self.trading.early.ids()).chain(self.trading.errands.actions()) {
+        for id in self.trading.early.ids().chain(self.trading.errands.actions()) {
             find(&id.id(self.cx.group), Stage::Ending);
         }
         for (ForEnd(order), cancel) in self.cx.waits.all() {

@@ -9,9 +9,7 @@ use crate::rows;
 use crate::waits::Timer;
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{
-    Bytes, Input, Machine, Membership, Millis, Output, Reason, Record, Rules, Seat,
-};
+use harbourline_types::{Bytes, Input, Machine, Membership, Millis, Output, Record, Rules, Seat};
 use std::borrow::Cow;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
@@ -29,8 +27,6 @@ impl Exchange {
             self.cx.listings.is_clearing().then_some(self.cx.now),
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),
-            self.claims.lines.next_timer(),
-            self.next_end(),
             self.trading.early.next_lapse(),
             self.keeper.next_timer(),
             self.sender.next_timer(),
@@ -63,8 +59,7 @@ impl Exchange {
                 self.warm_settlements();
             }
             Input::Read(read) => self.hold_read(seat, read, out),
-            Input::Match(hint) if self.cx.genesis.has_one_book() => self.answer_hint(hint, out),
-            Input::Match(hint) => self.desk().take_hint(hint, out),
+            Input::Match(hint) => self.answer_hint(hint, out),
             Input::Approval(approval) => {
                 self.members.approve((&self.cx.genesis, self.cx.group), (seat, approval));
             }
@@ -75,8 +70,11 @@ impl Exchange {
             Input::Membership(input) => {
                 self.members.take(&mut self.cx, (seat, input), out);
             }
-            Input::Word(_) => {}
-            Input::Revise | Input::Sealed { .. } | Input::Unsealing(_) | Input::Signer(_) => {}
+            Input::Word(_)
+            | Input::Revise
+            | Input::Sealed { .. }
+            | Input::Unsealing(_)
+            | Input::Signer(_) => {}
         }
     }
 
@@ -99,17 +97,15 @@ impl Exchange {
     }
 
     /// Follows the last step through: fills first, then the offers that they freed or used up,
-    /// and only then the claims that wait on those offers.
+    /// and only then the books.
     pub(crate) fn follow_through(&mut self, out: &mut Output) {
         loop {
             if let Some(event) = self.cx.engine.poll() {
                 self.take_event(event, out);
             } else if let Some(slot) = self.offers.next_stirred() {
-                self.revisit(slot, out);
-            } else if let Some(fill) = self.claims.next_woken() {
-                self.serve(fill, out);
-            } else if let Some(market) = self.claims.lines.next_stirred() {
-                self.serve_first(market, out);
+                if self.offers.get(slot).is_some() {
+                    self.review_order(slot, out);
+                }
             } else if !self.follow_sender(out) && !self.follow_books(out) {
                 return;
             }
@@ -120,10 +116,8 @@ impl Exchange {
         while let Some(timer) = self.cx.waits.pop_timer(self.cx.now) {
             match timer {
                 Timer::Market(market) => self.offers.touch(market),
-                Timer::WaitOver(fill) => self.desk().turn_down(fill, Reason::Contended, out),
                 Timer::Retry(order) if self.takers.get(&order).is_none() => {}
                 Timer::Retry(order) => self.attempt(order, out),
-                Timer::Expiry(fill) => self.cx.engine.give_up(fill, out),
             }
             self.follow_through(out);
         }
@@ -146,26 +140,21 @@ impl Exchange {
         self.cx.engine.hail(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx, out);
-        self.claims.begin_commit();
         self.purges.begin_commit();
     }
 
-    /// Phase 2. No input may use an order whose time has passed, or pass a claim that was held up.
+    /// Phase 2. No input may use an order whose time has passed.
     fn clear_overdue(&mut self, actions: usize, out: &mut Output) {
         if self.accounts.has_overdue_switches(&self.cx) {
             self.fire_switches(out);
             self.fire_busy_switches(out);
         }
         self.begin_keeping(out);
-        self.expire(actions, out);
-        self.serve_deferred(out);
+        self.expire_offers(actions, out);
     }
 
     /// Phase 4. A deadline comes after the inputs, which may bring what it waits for.
     fn pass_deadlines(&mut self, out: &mut Output) {
-        for fill in self.desk().behind_late_claims() {
-            self.cx.engine.give_up(fill, out);
-        }
         self.cx.engine.on_time(out);
         self.follow_through(out);
         self.drop_lapsed_batches(out);
@@ -173,7 +162,7 @@ impl Exchange {
         self.fire_timers(out);
         self.dismiss_lapsed_reductions(self.cx.now, crate::bounds::CLOSES_PER_COMMIT, out);
         self.fire_switches(out);
-        self.continue_purges(out);
+        self.continue_stops(out);
         self.clear_delisted(out);
         self.accounts.tend_room(&self.cx, out);
     }
@@ -191,28 +180,6 @@ impl Exchange {
         for market in self.offers.take_touched() {
             self.feeds.publish_if_due(&mut self.cx, &mut self.offers, market, out);
         }
-        self.feeds.publish_gone(out);
-        self.feeds.tape.publish(out);
-    }
-
-    /// Phase 6. Matches, tops and deltas come after every change, so that each covers the whole commit.
-    fn tend_markets(&mut self, out: &mut Output) {
-        if self.cx.genesis.has_one_book() {
-            return self.publish_feeds(out);
-        }
-        for market in self.offers.touched().clone() {
-            self.desk().match_if_due(market, out);
-            self.follow_through(out);
-            self.desk().tell_news(market, out);
-        }
-        for market in self.offers.take_touched() {
-            self.desk().loosen_ties(market);
-            self.desk().forget_unserved_if_clear(market);
-            let best = self.desk().best_to_tell(market);
-            self.tops.tell(&mut self.cx, market, best, out);
-            self.feeds.publish_if_due(&mut self.cx, &mut self.offers, market, out);
-        }
-        self.tops.end_commit();
         self.feeds.publish_gone(out);
         self.feeds.tape.publish(out);
     }
@@ -252,28 +219,18 @@ impl Machine for Exchange {
         out.reserve(RECORDS_PER_INPUT * events + RECORDS_PER_ACTION * ahead.actions());
         self.clear_overdue(ahead.actions(), out);
         let (streams, requests) = inputs.split_at(streams);
-        self.endings.begin_commit(&ordered, self.cx.now);
         self.take_inputs(streams, &mut ahead, out);
-        self.run_ends(out);
         self.tend_books(out);
         self.take_inputs(requests, &mut ahead, out);
         self.pass_deadlines(out);
         self.advance_upgrade(out);
-        self.serve_waiters(out);
-        self.turn_away_placeless(out);
-        self.run_ends(out);
         self.tend_books(out);
         self.tend_entries(out);
-        self.split_late_settings(out);
         self.resume_actions(out);
-        self.leave_places(out);
-        self.tend_lines(out);
-        self.tend_markets(out);
-        self.send_fences(out);
+        self.publish_feeds(out);
         self.send_replies(out);
         self.send_entries(out);
         self.end_if_quiet(out);
-        self.note_free_ends();
         self.close_books(out);
         self.resume_reads(out);
         out.name_passing();
@@ -290,10 +247,6 @@ impl Machine for Exchange {
     fn next_timer(&self) -> Option<Millis> {
         let renewal = self.members.lease_timer().filter(|_| !self.upgrade.has_ended());
         self.work_timer().into_iter().chain(renewal).min()
-    }
-
-    fn awaits_commit(&self) -> bool {
-        self.endings.awaits_commit(&self.cx)
     }
 
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

@@ -31,15 +31,9 @@ pub struct Purge {
     pub market: Option<MarketId>,
     /// Offers with later receipts are spared.
     pub began: Mark,
-    /// The last offer looked at.
-    pub cursor: Option<Key>,
-    pub scanning: bool,
     pub closed: u32,
     /// Offers that fills still held when their turn came.
     pub closing: Vec<Key>,
-    /// Whether a book may still list one of its offers, and the last that was looked at for that.
-    pub withdrawing: bool,
-    pub withdrawn_through: Option<Key>,
     /// Whether it has looked at an offer that it does not end.
     pub has_spared: bool,
     /// The orders that never rest and have yet to end.
@@ -52,7 +46,7 @@ pub struct Purge {
     pub has_listed: bool,
     /// What its orders have still traded, in fills that were under way. It is filled in at its end.
     pub finished: BTreeMap<(FillId, ActionId), Lots>,
-    /// The markets in which it has more to do, where each has one book (D13).
+    /// The markets in which it has more to do (D13).
     pub markets: BTreeMap<MarketId, Progress>,
     /// The orders from before an upgrade that it waits for.
     pub late: BTreeSet<Key>,
@@ -92,12 +86,8 @@ impl Purge {
             id: None,
             market: None,
             began: Mark::next(out),
-            cursor: None,
-            scanning: true,
             closed: 0,
             closing: Vec::new(),
-            withdrawing: true,
-            withdrawn_through: None,
             has_spared: false,
             // Until they are counted.
             takers: 1,
@@ -180,27 +170,13 @@ impl Purge {
         if !self.markets.is_empty() {
             return !self.markets.values().all(Progress::is_in_book);
         }
-        self.scanning
-            || self.takers == 0 && self.closing.last().is_none_or(|key| offers.find(key).is_none())
+        self.takers == 0 && self.closing.last().is_none_or(|key| offers.find(key).is_none())
     }
 
-    /// The offers that it visits in order to withdraw them.
-    pub fn pick(&self) -> Pick {
-        Pick { market: self.market, skips_stopped: true }
-    }
-
-    /// None of its offers up to this one is in a book.
-    pub fn withdrawn_to(&self) -> Option<Key> {
-        self.withdrawn_through.max(self.cursor)
-    }
-
-    /// The same for one market, or `None` if it withdraws nothing there now.
+    /// None of its offers up to this one is in the depth of `market`. `None` if it withdraws nothing there now.
     fn withdraws_after(&self, market: MarketId) -> Option<Option<Key>> {
-        if let Some(Progress::Withdrawing(after)) = self.markets.get(&market) {
-            return Some(*after);
-        }
-        (self.withdrawing && self.market.is_none_or(|own| own == market))
-            .then(|| self.withdrawn_to())
+        let Progress::Withdrawing(after) = self.markets.get(&market)? else { return None };
+        Some(*after)
     }
 
     pub fn cause(&self) -> CloseCause {
@@ -350,19 +326,6 @@ impl Purges {
         (owners, None)
     }
 
-    /// For each of `owners`, how much of `all` goes to each of its purges that `wants` any.
-    pub fn shares(
-        &self,
-        owners: &[AccountNo],
-        all: usize,
-        wants: fn(&Purge) -> bool,
-    ) -> impl Iterator<Item = usize> {
-        let counts =
-            owners.iter().map(move |it| self.of(*it).iter().filter(|it| wants(it)).count());
-        let owners = counts.clone().filter(|count| *count > 0).count();
-        counts.map(move |count| all / (owners * count).max(1))
-    }
-
     /// Gives its place among the owner's.
     pub fn start(&mut self, owner: AccountNo, mut purge: Purge) -> usize {
         // An earlier format's are in the request's order.
@@ -373,26 +336,10 @@ impl Purges {
         purges.len() - 1
     }
 
-    /// A copy of the owner's purge `at` to work on. The original stays in place meanwhile, so that the
-    /// claims which that wakes see the stop.
-    pub fn borrow(&mut self, owner: AccountNo, at: usize) -> Purge {
-        let purge = &mut self.by_owner.entry(owner).or_default()[at];
-        let (closing, finished) = (take(&mut purge.closing), take(&mut purge.finished));
-        Purge { closing, finished, ..purge.clone() }
-    }
-
-    /// Takes the progress of that copy.
-    pub fn give_back(&mut self, owner: AccountNo, at: usize, copy: Purge) {
-        let purge = &mut self.by_owner.entry(owner).or_default()[at];
-        *purge = Purge { takers: purge.takers, ..copy };
-    }
-
     /// Takes out the owner's purge `at` if its orders have all ended, and this commit has room to say so.
     pub fn conclude(&mut self, owner: AccountNo, at: usize, offers: &Offers) -> Option<Purge> {
         let purges = self.by_owner.get_mut(&owner)?;
-        let purge = purges
-            .get_mut(at)
-            .filter(|it| !it.scanning && it.markets.is_empty() && it.has_work(offers))?;
+        let purge = purges.get_mut(at).filter(|it| it.markets.is_empty() && it.has_work(offers))?;
         let (trades, closing) = (self.trades.since(owner, purge).len(), purge.closing.len());
         if !self.ending.has_room(owner, trades + closing) {
             // One that has had some of the room goes last.
@@ -452,12 +399,6 @@ impl Purges {
         self.by_owner.iter().filter_map(since).min()
     }
 
-    /// The owner's firings of sessions' switches whose offers a book may still list.
-    pub fn lapsing(&mut self, owner: AccountNo) -> impl Iterator<Item = &mut Purge> {
-        let own = self.by_owner.get_mut(&owner).into_iter().flatten();
-        own.filter(|it| it.withdrawing && it.is_of_session())
-    }
-
     /// The purges that are to end this order, which is in the markets that `is_in` picks.
     pub fn purges_of(
         &self,
@@ -466,18 +407,6 @@ impl Purges {
     ) -> impl Iterator<Item = &Purge> {
         let purges = self.by_owner.get(&owner).into_iter().flatten();
         purges.filter(move |purge| purge.covers(order, &is_in))
-    }
-
-    /// Whether an offer may still trade. It may be some commits until one that may not is closed.
-    pub fn is_live(&self, cx: &Context, accounts: &Accounts, offer: &Offer) -> bool {
-        if cx.genesis.has_one_book() {
-            return offer.is_live(cx.now) && !self.have_ended(offer);
-        }
-        let mut purges = self.purges_of((offer.owner, offer.placed()), |it| it == offer.market);
-        offer.is_live(cx.now)
-            && purges.next().is_none()
-            && !accounts.is_overdue(cx, offer.owner)
-            && !accounts.has_lapsed(offer.owner, offer.placed().serial, cx.now)
     }
 
     /// Lists what stopped orders trade in a fill, for the stops that wait for it.

@@ -9,8 +9,8 @@ use crate::steps::step;
 use crate::tables::{Key, Mark};
 use harbourline_types::limits::MAX_OWN_OFFERS;
 use harbourline_types::{
-    ActionId, Atoms, Effects, Fee, FillId, GroupId, KeyMark, Limit, Lots, MarketId, Open, Output,
-    Party, Record, RecordRef, Replaced, Side, Totals, Trade, limits,
+    ActionId, Atoms, Effects, Fee, FillId, GroupId, Limit, Lots, MarketId, Open, Output, Party,
+    Record, RecordRef, Replaced, Side, Totals, Trade, limits,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
@@ -33,8 +33,6 @@ pub struct Taker {
     /// A sweep of three or more groups is answered by its certificate, before it settles (F7).
     pub answered: bool,
     pub serial: Serial,
-    /// A sweep has its signer in its request instead.
-    pub signer: KeyMark,
 }
 
 /// What an arriving order has done so far to its owner's other orders (O10).
@@ -224,14 +222,6 @@ impl Takers {
     /// Records the order's effects, if it had any that its request does not imply.
     pub fn tell_effects(&mut self, party: Party, out: &mut Output) -> Option<RecordRef> {
         self.effects.remove(&party.order)?.tell(party, out)
-    }
-
-    /// Adds a fill's trades to the totals of the taker `order` (O14).
-    pub fn add_to_totals(&mut self, cx: &Context, order: ActionId, trades: &[Trade]) {
-        let fee = self[&order].fee;
-        if let Some(effects) = self.effects.get_mut(&order) {
-            effects.add_fill(cx, fee, trades);
-        }
     }
 }
 

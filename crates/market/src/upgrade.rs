@@ -149,10 +149,8 @@ impl Exchange {
         let is_quiet = self.upgrade.phase == UpgradePhase::Closing
             && !waits.has_any::<ForOwner>()
             && !waits.has_any::<ForAllowance>()
-            && self.endings.iter().next().is_none()
             && self.takers.iter().all(|(_, taker)| taker.fill.is_some())
-            && self.claims.holds().values().all(|hold| !hold.owes_grant)
-            && self.purges.all().all(|purge| !purge.scanning && purge.markets.is_empty())
+            && self.purges.all().all(|purge| purge.markets.is_empty())
             && self.purges.deferring().next().is_none()
             && self.trading.errands.is_empty()
             && self.trading.arrivals.iter().all(|(_, arrival)| arrival.is_ruled)

@@ -1,7 +1,6 @@
 //! The one list of all that waits, each for one cause and in order of arrival, and the timers that
 //! end those waits. An event looks only at its own cause.
 
-use crate::claims::shelter::Sheltered;
 use crate::steps::step;
 use crate::waiting::room::WaitingRoom;
 use harbourline_types::{
@@ -16,7 +15,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForAllowance(pub Seat);
 
-/// An owner's requests that wait for funds or a price (S1, S3).
+/// An owner's requests that wait for funds (S1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForOwner(pub Account);
 
@@ -27,10 +26,6 @@ pub struct ForEnd(pub ActionId);
 /// Other homes' sweeps, for which this group has yet to find the funds (S1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForFunds;
-
-/// Claims that hold nothing here, behind the ties that came before them (C7).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ForTies(pub MarketId);
 
 /// Reads, until the commit's end and that of the fills which would change their answers (S2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -112,7 +107,6 @@ causes! {
     requests: ForOwner => WaitingRequest,
     cancels: ForEnd => Party,
     sweeps: ForFunds => UnfundedSweep,
-    sheltered: ForTies => Sheltered,
     reads: ForFills => (Seat, Arrival, Box<Read>),
 }
 
@@ -260,7 +254,7 @@ impl Waits {
     /// Takes the first action out of a request. The next counts its wait from `arrival`.
     pub fn go_on(&mut self, line: ForOwner, ticket: Ticket, arrival: Arrival) {
         let Some(request) = self.get_mut(line, ticket) else { return };
-        request.since = Since { arrival, asked: None };
+        request.since = arrival;
         let first = request.actions.pop_front().map(|(id, _)| id);
         self.forget(line, ticket, first.as_slice());
     }
@@ -273,17 +267,15 @@ impl Waits {
         is_meant: impl Fn(ActionId, &Request, &Action) -> bool,
     ) -> Vec<ActionId> {
         let mut ended = Vec::new();
-        let Some(WaitingRequest { signed, since, actions }) = self.get_mut(line, ticket) else {
+        let Some(WaitingRequest { signed, actions, .. }) = self.get_mut(line, ticket) else {
             return ended;
         };
-        let first = actions.front().copied();
         actions.retain(|&(id, position)| {
             step();
             let ends = is_meant(id, &signed.request, &signed.request.actions[position].1);
             ended.extend(ends.then_some(id));
             !ends
         });
-        since.asked.take_if(|_| actions.front() != first.as_ref());
         self.forget(line, ticket, &ended);
         ended
     }
@@ -356,18 +348,11 @@ pub struct Arrival {
     pub time: Millis,
 }
 
-/// From when a request's next action counts its wait.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Since {
-    pub arrival: Arrival,
-    /// When the other group was asked for its price, if the action is a post-only order (S3).
-    pub asked: Option<Arrival>,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitingRequest {
     pub signed: Arc<SignedRequest>,
-    pub since: Since,
+    /// From when its next action counts its wait.
+    pub since: Arrival,
     /// The action that waits, and those that keep their turn behind it, each with its position.
     pub actions: VecDeque<(ActionId, usize)>,
 }
@@ -382,13 +367,9 @@ pub struct UnfundedSweep {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Timer {
-    /// Something in the market was put off: a top, a match, a delta or a waiter.
+    /// The market's delta was put off (M4).
     Market(MarketId),
-    /// A claim has queued for as long as it may (C3).
-    WaitOver(FillId),
-    /// An order that died tries again (C5), or one that waits may have its turn (C8). It may have
+    /// A sweep that died tries again (C5), or one that waits may have its turn (C8). It may have
     /// been cancelled since.
     Retry(ActionId),
-    /// An expired offer's claim has had its time (O11).
-    Expiry(FillId),
 }

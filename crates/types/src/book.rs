@@ -360,10 +360,3 @@ pub fn in_parts<T: Serialize>(mut items: Vec<T>) -> Vec<Vec<T>> {
     parts.reverse();
     parts
 }
-
-impl crate::Genesis {
-    /// Whether each market has one book, and not a half in each of its groups.
-    pub fn has_one_book(&self) -> bool {
-        true
-    }
-}

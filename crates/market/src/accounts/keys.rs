@@ -201,15 +201,6 @@ impl Accounts {
         account.filter(|account| self.is_overdue(cx, *account))
     }
 
-    /// Does nothing to one that has fired.
-    pub fn bring_switch_forward(&mut self, account: AccountNo, due: Millis) {
-        if let Some(armed) = self.settings(account).and_then(|it| it.switch) {
-            self.switches.remove(&(armed, account));
-            self.settings_mut(account).switch = Some(due);
-            self.switches.insert((due, account));
-        }
-    }
-
     pub fn disarm_switch(&mut self, account: AccountNo) {
         if let Some(due) = self.settings_mut(account).switch.take() {
             self.switches.remove(&(due, account));

@@ -67,7 +67,7 @@ impl Accounts {
                 }
             }
             Row::SessionSwitch { owner, signer, through, due } if owner < self.len() => {
-                let switch = SessionSwitch { signer, through: through.into(), due, held: None };
+                let switch = SessionSwitch { signer, through: through.into(), due };
                 self.set_session_switch(AccountNo(owner), switch);
             }
             Row::SwitchForAllAssets { owner, signer, joined } if owner < self.len() => {

@@ -31,7 +31,7 @@ impl Accounts {
         let switches =
             self.settings.iter().filter_map(|(at, it)| Some((it.switch?, AccountNo(at)))).collect();
         let session_switches = (self.settings.iter())
-            .filter_map(|(at, it)| Some((it.session_switches.first()?.fires_at(), AccountNo(at))))
+            .filter_map(|(at, it)| Some((it.session_switches.first()?.due, AccountNo(at))))
             .collect();
         Accounts { switches, session_switches, tidied, ..self }
     }

@@ -12,15 +12,9 @@ pub struct SessionSwitch {
     /// The session's last request that set it.
     pub through: Serial,
     pub due: Millis,
-    /// The number of its last setting while that awaits its turn (J7), and the latest that this can come.
-    pub held: Option<(u64, Millis)>,
 }
 
 impl SessionSwitch {
-    pub fn fires_at(&self) -> Millis {
-        self.held.map_or(self.due, |(_, latest)| latest)
-    }
-
     fn is_of(&self, session: Serial) -> bool {
         self.through.follows(session).is_some()
     }
@@ -39,21 +33,8 @@ impl Accounts {
     pub fn set_session_switch(&mut self, account: AccountNo, new: SessionSwitch) {
         self.change_session_switches(account, |all| {
             all.retain(|it| !it.is_of(new.through));
-            all.insert(all.partition_point(|it| it.fires_at() <= new.fires_at()), new);
+            all.insert(all.partition_point(|it| it.due <= new.due), new);
         })
-    }
-
-    /// The one whose last setting is `number`, while that awaits its turn.
-    pub fn held_session_switch(&self, account: AccountNo, number: u64) -> Option<SessionSwitch> {
-        let mut all = self.session_switches(self.key(account)).iter().copied();
-        all.find(|it| it.held.is_some_and(|(last, _)| last == number))
-    }
-
-    /// Gives a switch its own time, unless it has fired or been set again since the setting `number`.
-    pub fn release_session_switch(&mut self, account: AccountNo, number: u64) {
-        if let Some(switch) = self.held_session_switch(account, number) {
-            self.set_session_switch(account, SessionSwitch { held: None, ..switch });
-        }
     }
 
     pub fn next_session_switch(&self) -> Option<Millis> {
@@ -68,12 +49,7 @@ impl Accounts {
     fn due_sessions(&self, account: AccountNo, now: Millis) -> &[SessionSwitch] {
         let settings = self.first_due_session(now).and_then(|_| self.settings(account));
         let all = settings.map_or(&[][..], |it| &it.session_switches);
-        &all[..all.partition_point(|it| it.fires_at() <= now)]
-    }
-
-    /// Whether a switch that is due, and has yet to fire, ends what was `signed` so.
-    pub fn has_lapsed(&self, account: AccountNo, signed: Serial, now: Millis) -> bool {
-        self.due_sessions(account, now).iter().any(|it| it.through.follows(signed) == Some(true))
+        &all[..all.partition_point(|it| it.due <= now)]
     }
 
     /// Removes the account's that has been due for longest.
@@ -87,8 +63,7 @@ impl Accounts {
         account: AccountNo,
         change: impl FnOnce(&mut Vec<SessionSwitch>) -> T,
     ) -> T {
-        let summary =
-            |all: &[SessionSwitch]| (all.len() as u32, all.first().map(SessionSwitch::fires_at));
+        let summary = |all: &[SessionSwitch]| (all.len() as u32, all.first().map(|it| it.due));
         let all = &mut self.settings_mut(account).session_switches;
         let ((had, was_due), result, (has, due)) = (summary(all), change(all), summary(all));
         self.settings_kept = self.settings_kept + has - had;

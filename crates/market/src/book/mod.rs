@@ -1,6 +1,5 @@
 //! The open offers, and their order in each market.
 
-mod giving_way;
 pub mod half;
 pub mod offer;
 pub mod offers;

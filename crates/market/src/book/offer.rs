@@ -8,7 +8,7 @@ use crate::purges::Placed;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
     Atoms, CloseCause, Fee, FillId, Genesis, GroupId, KeyMark, Limit, Lots, MarketId, Millis,
-    OpenOrder, RecordRef, Side, Ticks, TimeInForce,
+    OpenOrder, Side, Ticks, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -16,9 +16,6 @@ use std::collections::VecDeque;
 /// An offer's position in the table of open ones. It is used again once the offer has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slot(pub u32);
-
-/// Sorts one half of a book: by price, best first, and then by receipt (O3).
-pub type Priority = (u64, Mark);
 
 /// Orders the prices of offers on `side`, best first. It is its own inverse.
 pub fn rank(side: Side, price: Ticks) -> u64 {
@@ -143,23 +140,11 @@ pub struct Activity {
     pub reserved: Lots,
     /// The fills that hold the reserved size, ascending. They come and go in nearly that order.
     pub holders: VecDeque<FillId>,
-    /// The claims that wait, in order of place (C3).
-    pub queue: VecDeque<FillId>,
-    /// The holders and queued claims that may themselves wait on another group (C5).
-    pub obstacles: Vec<FillId>,
-    /// Until when no debtor may tie it, since a sweep that did was in another claim's way (C6).
-    pub contested_until: Millis,
     /// Places given to claims so far (C1).
     pub places: u32,
     pub last_claim: Option<Mark>,
-    /// Set while the order is still taking on arrival: its fills so far.
-    pub arriving: Option<Vec<RecordRef>>,
     /// Its Completed record, if it took on arrival.
     pub completed: Option<Mark>,
-    /// The fills in which it has met an order of its owner's, unless those were aborted (O6).
-    pub gives_way_to: Vec<FillId>,
-    /// Whether one of those was a match, in which another owner's order crossed it too.
-    pub met_own_in_match: bool,
     /// Set once it must close as soon as no fill holds it (O4).
     pub closing: Option<CloseCause>,
     /// What the orders that it replaced took off its signed size (O3).
@@ -176,42 +161,14 @@ const UNTOUCHED: Activity = Activity {
     released: 0,
     reserved: 0,
     holders: VecDeque::new(),
-    queue: VecDeque::new(),
-    obstacles: Vec::new(),
-    contested_until: 0,
     places: 0,
     last_claim: None,
-    arriving: None,
     completed: None,
-    gives_way_to: Vec::new(),
-    met_own_in_match: false,
     closing: None,
     counted: 0,
     bond: 0,
     entered: None,
 };
-
-/// How an offer appears in its book.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
-    /// A new claim could take some of it now.
-    pub free: bool,
-    /// Some of it is reserved or queued for, and may come back.
-    pub held: bool,
-    /// What it adds to the published depth.
-    pub shown: Lots,
-    /// The part of that which a new claim could take.
-    pub open: Lots,
-    /// Its owner, if it is free and gives way (O6).
-    pub gives_way: Option<AccountNo>,
-}
-
-impl Standing {
-    /// Whether it counts for best prices and crosses.
-    pub fn is_firm(self) -> bool {
-        self.free && self.gives_way.is_none()
-    }
-}
 
 impl Offer {
     pub fn activity(&self) -> &Activity {
@@ -237,8 +194,9 @@ impl Offer {
         (Shelf { market: self.market, is_stopped: self.flags.0 & Flags::STOPPED != 0 }, self.key)
     }
 
-    pub fn priority(&self) -> Priority {
-        (rank(self.side, self.price), self.receipt)
+    /// Its level in the depth.
+    pub fn rank(&self) -> u64 {
+        rank(self.side, self.price)
     }
 
     /// The size that is still in escrow.
@@ -268,7 +226,7 @@ impl Offer {
 
     /// Whether it has yet to be answered.
     pub fn is_arriving(&self) -> bool {
-        self.flags.0 & Flags::ARRIVING != 0 || self.activity().arriving.is_some()
+        self.flags.0 & Flags::ARRIVING != 0
     }
 
     /// Whether it is still on offer at `now`, unless its owner has been stopped.
@@ -276,22 +234,10 @@ impl Offer {
         self.activity().closing.is_none() && !self.flags.is_withdrawn() && now < self.expires_at
     }
 
-    #[inline]
-    pub fn standing(&self) -> Standing {
-        let activity = self.activity();
-        if activity.closing.is_some() || self.flags.is_withdrawn() || self.flags.never_rests() {
-            return Standing::default();
-        }
-        let free = self.unreserved() > 0 && activity.queue.is_empty();
-        let gives_way = !activity.gives_way_to.is_empty();
-        let rests = !self.is_arriving() && !gives_way;
-        Standing {
-            free,
-            held: activity.reserved > 0 || !activity.queue.is_empty(),
-            shown: if rests { self.remaining() } else { 0 },
-            open: if rests && free { self.unreserved() } else { 0 },
-            gives_way: (free && gives_way).then_some(self.owner),
-        }
+    /// What it adds to the published depth.
+    pub fn shown(&self) -> Lots {
+        let rests = self.is_closable() && !self.flags.is_withdrawn() && !self.is_arriving();
+        if rests { self.remaining() } else { 0 }
     }
 
     /// The record that answered the order.

@@ -1,24 +1,19 @@
 //! The table of open offers, and the indexes that follow from it.
 
 use crate::accounts::{AccountNo, Accounts};
-use crate::book::half::{Book, Levels, Placed};
-use crate::book::offer::{NEVER, Offer, Slot, Standing};
+use crate::book::half::{Book, Levels};
+use crate::book::offer::{NEVER, Offer, Slot};
 use crate::book::owners::{Owners, Pick, Shelf};
 use crate::checkpoint::{Section, read_table, table};
 use crate::context::Context;
 use crate::money;
 use crate::steps::step;
-use crate::tables::{ByKey, Key, Links, Mark, Paged, Sorted, merge};
+use crate::tables::{ByKey, Key, Mark, Paged, Sorted};
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{
-    Account, ActionId, Atoms, Bytes, Genesis, GroupId, MarketId, Millis, Party,
-};
+use harbourline_types::{ActionId, Atoms, Bytes, Genesis, GroupId, Lots, MarketId, Millis, Party};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-
-/// The owner of a claim, and where to find its number.
-pub type Claimant<'a> = Option<(&'a Accounts, &'a Account)>;
 
 /// Sorts offers by when they expire.
 pub type Expiry = (Millis, Mark);
@@ -82,11 +77,9 @@ pub struct Offers {
     books: BTreeMap<MarketId, Book>,
     /// Stands for the book of a market that has had no offer.
     no_book: Book,
-    /// What joins the offers at one price.
-    queued: Links,
     /// The markets that need a look before the commit ends.
     touched: BTreeSet<MarketId>,
-    /// Offers whose reservations or queue have just changed.
+    /// Offers whose reservations have just changed.
     stirred: VecDeque<Slot>,
     /// The offers that expire up to here are in no book.
     withdrawn_through: Option<Expiry>,
@@ -109,26 +102,15 @@ impl Offers {
             by_expiry: Sorted::default(),
             books: BTreeMap::new(),
             no_book: Book::default(),
-            queued: Links::default(),
             touched: BTreeSet::new(),
             stirred: VecDeque::new(),
             withdrawn_through,
             escrow_change: 0,
         };
-        let mut by_market = BTreeMap::<_, Vec<_>>::new();
         for (position, offer) in stored.table.iter() {
             offers.index(Slot(position), offer);
-            by_market.entry(offer.market).or_default().push(Slot(position));
         }
-        for (market, slots) in by_market {
-            let place = |slot| ((offers[slot].priority(), slot), offers[slot].standing());
-            let mut places: Vec<_> = slots.into_iter().map(place).collect();
-            places.sort_unstable_by_key(|(placed, _)| *placed);
-            let book = offers.books.entry(market).or_default();
-            for (placed, standing) in places {
-                book.add(&mut offers.queued, placed, standing);
-            }
-        }
+        offers.touched.clear();
         offers.books.values_mut().for_each(|book| book.restore_published(Levels::new()));
         published
             .into_iter()
@@ -169,10 +151,6 @@ impl Offers {
         self.touched.insert(market);
     }
 
-    pub fn touched(&self) -> &BTreeSet<MarketId> {
-        &self.touched
-    }
-
     pub fn take_touched(&mut self) -> BTreeSet<MarketId> {
         std::mem::take(&mut self.touched)
     }
@@ -205,37 +183,6 @@ impl Offers {
 
     pub fn book_mut(&mut self, market: MarketId) -> &mut Book {
         self.books.entry(market).or_default()
-    }
-
-    fn placed_free(&self, market: MarketId) -> impl Iterator<Item = Placed> + Clone {
-        self.book(market).free(&self.queued, |slot| self[slot].priority())
-    }
-
-    /// The free offers that count for best prices and matches, in order of priority.
-    pub fn firm(&self, market: MarketId) -> impl Iterator<Item = Slot> + Clone {
-        self.placed_free(market).map(|(_, slot)| slot)
-    }
-
-    /// The offers that a new claim could take from, in order of priority: those, and the offers of
-    /// others that give way (O6). A match has no one `claimant`, and gets none of the second kind.
-    pub fn free(&self, market: MarketId, claimant: Claimant) -> impl Iterator<Item = Slot> + Clone {
-        merge(self.placed_free(market), self.giving_way(market, claimant)).map(|(_, slot)| slot)
-    }
-
-    /// The same with the held offers.
-    pub fn all(&self, market: MarketId, claimant: Claimant) -> impl Iterator<Item = Slot> {
-        let free = merge(self.placed_free(market), self.giving_way(market, claimant));
-        merge(free, self.book(market).held()).map(|(_, slot)| slot)
-    }
-
-    fn giving_way(
-        &self,
-        market: MarketId,
-        claimant: Claimant,
-    ) -> impl Iterator<Item = Placed> + Clone + use<'_> {
-        let offers = &self.book(market).giving_way;
-        let claimant = claimant.filter(|_| !offers.is_empty());
-        claimant.map(|(accounts, owner)| offers.but_for(accounts.find(owner))).into_iter().flatten()
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Offer> {
@@ -296,7 +243,6 @@ impl Offers {
 
     fn warm_slot(&self, position: u32) {
         self.by_owner.warm_link(Slot(position));
-        self.queued.warm(position);
         self.stored.table.warm(position);
     }
 
@@ -332,9 +278,6 @@ impl Offers {
         self.escrow_change = self.escrow_change.wrapping_add(offer.escrow(&self.genesis));
         let slot = self.stored.vacant.pop().unwrap_or_else(|| Slot(self.stored.table.push(None)));
         self.index(slot, &offer);
-        self.touched.insert(offer.market);
-        let book = self.books.entry(offer.market).or_default();
-        book.add(&mut self.queued, (offer.priority(), slot), offer.standing());
         *self.stored.table.cell(slot.0) = Some(offer);
         self.warm_slot(self.stored.vacant.last().map_or(self.positions(), |next| next.0));
         slot
@@ -342,6 +285,7 @@ impl Offers {
 
     fn index(&mut self, slot: Slot, offer: &Offer) {
         self.takers += u32::from(offer.flags.never_rests());
+        self.show((offer.market, offer.rank()), 0, offer.shown());
         self.by_id.insert(&offer.key, slot.0);
         self.by_owner.insert(offer.owner, offer.shelved(), slot);
         if !offer.activity().holders.is_empty() {
@@ -355,7 +299,7 @@ impl Offers {
     /// Changes an offer's activity, and keeps its book in step.
     pub fn update<T>(&mut self, slot: Slot, change: impl FnOnce(&mut Offer) -> T) -> T {
         let offer = self.stored.table.cell(slot.0).as_mut().expect("the offer is open");
-        let (before, had) = (offer.standing(), offer.remaining());
+        let (before, had) = (offer.shown(), offer.remaining());
         let was_in_none = offer.activity().holders.is_empty();
         let result = change(offer);
         match (was_in_none, offer.activity().holders.is_empty()) {
@@ -370,20 +314,20 @@ impl Offers {
             self.escrow_change =
                 self.escrow_change.wrapping_sub(escrow(had) - escrow(offer.remaining()));
         }
-        let after = offer.standing();
-        if before != after {
-            self.touched.insert(offer.market);
-            self.books.entry(offer.market).or_default().restand(
-                &mut self.queued,
-                (offer.priority(), slot),
-                before,
-                after,
-            );
-        }
         if offer.activity().closing.is_some() {
             self.by_expiry.remove(&(offer.expires_at, offer.receipt));
         }
+        let (level, after) = ((offer.market, offer.rank()), offer.shown());
+        self.show(level, before, after);
         result
+    }
+
+    /// Follows a change in what an offer adds to the depth.
+    fn show(&mut self, (market, rank): (MarketId, u64), before: Lots, after: Lots) {
+        if before != after {
+            self.touched.insert(market);
+            self.book_mut(market).resize(rank, before, after);
+        }
     }
 
     /// Withdraws an offer for a stop, so that no other stop need visit it for that.
@@ -404,14 +348,7 @@ impl Offers {
         if offer.expires_at != NEVER {
             self.by_expiry.remove(&(offer.expires_at, offer.receipt));
         }
-        self.touched.insert(offer.market);
-        let (before, after) = (offer.standing(), Standing::default());
-        self.books.entry(offer.market).or_default().restand(
-            &mut self.queued,
-            (offer.priority(), slot),
-            before,
-            after,
-        );
+        self.show((offer.market, offer.rank()), offer.shown(), 0);
         offer
     }
 }

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::tables::Key;
 use harbourline_types::limits::MAX_GONE;
-use harbourline_types::{ActionId, GoneOffer, Millis, Open, Output, Record, Trade};
+use harbourline_types::{GoneOffer, Millis, Open, Output, Record, Trade};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -31,20 +31,13 @@ impl Feeds {
             (*floor, *pruned_at) = (past.fold(*floor, |floor, (_, time)| floor.max(time)), now);
         }
         let may_be_named = |trade: &&Trade| {
-            !open.legs[usize::from(trade.leg)].offers.is_empty()
-                || trade.offer_is_taker && cx.genesis.has_one_book()
+            !open.legs[usize::from(trade.leg)].offers.is_empty() || trade.offer_is_taker
         };
         let own = trades.iter().filter(|trade| trade.maker().order.group == cx.group);
         for trade in own.filter(may_be_named) {
             let until = latest.entry((&trade.maker().order).into()).or_default();
             *until = trade.taker().order.admit_by.max(*until);
         }
-    }
-
-    /// A take that cancels its owner's offer has had an effect, which no early refusal may hide.
-    pub fn note_evicted_by_name(&mut self, offer: Key, take: ActionId) {
-        let until = self.named.latest.entry(offer).or_default();
-        *until = take.admit_by.max(*until);
     }
 
     /// The same where any take may have, since a book does not say which order ended an own offer (D8).

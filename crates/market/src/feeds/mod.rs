@@ -1,15 +1,11 @@
-//! What the ledger tells of its books: deltas, the tape and gone offers to readers, and best prices
-//! to the other half of each market.
+//! What the ledger tells readers of its offers and trades: deltas, the tape, candles and gone offers.
 
 pub mod charts;
 mod depth;
-mod elders;
 mod gone;
 mod leads;
 mod rows;
 pub mod tape;
-pub mod tops;
-pub mod unheard;
 
 use crate::feeds::depth::Feed;
 use crate::feeds::gone::NamedGrants;

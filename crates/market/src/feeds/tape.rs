@@ -75,25 +75,6 @@ impl Tape {
         }
     }
 
-    /// Only an order of one leg can end short of its size, and that is then still staked.
-    pub fn taker_ended(&mut self, taker: &Taker) {
-        let ([leg], &[left @ (1..)], filled @ 1..) =
-            (&taker.open.legs[..], &taker.staked[..], taker.filled)
-        else {
-            return;
-        };
-        let limit = Limit { lots: filled + left, ..leg.limit };
-        self.entries.push(TapeEntry {
-            order: leg.claimant.order,
-            limit,
-            rests: false,
-            filled,
-            trade: None,
-            time: None,
-            claims: None,
-        });
-    }
-
     /// The end of an order has the commit's time, and so has a trade that was granted before format 5.
     pub fn publish(&mut self, out: &mut Output) {
         for entry in self.entries.iter_mut().rev() {

@@ -143,13 +143,11 @@ impl Exchange {
         while next < end && closes < CLOSES_PER_COMMIT {
             let market = self.offers.get(Slot(next)).map(|offer| offer.market);
             if market.is_some_and(|it| self.cx.check_open(it) == Err(Reason::MarketDelisted)) {
-                if self.cx.genesis.has_one_book() {
-                    // Its book picks no more, so it need not wait for that. The end only frees its room there.
-                    let (market, order) =
-                        (self.offers[Slot(next)].market, self.party(Slot(next)).order);
-                    self.submit(harbourline_types::book::Entry::End { market, order }, out);
-                }
-                self.close(Slot(next), CloseCause::Delisted, out);
+                // Its book picks no more, so it need not wait for that. The end only frees its room there.
+                let (market, order) =
+                    (self.offers[Slot(next)].market, self.party(Slot(next)).order);
+                self.submit(harbourline_types::book::Entry::End { market, order }, out);
+                self.close_order(Slot(next), CloseCause::Delisted, out);
                 closes += 1;
             }
             next += 1;

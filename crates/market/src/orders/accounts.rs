@@ -127,14 +127,8 @@ impl Exchange {
         let date = extras.first_tried();
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
-        // A switch that was due before now cannot be called off, so this waits for its firing.
-        let known = self.accounts.find(&party.owner);
-        if known.is_some_and(|it| self.endings.is_late(it, self.cx.now.saturating_sub(1))) {
-            return Err(Reason::Stopped);
-        }
-
         // Nothing shows for how long one with no date was held up.
-        let before = known.and_then(|account| self.switch_due(account));
+        let before = self.accounts.settings_of(&party.owner).and_then(|it| it.switch);
         if date.is_none() && due.zip(before).is_some_and(|(due, before)| before < due) {
             return Err(Reason::Unstamped);
         }
@@ -150,13 +144,9 @@ impl Exchange {
         let soonest = self.cx.now + Millis::from(self.must_defer_stop(account));
         let due = due.map(|due| due.max(soonest));
         due.map_or(Ok(()), |_| self.room_for_firing(account))?;
-        // J7: one that could fire ahead of earlier orders is armed for the latest that its turn can come.
-        let (guard, latest) = due.and_then(|due| self.hold_on_switch(account, due)).unzip();
-        let (soon, armed) = (due.zip(guard), latest.or(due));
         let is_news = !self.accounts.only_renews(&party.owner, Serial::of(request.stamp), after_ms);
-        self.accounts.arm_switch(&self.cx, account, (after_ms, armed), request, out)?;
+        self.accounts.arm_switch(&self.cx, account, (after_ms, due), request, out)?;
         self.accounts.scope_switch(&self.cx, account, request.signer, extras.is_for_all_assets());
-        self.endings.note_setting(account, soon, out);
         self.acknowledge(party, 0, out);
         if is_news {
             self.accounts.note(party, Action::CancelAllAfter { after_ms }, false, out);
@@ -165,20 +155,6 @@ impl Exchange {
             self.fire(account, out);
         }
         Ok(())
-    }
-
-    /// When the account's switch is due, though it may be armed for later (J7).
-    fn switch_due(&self, account: AccountNo) -> Option<Millis> {
-        let armed = self.accounts.settings_of(self.accounts.key(account))?.switch?;
-        Some(self.endings.setting_due(account).unwrap_or(armed))
-    }
-
-    /// Gives a switch the time that it was set for, now that its turn has come (J7).
-    pub(crate) fn finish_setting(&mut self, account: AccountNo, due: Millis, out: &mut Output) {
-        self.accounts.bring_switch_forward(account, due);
-        if self.accounts.is_overdue(&self.cx, account) {
-            self.fire(account, out);
-        }
     }
 
     pub(super) fn transfer(

@@ -2,42 +2,23 @@
 
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Offer, Slot};
-use crate::bounds::{
-    CLOSES_PER_COMMIT, MAX_WAITING, URGENT_WITHDRAWALS_PER_COMMIT, WITHDRAWALS_PER_COMMIT,
-};
-use crate::claims::line::Wait;
-use crate::endings::{Alike, End};
+use crate::bounds::MAX_WAITING;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::waits::ForEnd;
 use harbourline_types::{
     Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record,
 };
-use std::collections::BTreeSet;
 
 impl Exchange {
     pub(super) fn cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
         if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
-        } else if self.cx.genesis.has_one_book() {
-            return self.cancel_in_book(party, order, out);
         }
-        let offer = self.offers.slot_of(order).map(|slot| &self.offers[slot]);
-        let claimable = match offer.filter(|it| *self.accounts.key(it.owner) == party.owner) {
-            Some(offer) => self.is_live(offer).then_some((offer.owner, offer.market)),
-            None => {
-                self.successor_of(&party.owner, order).map(|(of, it)| (of, it.order.limit.market))
-            }
-        };
-        let Some((owner, market)) = claimable else { return self.cancel_now(party, order, out) };
-        self.room_for_end(owner, Alike::Cancels(order.into()))?;
-        let end = End::Cancel { id: (&party.order).into(), order: order.into() };
-        self.endings.begin(owner, end, self.guard(market), out);
-        self.actions.go_on(&party.order, Stage::Ending);
-        Ok(())
+        self.cancel_in_book(party, order, out)
     }
 
-    /// Goes on with a cancel whose turn has come (J7).
+    /// Goes on with a cancel that its book has done (D10).
     pub(crate) fn finish_cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) {
         self.actions.resume(&party.order);
         if let Err(reason) = self.cancel_now(party, order, out) {
@@ -71,7 +52,7 @@ impl Exchange {
         let Some(slot) = slot.filter(|slot| self.offers[*slot].is_closable()) else {
             return self.watch_end(party, order);
         };
-        self.close(slot, CloseCause::Cancel(party.order), out);
+        self.close_order(slot, CloseCause::Cancel(party.order), out);
         if self.offers.get(slot).is_some() {
             self.actions.go_on(&party.order, Stage::Cancelling(*order));
         }
@@ -143,20 +124,6 @@ impl Exchange {
         escrow(offer.remaining()) - escrow(activity.reserved)
     }
 
-    /// Takes an offer off the book, unless it is already closing. It ends when no fill holds it.
-    pub(crate) fn close(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
-        if self.cx.genesis.has_one_book() {
-            self.close_order(slot, cause, out);
-        } else if self.offers[slot].activity().closing.is_none() {
-            self.desk().dismiss_queue(slot, out);
-            let claim = self.offers[slot].activity().holders.front().copied();
-            self.wind_down(slot, cause, out);
-            if let Some(fill) = claim.filter(|it| self.claims.holds()[it].open.only_asks()) {
-                self.cx.engine.give_up(fill, out);
-            }
-        }
-    }
-
     /// Gives the owner all that no fill holds.
     pub(crate) fn wind_down(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
         let Party { order, owner } = self.party(slot);
@@ -177,7 +144,6 @@ impl Exchange {
         let (filled, released) = (activity.filled, offer.lots - activity.filled);
         let claims = Some(activity.places);
         let reason = Some(cause.reason()).filter(|_| released > 0);
-        self.end_arrival(slot, reason, out);
         self.complete_order(slot, 0, reason, out);
         let closed = Record::Closed(Closed { order, owner, cause, filled, released, claims });
         if let CloseCause::Cancel(id) = cause {
@@ -206,69 +172,5 @@ impl Exchange {
             self.accounts.count_offer(offer.owner, -1);
         }
         offer
-    }
-
-    /// Acts on a change in an offer's reservations or queue.
-    pub(crate) fn revisit(&mut self, slot: Slot, out: &mut Output) {
-        let Some(offer) = self.offers.get(slot) else { return };
-        if self.cx.genesis.has_one_book() {
-            self.review_order(slot, out);
-        } else if let Some(cause) = offer.activity().closing {
-            let (owner, key) = (offer.owner, offer.key);
-            self.wind_down(slot, cause, out);
-            self.renew_promise(owner, key);
-        } else if offer.remaining() == 0 {
-            self.end_arrival(slot, None, out);
-            self.desk().dismiss_queue(slot, out);
-            self.retire(slot, out);
-        } else {
-            self.claims.wake(offer.activity().queue.front());
-        }
-    }
-
-    /// A commit with many `actions` may close as many more, or expiry could fall behind without end.
-    pub(crate) fn expire(&mut self, actions: usize, out: &mut Output) {
-        if self.cx.genesis.has_one_book() {
-            return self.expire_offers(actions, out);
-        }
-        let mut claims = BTreeSet::new();
-        for _ in 0..CLOSES_PER_COMMIT + actions {
-            let due = self.offers.next_expiry().filter(|(time, _)| *time <= out.time());
-            let Some((_, slot)) = due else { break };
-            self.close(slot, CloseCause::Expired, out);
-            claims.extend(self.claims_of_expired(slot));
-        }
-        self.give_up_expired_claims(claims, out);
-        self.follow_through(out);
-        self.withdraw_expired(out);
-    }
-
-    /// How many dead offers this commit withdraws for expiry, and again for stops. A claim that
-    /// waits has a deadline, and commits may be far apart.
-    pub(super) fn withdrawals(&self) -> usize {
-        let is_urgent = self.claims.lines.any_waits_for(Wait::Room);
-        if is_urgent { URGENT_WITHDRAWALS_PER_COMMIT } else { WITHDRAWALS_PER_COMMIT }
-    }
-
-    /// Withdraws the expired offers that this commit had no time to close.
-    fn withdraw_expired(&mut self, out: &mut Output) {
-        let mut claims = BTreeSet::new();
-        for slot in self.offers.take_expired(self.cx.now, self.withdrawals()) {
-            self.withdraw_offer(slot, CloseCause::Expired, out);
-            claims.extend(self.claims_of_expired(slot));
-        }
-        self.give_up_expired_claims(claims, out);
-        self.follow_through(out);
-    }
-
-    /// An offer that claims hold or wait for is closed at once, so that they have their answers.
-    pub(super) fn withdraw_offer(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
-        if self.offers[slot].standing().held {
-            self.close(slot, cause, out);
-        } else if cause != CloseCause::Expired {
-            self.offers.stop(slot);
-        } else {
-            self.offers.update(slot, |offer| offer.flags.withdraw());
-        }
     }
 }

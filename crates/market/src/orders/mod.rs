@@ -9,7 +9,6 @@ mod named;
 pub mod placing;
 pub mod prefetch;
 mod reducing;
-pub mod replacing;
 mod retries;
 mod room;
 mod session_switches;

@@ -42,7 +42,6 @@ impl Exchange {
     fn limit_of(&self, owner: &Account, order: &ActionId) -> Option<Limit> {
         let offer = self.offers.slot_of(order).map(|slot| self.offers[slot].limit(0));
         offer
-            .or_else(|| Some(self.successor_of(owner, order)?.1.order.limit))
             .or_else(|| Some(self.edit_of(owner, order)?.order.limit))
             .or_else(|| self.waiting_action(owner, order)?.limits().next().copied())
     }

@@ -2,7 +2,6 @@
 //! miss after another. The misses of many actions can overlap, so they are taken together first, in
 //! passes of which each reads what the one before has brought in. Nothing here changes the state.
 
-use crate::accounts::AccountNo;
 use crate::actions::names::Name;
 use crate::exchange::Exchange;
 use crate::tables::{Key, WINDOW, warm};
@@ -93,24 +92,6 @@ impl Exchange {
         }
         accounts.warm(window.iter().map(|it| &it.request.owner), |it| offers.warm_owner(it));
         closed.for_each(|order| offers.warm_row(&order.into()));
-    }
-
-    /// For ends whose turn is about to come, each with its owner, its action and its order.
-    pub(crate) fn warm_ends(&self, ends: impl Iterator<Item = (AccountNo, Key, Key)>) {
-        let Exchange { accounts, offers, actions, .. } = self;
-        for window in Vec::from_iter(ends).chunks(WINDOW) {
-            for (owner, id, order) in window {
-                offers.warm_index(order);
-                accounts.warm_row(*owner);
-                offers.warm_owner(*owner);
-                [id, order].into_iter().for_each(|key| actions.warm_end(self.cx.now, key));
-            }
-            for (owner, _, order) in window {
-                offers.warm_row(order);
-                warm(accounts.key(*owner));
-            }
-            actions.names.warm_ends(self.cx.now, window.iter().map(|(.., order)| *order));
-        }
     }
 
     /// For the fills that a stream has just settled.

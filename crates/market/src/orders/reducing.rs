@@ -4,7 +4,6 @@
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::{Activity, Slot};
 use crate::bounds::{EARLY, MAX_WAITING};
-use crate::endings::{Alike, End};
 use crate::exchange::Exchange;
 use crate::trading::early::EarlyReduction;
 use harbourline_types::{
@@ -47,18 +46,7 @@ impl Exchange {
             _ if self.actions.is_barred(order.admit_by, &Party { order: *order, ..party }) => {}
             _ => return self.keep_reduction(party, order, early),
         }
-        if self.cx.genesis.has_one_book() {
-            return self.reduce_in_book(party, (order, market, lots), out);
-        }
-        let old = self.replaceable(party, order)?;
-        if old.market != market {
-            return Err(Reason::WrongMarket);
-        }
-        self.room_for_end(old.owner, Alike::Reductions(order.into()))?;
-        let end = End::Reduction { id: (&party.order).into(), order: order.into(), lots };
-        self.endings.begin(old.owner, end, self.guard(old.market), out);
-        self.actions.go_on(&party.order, Stage::Ending);
-        Ok(())
+        self.reduce_in_book(party, (order, market, lots), out)
     }
 
     /// Has a reduction wait until `order` is placed, or never can be.
@@ -118,8 +106,7 @@ impl Exchange {
             return Ok(());
         }
         let key = (&party.order).into();
-        let mut is_cut =
-            matches!(order, Action::Place(it) if self.cancel_unplaced_taker(key, it.limit.lots));
+        let mut is_cut = false;
         for early in self.trading.early.of_mut((key, party.owner)) {
             let legs = order.limits().filter(|it| it.market == early.market);
             early.has_cancelled = early.lots < legs.map(|it| it.lots).fold(0, Lots::saturating_add);
@@ -133,7 +120,7 @@ impl Exchange {
         let Party { order: id, owner } = &order;
         let may_be_placed = || match self.actions.stage(&id.into()) {
             Some(Stage::Waiting) => self.waiting_action(owner, id).is_some_and(Action::is_order),
-            _ => self.successor_of(owner, id).is_some() || self.edit_of(owner, id).is_some(),
+            _ => self.edit_of(owner, id).is_some(),
         };
         if !self.trading.early.of((id.into(), *owner)).is_empty() && !may_be_placed() {
             for (party, it) in self.take_early(order) {
@@ -191,7 +178,6 @@ impl Exchange {
         let freed = before - self.escrow_above_reserved(slot);
         self.accounts.unlock(holder, freed);
         self.offers.stir(slot);
-        self.promise_again(holder, Party { order, owner });
         if let Some(&edit) = self.trading.edits.of(&(&order).into()).first() {
             self.trading.edits.pass_on(&edit, freed);
         }

@@ -1,4 +1,4 @@
-//! When a fok or sweep that has died or timed out tries again (C5).
+//! When a sweep that has died or timed out tries again (C5).
 
 use crate::context::Context;
 use crate::sweeps::precedence::ceding_ages;
@@ -31,9 +31,8 @@ pub fn retry_at(
     let admit_by = leg.claimant.order.admit_by;
     let after = |ms| leg.escrowed_at.saturating_add(latest.min(ms)).min(admit_by).max(until);
     let soonest = now + STEP_MS * taker.attempts;
-    let is_sweep = taker.open.kind.sweep().is_some();
     let is_slow = held_ms >= fill_deadline_ms * 2 / 5;
-    let (again, until) = if is_sweep && has_outranked {
+    let (again, until) = if has_outranked {
         // Its other payers need over a hop to let the last attempt go. Besides its wait, that took
         // two hops or more, or all of a deadline that has room for three.
         let travelled = held_ms.min(fill_deadline_ms).saturating_sub(claim_wait_ms);
@@ -41,7 +40,7 @@ pub fn retry_at(
         // It outlasts those that it has beaten, since the last to try meets no rival.
         let is_slow = travelled >= fill_deadline_ms / 5 || is_slow && taker.attempts > 1;
         (again, if is_slow { after(ceding.end) } else { until })
-    } else if is_sweep && aborted == Some(Reason::Contended) && cx.is_spanning(&taker.open) {
+    } else if aborted == Some(Reason::Contended) && cx.is_spanning(&taker.open) {
         // It stays away until what it held has been released, and the oldest has had time for that.
         if now < until && (is_slow || until < now + 2 * held_ms) {
             // It is owed another attempt, which comes once the oldest's second has its offers.

@@ -3,8 +3,7 @@
 
 use crate::accounts::AccountNo;
 use crate::actions::Verdict;
-use crate::bounds::{ENDS, LEAST_STOPS, MAX_ORDERS_PER_ACCOUNT, MAX_WAITING, STOPS};
-use crate::endings::Alike;
+use crate::bounds::{LEAST_STOPS, MAX_ORDERS_PER_ACCOUNT, STOPS};
 use crate::exchange::Exchange;
 use harbourline_types::{Account, Atoms, Fee, MarketId, Party, Reason};
 
@@ -30,25 +29,12 @@ impl Exchange {
         self.lacking.is_some_and(|lacking| lacking <= posted)
     }
 
-    /// Whether `owner` has all the ends under way that it may have (B4).
-    pub(super) fn has_share_of_ends(&self, owner: AccountNo) -> bool {
-        ENDS.is_used(self.endings.shares.of(Alike::Of(owner)), self.endings.shares.all())
-    }
-
-    /// An order's first cancel or reduction always has room.
-    pub(super) fn room_for_end(&self, owner: AccountNo, kind: Alike) -> Verdict {
-        let alike = self.endings.shares.of(kind);
-        let is_full = alike >= MAX_WAITING || alike > 0 && self.has_share_of_ends(owner);
-        if is_full { Err(Reason::Overloaded) } else { Ok(()) }
-    }
-
     /// Whether `owner` has all the stops under way that it may have (B4).
     pub(super) fn has_share_of_stops(&self, owner: AccountNo) -> bool {
-        let shares = &self.endings.shares;
-        let own = self.purges.of(owner).len()
-            + self.purges.deferred(owner).len()
-            + shares.of(Alike::Stops(owner));
-        STOPS.is_used(own, self.purges.len() + shares.stops())
+        STOPS.is_used(
+            self.purges.of(owner).len() + self.purges.deferred(owner).len(),
+            self.purges.len(),
+        )
     }
 
     /// No pile of stops keeps out one for other markets of this group.
@@ -61,11 +47,9 @@ impl Exchange {
         else {
             return true;
         };
-        let room =
-            LEAST_STOPS.saturating_sub(self.endings.shares.of(Alike::CancelAlls(owner, market)));
         let own = self.purges.of(owner).iter().chain(self.purges.deferred(owner));
         let alike = own.filter(|it| it.id.is_some() && it.market == market);
-        market.is_none_or(|it| self.cx.serves(it)) && alike.take(room).count() < room
+        market.is_none_or(|it| self.cx.serves(it)) && alike.take(LEAST_STOPS).count() < LEAST_STOPS
     }
 
     /// A firing cannot be refused, so the setting that would lead to it is. A renewal adds none.

@@ -1,21 +1,18 @@
 //! A session's switch cancels that session's orders, and no others (O18).
 //!
-//! It fires as the account's does (O8): before anything else once it is due, but no sooner than a
-//! cancel-all that came with its last setting would run (J7). So it is no quicker way out of an offer.
+//! It fires as the account's does (O8): as a stop, which each book does behind its fence (D13). So it is
+//! no quicker way out of an offer.
 
 use crate::accounts::AccountNo;
 use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
-use crate::book::owners::Pick;
 use crate::bounds::{LONGEST_SESSION_SWITCH_MS, MAX_SESSION_SWITCHES, MOST_SESSION_SWITCHES};
-use crate::endings::End;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use harbourline_types::{
-    Account, Action, Atoms, CloseCause, Millis, Output, Party, PublicKey, Reason, Request,
+    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Request,
 };
-use std::collections::BTreeSet;
 
 impl Exchange {
     pub(super) fn set_session_switch(
@@ -42,18 +39,7 @@ impl Exchange {
         let (through, due) =
             old.map_or((through, due), |it| (through.or_later(it.0), due.max(it.1)));
         if old != Some((through, due)) {
-            if let Some(&SessionSwitch { due, held: Some((number, _)), .. }) =
-                self.accounts.session_switch(&party.owner, through)
-            {
-                self.endings.forget_setting(number, due);
-            }
-            let held = self.hold_on_switch(account, due).map(|(guard, latest)| {
-                (
-                    self.endings.begin_setting((account, End::SessionSetting), (due, guard), out),
-                    latest,
-                )
-            });
-            self.accounts.set_session_switch(account, SessionSwitch { signer, through, due, held });
+            self.accounts.set_session_switch(account, SessionSwitch { signer, through, due });
         }
         self.acknowledge(party, 0, out);
         if old.is_none() {
@@ -62,7 +48,7 @@ impl Exchange {
         Ok(())
     }
 
-    /// Whether the session's switch is due, and awaits its turn (J7). Nothing calls that off, so a new
+    /// Whether the session's switch is due, and has yet to fire. Nothing calls that off, so a new
     /// setting waits for the firing.
     fn has_late_session(&self, owner: &Account, session: Serial) -> bool {
         self.accounts.session_switch(owner, session).is_some_and(|it| it.due <= self.cx.now)
@@ -132,51 +118,7 @@ impl Exchange {
         };
         let account = *self.accounts.key(owner);
         self.actions.lapsed.note(&self.cx, account, switch.through, out.height());
-        self.start_purge(owner, Purge::of_session(switch.through, out), out);
+        self.enter_stop(owner, Purge::of_session(switch.through, out), out);
         true
-    }
-
-    /// Withdraws the offers of the owner's lapsed sessions, with a `share` of looks for each. They lie
-    /// among all its others, so one pass serves all the firings that came before it began.
-    pub(super) fn withdraw_lapsed(&mut self, owner: AccountNo, share: usize, out: &mut Output) {
-        let reached = Vec::from_iter(
-            self.purges.lapsing(owner).map(|it| (it.withdrawn_through, it.signed.serial.session())),
-        );
-        let Some(from) = reached.iter().map(|it| it.0).max() else { return };
-        let sessions = BTreeSet::from_iter(reached.iter().filter(|it| it.0 == from).map(|it| it.1));
-        let (mut left, mut through, mut ended) = (share * reached.len(), from, Vec::new());
-        for (key, slot, market) in
-            self.offers.owned(owner, Pick { market: None, skips_stopped: true }, from)
-        {
-            let placed = self.offers[slot].placed();
-            let mut looks = 1;
-            if sessions.contains(&placed.serial.session()) {
-                let own = self.purges.of(owner);
-                let first = own
-                    .iter()
-                    .position(|it| it.is_of_session() && it.covers(placed, |it| it == market));
-                ended.extend(first.map(|_| slot));
-                looks += first.unwrap_or(own.len());
-            }
-            (left, through) = (left.saturating_sub(looks), Some(key));
-            if left == 0 {
-                break;
-            }
-        }
-        for purge in self.purges.lapsing(owner).filter(|it| it.withdrawn_through == from) {
-            (purge.withdrawn_through, purge.withdrawing) = (through, left == 0);
-        }
-        ended.into_iter().for_each(|it| self.withdraw_offer(it, CloseCause::DeadMansSwitch, out));
-    }
-
-    /// Goes on with a setting whose turn has come (J7).
-    pub(crate) fn finish_session_setting(
-        &mut self,
-        owner: AccountNo,
-        number: u64,
-        out: &mut Output,
-    ) {
-        self.accounts.release_session_switch(owner, number);
-        self.fire_session_switch(owner, out);
     }
 }

@@ -41,16 +41,7 @@ impl Exchange {
     ) -> Verdict {
         self.accounts.check_stops(&self.cx, owner, order, signed)?;
         self.check_session(owner, signed)?;
-        if self.has_late_switch(owner) {
-            return Err(Reason::Stopped);
-        }
         self.accounts.find_overdue(&self.cx, owner).map_or(Ok(()), |_| Err(Reason::Stopped))
-    }
-
-    /// Whether the owner's switch is due, and awaits its turn to fire (J7).
-    pub(crate) fn has_late_switch(&self, owner: &Account) -> bool {
-        let account = self.endings.has_settings().then(|| self.accounts.find(owner)).flatten();
-        account.is_some_and(|it| self.endings.is_late(it, self.cx.now))
     }
 
     /// The fills that hold an order which `purge` ends. A sweep that has its certificate has traded already.

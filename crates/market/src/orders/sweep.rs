@@ -85,13 +85,8 @@ impl Exchange {
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);
-        if self.cx.genesis.has_one_book() {
-            self.send_entries_ahead_of(&open, out);
-            self.pay_for_attempt(fill, &open);
-        } else {
-            self.desk().go_ahead_of(&open, out);
-            self.claims.hold_funds(&self.cx, fill, open, out);
-        }
+        self.send_entries_ahead_of(&open, out);
+        self.pay_for_attempt(fill, &open);
         self.cx.engine.fund(fill, out);
         Ok(())
     }
@@ -111,7 +106,7 @@ impl Exchange {
 
     /// Ends this group's part in an attempt at another group's sweep.
     pub(crate) fn after_funding(&mut self, party: Party, out: &mut Output) {
-        if !self.unstake(&party.order, true, out).fills.is_empty() {
+        if !self.unstake(&party.order, out).fills.is_empty() {
             self.actions.bar(self.barred_until(&party), party);
         }
     }

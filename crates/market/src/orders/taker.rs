@@ -1,4 +1,4 @@
-//! Orders that never rest: ioc, fok, take and sweep. Each holds escrow until its fills end.
+//! A sweep holds its escrow from its receipt until its last attempt has ended.
 
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
@@ -9,8 +9,8 @@ use crate::takers::Taker;
 use crate::waiting::exposure::note_stake;
 use crate::waits::{ForEnd, Timer};
 use harbourline_types::{
-    ActionId, Completed, Escrowed, Fee, FillId, FillKind, FillStage, Filled, KeyMark, Millis, Open,
-    Output, Party, Reason, Record, RecordRef,
+    ActionId, Completed, Escrowed, Fee, FillStage, Filled, Millis, Open, Output, Party, Reason,
+    Record, RecordRef,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,7 +48,6 @@ impl Exchange {
                 filled: 0,
                 answered: false,
                 serial,
-                signer: KeyMark::OWNER,
             },
         );
         self.exposures.iter_mut().for_each(|all| note_stake(&self.cx, all, taker));
@@ -70,43 +69,19 @@ impl Exchange {
         } else if !self.rivals.has_turn(&mut self.cx, &open) {
             return;
         }
-        if self.takers[&order].attempts == 1 && open.kind.sweep().is_some() {
+        if self.takers[&order].attempts == 1 {
             self.unblock_own_sweep(&open, out);
         }
         self.send_entries_ahead_of(&open, out);
-        let opened = match self.cx.genesis.has_one_book() {
-            true => self
-                .cx
-                .engine
-                .open(open.clone(), out)
-                .inspect(|fill| self.pay_for_attempt(*fill, &open)),
-            false => self.open_half_claim(open, self.takers[&order].signer, out),
-        };
-        match opened {
+        match self.cx.engine.open(open.clone(), out) {
             Ok(fill) => {
+                self.pay_for_attempt(fill, &open);
                 let taker = self.takers.get_mut(&order);
                 taker.fill = Some(fill);
                 taker.attempts += 1;
             }
             Err(reason) => self.finish(&order, Some(reason), out),
         }
-    }
-
-    fn open_half_claim(
-        &mut self,
-        open: Arc<Open>,
-        signer: KeyMark,
-        out: &mut Output,
-    ) -> Result<FillId, Reason> {
-        let is_announced = self.desk().announce_signers(&open, &[signer]);
-        self.desk().go_ahead_of(&open, out);
-        let opened = self.cx.engine.open(open.clone(), out);
-        match opened {
-            Ok(fill) => self.claims.hold_funds(&self.cx, fill, open, out),
-            Err(_) if is_announced => self.desk().retract_signers(&open),
-            Err(_) => {}
-        }
-        opened
     }
 
     /// Adds a Filled record to the answer of the taker that the fill is for.
@@ -126,9 +101,6 @@ impl Exchange {
             self.purges.note_end_of(taker);
             taker.answered = true;
         }
-        if taker.open.kind == FillKind::Partial {
-            self.takers.add_to_totals(&self.cx, order, &filled.terms.trades);
-        }
     }
 
     /// Ends the takers that have been stopped or cancelled and are in no fill, whatever they wait for.
@@ -139,10 +111,8 @@ impl Exchange {
         let cancelled = self.cx.waits.causes().filter_map(|ForEnd(order)| self.takers.get(&order));
         let ending = stopped.chain(cancelled).map(|taker| (taker.fill, taker.party().order));
         for (fill, order) in ending.collect::<BTreeSet<_>>() {
-            match fill {
-                None => self.attempt(order, out),
-                Some(_) if self.cx.genesis.has_one_book() => {}
-                Some(fill) => self.desk().tell_last(fill, out),
+            if fill.is_none() {
+                self.attempt(order, out);
             }
             self.follow_through(out);
         }
@@ -161,23 +131,19 @@ impl Exchange {
     pub(crate) fn after_attempt(
         &mut self,
         order: ActionId,
-        (has_outranked, is_brimming): (bool, bool),
+        has_outranked: bool,
         (aborted, held_ms): (Option<Reason>, Millis),
         out: &mut Output,
     ) {
         let is_stopped = self.purges.stop(&self.takers, &order);
         let taker = self.takers.get_mut(&order);
         taker.fill = None;
-        let is_partial = taker.open.kind == FillKind::Partial;
         let again = retry_at(&self.cx, taker, (aborted, held_ms), has_outranked);
         // A rival may have given way to this order, so running out of time is worth a retry too.
         let died = matches!(aborted, Some(Reason::Contended | Reason::FillAborted));
         if died && is_stopped {
             self.finish(&order, Some(Reason::Stopped), out);
-        } else if is_partial && is_brimming && taker.staked[0] > 0 {
-            Arc::make_mut(&mut taker.open).legs[0].limit.lots = taker.staked[0];
-            self.attempt(order, out);
-        } else if let Some(again) = again.filter(|_| !is_partial && died && !taker.answered) {
+        } else if let Some(again) = again.filter(|_| died && !taker.answered) {
             self.cx.waits.set_timer(again, Timer::Retry(order));
         } else {
             self.finish(&order, aborted, out);
@@ -187,21 +153,16 @@ impl Exchange {
     /// Answers a taker, if it has no answer yet, and frees the rest of its escrow.
     fn finish(&mut self, order: &ActionId, failure: Option<Reason>, out: &mut Output) {
         let taker = &self.takers[order];
-        let is_partial = taker.open.kind == FillKind::Partial;
-        let is_ioc = is_partial && taker.open.legs[0].offers.is_empty();
-        let found_nothing = is_ioc && failure == Some(Reason::NotEnoughOffered);
 
         let changed_nothing = taker.fills.is_empty() && !self.takers.has_effects(order);
-        let refusal = failure.filter(|_| changed_nothing && !found_nothing);
+        let refusal = failure.filter(|_| changed_nothing);
         if refusal.is_none() && !taker.answered {
-            self.feeds.tape.taker_ended(taker);
             let is_cancelled =
                 failure == Some(Reason::Contended) && self.cx.waits.has(ForEnd(*order));
             let reason = if is_cancelled { Some(Reason::CancelledFirst) } else { failure };
-            self.complete(order, reason.filter(|_| !found_nothing), out);
+            self.complete(order, reason, out);
         }
-        // A Completed record stands for the release too, except a sweep's.
-        let taker = self.unstake(order, refusal.is_some() || !is_partial, out);
+        let taker = self.unstake(order, out);
         let kept = self.rivals.leave_line(&mut self.cx, &self.takers, &taker.open);
         if let Some(reason) = refusal {
             let debtor = (self.cx.group, taker.party().owner);
@@ -217,7 +178,7 @@ impl Exchange {
         let taker = self.takers.get_mut(order);
         self.purges.note_end_of(taker);
         taker.answered = true;
-        if taker.open.kind.sweep().is_some() && !taker.fills.is_empty() {
+        if !taker.fills.is_empty() {
             let markets = taker.open.legs.iter().map(|leg| leg.limit.market);
             let others = markets.filter(|market| !self.cx.serves(*market));
             self.actions.names.swept.extend(others.map(|market| (market, self.cx.now)));
@@ -231,17 +192,12 @@ impl Exchange {
         self.answer_watchers(order, out);
     }
 
-    /// Removes a taker and frees its escrow, with a record of that if asked.
-    pub(super) fn unstake(
-        &mut self,
-        order: &ActionId,
-        record: bool,
-        out: &mut Output,
-    ) -> Box<Taker> {
+    /// Removes a taker and frees its escrow.
+    pub(super) fn unstake(&mut self, order: &ActionId, out: &mut Output) -> Box<Taker> {
         let (taker, amount) = self.takers.remove(&self.cx, order);
         self.purges.note_end_of(&taker);
         self.accounts.unlock(taker.owner, amount);
-        if record && amount > 0 {
+        if amount > 0 {
             out.push(Record::Released { order: *order, owner: taker.party().owner, amount });
         }
         taker

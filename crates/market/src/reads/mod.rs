@@ -23,7 +23,6 @@ pub struct Counts {
     /// Accounts that have acted or been paid.
     pub accounts: u64,
     pub open_orders: u64,
-    pub queued_claims: u64,
     /// Actions that are over, and whose fate is still known.
     pub remembered_actions: u64,
     pub open_fills: u64,
@@ -215,19 +214,11 @@ impl Exchange {
     pub fn would_claim(&self, request: &Request) -> bool {
         request.actions.iter().any(|(_, action)| match action {
             Action::Place(order) => match order.tif {
-                TimeInForce::Gtc | TimeInForce::PostOnly => {
-                    self.tops.crosses(&order.limit) || self.seems_to_take(&order.limit)
-                }
+                TimeInForce::Gtc | TimeInForce::PostOnly => self.seems_to_take(&order.limit),
                 TimeInForce::Ioc | TimeInForce::Fok => true,
             },
             other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
         })
-    }
-
-    /// The claims that have no answer yet, and no place on an offer (C1).
-    pub fn waiting_claims(&self) -> impl Iterator<Item = FillId> {
-        let holds = self.claims.holds().iter();
-        holds.filter(|(_, hold)| hold.owes_grant && hold.wait_until.is_none()).map(|it| *it.0)
     }
 
     /// Takes time in proportion to the fills in flight.
@@ -235,8 +226,6 @@ impl Exchange {
         Counts {
             accounts: self.accounts.len().into(),
             open_orders: self.offers.len().into(),
-            queued_claims: self.claims.holds().values().filter(|hold| hold.owes_grant).count()
-                as u64,
             remembered_actions: self.actions.remembered(),
             open_fills: self.cx.engine.open_fills() as u64,
         }

@@ -160,8 +160,7 @@ impl Exchange {
         listed.into_iter().map(|slot| &self.offers[slot]).any(|offer| {
             offer.is_arriving()
                 && offer.receipt.height() <= height
-                && self.is_about_to_rest(&offer.key)
-                || is_of_one && self.endings.is_reducing(offer.key, height)
+                && !self.in_doubt(&offer.key.id(self.cx.group))
                 || is_of_one && self.trading.edits.reductions_of(offer.key, height) > 0
         })
     }
@@ -174,10 +173,8 @@ impl Exchange {
             _ => None,
         };
         let errands = &self.trading.errands;
-        (self.endings.has_any_self_trades() || errands.has_any_aside())
-            && subjects(query)
-                .filter_map(owner_of)
-                .any(|it| self.endings.has_self_trades(it, height) || errands.has_aside(it, height))
+        errands.has_any_aside()
+            && subjects(query).filter_map(owner_of).any(|it| errands.has_aside(it, height))
     }
 
     fn work_of_read(&self, query: &Query) -> usize {

@@ -1,17 +1,16 @@
 //! Writes the rows of a ledger that has ended.
 
 use super::orders::order_row;
-use super::{ActivityRow, EffectsRow, HoldRow, MAGIC, OfferRow, Row, StopRow, TakerRow};
+use super::{ActivityRow, EffectsRow, MAGIC, OfferRow, Row, StopRow, TakerRow};
 use crate::accounts::AccountNo;
 use crate::book::offer::{Activity, NEVER, Offer};
 use crate::checkpoint::CHUNK_BYTES;
-use crate::claims::hold::Hold;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::tables::Key;
 use crate::takers::{SideEffects, Taker};
 use crate::waits::ForEnd;
-use harbourline_types::{ActionId, Bytes, FillId, Finished, GroupId, KeyMark, codec};
+use harbourline_types::{ActionId, Bytes, Finished, GroupId, KeyMark, RecordRef, codec};
 
 impl Exchange {
     /// Freezes the state as [`harbourline_types::Machine::snapshot`] does. A row may span chunks.
@@ -59,9 +58,7 @@ impl Exchange {
         rows.extend(engine.fills_to_carry().into_iter().map(|fill| Row::Fill(fill.into())));
         rows.extend(engine.rows_to_carry().into_iter().map(|row| Row::Protocol(row.into())));
         rows.extend(self.takers.iter().map(|(_, taker)| taker_row(group, taker)));
-        rows.extend(self.takers.iter().filter_map(|(order, it)| signer_row(*order, it.signer)));
         rows.extend(self.takers.effects().map(|(order, effects)| effects_row(*order, effects)));
-        rows.extend(self.claims.holds().iter().map(|(fill, hold)| self.hold_row(*fill, hold)));
         rows.extend(self.rows_of_trading());
         rows.extend(
             self.cx.waits.all().map(|(ForEnd(order), &cancel)| Row::Cancel { order, cancel }),
@@ -73,26 +70,20 @@ impl Exchange {
         }
         rows
     }
-
-    fn hold_row(&self, fill: FillId, hold: &Hold) -> Row {
-        let id = |key: &Key| key.id(self.cx.group);
-        let reserved =
-            hold.reserved.iter().map(|(slot, lots)| (id(&self.offers[*slot].key), *lots));
-        Row::Hold(Box::new(HoldRow {
-            fill,
-            open: hold.open.clone(),
-            reserved: reserved.collect(),
-            own: hold.own.iter().map(id).collect(),
-            noted: hold.noted.clone(),
-        }))
-    }
 }
 
 fn signer_row(order: ActionId, key: KeyMark) -> Option<Row> {
     (key != KeyMark::OWNER).then_some(Row::Signer(order, key))
 }
 
-pub(super) fn offer_row(group: GroupId, offer: Offer) -> OfferRow {
+pub(super) fn offer_row(
+    group: GroupId,
+    mut offer: Offer,
+    arriving: Option<Vec<RecordRef>>,
+) -> OfferRow {
+    if arriving.is_some() {
+        offer.activity_mut();
+    }
     let activity = |activity: Box<Activity>| {
         Box::new(ActivityRow {
             fee: activity.fee,
@@ -104,7 +95,7 @@ pub(super) fn offer_row(group: GroupId, offer: Offer) -> OfferRow {
             last_claim: activity.last_claim.map(|mark| mark.record(group)),
             completed: activity.completed.map(|mark| mark.record(group)),
             closing: activity.closing,
-            arriving: activity.arriving,
+            arriving,
         })
     };
     OfferRow {

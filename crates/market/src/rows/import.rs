@@ -1,7 +1,7 @@
 //! Builds a ledger from the rows that any earlier format has exported.
 
 use super::orders::order_of_taker;
-use super::{ActivityRow, EffectsRow, HoldRow, Holder, MAGIC, OfferRow, Row, StopRow, TakerRow};
+use super::{ActivityRow, EffectsRow, Holder, MAGIC, OfferRow, Row, StopRow, TakerRow};
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::Stage;
@@ -14,7 +14,8 @@ use crate::takers::{SideEffects, Taker};
 use crate::waits::{ForEnd, Timer};
 use harbourline_commit::carried::StreamEnds;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{ActionId, Bytes, CloseCause, KeyMark, Limit, Open, Party};
+use harbourline_types::{ActionId, Bytes, KeyMark, Limit, Open, Party, RecordRef};
+use std::collections::BTreeMap;
 
 /// The error for rows that decode, and make no sense. Three members vouch for all else in them.
 fn senseless() -> DecodeError {
@@ -29,19 +30,22 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
     let bytes = chunks.concat();
     let mut unread = bytes.strip_prefix(MAGIC).ok_or_else(senseless)?;
     let (mut parts, mut rest, mut accounts) = (Parts::new(origin), Vec::new(), 0);
+    let mut arriving = BTreeMap::new();
     // The large tables are filled before they are indexed.
     while !unread.is_empty() {
         let row: Row;
         (row, unread) = postcard::take_from_bytes(unread)?;
         accounts += u32::from(matches!(row, Row::Account { .. }));
-        match Some(row).filter(|row| is_in_range(row, accounts)).ok_or_else(senseless)? {
+        let row = match row {
+            Row::Taker(row) if row.open.kind.sweep().is_none() => order_of_taker(*row),
+            row => Some(row),
+        };
+        let mut offer = |row| offer(row, &mut arriving);
+        match row.filter(|row| is_in_range(row, accounts)).ok_or_else(senseless)? {
             Row::Offer(row) => parts.offers.push(offer(row)),
             Row::OfferAhead(row, ahead_ms) => parts.offers.push(Offer { ahead_ms, ..offer(*row) }),
             Row::Taking(tif, row) => {
                 parts.offers.push(Offer { flags: Flags::arriving(tif), ..offer(*row) })
-            }
-            Row::Taker(row) if row.open.kind.sweep().is_none() && origin.genesis.has_one_book() => {
-                parts.offers.push(order_of_taker(*row).ok_or_else(senseless)?)
             }
             Row::Admissions(admissions) => parts.set_admissions(admissions),
             row @ Row::Horizon(_) => rest.push(row),
@@ -50,9 +54,7 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
     }
     drop(bytes);
     let mut ledger = parts.checked(origin)?.assemble(origin);
-    if origin.genesis.has_one_book() {
-        ledger.import_orders();
-    }
+    ledger.import_orders(arriving);
     for row in rest {
         ledger.import(row).ok_or_else(senseless)?;
     }
@@ -118,13 +120,10 @@ impl Exchange {
             }
             Row::Shortfall(order, reason) => self.note_failure(&order, reason),
             Row::TakesIn(fill, order) => self.import_arrival_in(fill, &order)?,
-            Row::Hold(row) if self.cx.genesis.has_one_book() => self.import_held(*row)?,
-            Row::Signer(order, key) => match self.offers.slot_of(&order) {
-                Some(slot) => self.offers.update(slot, |offer| offer.signer = key),
-                None if self.takers.get(&order).is_none() => return None,
-                None => self.takers.get_mut(&order).signer = key,
-            },
-            Row::Hold(row) => self.import_hold(*row)?,
+            Row::Hold(row) => self.import_held(*row)?,
+            Row::Signer(order, key) => {
+                self.offers.update(self.offers.slot_of(&order)?, |offer| offer.signer = key)
+            }
             Row::Cancel { order, cancel } => {
                 self.cx.waits.push(ForEnd(order), cancel);
                 self.put_under_way(&cancel.order, Stage::Cancelling(order));
@@ -158,7 +157,6 @@ impl Exchange {
             filled: row.filled,
             answered: row.answered,
             serial: row.session.into(),
-            signer: KeyMark::OWNER,
         };
         if order.group == self.cx.group && !taker.answered {
             self.put_under_way(&order, Stage::Claiming);
@@ -173,35 +171,14 @@ impl Exchange {
         open.legs.first().filter(|_| exist).map(|leg| leg.claimant)
     }
 
-    fn import_hold(&mut self, HoldRow { fill, open, reserved, own, noted }: HoldRow) -> Option<()> {
-        self.first_claimant(&open)?;
-        self.claims.carry(fill, open, own.iter().map(Key::from).collect(), noted);
-        for (order, lots) in reserved {
-            let slot =
-                self.offers.slot_of(&order).filter(|it| lots <= self.offers[*it].unreserved())?;
-            let activity = self.offers[slot].activity();
-            // An offer closes at once unless a fill holds it.
-            if let (Some(CloseCause::Cancel(cancel)), 0) = (activity.closing, activity.reserved) {
-                self.put_under_way(&cancel, Stage::Cancelling(order));
-            }
-            self.desk().reserve(fill, slot, lots);
-        }
-        self.desk().give_way_again(fill);
-        Some(())
-    }
-
     fn import_stop(&mut self, row: StopRow, has_listed: bool) {
         let keys = |ids: &[ActionId]| ids.iter().map(Key::from).collect();
         let purge = Purge {
             id: row.id,
             market: row.market,
             began: row.began.into(),
-            cursor: None,
-            scanning: false,
             closed: row.closed,
             closing: keys(&row.closing),
-            withdrawing: false,
-            withdrawn_through: None,
             has_spared: false,
             markets: Default::default(),
             late: row.closing.iter().map(Key::from).collect(),
@@ -215,7 +192,7 @@ impl Exchange {
         self.purges.start(AccountNo(row.owner), purge);
     }
 
-    /// Leaves the ledger as it is between two commits, with each best price still to be told.
+    /// Leaves the ledger as it is between two commits.
     fn finish_import(&mut self) {
         self.actions.names.finish_import(self.cx.group, |id| {
             self.offers.slot_of(id).is_some() || self.takers.get(id).is_some()
@@ -223,9 +200,7 @@ impl Exchange {
         self.cx.engine.begin_crossing();
         self.takers.take_escrow_change();
         self.purges.count_all_takers(&self.takers);
-        if self.cx.genesis.has_one_book() {
-            self.finish_importing_orders();
-        }
+        self.finish_importing_orders();
         self.offers.take_touched();
         for market in self.cx.markets_served() {
             self.cx.waits.set_timer(self.cx.now, Timer::Market(market));
@@ -233,7 +208,8 @@ impl Exchange {
     }
 }
 
-fn offer(row: OfferRow) -> Offer {
+/// The fills of one that has no answer yet go in `arriving`.
+fn offer(row: OfferRow, arriving: &mut BTreeMap<Key, Vec<RecordRef>>) -> Offer {
     let Limit { market, side, price, lots } = row.limit;
     let mut offer = Offer {
         key: (&row.id).into(),
@@ -258,7 +234,10 @@ fn offer(row: OfferRow) -> Offer {
         (it.counted, it.places, it.closing) = (counted, places, closing);
         (it.last_claim, it.completed) =
             (row.last_claim.map(Into::into), row.completed.map(Into::into));
-        it.arriving = row.arriving;
+        if let Some(fills) = row.arriving {
+            offer.flags.await_answer();
+            arriving.insert(offer.key, fills);
+        }
     }
     offer
 }

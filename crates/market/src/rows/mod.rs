@@ -238,7 +238,7 @@ pub struct OfferRow {
 }
 
 /// What is reserved follows from the holds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ActivityRow {
     pub fee: Option<Fee>,
     pub bond: Atoms,

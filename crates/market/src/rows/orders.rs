@@ -1,57 +1,47 @@
-//! Orders and the fills that hold them, as rows, where each market has one book (D25).
+//! Orders and the fills that hold them, as rows (D25).
 //!
 //! No book is in the rows. Each starts empty and down, and both groups enter their offers again in order of
 //! receipt. So the rows of format 6, which had no such book, lack nothing.
 
 use super::export::{effects_row, offer_row};
-use super::{HoldRow, Row, TakerRow};
-use crate::accounts::AccountNo;
+use super::{ActivityRow, HoldRow, OfferRow, Row, TakerRow};
 use crate::actions::Stage;
-use crate::book::offer::{Flags, NEVER, Offer, Slot};
+use crate::book::offer::{Offer, Slot};
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use crate::trading::holds::Reserved;
 use harbourline_types::{
-    ActionId, CloseCause, FillId, FillKind, GroupId, KeyMark, Limit, Lots, RecordRef, TimeInForce,
+    ActionId, CloseCause, FillId, FillKind, GroupId, Limit, Lots, RecordRef, TimeInForce,
 };
 use std::collections::BTreeMap;
 
 /// The row of an order, with the `fills` that it has taken so far if it has no answer yet.
-pub(super) fn order_row(group: GroupId, mut offer: Offer, fills: Option<Vec<RecordRef>>) -> Row {
-    if fills.is_some() {
-        offer.activity_mut().arriving = fills;
-    }
+pub(super) fn order_row(group: GroupId, offer: Offer, fills: Option<Vec<RecordRef>>) -> Row {
     match (offer.flags.never_rests(), offer.ahead_ms) {
-        (true, _) => Row::Taking(offer.flags.tif(), offer_row(group, offer).into()),
-        (false, 0) => Row::Offer(offer_row(group, offer)),
-        (false, ms) => Row::OfferAhead(offer_row(group, offer).into(), ms),
+        (true, _) => Row::Taking(offer.flags.tif(), offer_row(group, offer, fills).into()),
+        (false, 0) => Row::Offer(offer_row(group, offer, fills)),
+        (false, ms) => Row::OfferAhead(offer_row(group, offer, fills).into(), ms),
     }
 }
 
 /// Format 6 kept an ioc, fok or take apart from its offers. `None` if the row makes no sense.
-pub(super) fn order_of_taker(row: TakerRow) -> Option<Offer> {
+pub(super) fn order_of_taker(row: TakerRow) -> Option<Row> {
     let ([leg], &[staked]) = (&row.open.legs[..], &row.staked[..]) else { return None };
     let tif = if row.open.kind == FillKind::Whole { TimeInForce::Fok } else { TimeInForce::Ioc };
-    let Limit { market, side, price, .. } = leg.limit;
-    let mut offer = Offer {
-        key: (&leg.claimant.order).into(),
-        owner: AccountNo(row.owner),
-        market,
-        side,
-        flags: Flags::arriving(tif),
-        price,
-        lots: staked.checked_add(row.filled)?,
-        receipt: row.receipt.into(),
+    let TakerRow { owner, fee, receipt, fills, filled, session, .. } = row;
+    let activity = ActivityRow { fee, filled, arriving: Some(fills), ..ActivityRow::default() };
+    let order = OfferRow {
+        id: leg.claimant.order,
+        owner,
+        limit: Limit { lots: staked.checked_add(filled)?, ..leg.limit },
+        post_only: false,
+        receipt,
         escrowed_at: leg.escrowed_at,
-        ahead_ms: 0,
-        expires_at: NEVER,
-        activity: None,
-        serial: row.session.into(),
-        signer: KeyMark::OWNER,
+        expires_at: None,
+        session,
+        activity: Some(activity.into()),
     };
-    let activity = offer.activity_mut();
-    (activity.fee, activity.filled, activity.arriving) = (row.fee, row.filled, Some(row.fills));
-    Some(offer)
+    Some(Row::Taking(tif, order.into()))
 }
 
 impl Exchange {
@@ -82,7 +72,7 @@ impl Exchange {
     }
 
     /// Comes once the table of offers is whole. An order with no answer takes no more on arrival.
-    pub(super) fn import_orders(&mut self) {
+    pub(super) fn import_orders(&mut self, mut arriving: BTreeMap<Key, Vec<RecordRef>>) {
         let mut all = Vec::from_iter(self.offers.iter().map(|(slot, offer)| (offer.receipt, slot)));
         all.sort_unstable();
         for (receipt, slot) in all {
@@ -90,11 +80,8 @@ impl Exchange {
             if offer.is_closable() {
                 self.sender.unsent.carry(self.cx.market(offer.market).base, receipt, offer.key);
             }
-            if offer.is_arriving() {
-                let fills = self.offers.update(slot, |offer| {
-                    offer.flags.await_answer();
-                    offer.activity_mut().arriving.take()
-                });
+            let fills = arriving.remove(&offer.key);
+            if fills.is_some() || offer.is_arriving() {
                 self.trading.arrivals.resume(slot, fills.unwrap_or_default());
             }
         }

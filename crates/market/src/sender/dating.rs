@@ -20,7 +20,7 @@ impl Exchange {
     pub(crate) fn earliest_date(&self, market: Option<MarketId>) -> Millis {
         let opened = self.cx.engine.oldest_opening(market).unwrap_or(self.cx.now);
         let is_sent = |market| self.cx.serves(market) && self.cx.half(market).0 == Side::Buy;
-        if !self.cx.genesis.has_one_book() || !market.is_none_or(is_sent) {
+        if !market.is_none_or(is_sent) {
             return opened;
         }
         let held = self.trading.holds.all().flat_map(|hold| &hold.reserved).map(|held| held.slot);

@@ -140,7 +140,7 @@ impl Exchange {
         self.end_hold(fill, outcome, out);
         match order {
             Some(order) if order.group == self.cx.group => {
-                self.after_attempt(order, (noted.more, false), outcome, out);
+                self.after_attempt(order, noted.more, outcome, out);
             }
             Some(_) => self.after_funding(open.legs[0].claimant, out),
             None => {}

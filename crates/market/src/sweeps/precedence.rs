@@ -33,11 +33,6 @@ fn entries_of(open: &Open) -> RangeInclusive<(Age, MarketId)> {
 }
 
 impl Precedence {
-    /// Whether younger sweeps may cede to this one.
-    pub fn expects(&self, open: &Open) -> bool {
-        self.0.range(entries_of(open)).next().is_some()
-    }
-
     /// Forgets a sweep whose attempt has ended in a way that is never retried.
     pub fn end(&mut self, open: &Open, aborted: Option<Reason>) {
         if !matches!(aborted, Some(Reason::Contended | Reason::FillAborted)) {

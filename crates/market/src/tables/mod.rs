@@ -2,14 +2,12 @@
 //! and each freezes for a checkpoint in microseconds (K3).
 
 mod by_key;
-mod by_reach;
 mod expiring;
 mod lists;
 mod lookup;
 mod short;
 
 pub use by_key::ByKey;
-pub use by_reach::ByReach;
 pub use expiring::{Expiring, Keyed};
 pub use harbourline_flow::warm;
 pub use harbourline_tables::{Index, Paged, Sorted};

@@ -45,8 +45,6 @@ pub struct Mark(NonZeroU64);
 const INDEX_BITS: u32 = 24;
 
 impl Mark {
-    pub const FIRST: Mark = Mark(NonZeroU64::MIN);
-
     fn new(height: u64, index: u64) -> Mark {
         assert!(index >> INDEX_BITS == 0, "a commit has too many records");
         Mark(NonZeroU64::new(height * (1 << INDEX_BITS) + index + 1).expect("one was added"))

@@ -79,8 +79,7 @@ impl Arrivals {
     }
 
     pub fn assert_sound(&self, offers: &Offers) {
-        let rows = offers.iter().filter(|(_, offer)| offer.activity().arriving.is_none());
-        let arriving = rows.filter(|(_, offer)| offer.is_arriving()).map(|(slot, _)| slot);
+        let arriving = offers.iter().filter(|(_, offer)| offer.is_arriving()).map(|(slot, _)| slot);
         assert!(arriving.eq(self.0.keys().copied()), "each order with no answer is an arrival");
     }
 }

@@ -28,7 +28,7 @@ impl Exchange {
         }
         // Format 6 left them out of the depth that it published.
         for slot in Vec::from_iter(giving_way.iter().filter_map(|own| self.offers.slot_of(own))) {
-            let (market, (rank, _)) = (self.offers[slot].market, self.offers[slot].priority());
+            let (market, rank) = (self.offers[slot].market, self.offers[slot].rank());
             self.offers.book_mut(market).published.insert(rank, Lots::MAX);
         }
         self.trading.carried.insert(fill, Carried { giving_way, noted });

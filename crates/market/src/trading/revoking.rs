@@ -15,7 +15,7 @@ impl Exchange {
     /// Follows a change to the rights of a key that had been granted.
     pub(crate) fn unmark_offers(&mut self, account: AccountNo, key: KeyMark, out: &mut Output) {
         let owner = *self.accounts.key(account);
-        if self.cx.genesis.has_one_book() && !self.may_cancel(&owner, key) {
+        if !self.may_cancel(&owner, key) {
             for market in self.offers.markets_of(account) {
                 self.submit(Entry::Revoked { market, owner, key }, out);
             }

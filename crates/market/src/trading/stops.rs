@@ -25,8 +25,7 @@ type Stock = (AccountNo, MarketId);
 impl Exchange {
     /// Whether a stop of `owner` must wait for a later commit to begin. Its first never does (B5).
     pub(crate) fn must_defer_stop(&self, owner: AccountNo) -> bool {
-        self.cx.genesis.has_one_book()
-            && !(self.purges.beginning.has_room(owner, 0) && self.purges.deferred(owner).is_empty())
+        !(self.purges.beginning.has_room(owner, 0) && self.purges.deferred(owner).is_empty())
     }
 
     /// Gives a stop to each book in which its owner has orders.
@@ -47,7 +46,6 @@ impl Exchange {
                 purge.markets.insert(market, Progress::InBook(number));
             }
         }
-        (purge.scanning, purge.withdrawing) = (false, false);
         self.purges.beginning.spend(owner, 1 + purge.markets.len());
         self.purges.count_takers(owner, &mut purge, &self.takers);
         let at = self.purges.start(owner, purge);

@@ -1,5 +1,5 @@
-//! An action waits if undecided fills or ending offers could make up the funds that it lacks (S1), or
-//! if it is post-only and seems to cross (S3). A refusal changes nothing, so it is simply run again.
+//! An action waits if undecided fills or ending offers could make up the funds that it lacks (S1).
+//! A refusal changes nothing, so it is simply run again.
 
 use crate::accounts::AccountNo;
 use crate::actions::Stage;
@@ -9,7 +9,7 @@ use crate::tables::Mark;
 use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
 use crate::waiting::room::load_of;
-use crate::waits::{Arrival, ForOwner, Since, Ticket, WaitingRequest};
+use crate::waits::{Arrival, ForOwner, Ticket, WaitingRequest};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Height, Order, Output, Party, Reason, Request, SignedRequest,
 };
@@ -43,7 +43,7 @@ impl Exchange {
     /// The number of an account that has `amount` free, besides what its replacements will need. The
     /// error is [`Reason::InDoubt`] if undecided fills or ending offers could make up what it lacks.
     pub(crate) fn funded(&mut self, owner: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
-        let amount = amount.saturating_add(self.promised_by(owner));
+        let amount = amount.saturating_add(self.promised_to_edits(owner));
         self.accounts.funded(owner, amount).map_err(|reason| {
             let lacking = amount - self.accounts.balance(owner).free;
             self.lacking = Some(lacking);
@@ -53,11 +53,10 @@ impl Exchange {
         })
     }
 
-    /// Whether offers that `owner` took back at `height` or before have yet to close (J7).
+    /// Whether offers that `owner` took back at `height` or before have yet to close (D10).
     fn is_ending_offers(&self, owner: &Account, height: Height) -> bool {
         self.accounts.find(owner).is_some_and(|owner| {
-            self.endings.has_any(owner, height)
-                || self.trading.errands.has_any(owner, height)
+            self.trading.errands.has_any(owner, height)
                 || self
                     .purges
                     .deferred(owner)
@@ -81,11 +80,10 @@ impl Exchange {
         if is_order(action) && self.actions.is_barred(signed.request.admit_by, &party) {
             return self.refuse(party, Reason::CancelledFirst, out);
         }
-        let (line, mut since) =
-            (ForOwner(party.owner), Since { arrival: arrival(out), asked: None });
+        let (line, since) = (ForOwner(party.owner), arrival(out));
         if let Some(place) = self.place_in_request(line, signed, action) {
             self.cx.waits.lengthen(line, place, (party.order, position));
-        } else if self.try_action(party, (signed, position), (&mut since, Ticket::MAX), out) {
+        } else if self.try_action(party, (signed, position), (since, Ticket::MAX), out) {
             return;
         } else if !self.make_room_to_wait(&signed.request, out) {
             return self.refuse(party, Reason::Overloaded, out);
@@ -94,12 +92,6 @@ impl Exchange {
             self.cx.waits.push(line, WaitingRequest { signed, since, actions });
         }
         self.actions.go_on(&party.order, Stage::Waiting);
-        if self.accounts.authorise(&self.cx, &signed.request, action).is_ok()
-            && !self.has_late_switch(&party.owner)
-            && !self.cx.genesis.has_one_book()
-        {
-            self.keep_place_if_due(party, action, out);
-        }
     }
 
     /// Where `action` must wait behind earlier ones of the request that is being admitted. Stamps order
@@ -150,7 +142,7 @@ impl Exchange {
         &mut self,
         party: Party,
         (signed, position): (&Arc<SignedRequest>, usize),
-        (since, ticket): (&mut Since, Ticket),
+        (since, ticket): (Arrival, Ticket),
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
@@ -169,17 +161,13 @@ impl Exchange {
             (Reason::InDoubt, _) if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
                 Ruling::Refuse(Reason::InDoubt)
             }
-            (Reason::InDoubt, _) => self.rule_on_funds(&party.owner, since.arrival),
+            (Reason::InDoubt, _) => self.rule_on_funds(&party.owner, since),
             (Reason::TooManyOpen, Action::Place(_))
-                if self.is_ending_offers(&party.owner, since.arrival.height) =>
+                if self.is_ending_offers(&party.owner, since.height) =>
             {
                 Ruling::Wait
             }
-            (Reason::WouldTake, Action::Place(order)) if !self.cx.genesis.has_one_book() => {
-                self.rule_on_cross(party, order, since, out)
-            }
-            // The firing refuses it, so that its next try can cite that (O8).
-            (Reason::Stopped, _) if self.has_late_switch(&party.owner) => Ruling::Wait,
+            // It sets a new switch once the one that is due has fired (O18).
             (Reason::Stopped, Action::CancelSessionAt { .. }) => Ruling::Wait,
             _ => Ruling::Refuse(reason),
         };
@@ -224,51 +212,6 @@ impl Exchange {
         }
     }
 
-    /// Only a price that the other group was asked for after the order arrived may refuse it.
-    fn rule_on_cross(
-        &mut self,
-        party: Party,
-        order: &Order,
-        since: &mut Since,
-        out: &mut Output,
-    ) -> Ruling {
-        let (market, arrival, now) = (order.limit.market, since.arrival, self.cx.now);
-        // A maker that moves both its quotes may cross its own, which ends in the other group meanwhile.
-        let (wait, question) = (self.cx.genesis.cancel_wait(market), *self.tops.question(market));
-        let is_answered = question.answered >= arrival.height;
-        let moved_at = arrival.time + if is_answered { wait.delay } else { wait.longest() };
-        if order.replaces.is_some() && now < moved_at {
-            if wait.is_fenced && question.asked < arrival.height {
-                self.ask_if_in_reach(market, out);
-            }
-            self.cx.waits.wake_by(moved_at);
-            return Ruling::Wait;
-        } else if self.is_ending_offers(&party.owner, arrival.height) {
-            return Ruling::Wait;
-        } else if self.desk().awaits_a_match(market) && self.cx.can_claim(&order.limit).is_ok() {
-            // Older orders may take all that it crosses, so the price is asked for after their match.
-            since.asked = None;
-            let until = arrival.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
-            self.cx.waits.wake_by(until);
-            return if now < until { Ruling::Wait } else { Ruling::Refuse(Reason::Contended) };
-        }
-        let (other, asked) =
-            (self.cx.half(market).1, *since.asked.get_or_insert(self::arrival(out)));
-        let until = asked.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
-        let question = self.tops.question(market);
-        if question.answered >= asked.height {
-            return Ruling::Refuse(Reason::WouldTake);
-        } else if now >= until || self.cx.engine.admits(other, now) == Err(Reason::GroupUnreachable)
-        {
-            return Ruling::Refuse(Reason::GroupUnreachable);
-        } else if question.asked < asked.height {
-            question.asked = out.height();
-            self.cx.engine.ask_top(other, market, out);
-        }
-        self.cx.waits.wake_by(until);
-        Ruling::Wait
-    }
-
     fn resume_requests(&mut self, out: &mut Output) {
         for line in self.cx.waits.causes::<ForOwner>().collect::<Vec<_>>() {
             for ticket in self.cx.waits.tickets(line) {
@@ -289,18 +232,17 @@ impl Exchange {
     /// meanwhile, as do the others, so that a stop among its actions finds them.
     fn resume(&mut self, line: ForOwner, ticket: Ticket, out: &mut Output) -> bool {
         while let Some(request) = self.cx.waits.get_mut(line, ticket) {
-            let (signed, mut since, (order, position)) =
+            let (signed, since, (order, position)) =
                 (request.signed.clone(), request.since, request.actions[0]);
             self.actions.resume(&order);
             let party = Party { order, owner: line.0 };
-            if !self.try_action(party, (&signed, position), (&mut since, ticket), out) {
+            if !self.try_action(party, (&signed, position), (since, ticket), out) {
                 self.actions.go_on(&order, Stage::Waiting);
-                self.cx.waits.get_mut(line, ticket).into_iter().for_each(|it| it.since = since);
                 return false;
             }
             // The next action may need what a replacement frees.
             let is_ending = self.actions.stage(&(&order).into()) == Some(Stage::Ending);
-            let arrival = if is_ending { arrival(out) } else { since.arrival };
+            let arrival = if is_ending { arrival(out) } else { since };
             self.cx.waits.go_on(line, ticket, arrival);
             self.follow_through(out);
         }

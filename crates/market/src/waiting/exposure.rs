@@ -1,13 +1,13 @@
 //! Finds the undecided fills that may change a balance, an order or a book (S1).
 
 use crate::book::offer::{Offer, Slot};
-use crate::claims::hold::Age;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::Lookup;
 use crate::takers::Taker;
 use harbourline_commit::Undecided;
+use harbourline_types::book::Age;
 use harbourline_types::{
     Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Millis, Open, Party, Side,
 };
@@ -75,10 +75,9 @@ pub type Exposures = Lookup<Subject, Exposure>;
 /// or 0 if it is in doubt.
 pub type Undecideds = Lookup<Subject, Vec<(Height, FillId)>>;
 
-/// A broker may refuse a sweep or a take before this group does (M5), and so may a sweep's home.
+/// A broker may refuse a sweep before this group does (M5), and so may a sweep's home.
 pub fn note_stake(cx: &Context, all: &mut Exposures, taker: &Taker) {
-    let is_refusable = taker.open.kind.sweep().is_some() || !taker.open.legs[0].offers.is_empty();
-    if is_refusable && !taker.answered {
+    if !taker.answered {
         let (most, staked_at) = (taker.escrow(cx), Some(taker.receipt.height()));
         let (legs, order) = (&taker.open.legs, taker.party().order);
         let is_shared = legs.iter().any(|leg| cx.payer_of(&leg.limit) != cx.group);
@@ -117,7 +116,7 @@ impl Exchange {
     fn exposure_of_order(&self, order: &ActionId) -> Option<Exposure> {
         const FEW: usize = 8;
         let activity = self.offers.slot_of(order).map(|slot| self.offers[slot].activity());
-        let holders = activity.into_iter().flat_map(|it| it.holders.iter().chain(&it.gives_way_to));
+        let holders = activity.into_iter().flat_map(|it| &it.holders);
         let taker = self.takers.get(order).filter(|taker| !taker.answered);
         let mut fills = holders.copied().chain(taker.and_then(|taker| taker.fill));
         let mut sum = Exposure::default();
@@ -161,8 +160,7 @@ impl Exchange {
     /// The sweeps that hold funds here for a first attempt in which this group has yet to pledge all.
     /// None has a certificate, but its owner may have had its refusal.
     fn unpledged_sweeps(&self) -> impl Iterator<Item = (Account, (Height, FillId))> {
-        let sweeps = self.takers.iter().filter(|(_, it)| it.open.kind.sweep().is_some());
-        sweeps.filter_map(|(_, it)| {
+        self.takers.iter().filter_map(|(_, it)| {
             let fill =
                 it.fill.filter(|fill| it.attempts <= 1 && !self.cx.engine.has_pledged(*fill))?;
             Some((it.party().owner, (it.receipt.height(), fill)))
@@ -189,11 +187,6 @@ impl Exchange {
     fn note_subjects(&self, fill: &Undecided, note: &mut impl FnMut(Subject, Atoms)) {
         if let Some(hold) = self.trading.holds.get(fill.fill) {
             let offers = hold.reserved.iter().map(|reserved| reserved.slot);
-            self.note_escrow(fill, (&hold.open, offers), note);
-            self.note_payees(fill, &hold.open, note);
-        } else if let Some(hold) = self.claims.holds().get(&fill.fill) {
-            let evicted = hold.own.iter().filter_map(|key| self.offers.find(key));
-            let offers = hold.reserved.iter().map(|(slot, _)| *slot).chain(evicted);
             self.note_escrow(fill, (&hold.open, offers), note);
             self.note_payees(fill, &hold.open, note);
         }

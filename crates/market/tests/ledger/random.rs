@@ -133,7 +133,7 @@ impl Run {
     }
 }
 
-fn start(seed: u64, has_one_book: bool) -> (Run, u16) {
+fn start(seed: u64) -> (Run, u16) {
     let conditions = Conditions {
         commit_ms: 1 + seed % 3 * 7,
         idle_ms: 1,
@@ -145,13 +145,12 @@ fn start(seed: u64, has_one_book: bool) -> (Run, u16) {
         history: true,
     };
     let groups = [2, 3, 4, 7, 3, 4, 5][seed as usize % 7];
-    let script = if has_one_book { crate::one_book::script_with } else { Script::with };
-    let s = script(groups, TRADERS as u32, conditions, seed);
+    let s = Script::with(groups, TRADERS as u32, conditions, seed);
     (Run { s, orders: Vec::new(), sent: Vec::new() }, groups)
 }
 
-fn run(seed: u64, has_one_book: bool) -> Script {
-    let (mut run, groups) = start(seed, has_one_book);
+fn run(seed: u64) -> Script {
+    let (mut run, groups) = start(seed);
     for step in 0..400 {
         if step == 200 && seed.is_multiple_of(2) {
             let group = GroupId(run.s.rng.random_range(0..groups.min(3)));
@@ -168,36 +167,29 @@ fn run(seed: u64, has_one_book: bool) -> Script {
     assert!(run.s.trades > 0 && run.sent.iter().all(|id| run.s.answers.contains_key(id)));
     run.check_markets();
     run.check_offers();
-    // The audit has checked every pick of a keeper's.
-    assert!(run.s.genesis.has_one_book() || crate::passing::assert_none_passed(&run.s) > 0);
     run.check_escrow();
     run.s
 }
 
 #[test]
 fn every_promise_holds_in_random_runs() {
-    for_each_seed("0..14", |seed| drop(run(seed, false)));
-}
-
-#[test]
-fn every_promise_holds_in_random_runs_with_one_book() {
-    for_each_seed("0..14", |seed| drop(run(seed, true)));
+    for_each_seed("0..14", |seed| drop(run(seed)));
 }
 
 #[test]
 fn the_audit_follows_a_book_that_comes_up_crossed_while_ends_wait() {
-    [146, 174, 320].into_iter().for_each(|seed| drop(run(seed, true)));
+    [146, 174, 320].into_iter().for_each(|seed| drop(run(seed)));
 }
 
 #[test]
 fn no_book_is_left_crossed_after_a_cut() {
-    run(408, true);
+    run(408);
 }
 
 /// Each group upgrades at a time of its own, while some are cut off with fills open. Gives how many
 /// undecided fills were carried over.
 fn run_with_an_upgrade(seed: u64, is_from_format_5: bool) -> u64 {
-    let (mut run, groups) = start(seed, false);
+    let (mut run, groups) = start(seed);
     is_from_format_5.then(|| run.s.export_as_format_5());
     for step in 0..500 {
         if step == 150 {
@@ -250,12 +242,10 @@ fn every_promise_holds_across_an_upgrade_from_format_5() {
 
 #[test]
 fn no_seed_of_a_table_reaches_a_record_or_a_checkpoint() {
-    for (seed, has_one_book) in
-        [(0, false), (1, false), (2, false), (0, true), (1, true), (2, true)]
-    {
+    for seed in 0..3 {
         let [one, other] = [1, 2].map(|tables| {
             seed_tables(tables);
-            let groups = std::mem::take(&mut run(seed, has_one_book).groups);
+            let groups = std::mem::take(&mut run(seed).groups);
             let results =
                 groups.into_iter().map(|it| (it.records, Vec::from_iter(it.exchange.snapshot())));
             results.collect::<Vec<_>>()

@@ -246,7 +246,7 @@ impl Net {
         for group in &mut self.groups {
             group.renew_twin();
             let (id, counts) = (group.origin.group, group.exchange.counts());
-            assert_eq!((counts.open_fills, counts.queued_claims), (0, 0), "group {id}");
+            assert_eq!(counts.open_fills, 0, "group {id}");
             let mut accounts = BTreeSet::from_iter(self.opening.accounts.iter().copied());
             group.records.iter().for_each(|it| it.1.for_each_account(|a| _ = accounts.insert(*a)));
             let balances = accounts.iter().map(|a| group.exchange.balance(a));

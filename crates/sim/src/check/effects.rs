@@ -82,7 +82,7 @@ fn filled(records: &Records) -> BTreeMap<ActionId, Lots> {
 /// What its keeper has picked of each order.
 fn picked(world: &World, records: &Records) -> BTreeMap<ActionId, Lots> {
     let (genesis, mut by_message) = (&world.plan.network.genesis, BTreeMap::new());
-    for (at, _, record) in records.iter().filter(|_| genesis.has_one_book()) {
+    for (at, _, record) in records {
         let Record::Sent(Envelope { sequence, to, message, .. }) = record else { continue };
         let of_reply = |reply: &Reply| match reply {
             Reply::Picked(_, Picks { taker, picks, .. }) => {
@@ -152,8 +152,7 @@ fn check_replacements(
             })
         );
         let held = effects(answer).and_then(|it| it.replaced).map_or(0, |it| it.reserved);
-        let most =
-            most + if is_alone && world.plan.network.genesis.has_one_book() { held } else { 0 };
+        let most = most + if is_alone { held } else { 0 };
         ensure!(counted <= most, "{} counts {counted}, and {most} were picked", sent.id);
     }
     Ok(())
@@ -175,8 +174,7 @@ fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Reco
             let had_rested =
                 answer.resting() > 0 && world.committed_at(answer.at) <= world.committed_at(at);
             // D18: a bid that its keeper has not ruled on in time is answered as saved.
-            let was_alone = world.plan.network.genesis.has_one_book()
-                && answer.resting() > 0
+            let was_alone = answer.resting() > 0
                 && world
                     .plan
                     .during(other.at..other.ended.as_ref().map_or(world.now, |it| it.0))

@@ -50,11 +50,9 @@ pub fn check(world: &World, records: &Records) -> Result<()> {
     for (id, order) in &ran {
         let met = || stops.iter().filter(|stop| stop.is_for(world, order.first));
         for stop in met().filter(|stop| stop.must_end(*order)) {
-            let has_one_book = world.plan.network.genesis.has_one_book();
             let is_edit =
                 matches!(&order.first.act.action, Action::Place(new) if new.replaces.is_some());
-            let lateness = has_one_book.then_some(Lateness { is_edit });
-            check_ended((*id, lateness), (stop.at, stop.by.map(|it| it.first.id)), records)?;
+            check_ended((*id, is_edit), (stop.at, stop.by.map(|it| it.first.id)), records)?;
         }
         if let Some(at) = stopped_at(*id, records).filter(|_| !lapsed.contains(id)) {
             let comes_first = |stop: &&Stop| stop.at.group != at.group || stop.at < at;
@@ -142,34 +140,21 @@ fn stopped_at(order: ActionId, records: &Records) -> Option<RecordRef> {
     found.map(|(at, ..)| *at)
 }
 
-/// Where there is one book, an offer can be picked until the stop has taken effect there, and an edit that
-/// came before the stop gets its receipt at its ruling (D13).
-#[derive(Clone, Copy)]
-struct Lateness {
-    is_edit: bool,
-}
-
-/// The order is neither escrowed nor claimed after the stop, and trades only in fills that the stop
-/// has listed. The stop's end lists what it has still traded, and it trades no more after that.
+/// An offer can be picked until the stop has taken effect in its book, and an edit that came before the
+/// stop gets its receipt at its ruling (D13). The stop's end lists all that the order has still traded,
+/// and after that it is neither escrowed nor claimed, and trades no more.
 fn check_ended(
-    (order, lateness): (ActionId, Option<Lateness>),
+    (order, is_edit): (ActionId, bool),
     (stop, by): (RecordRef, Option<ActionId>),
     records: &Records,
 ) -> Result<()> {
     let (mut is_answered, mut traded) = (false, BTreeSet::new());
-    let under_way = records.iter().find_map(|(at, _, record)| match record {
-        Record::Stopped { under_way, .. } if *at == stop => Some(&under_way[..]),
-        _ => None,
-    });
-    let is_listed = |fill| lateness.is_some() || under_way.is_some_and(|all| all.contains(&fill));
     for (at, _, record) in records.iter().filter(|(at, ..)| at.group == stop.group && *at > stop) {
         let goes_on = match record {
             // A replacement that the stop has kept from being placed has a receipt for nothing.
-            Record::Escrowed(_) if lateness.is_some_and(|late| late.is_edit) && !is_answered => {
-                false
-            }
+            Record::Escrowed(_) if is_edit && !is_answered => false,
             Record::Escrowed(it) => it.id == order && (it.amount > 0 || it.offer.is_some()),
-            Record::Claimed(_) if lateness.is_some() && !is_answered => false,
+            Record::Claimed(_) if !is_answered => false,
             Record::Claimed(claim) => {
                 claim.offer == order && matches!(claim.result, ClaimResult::Reserved(_))
             }
@@ -177,7 +162,7 @@ fn check_ended(
                 let mut trades = filled.terms.trades.iter();
                 let trades = trades.any(|it| [it.claimant.order, it.offer.order].contains(&order));
                 traded.extend(trades.then_some(filled.terms.fill));
-                trades && (is_answered || !is_listed(filled.terms.fill))
+                trades && is_answered
             }
             _ => false,
         };
@@ -194,7 +179,7 @@ fn check_ended(
             "{order} goes on at {at}, though it was called for before the stop at {stop}"
         );
     }
-    let is_told = is_answered || traded.is_empty() || lateness.is_none();
+    let is_told = is_answered || traded.is_empty();
     ensure!(is_told, "{order} trades after the stop at {stop}, and no answer lists that");
     Ok(())
 }

@@ -82,7 +82,7 @@ impl Races {
         }
         let mut route = rng.random_range(0..3);
         let mut plan = Plan::idle(seed, GROUPS, conditions);
-        let is_mirrored = seed % 2 == 1 && plan.network.genesis.has_one_book();
+        let is_mirrored = seed % 2 == 1;
         if is_mirrored {
             turn_market_round(&mut plan);
         }

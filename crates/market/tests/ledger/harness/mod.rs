@@ -239,9 +239,7 @@ impl Net {
     fn commit(&mut self, id: GroupId) {
         let restore = self.rng.random_bool(self.conditions.restores);
         let group = &mut self.groups[id.index()];
-        let mut records = group.apply(self.now + group.ahead);
-        group.blank_repeated_rules(&mut records);
-        group.exchange.waiting_claims().for_each(|fill| *self.waits.entry(fill).or_default() += 1);
+        let records = group.apply(self.now + group.ahead);
         if restore {
             group.renew_twin();
         }

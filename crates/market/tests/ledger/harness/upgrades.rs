@@ -47,14 +47,4 @@ impl Group {
                 (None, Some(self.height), counts.open_fills);
         }
     }
-
-    /// The auditor takes no rules twice unless each market has one book, so this blanks the record that
-    /// names them again.
-    pub(super) fn blank_repeated_rules(&self, records: &mut [Record]) {
-        if self.origin.genesis.has_one_book() {
-            return;
-        }
-        let named = records.iter_mut().filter(|it| matches!(it, Record::Rules(_)));
-        named.filter(|_| self.upgraded_at.is_some()).for_each(|it| *it = Record::Gone(Vec::new()));
-    }
 }
