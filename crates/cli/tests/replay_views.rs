@@ -30,6 +30,9 @@ fn the_stages_of_a_takers_wait_show_the_distance_between_sites() {
     };
     // A sealed order takes three hops. A claim takes at least two.
     assert!(ms("order") >= 90.0 && ms("claim") >= 60.0, "{stages:?}");
+    let member = &report["hosts"][0]["profile"]["members"][0];
+    assert!(member["stages"]["round_mates"]["p50_us"].as_u64() > Some(15_000), "{member}");
+    assert!(member["rates"]["turns"].as_f64() > Some(10.0), "{member}");
     for cause in ["frames/ordering", "frames/streams", "syncs/inputs", "commits/streams"] {
         assert!(run.count(&format!("/causes/{cause}")) > 0, "{cause}");
     }

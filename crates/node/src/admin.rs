@@ -3,10 +3,13 @@
 
 use crate::handle::{Handle, Message};
 pub use crate::net::greeting::operator_greeting;
+pub use crate::threads::Thread;
 use anyhow::{Context, Result, anyhow};
+use harbourline_peer::Stage;
 use harbourline_peer::sampling::Sighting;
 use harbourline_types::{Member, NetworkId, PeerId, io::Lie};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::fd::AsRawFd;
@@ -30,15 +33,24 @@ pub struct Status {
     pub links: Vec<PeerId>,
     pub sessions: usize,
     pub counters: Counters,
+    /// How long the loop's turns took, and how late it woke for its alarms.
+    #[serde(default)]
+    pub stages: BTreeMap<String, Stage>,
+    #[serde(default)]
+    pub threads: BTreeMap<String, Thread>,
 }
 
 /// Totals since the process started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     /// Passes of the event loop, the time spent in them, and the longest.
     pub turns: u64,
     pub busy_us: u64,
     pub longest_turn_us: u64,
+    /// The parts of that time in which it read and decoded, and in which it wrote.
+    pub reading_us: u64,
+    pub writing_us: u64,
     /// Calls that read from or wrote to a socket, and their bytes.
     pub reads: u64,
     pub bytes_read: u64,
@@ -172,7 +184,10 @@ pub(crate) fn serve(data_dir: &Path, handle: Handle) -> Result<()> {
 fn answer(stream: &UnixStream, handle: &Handle) -> io::Result<()> {
     let text = |error: anyhow::Error| format!("{error:#}");
     match read_line(stream) {
-        Ok(Call::Status) => write_line(stream, &handle.status().map_err(text)),
+        Ok(Call::Status) => {
+            let status = handle.status().map(|it| Status { threads: crate::threads::all(), ..it });
+            write_line(stream, &status.map_err(text))
+        }
         Ok(Call::Sightings) => write_line(stream, &handle.sightings().map_err(text)),
         Ok(Call::Inject(fault)) => write_line(stream, &handle.inject(fault).map_err(text)),
         Ok(Call::Seek(seat, moving)) => {

@@ -12,7 +12,7 @@ use crate::syncs::Syncs;
 use crate::{Config, descriptors, disk, process, roster, survey};
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_peer::sampling::Sighting;
-use harbourline_peer::{Peer, Setup};
+use harbourline_peer::{Peer, Setup, Timer};
 use harbourline_store::{Background, Store};
 use harbourline_types::io::{DiskOp, DiskReply, Effect, Event, Job, Lie};
 use harbourline_types::{Committee, NetworkId, codec};
@@ -56,6 +56,9 @@ pub struct Driver {
     syncs: Syncs,
     statuses: Statuses,
     load: Load,
+    turns: Timer,
+    /// How late it has woken for its alarms.
+    lateness: Timer,
     stopping: bool,
     /// The group's signed export, once the next program is to take over.
     export: Option<Vec<u8>>,
@@ -134,6 +137,8 @@ impl Driver {
             executor: spawn_jobs("executor", || (), handle.clone())?,
             syncs: Syncs::new(config.tuning.disk),
             load: Load::new(Instant::now(), process::cores()),
+            turns: Timer::default(),
+            lateness: Timer::default(),
             delayed: DelayLine::default(),
             stopping: false,
             export: None,
@@ -198,7 +203,8 @@ impl Driver {
             self.statuses.waiting.extend(self.peer.take_status_askers().map(Asker::Session));
             let impatient = self.statuses.poll(started);
             self.tell_status(impatient, false);
-            self.peer.poll(self.clock.now(), &mut effects);
+            let (now, reading) = (self.clock.now(), started.elapsed());
+            self.peer.poll(now, &mut effects);
             effects.drain(..).try_for_each(|effect| self.apply(effect))?;
             // The core has now said whom to link with.
             if self.net.is_held && !self.peer.awaits_members() {
@@ -207,7 +213,8 @@ impl Driver {
             while let Some((to, frame)) = self.delayed.release(started) {
                 self.net.send(to, &frame);
             }
-            self.net.flush(started.elapsed().max(LEAST_FOR_WRITING));
+            let worked = started.elapsed();
+            self.net.flush(worked.max(LEAST_FOR_WRITING));
             if let Some(signed) = self.peer.signed_export() {
                 self.export = Some(codec::encode(&signed));
             }
@@ -216,6 +223,9 @@ impl Driver {
             let took = (ended - started).as_micros() as u64;
             counters.turns += 1;
             counters.busy_us += took;
+            counters.reading_us += reading.as_micros() as u64;
+            counters.writing_us += took - worked.as_micros() as u64;
+            self.turns.took(took, now.monotonic);
             counters.longest_turn_us = counters.longest_turn_us.max(took);
             if self.load.measure(ended, counters.busy_us) {
                 self.syncs.note_load(self.load.percent);
@@ -243,9 +253,13 @@ impl Driver {
         let sleep =
             may_sleep && !self.stopping && self.export.is_none() && self.alarm.set(deadline)?;
         match self.poll.poll(ready, (!sleep).then_some(Duration::ZERO)) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
-            result => result,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => result?,
         }
+        if sleep && ready.iter().any(|event| event.token() == ALARM) {
+            self.lateness.took(deadline.elapsed().as_micros() as u64, self.clock.now().monotonic);
+        }
+        Ok(())
     }
 
     fn take_input(&mut self, ready: &Events) -> Result<()> {
@@ -344,6 +358,10 @@ impl Driver {
                 log_lines_dropped: harbourline_console::queue::dropped(),
                 ..self.net.counters
             },
+            stages: [("turn", &self.turns), ("wake", &self.lateness)]
+                .map(|(name, timer)| (name.into(), (&timer.all).into()))
+                .into(),
+            threads: Default::default(),
         }
     }
 }

@@ -27,6 +27,7 @@ mod space;
 mod statuses;
 mod survey;
 mod syncs;
+mod threads;
 mod twin;
 mod upgrade;
 

@@ -37,6 +37,7 @@ mod tuning;
 mod upgrade;
 pub mod wire;
 
+pub use harbourline_replica::Timer;
 pub use history::repair::HistoryStatus;
 pub use peer::{NotATestNetwork, OpenError, Peer, Setup};
 pub use status::{Stage, Status, Versions};

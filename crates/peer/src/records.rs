@@ -44,7 +44,7 @@ impl Peer {
         self.shared.open_seals(&mut self.cx, self.member.replica.verifier(), &inputs, &records);
         self.member.cache.note_appeals(time, &records, self.cx.genesis.timings.appeal_after_ms);
         for (author, input) in inputs {
-            if author == self.cx.id.seat() && matches!(input, Input::Stream(_)) {
+            if matches!(input, Input::Stream(_)) {
                 self.cx.sampler.certified(now, height, &input);
             }
             if let Input::Stream(extract) = input

@@ -22,6 +22,7 @@ mod mates;
 mod message;
 mod order;
 mod replica;
+mod stages;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -34,4 +35,5 @@ pub use evidence::{Accusation, Unproved};
 pub use message::Message;
 pub use order::{Pacing, Role, Round, Seats};
 pub use replica::Replica;
+pub use stages::{Histogram, Stages, Timer};
 pub use status::*;

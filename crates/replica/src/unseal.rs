@@ -183,12 +183,18 @@ impl<M: Machine> Unsealer<M> {
     }
 
     /// Gives the commit back with its keys, if all their parts are in the DAG now.
-    pub fn pop(&mut self, cx: &Context, order: &Order, executor: &Executor<M>) -> Option<Commit> {
+    pub fn pop(
+        &mut self,
+        cx: &mut Context,
+        order: &Order,
+        executor: &Executor<M>,
+    ) -> Option<Commit> {
         let must_open = self.pending.as_ref()?.1.is_some() && self.has_locks(order, executor)?;
         let mut keys = None;
         if let Some((_, Some(hearing))) = self.pending.as_mut().filter(|_| must_open) {
             hearing.hear(order, Opening::is_open);
             keys = Some(hearing.opening.keys()?);
+            cx.stages.unseal.record(hearing.decided_at, cx.now.monotonic);
         }
         let (mut commit, hearing) = self.pending.take()?;
         let is_at_work = must_open && order.is_at_work(cx) && !order.is_lagging();

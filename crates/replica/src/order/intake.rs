@@ -367,6 +367,7 @@ impl Order {
         let up_to_date = !self.is_lagging() && !self.is_resting(cx);
         if up_to_date && id.round > self.position.frontier.decided && id.author != cx.me.index() {
             self.judge_role(cx, &block.vertex);
+            self.time_reply(cx, &block);
         }
         for seat in self.audience(cx).without(id.author).iter().filter(|_| up_to_date) {
             let member = &mut self.members[seat];

@@ -11,6 +11,8 @@ use crate::work_budget::FarBlocks;
 
 /// A stamp that is this old no longer outranks a lower one.
 const STAMP_LIFE: Micros = 500_000;
+/// Two clocks differ in speed by less than one part in this many.
+const DRIFT: Micros = 8_192;
 
 #[derive(Default)]
 pub struct Remote {
@@ -25,6 +27,8 @@ pub struct Remote {
     stamp: Option<(Micros, Micros)>,
     /// The same, kept after it is echoed.
     last_stamp: (Micros, Micros),
+    /// How far this member's clock was ahead of its stamps when they came quickest.
+    least_lead: Option<i64>,
     /// Its first block of the next epoch, if that came before this member was there.
     pub early: Option<Bytes>,
     /// Blocks to send it.
@@ -42,7 +46,7 @@ pub struct Remote {
 
 impl Order {
     pub fn link_up(&mut self, seat: usize) {
-        self.members[seat].stamp = None;
+        (self.members[seat].stamp, self.members[seat].least_lead) = (None, None);
         self.signing.saw_sign_of(seat);
     }
 
@@ -77,10 +81,15 @@ impl Order {
 
     /// Times the link by a broadcast. An old one says nothing of the link now, but a member that
     /// restarts has a new clock.
-    pub(super) fn read_stamp(&mut self, cx: &Context, from: usize, broadcast: &Broadcast) {
+    pub(super) fn read_stamp(&mut self, cx: &mut Context, from: usize, broadcast: &Broadcast) {
         let (now, member) = (cx.now.monotonic, &mut self.members[from]);
         let (last, arrived) = member.last_stamp;
         if last <= broadcast.sent_at || now > arrived + STAMP_LIFE {
+            let lead = now.wrapping_sub(broadcast.sent_at) as i64;
+            let drift = ((now - arrived) / DRIFT) as i64;
+            let least = member.least_lead.map_or(lead, |it| it.saturating_add(drift).min(lead));
+            cx.stages.transit[from].took(lead.abs_diff(least), now);
+            member.least_lead = Some(least);
             member.last_stamp = (broadcast.sent_at, now);
             member.stamp = Some(member.last_stamp);
             broadcast.echo.into_iter().for_each(|sent_at| self.time_round_trip(cx, from, sent_at));

@@ -10,6 +10,7 @@ use super::{Batch, BlockRef, Demand, Downstream, Order, Role, Round, Seats, Vert
 use crate::block::{Block, Entry, Halves, Head, Work};
 use crate::context::Context;
 use crate::log::Logged;
+use crate::stages::Hold;
 use crate::unseal::needs_commit;
 
 /// With more rounds than this undecided, the waits are too short for the network. The member then
@@ -44,27 +45,31 @@ impl Order {
         self.unsynced.is_some()
     }
 
-    /// Why this member might make its next block, if it can make one.
-    pub fn demand(&self, cx: &mut Context, downstream: &Downstream) -> Option<Demand> {
-        if !self.is_caught_up(cx)
-            || self.is_lagging()
-            || downstream.is_full
-            || self.is_off_duty(cx, downstream)
-        {
-            return None;
+    /// Why this member might make its next block. If it can make none, what that waits for.
+    pub fn demand(
+        &self,
+        cx: &mut Context,
+        downstream: &Downstream,
+    ) -> Result<Demand, Option<Hold>> {
+        if !self.is_caught_up(cx) || self.is_lagging() || self.is_off_duty(cx, downstream) {
+            return Err(None);
         }
         // The group may be waiting for a spare that has yet to execute what it missed.
         let has_slot = !cx.is_spare() || self.position.holders().contains(cx.me.index());
         let furthest =
             downstream.executing.filter(|_| has_slot).map_or(Round::MAX, |at| at + PIPELINE_ROUNDS);
-        let round = self.next_round().filter(|round| *round <= furthest)?;
+        let round = self.next_round().ok_or(Hold::Mates)?;
+        if round > furthest || downstream.is_full {
+            return Err(Some(Hold::Ledger));
+        }
         if let Some((_, since)) = downstream.unopened.filter(|(at, _)| round > at + UNOPENED_ROUNDS)
         {
-            return self.demand_past_unopened(cx, (round, since), downstream.owes_parts);
+            let demand = self.demand_past_unopened(cx, (round, since), downstream.owes_parts);
+            return demand.ok_or(Some(Hold::Ledger));
         }
         let (queued, timer) =
             (self.queue.due(cx.settings.pacing.lazy_wait), self.timer_due(cx, downstream));
-        Some(Demand {
+        Ok(Demand {
             round,
             due: queued.into_iter().chain(timer).min(),
             timer,
@@ -103,7 +108,11 @@ impl Order {
     pub fn draft(&mut self, cx: &mut Context, demand: Demand) -> Result<Draft, Option<Micros>> {
         let (now, round) = (cx.now.monotonic, demand.round);
         let (awaited, wait_ends) = self.awaited(cx, round);
-        let at = self.pacer.block_at(demand).ok_or(None)?;
+        let paced = self.pacer.block_at(demand);
+        let is_wanted = demand.needed || demand.has_inputs;
+        let hold = if paced > Some(now) { Hold::Beat } else { Hold::Straggler };
+        cx.stages.hold(is_wanted.then_some(hold), now);
+        let at = paced.ok_or(None)?;
         let at = if awaited == Seats::NONE { at } else { at.max(wait_ends) };
         if !cx.is_due(at) {
             return Err(Some(at));
@@ -268,6 +277,7 @@ impl Order {
         self.signing.sign(self.position.epoch(), &block.vertex);
         cx.append(Logged::Block(self.position.epoch(), block.id()), block.bytes.clone());
         cx.counters.blocks_made += 1;
+        cx.stages.made_block(now);
         cx.wake_at(now);
         if !block.id().role().needs_sync() {
             return self.release(cx, block);

@@ -74,7 +74,7 @@ impl RoundTrips {
         2 * self.least(seat) > 3 * self.farthest(others.without(seat))
     }
 
-    fn least(&self, seat: usize) -> Micros {
+    pub fn least(&self, seat: usize) -> Micros {
         self.0[seat].least()
     }
 

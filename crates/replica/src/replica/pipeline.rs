@@ -69,7 +69,7 @@ impl<M: Machine> Replica<M> {
     fn on_applied(&mut self, applied: Applied) {
         let Some(took) = self.executor.returned(&self.cx, &applied) else { return };
         let took = Some(took).filter(|_| has_inputs(&applied.commit));
-        took.into_iter().for_each(|took| self.cx.stages.execute.record(0, took));
+        took.into_iter().for_each(|took| self.cx.stages.execute.took(took, self.cx.now.monotonic));
         self.take_result(applied, took);
     }
 
@@ -191,7 +191,13 @@ impl<M: Machine> Replica<M> {
         if order.is_syncing() {
             return Some(now);
         }
-        let mut demand = order.demand(cx, downstream)?;
+        let mut demand = match order.demand(cx, downstream) {
+            Ok(demand) => demand,
+            Err(hold) => {
+                cx.stages.hold(hold, now);
+                return None;
+            }
+        };
         // J7: an end that waits only for one more commit rides the next wave, which is not lazy.
         if executor.idle_ledger().is_some_and(|it| it.awaits_commit()) {
             demand.due = demand.due.min(Some(now));

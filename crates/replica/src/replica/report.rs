@@ -205,7 +205,6 @@ impl<M: Machine> Replica<M> {
             history_ahead: self.certifier.history_ahead(),
             disagreement: self.disagreement(),
             counters: self.cx.counters,
-            stages: self.cx.stages,
         }
     }
 }

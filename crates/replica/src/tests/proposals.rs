@@ -21,8 +21,8 @@ fn assert_no_fault(world: &World) {
 fn g3_a_sealed_wave_takes_two_blocks_and_one_sync() {
     let mut world = sealing(1, Conditions::default());
     let counts = |world: &World| {
-        let status = world.replica(1).status();
-        [status.counters.blocks_made, status.stages.sync.all.count]
+        let replica = world.replica(1);
+        [replica.status().counters.blocks_made, replica.stages().sync.all.count]
     };
     world.submit(0, Urgency::Urgent);
     world.run_for(SECOND);

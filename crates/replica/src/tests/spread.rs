@@ -68,6 +68,19 @@ fn g5_a_stall_gives_neither_a_request_a_new_time_nor_a_stream_an_old_one() {
     assert!(world.checker.headers[&world.checker.word_heights[&resumed]].time >= wall(resumed));
 }
 
+/// Its brokers would avoid that mate's route for good, though it may be the only near one.
+#[test]
+fn g7_a_resting_spares_complaint_lapses() {
+    let mut world = busy(3);
+    load(&mut world, &SOUND, 2 * SECOND);
+    assert!(world.replica(3).is_resting());
+    let (mate, now) = (harbourline_types::Seat(0), world.now);
+    world.processes[3].replica.as_mut().unwrap().distrust(mate, now);
+    assert!(world.replica(3).is_silent(mate));
+    load(&mut world, &SOUND, 3 * SECOND);
+    assert!(world.replica(3).is_resting() && !world.replica(3).is_silent(mate));
+}
+
 #[test]
 fn a_handover_between_sites_loses_no_request() {
     for seed in 0..8 {

@@ -623,10 +623,7 @@ impl World {
         }
         for p in self.live() {
             let status = self.replica(p).status();
-            eprintln!(
-                "process {p}: {:?}",
-                crate::Status { stages: Default::default(), evidence: Vec::new(), ..status }
-            );
+            eprintln!("process {p}: {:?}", crate::Status { evidence: Vec::new(), ..status });
         }
         panic!(
             "only {} of {} inputs were ordered, or a member is behind",

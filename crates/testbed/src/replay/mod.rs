@@ -9,6 +9,7 @@ mod fragile;
 mod hosts;
 mod load;
 mod plan;
+mod profile;
 mod report;
 mod sealers;
 mod signing;
@@ -35,6 +36,7 @@ use crate::visitor::Visitor;
 use hosts::{Hosts, Start};
 use load::{Load, Results, Share};
 use plan::Plan;
+use profile::Profile;
 use report::{HostReport, Report};
 use signing::Translator;
 
@@ -193,6 +195,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     replay.finish(Some(start), played, report_file)
 }
 
+/// What the replayer used, and where the time of the machine and its peers went.
+type Cost = (Usage, Profile);
+
 /// One host's part in a replay, while its peers run.
 struct Replay<'a> {
     args: &'a Args,
@@ -268,7 +273,7 @@ impl<'a> Replay<'a> {
     fn finish(
         mut self,
         start: Option<Start>,
-        (mut results, replayer): (Results, Usage),
+        (mut results, cost): (Results, Cost),
         report_file: Option<File>,
     ) -> anyhow::Result<()> {
         let args = self.args;
@@ -289,7 +294,7 @@ impl<'a> Replay<'a> {
                 .into_iter()
                 .for_each(|it| results.samples.add_peer(it));
         }
-        let (mut hosts, report) = self.conclude(start, results, replayer, problem)?;
+        let (mut hosts, report) = self.conclude(start, results, cost, problem)?;
         if let Some((file, report)) = report_file.zip(report.as_ref()) {
             write_json(file, report)?;
             println!("{report}");
@@ -316,7 +321,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Sends the load while this thread applies the faults. Also returns what that cost.
-    fn play(&mut self, start: Start) -> anyhow::Result<(Results, Usage)> {
+    fn play(&mut self, start: Start) -> anyhow::Result<(Results, Cost)> {
         let load = Load {
             translator: Translator::new(self.plan, &self.founded, start.wall, self.args.client_ids),
             genesis: &self.founded.genesis,
@@ -328,6 +333,9 @@ impl<'a> Replay<'a> {
         };
         let before = Usage::of(std::process::id());
         let mut results = Results::default();
+        let (dir, peers) = (self.network.dir().to_owned(), self.network.peers());
+        let end = start.instant + Duration::from_micros(self.plan.end_us);
+        let watcher = thread::spawn(move || Profile::watch(&dir, &peers, start.instant, end));
         thread::scope(|scope| {
             let shares = std::mem::take(&mut self.shares).into_iter();
             let loads = shares.zip(std::iter::repeat(load));
@@ -340,7 +348,9 @@ impl<'a> Replay<'a> {
             anyhow::Ok(())
         })?;
         let after = Usage::of(std::process::id());
-        Ok((results, Usage { cpu_seconds: after.cpu_seconds - before.cpu_seconds, ..after }))
+        let replayer = Usage { cpu_seconds: after.cpu_seconds - before.cpu_seconds, ..after };
+        let profile = watcher.join().map_err(|_| anyhow!("the watching thread failed"))?;
+        Ok((results, (replayer, profile)))
     }
 
     /// Waits until no fill is open and every peer has caught up, and writes the balances.
@@ -370,7 +380,7 @@ impl<'a> Replay<'a> {
         self,
         start: Option<Start>,
         results: Results,
-        replayer: Usage,
+        (replayer, profile): Cost,
         problem: Option<String>,
     ) -> anyhow::Result<(Hosts, Option<Report>)> {
         let Replay { plan, mut hosts, founded, mut network, .. } = self;
@@ -380,7 +390,7 @@ impl<'a> Replay<'a> {
         // A peer that is asked after another host has stopped would count that host's peers as down.
         hosts.share(())?;
         network.stop(&mut peers);
-        let host = HostReport { name, replayer, effort: results.effort, peers, problems };
+        let host = HostReport { name, replayer, effort: results.effort, profile, peers, problems };
         let summaries = auditing::summaries(&mut hosts, &dir, &founded, &plan.machine_of)?;
         let mut all = Results::default();
         hosts.gather(results)?.into_iter().for_each(|results| all.merge(results));

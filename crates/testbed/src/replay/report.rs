@@ -12,6 +12,7 @@ use super::causes::Causes;
 use super::faults::outages;
 use super::load::Effort;
 use super::plan::Plan;
+use super::profile::{Profile, Summary};
 use super::stages::{Samples, Stages};
 use super::tally::{Counts, Row, Tally};
 use super::views::{Staleness, Views};
@@ -24,6 +25,7 @@ pub struct HostReport {
     /// What the replayer used from the start of the trace to the last answer.
     pub replayer: Usage,
     pub effort: Effort,
+    pub profile: Profile,
     pub peers: Vec<PeerReport>,
     pub problems: Vec<String>,
 }
@@ -72,6 +74,7 @@ struct HostRow {
     replayer: Usage,
     #[serde(flatten)]
     effort: Effort,
+    profile: Profile,
     peers: Vec<PeerRow>,
 }
 
@@ -85,7 +88,7 @@ struct PeerRow {
 }
 
 impl From<HostReport> for HostRow {
-    fn from(HostReport { name, replayer, effort, peers, .. }: HostReport) -> HostRow {
+    fn from(HostReport { name, replayer, effort, profile, peers, .. }: HostReport) -> HostRow {
         let row = |PeerReport { peer, usage, disk_mb, status, .. }| {
             let status = status.and_then(|json: String| serde_json::from_str(&json).ok());
             PeerRow { peer, usage, disk_mb, status }
@@ -96,6 +99,7 @@ impl From<HostReport> for HostRow {
             peers_cpu_seconds,
             replayer,
             effort,
+            profile,
             peers: peers.into_iter().map(row).collect(),
         }
     }
@@ -209,7 +213,8 @@ impl fmt::Display for Report {
                 "{unsent} of the refused were never signed, and {left_out} cancels of those were left out"
             )?;
         }
-        write!(f, "{}{}", self.stages, self.causes)?;
+        let profiles = Summary(self.hosts.iter().map(|host| &host.profile).collect());
+        write!(f, "{}{profiles}{}", self.stages, self.causes)?;
         write!(f, "fills: {}", self.fills)?;
         if let Some(instant) = self.instant_fills.filter(|&fills| fills > 0) {
             let percent = 100.0 * self.fills as f64 / instant as f64;
