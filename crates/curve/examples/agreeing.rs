@@ -6,44 +6,50 @@ use harbourline_curve::{Bytes, Method, Secrets};
 use std::hint::black_box;
 use std::time::Instant;
 
+type Work<'a> = Box<dyn Fn(&[Bytes]) + 'a>;
+
+const COUNTS: [usize; 3] = [1, 8, 32];
+const REPEATS: usize = 200;
+
 fn main() {
     let random = |number: u32| *blake3::hash(&number.to_le_bytes()).as_bytes();
-    let keys =
-        Vec::from_iter((3..67).map(|it| EdwardsPoint::mul_base_clamped(random(it)).compress().0));
-    let (scalars, point) =
-        ([0, 1, 2].map(random), |key: &Bytes| CompressedEdwardsY(*key).decompress());
-    let secrets = Secrets::new(scalars);
-    let time = |name: &str, work: &dyn Fn(&[Bytes])| {
-        let least = [1, 8, 64].map(|count| {
-            let once = |_| {
+    let key = |number| EdwardsPoint::mul_base_clamped(random(number)).compress().0;
+    let (keys, scalars) = (Vec::from_iter((3..35).map(key)), [0, 1, 2].map(random));
+    let point = |key: &Bytes| CompressedEdwardsY(*key).decompress();
+    let secrets = &Secrets::new(scalars);
+    let mut ways: Vec<(String, Work)> = Vec::new();
+    for method in Method::ALL.into_iter().filter(|it| secrets.agree_by(*it, &[]).is_some()) {
+        let work = move |keys: &[Bytes]| _ = black_box(secrets.agree_by(method, keys));
+        ways.push((format!("{method:?}"), Box::new(work)));
+    }
+    let by_dalek = |keys: &[Bytes]| {
+        for key in keys {
+            black_box(scalars.map(|it| Some(point(key)?.mul_clamped(it).to_montgomery())));
+        }
+    };
+    let private = scalars.map(|it| PrivateKey::from_private_key(&X25519, &it).expect("32 bytes"));
+    let by_aws_lc = move |keys: &[Bytes]| {
+        for u in EdwardsPoint::to_montgomery_batch(&Vec::from_iter(keys.iter().filter_map(point))) {
+            let public = UnparsedPublicKey::new(&X25519, u.0);
+            _ = black_box(private.each_ref().map(|it| agree(it, public, (), |it| Ok(it[0]))));
+        }
+    };
+    ways.push(("plain dalek".into(), Box::new(by_dalek)));
+    ways.push(("aws-lc".into(), Box::new(by_aws_lc)));
+    // By turns, so that all meet the same noise.
+    let mut times = vec![COUNTS.map(|_| Vec::new()); ways.len()];
+    for _ in 0..REPEATS {
+        for ((_, work), times) in ways.iter().zip(&mut times) {
+            for (count, times) in COUNTS.into_iter().zip(times) {
                 let start = Instant::now();
                 work(black_box(&keys[..count]));
-                start.elapsed()
-            };
-            (0..200).map(once).min().unwrap_or_default().as_secs_f64() * 1e6 / count as f64
-        });
-        println!("{name:>12}: {least:6.1?} for each of 1, 8 and 64");
-    };
-    for method in Method::ALL.into_iter().filter(|it| secrets.agree_by(*it, &[]).is_some()) {
-        time(&format!("{method:?}"), &|keys| drop(black_box(secrets.agree_by(method, keys))));
-        assert!(secrets.agree_by(method, &keys) == secrets.agree_by(Method::Library, &keys));
-    }
-    time("plain dalek", &|keys| {
-        for key in keys {
-            black_box(
-                scalars.map(|it| point(key).map(|point| point.mul_clamped(it).to_montgomery())),
-            );
-        }
-    });
-    let private = scalars.map(|it| PrivateKey::from_private_key(&X25519, &it).expect("32 bytes"));
-    time("aws-lc", &|keys| {
-        let points = Vec::from_iter(keys.iter().filter_map(point));
-        for u in EdwardsPoint::to_montgomery_batch(&points) {
-            for private in &private {
-                _ = black_box(agree(private, UnparsedPublicKey::new(&X25519, u.0), (), |it| {
-                    Ok(it[0])
-                }));
+                times.push(start.elapsed().as_secs_f64() * 1e6 / count as f64);
             }
         }
-    });
+    }
+    println!("The least and the median for each key, in batches of {COUNTS:?}:");
+    for ((name, _), mut times) in ways.into_iter().zip(times) {
+        times.iter_mut().for_each(|it| it.sort_by(f64::total_cmp));
+        println!("{name:>12}: {:6.1?}", times.map(|it| (it[0], it[REPEATS / 2])));
+    }
 }

@@ -8,6 +8,8 @@
 mod lanes;
 
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+#[cfg(target_arch = "x86_64")]
+use fearless_simd::Level;
 
 /// A scalar, a compressed Edwards point or a Montgomery `u`, as RFC 7748 and RFC 8032 encode them.
 pub type Bytes = [u8; 32];
@@ -61,9 +63,13 @@ impl Secrets {
         match method {
             Method::Library => Some(self.agree_by_library(keys)),
             #[cfg(target_arch = "x86_64")]
-            Method::Ifma => lanes::ifma::agree(&self.combs, keys),
+            Method::Ifma => {
+                Some(lanes::agree::<lanes::Ifma>(Level::new().as_avx512()?, &self.combs, keys))
+            }
             #[cfg(target_arch = "x86_64")]
-            Method::Avx2 => lanes::avx2::agree(&self.combs, keys),
+            Method::Avx2 => {
+                Some(lanes::agree::<lanes::Halves>(Level::new().as_avx2()?, &self.combs, keys))
+            }
             #[cfg(not(target_arch = "x86_64"))]
             Method::Ifma | Method::Avx2 => None,
         }

@@ -4,6 +4,7 @@
 //! [`Term`]. A few of those can be summed, and that carries the limbs and gives a factor again.
 
 use crate::Bytes;
+use fearless_simd::Simd;
 use std::array::from_fn;
 
 /// The most terms that one sum may add, and the most that it may take away.
@@ -15,18 +16,24 @@ pub const FIFTH: u64 = (1 << 51) - 1;
 
 /// One processor's limbs. A factor's are *carried*, and a term's are below 2^59.1.
 pub trait Limbs: Copy {
+    /// Shows that this processor has the instructions.
+    type Simd: Simd;
     const LANES: usize;
 
+    fn simd(&self) -> Self::Simd;
     /// From limbs of 51 bits at most, for each lane. The result is carried.
-    fn load(number: impl Fn(usize) -> Fifths) -> Self;
+    fn load(simd: Self::Simd, number: impl Fn(usize) -> Fifths) -> Self;
     /// Of carried limbs.
     fn lane(&self, lane: usize) -> Fifths;
     /// Of carried limbs. The result is a term.
     fn product(&self, other: &Self) -> Self;
     fn square(&self) -> Self;
     /// Of up to [`TERMS`] terms each. The result is carried.
-    fn sum<const P: usize, const M: usize>(plus: [&Term<Self>; P], minus: [&Term<Self>; M])
-    -> Self;
+    fn sum<const P: usize, const M: usize>(
+        simd: Self::Simd,
+        plus: [&Term<Self>; P],
+        minus: [&Term<Self>; M],
+    ) -> Self;
     /// `other` if the `mask` is all ones, and `self` if it is zero.
     fn or_if(&self, other: &Self, mask: u64) -> Self;
 }
@@ -43,7 +50,8 @@ pub fn sum<L: Limbs, const P: usize, const M: usize>(
     minus: [&Term<L>; M],
 ) -> Factor<L> {
     const { assert!(P <= TERMS && M <= TERMS) };
-    Factor(L::sum(plus, minus))
+    let first = if P > 0 { plus[0] } else { minus[0] };
+    Factor(L::sum(first.0.simd(), plus, minus))
 }
 
 impl<L: Limbs> Term<L> {
@@ -61,17 +69,21 @@ impl<L: Limbs> Term<L> {
 impl<L: Limbs> Factor<L> {
     /// Leaves out each number's top bit.
     #[inline(always)]
-    pub fn load(number: impl Fn(usize) -> Bytes) -> Self {
-        Factor(L::load(|lane| fifths(&number(lane))))
+    pub fn load(simd: L::Simd, number: impl Fn(usize) -> Bytes) -> Self {
+        Factor(L::load(simd, |lane| fifths(&number(lane))))
     }
 
     #[inline(always)]
-    pub fn constant(number: Fifths) -> Self {
-        Factor(L::load(|_| number))
+    pub fn constant(simd: L::Simd, number: Fifths) -> Self {
+        Factor(L::load(simd, |_| number))
+    }
+
+    #[inline(always)]
+    pub fn simd(&self) -> L::Simd {
+        self.0.simd()
     }
 
     /// The least number that is equal to this lane's.
-    #[inline(always)]
     pub fn bytes(&self, lane: usize) -> Bytes {
         bytes(self.0.lane(lane))
     }
@@ -96,18 +108,27 @@ impl<L: Limbs> Factor<L> {
         Factor(self.0.or_if(&other.0, mask))
     }
 
+    /// The product as a factor, for use outside the inner loops.
+    pub fn by(&self, other: &Self) -> Self {
+        self.shifted(0, other)
+    }
+
     /// Squares it `count` times, and then multiplies by `other`.
-    #[inline(always)]
+    #[inline(never)]
     fn shifted(&self, count: usize, other: &Self) -> Self {
-        let mut power = *self;
-        for _ in 0..count {
-            power = power.squared().carried();
-        }
-        power.times(other).carried()
+        self.simd().vectorize(
+            #[inline(always)]
+            || {
+                let mut power = *self;
+                for _ in 0..count {
+                    power = power.squared().carried();
+                }
+                power.times(other).carried()
+            },
+        )
     }
 
     /// The power (p - 5) / 8, which in binary is 250 ones and then 01.
-    #[inline(always)]
     pub fn root_power(&self) -> Self {
         // Each step makes a longer run of ones from the last, and from the one at this place.
         const STEPS: [(usize, usize); 11] = [
@@ -131,7 +152,6 @@ impl<L: Limbs> Factor<L> {
     }
 
     /// The power p - 2, which leaves zero as it is.
-    #[inline(always)]
     pub fn inverse(&self) -> Self {
         self.root_power().shifted(3, &self.shifted(1, self))
     }
@@ -159,13 +179,14 @@ fn bytes(mut limbs: Fifths) -> Bytes {
 /// Tries the largest limbs that a backend's types allow, which no key can be relied on to reach.
 #[cfg(test)]
 pub fn check_bounds<L: Limbs>(largest_carried: L, largest_term: L) {
-    let (wide, zero) = (Factor(largest_carried), Factor::<L>::constant([0; 5]).term());
-    let narrow = Factor::<L>::load(|lane| wide.bytes(lane));
+    let simd = largest_term.simd();
+    let (wide, zero) = (Factor(largest_carried), Factor::<L>::constant(simd, [0; 5]).term());
+    let narrow = Factor::<L>::load(simd, |lane| wide.bytes(lane));
     let same = |one: Factor<L>, other: Factor<L>| assert_eq!(one.bytes(0), other.bytes(0));
     same(wide.times(&wide).carried(), narrow.times(&narrow).carried());
     same(wide.squared().carried(), narrow.times(&narrow).carried());
     let (term, small) = (Term(largest_term), Term(largest_term).carried().term());
     same(sum([&term; TERMS], [&zero]), sum([&small; TERMS], []));
     same(sum([], [&term; TERMS]), sum([], [&small; TERMS]));
-    same(wide.times(&wide.inverse()).carried(), Factor::constant([1, 0, 0, 0, 0]));
+    same(wide.times(&wide.inverse()).carried(), Factor::constant(simd, [1, 0, 0, 0, 0]));
 }

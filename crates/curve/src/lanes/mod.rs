@@ -4,10 +4,13 @@
 //! one of 16 sums of five points, or its negative. That table and the 204 doublings behind it serve all
 //! three scalars. The method is from Hamburg, "Fast and compact elliptic-curve cryptography", 3.3.
 
-pub mod avx2;
+mod avx2;
 mod field;
-pub mod ifma;
+mod ifma;
 mod point;
+
+pub use avx2::Halves;
+pub use ifma::Ifma;
 
 use crate::{Bytes, SECRETS};
 use curve25519_dalek::scalar::{Scalar, clamp_integer};
@@ -37,17 +40,19 @@ impl Comb {
     }
 }
 
-/// All that is generic here is inlined, so that it is compiled for the caller's instructions.
-#[inline(always)]
-fn agree<L: Limbs>(combs: &[Comb; SECRETS], keys: &[Bytes]) -> Vec<[Bytes; SECRETS]> {
+pub fn agree<L: Limbs>(
+    simd: L::Simd,
+    combs: &[Comb; SECRETS],
+    keys: &[Bytes],
+) -> Vec<[Bytes; SECRETS]> {
     let mut agreed = Vec::with_capacity(keys.len());
     for keys in keys.chunks(L::LANES) {
         // Eight times any point has prime order, or is neutral. So the comb may count modulo that order.
-        let base = Point::<L>::decompress(keys).doubled(3);
+        let base = Point::<L>::decompress(simd, keys).doubled(3);
         let table = table(&base);
         let mut products = [base; SECRETS];
         for (product, comb) in products.iter_mut().zip(combs) {
-            *product = multiply(&table, comb);
+            *product = multiply(simd, &table, comb);
         }
         let products = Point::to_montgomery(&products);
         let of_lane = |lane| products.each_ref().map(|it: &Factor<L>| it.bytes(lane));
@@ -57,7 +62,6 @@ fn agree<L: Limbs>(combs: &[Comb; SECRETS], keys: &[Bytes]) -> Vec<[Bytes; SECRE
 }
 
 /// Entry `e` is the last row's point, plus that of each row whose bit is set in `e`, less the others.
-#[inline(always)]
 fn table<L: Limbs>(base: &Point<L>) -> [Addend<L>; ENTRIES] {
     let mut rows = [*base; ROWS];
     for row in 1..ROWS {
@@ -80,9 +84,8 @@ fn table<L: Limbs>(base: &Point<L>) -> [Addend<L>; ENTRIES] {
     table
 }
 
-#[inline(always)]
-fn multiply<L: Limbs>(table: &[Addend<L>; ENTRIES], comb: &Comb) -> Point<L> {
-    let mut product = Point::neutral();
+fn multiply<L: Limbs>(simd: L::Simd, table: &[Addend<L>; ENTRIES], comb: &Comb) -> Point<L> {
+    let mut product = Point::neutral(simd);
     for column in comb.0.iter().rev() {
         // Hidden from the compiler, which might otherwise turn a mask into a branch or an index.
         let is_negative = black_box(u64::from(column >> (ROWS - 1)).wrapping_sub(1));
