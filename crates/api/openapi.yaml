@@ -839,6 +839,16 @@ paths:
       responses:
         "101": {description: The socket is open.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/session:
+    get:
+      operationId: session
+      summary: A WebSocket that carries a client's own binary session with a peer, as the JavaScript client uses.
+      description: |
+        Each binary message is one frame, of at most 256 KiB from the client. The broker's first names its
+        network and wire. Each message in a frame counts as a call.
+      responses:
+        "101": {description: The socket is open.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/demo-traders:
     get:
       operationId: demoTraders

@@ -23,6 +23,7 @@ mod render;
 mod room;
 mod routes;
 mod server;
+mod session;
 mod stream;
 mod versions;
 
@@ -103,7 +104,10 @@ fn open_door(
 impl Serving {
     /// Tells each WebSocket that the broker is stopping. It takes half a second at most.
     pub fn say_goodbye(&self) {
-        let lanes::Lane { runtime, app } = &self.0.reads;
-        runtime.block_on(app.sockets.close_all());
+        let (orders, reads) = (&self.0.orders.app.sockets, &self.0.reads.app.sockets);
+        self.0
+            .reads
+            .runtime
+            .block_on(async { tokio::join!(orders.close_all(), reads.close_all()) });
     }
 }

@@ -28,6 +28,7 @@ fn order_calls() -> Routes {
             &["wait_ms", "records", "early", "quote", "cancels"],
         ),
         ("/v1/room", get(actions::room), &["asset", "actions"]),
+        ("/v1/session", get(crate::session::open), &[]),
         ("/v1/openapi.yaml", get(network::openapi), &[]),
     ]
 }

@@ -134,7 +134,7 @@ fn every_described_call_tells_the_story_of_a_trade() {
     for path in ["/v1/genesis", "/v1/opening", "/v1/openapi.yaml", "/health", "/ready"] {
         api.get(path);
     }
-    assert_eq!(api.description.unused(), ["/metrics", "/v1/status", "/v1/stream"]);
+    assert_eq!(api.description.unused(), ["/metrics", "/v1/session", "/v1/status", "/v1/stream"]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What a caller gives the core, and what it gets back.
 
+use crate::signer::{Key, Signer};
 use crate::{Answer, Fill, GoneProof, Proven, Reply};
 use bytes::Bytes;
 use harbourline_types::{
@@ -29,6 +30,8 @@ pub struct Config {
     /// Where handovers are kept from one run to the next. If unset, that is under
     /// `~/.local/state/harbourline`, or for a test network nowhere.
     pub roster_file: Option<std::path::PathBuf>,
+    /// If set, these are the only brokers, and the settings above that name peers or files do nothing.
+    pub by_url: Option<crate::ByUrl>,
 }
 
 impl Default for Config {
@@ -41,6 +44,7 @@ impl Default for Config {
             local: None,
             seeds: Vec::new(),
             roster_file: None,
+            by_url: None,
         }
     }
 }
@@ -50,19 +54,29 @@ impl Default for Config {
 pub struct Trader {
     pub(crate) owner: Account,
     pub(crate) signer: Option<PublicKey>,
-    pub(crate) key: Arc<SecretKey>,
+    pub(crate) key: Key,
 }
 
 impl Trader {
     /// The owner of `key`'s account.
     pub fn new(key: SecretKey) -> Trader {
-        Trader { owner: key.public(), signer: None, key: Arc::new(key) }
+        Trader { owner: key.public(), signer: None, key: Key::Here(key.into()) }
     }
 
     /// A trading key that `owner` has granted.
     pub fn delegated(key: SecretKey, owner: Account) -> Trader {
         let signer = Some(key.public()).filter(|signer| *signer != owner);
-        Trader { owner, signer, key: Arc::new(key) }
+        Trader { owner, signer, key: Key::Here(key.into()) }
+    }
+
+    /// The same for a key that lies elsewhere, such as in a vault. `owner` may be `key` itself.
+    pub fn with_signer(signer: Arc<dyn Signer>, key: PublicKey, owner: Account) -> Trader {
+        Trader { owner, signer: (key != owner).then_some(key), key: Key::Elsewhere(signer) }
+    }
+
+    /// The key that signs.
+    pub fn public_key(&self) -> PublicKey {
+        self.signer.unwrap_or(self.owner)
     }
 
     pub fn account(&self) -> Account {
@@ -242,7 +256,7 @@ pub enum Outcome {
     /// it has filled nothing and never will. Its own group may never hear of it.
     OfferGone(GoneProof),
     /// It was never signed, since brokers had no room for it. They say that its group is `Overloaded`
-    /// or `GroupUnreachable`. That shows nothing of an earlier try under the same id or client id.
+    /// or `GroupUnreachable`. Or else, as `BadSignature`, its [`Signer`] failed. That shows nothing of an earlier try under the same id or client id.
     NotSent(Reason),
     /// This client has not sent it, since its group or the only brokers seem to run a format that does
     /// not know it or an action before it. That shows nothing of a copy that another has sent.

@@ -14,9 +14,12 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 /// TCP doubles its wait at each try, so a new dial finds a healed link sooner than an old one.
 const CONNECT_WITHIN: Duration = Duration::from_secs(4);
 
+/// A session with a broker whose key has been checked.
+pub struct Session(Box<TlsStream<TcpStream>>);
+
 /// Who answered a dial.
 pub enum Dialled {
-    Broker(Box<TlsStream<TcpStream>>),
+    Broker(Session),
     /// A peer with another key than was expected, and the first frame that it sent.
     Stranger(Bytes),
     Unfit(Mismatch),
@@ -36,7 +39,7 @@ pub async fn dial(
         return Ok(Dialled::Unfit(mismatch));
     }
     if agreement != Agreement::Notice && tls::remote_key(key) == expected {
-        return Ok(Dialled::Broker(Box::new(stream)));
+        return Ok(Dialled::Broker(Session(Box::new(stream))));
     }
     let frame = read_frame(&mut stream, &mut BytesMut::new()).await?;
     Ok(match agreement {
@@ -45,21 +48,37 @@ pub async fn dial(
     })
 }
 
-/// Carries frames both ways until either way ends.
-pub async fn converse<F: Future<Output = ()>>(
-    stream: TlsStream<TcpStream>,
-    outgoing: mpsc::Receiver<Bytes>,
-    pass_on: impl Fn(Bytes) -> F,
-) -> io::Result<()> {
-    let ((mut reader, writer), mut buffer) = (tokio::io::split(stream), BytesMut::new());
-    let read = async {
-        loop {
-            pass_on(read_frame(&mut reader, &mut buffer).await?).await;
+impl Session {
+    /// Carries frames both ways until either way ends.
+    pub async fn converse<F: Future<Output = ()>>(
+        self,
+        outgoing: mpsc::Receiver<Bytes>,
+        pass_on: impl Fn(Bytes) -> F,
+    ) -> io::Result<()> {
+        let ((mut reader, writer), mut buffer) = (tokio::io::split(*self.0), BytesMut::new());
+        let read = async {
+            loop {
+                pass_on(read_frame(&mut reader, &mut buffer).await?).await;
+            }
+        };
+        tokio::select! {
+            result = read => result,
+            result = write_frames(writer, outgoing) => result,
         }
-    };
-    tokio::select! {
-        result = read => result,
-        result = write_frames(writer, outgoing) => result,
+    }
+}
+
+impl crate::Client {
+    /// Opens one more session with a broker that answers, for frames that another client makes and
+    /// verifies. Calls with different numbers are spread over those brokers.
+    pub async fn open_session(&self, number: usize) -> io::Result<Session> {
+        let members = self.answering_members().await;
+        let member = members.get(number % members.len().max(1));
+        let member = member.ok_or(io::ErrorKind::NotConnected)?;
+        match dial(self.genesis().id(), &member.address, Some(member.key)).await? {
+            Dialled::Broker(session) => Ok(session),
+            _ => Err(io::ErrorKind::ConnectionRefused.into()),
+        }
     }
 }
 

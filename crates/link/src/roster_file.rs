@@ -1,12 +1,7 @@
 //! A roster on disk: the newcomers and handovers seen since the genesis file. They prove
 //! themselves, so the file can be passed to someone whose genesis file has gone out of date.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use harbourline_types::{
-    Charter, Extract, Genesis, Handover, Kinship, Millis, NetworkId, Roster, Verifier, codec,
-    group_of,
-};
-use serde::{Deserialize, Serialize};
+use harbourline_types::{Genesis, KeptRoster, Kinship, Millis, NetworkId, Roster};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -16,19 +11,6 @@ use std::time::{Duration, Instant};
 
 const LONGEST_TURN: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Contents {
-    network: NetworkId,
-    lineages: Vec<Vec<Handover>>,
-    /// The readings of each newcomer's charter (L7).
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    charters: Vec<String>,
-    /// When a client last asked over half of the groups, and so came to know no more (T3).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    confirmed_at: Option<Millis>,
-}
 
 /// Where the roster that goes with a genesis file is kept.
 pub fn beside(genesis_file: &Path) -> PathBuf {
@@ -72,21 +54,7 @@ pub fn load_dated(path: &Path, genesis: &Arc<Genesis>) -> io::Result<(Roster, Op
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
             text => text?,
         };
-        let Contents { network, lineages, charters, confirmed_at } = serde_json::from_slice(&text)?;
-        let (mut roster, mut verifier) = (Roster::default(), Verifier::new(genesis.clone()));
-        let decode = |text: &String| codec::decode(&BASE64_STANDARD.decode(text).ok()?).ok();
-        let readings: Vec<Extract> = charters.iter().filter_map(decode).collect();
-        if !Charter::among(&mut verifier, &readings).iter().all(|it| genesis.learn_charter(it)) {
-            return Err(io::Error::new(
-                ErrorKind::InvalidData,
-                "it has a group that cannot have joined",
-            ));
-        }
-        let mut lineages = lineages.iter().filter(|_| network == *genesis.id());
-        match lineages.all(|each| roster.learn(&mut verifier, each) == Some(Kinship::Later)) {
-            true => Ok((roster, confirmed_at.filter(|_| network == *genesis.id()))),
-            false => Err(io::Error::new(ErrorKind::InvalidData, "a handover does not verify")),
-        }
+        KeptRoster::read(&text, genesis)
     };
     read().map_err(|error| about(path, &error))
 }
@@ -98,8 +66,7 @@ pub fn save(path: &Path, genesis: &Arc<Genesis>, roster: &Roster) -> io::Result<
 
 /// Makes a file with no handovers, unless there is one.
 pub fn create(path: &Path, network: NetworkId) -> io::Result<()> {
-    let (lineages, charters, confirmed_at) = Default::default();
-    let draft = draft(path, &Contents { network, lineages, charters, confirmed_at })?;
+    let draft = draft(path, &KeptRoster::empty(network))?;
     match draft.persist_noclobber(path) {
         Err(it) if it.error.kind() != ErrorKind::AlreadyExists => Err(about(path, &it.error)),
         _ => Ok(()),
@@ -111,9 +78,9 @@ fn directory_of(path: &Path) -> &Path {
 }
 
 /// A durable file beside `path`, that is ready to take its place.
-fn draft(path: &Path, contents: &Contents) -> io::Result<tempfile::NamedTempFile> {
+fn draft(path: &Path, contents: &KeptRoster) -> io::Result<tempfile::NamedTempFile> {
     let mut draft = tempfile::NamedTempFile::new_in(directory_of(path))?;
-    writeln!(draft, "{}", serde_json::to_string_pretty(contents)?)?;
+    writeln!(draft, "{}", contents.to_json())?;
     draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
     draft.as_file().sync_all().map(|()| draft)
 }
@@ -125,7 +92,8 @@ pub fn save_dated(
     (roster, confirmed_at): (&Roster, Option<Millis>),
 ) -> io::Result<()> {
     // Whatever else the file has, this program has not confirmed.
-    let (known, genesis) = (charters_of(genesis).len(), &Arc::new(Genesis::clone(genesis)));
+    let known = KeptRoster::of(genesis, &Roster::default()).charters.len();
+    let genesis = &Arc::new(Genesis::clone(genesis));
     let write = || {
         let directory = directory_of(path);
         fs::create_dir_all(directory)?;
@@ -134,12 +102,9 @@ pub fn save_dated(
         let mut merged = stored.clone();
         let news = roster.lineages().filter(|each| stored.kinship(each) == Kinship::Later);
         news.for_each(|lineage| merged.set(lineage));
-        let has_proof = |group| genesis.is_founder(group) || genesis.charter(group).is_some();
-        let provable = merged.lineages().filter(|it| group_of(it).is_some_and(has_proof));
-        let (lineages, charters) = (provable.map(<[_]>::to_vec).collect(), charters_of(genesis));
-        let confirmed_at = confirmed_at.filter(|_| charters.len() == known);
-        let (network, confirmed_at) = (*genesis.id(), confirmed_at.or(stored_at));
-        let draft = draft(path, &Contents { network, lineages, charters, confirmed_at })?;
+        let mut kept = KeptRoster::of(genesis, &merged);
+        kept.confirmed_at = confirmed_at.filter(|_| kept.charters.len() == known).or(stored_at);
+        let draft = draft(path, &kept)?;
         if fs::read(path).ok() != before {
             return Ok(false);
         }
@@ -168,12 +133,6 @@ fn take_turn(path: &Path) -> io::Result<File> {
             _ => return Ok(lock),
         }
     }
-}
-
-fn charters_of(genesis: &Genesis) -> Vec<String> {
-    let readings =
-        genesis.groups().filter_map(|it| genesis.charter(it)).flat_map(|it| &it.readings);
-    readings.map(|it| BASE64_STANDARD.encode(codec::encode(it))).collect()
 }
 
 fn about(path: &Path, error: &io::Error) -> io::Error {

@@ -2,8 +2,8 @@
 
 use crate::cipher::{self, Agreed, Secret};
 use harbourline_types::{
-    Cover, Locks, NetworkId, PublicKey, Request, SEATS, Seal, SealForm, SecretKey, SignedRequest,
-    SignedSeal, Tag, codec, limits,
+    Cover, Locks, NetworkId, PublicKey, Request, SEATS, Seal, SealForm, SecretKey, Signature,
+    SignedRequest, SignedSeal, Tag, codec, limits,
 };
 
 pub struct Sealer {
@@ -62,8 +62,17 @@ impl Sealer {
     /// Seals a stamped request, and signs both at once with the trader's `key`. Gives the request as
     /// its group will record it.
     pub fn cover(&self, request: &Request, key: &SecretKey) -> Option<(SignedRequest, SignedSeal)> {
+        self.cover_by(request, |message| key.sign(message))
+    }
+
+    /// The same with whatever can `sign` for that key.
+    pub fn cover_by(
+        &self,
+        request: &Request,
+        sign: impl FnOnce(&[u8]) -> Signature,
+    ) -> Option<(SignedRequest, SignedSeal)> {
         let salt = cipher::tag(&self.nonces, &codec::encode(&("salt", request)));
-        self.cover_with(salt, request, key)
+        self.sign_covered(salt, request, sign)
     }
 
     /// The same with a `salt` that nobody can guess.
@@ -73,8 +82,17 @@ impl Sealer {
         request: &Request,
         key: &SecretKey,
     ) -> Option<(SignedRequest, SignedSeal)> {
+        self.sign_covered(salt, request, |message| key.sign(message))
+    }
+
+    fn sign_covered(
+        &self,
+        salt: Tag,
+        request: &Request,
+        sign: impl FnOnce(&[u8]) -> Signature,
+    ) -> Option<(SignedRequest, SignedSeal)> {
         let seal = self.covered(salt, request)?;
-        let (envelope, signature) = (seal.envelope(), key.sign(&seal.message(&self.network)));
+        let (envelope, signature) = (seal.envelope(), sign(&seal.message(&self.network)));
         let request = Request { cover: Some(Cover { envelope, salt }), ..request.clone() };
         Some((SignedRequest::new(request, signature), SignedSeal { seal, signature }))
     }

@@ -44,6 +44,9 @@ pub struct Args {
     /// Give each group a 4,000th of the usual free room, to see how a program meets bonds.
     #[arg(long)]
     pub crowded: bool,
+    /// Show an account only to its own keys, as a real network does.
+    #[arg(long, conflicts_with = "crowded")]
+    pub private_accounts: bool,
 }
 
 /// Runs the `dev` command.
@@ -58,6 +61,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut setup = Reader::new(SETUP.as_bytes())?.setup().clone();
     if args.crowded {
         setup.name = fixture::CROWDED.into();
+    }
+    if args.private_accounts {
+        setup.name += fixture::AS_FOUNDED;
     }
     let (listeners, ports) = ports::listeners(LOOPBACK, setup.peers(), true)?;
     let addresses: Vec<_> = listeners.iter().map(|listeners| listeners.link.to_string()).collect();

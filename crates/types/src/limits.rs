@@ -4,6 +4,8 @@
 pub const MAX_PEER_FRAME: usize = 32 << 20;
 /// Bytes in a frame from a client.
 pub const MAX_CLIENT_FRAME: usize = 1 << 20;
+/// The same on a WebSocket.
+pub const MAX_URL_FRAME: usize = 256 << 10;
 /// Messages in a frame from a client.
 pub const MAX_CLIENT_MESSAGES: usize = 16_384;
 /// Bytes of numbers, tags and lengths in a frame. One such byte can take a hundred in memory.

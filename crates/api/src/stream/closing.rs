@@ -1,6 +1,5 @@
 //! Closes a WebSocket with a code and a reason (RFC 6455, 7.4).
 
-use crate::limits;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -43,10 +42,17 @@ pub fn for_silence(waited: Duration) -> CloseFrame {
     frame(close_code::POLICY, format!("no message or pong came for {} s", waited.as_secs()))
 }
 
-/// `None` if the connection itself has failed.
-pub fn for_fault(error: axum::Error) -> Option<CloseFrame> {
+pub fn for_misuse() -> CloseFrame {
+    frame(close_code::INVALID, "each message must be one binary frame of a client's session")
+}
+
+pub fn for_now() -> CloseFrame {
+    frame(close_code::AGAIN, "the session has ended; open another, here or elsewhere")
+}
+
+/// `None` if the connection itself has failed. A message may have `most` bytes.
+pub fn for_fault(error: axum::Error, most: usize) -> Option<CloseFrame> {
     use tungstenite::Error::{Capacity, Protocol, Utf8};
-    let most = limits::STREAM_REQUEST_BYTES;
     match *error.into_inner().downcast().ok()? {
         Capacity(_) => Some(frame(close_code::SIZE, format!("a message has at most {most} bytes"))),
         Utf8(_) => Some(frame(close_code::INVALID, "a text message must be UTF-8")),

@@ -1,6 +1,6 @@
 //! The WebSocket: one task for the socket, one for each subscription, and one for each topic.
 
-mod closing;
+pub mod closing;
 mod notice;
 mod request;
 mod snapshot;
@@ -95,7 +95,7 @@ impl Session {
                             None
                         }
                         Ok(incoming) => self.hear(incoming).await,
-                        Err(error) => return closing::for_fault(error),
+                        Err(error) => return closing::for_fault(error, limits::STREAM_REQUEST_BYTES),
                     }
                 }
                 reason = self.app.sockets.stopping() => return Some(reason),

@@ -4,8 +4,8 @@ use super::Core;
 use super::jobs::Job;
 use crate::{Ticket, Trader};
 use harbourline_types::{
-    ActionId, Asked, ClientMessage, Credentials, Digest, Extract, GroupId, Leave, Millis, Pass,
-    PeerId, SEATLESS, Scope, Select, SignedRequest, Tag,
+    ActionId, Asked, Bearer, ClientMessage, Credentials, Digest, Domain, Extract, GroupId, Leave,
+    Millis, NetworkId, Pass, PeerId, SEATLESS, Scope, Select, SignedRequest, Tag,
 };
 use std::sync::Arc;
 
@@ -44,9 +44,10 @@ impl Trader {
     /// Lets `broker` read, until then, all that this key may. Whoever has the pass can use it there.
     /// `secret` must be random. A delegated key's pass is for its one account. It cites nothing, so it is
     /// no good for up to a day after [`crate::Client::withdraw_passes`]; [`crate::Client::pass`] is.
+    /// Only that one can have a [`crate::Signer`] sign.
     pub fn pass(
         &self,
-        network: &harbourline_types::NetworkId,
+        network: &NetworkId,
         (broker, until): (PeerId, Millis),
         secret: Tag,
     ) -> Pass {
@@ -56,12 +57,12 @@ impl Trader {
     /// The same, with the `scope` that the secret's lock gives.
     pub fn pass_for(
         &self,
-        network: &harbourline_types::NetworkId,
+        network: &NetworkId,
         (broker, until): (PeerId, Millis),
         secret: Tag,
         scope: impl FnOnce(Digest) -> Scope,
     ) -> Pass {
-        let (key, account) = (self.key.public(), self.signer.map(|_| self.owner));
+        let (key, account) = (self.public_key(), self.signer.map(|_| self.owner));
         let leave = Leave {
             key,
             account,
@@ -69,7 +70,12 @@ impl Trader {
             until,
             scope: scope(harbourline_types::pass_lock(broker, &secret)),
         };
-        leave.sign(network, &self.key, Some(secret))
+        self.sign_leave(network, leave, Bearer::Secret(secret))
+    }
+
+    fn sign_leave(&self, network: &NetworkId, leave: Leave, bearer: Bearer) -> Pass {
+        let signature = self.key.sign_if_here(&Domain::Pass.message(network, &leave));
+        Pass { leave, signature, bearer }
     }
 }
 
@@ -134,7 +140,7 @@ impl Core {
     ) -> Option<Pass> {
         let until =
             (self.group_time(self.now, group) / PASS_SPAN_MS + 2).saturating_mul(PASS_SPAN_MS);
-        let Trader { owner, signer, key } = match reader {
+        let trader @ Trader { owner, signer, .. } = match reader {
             Reader::Key(trader) => trader,
             // What a call's pass does not cover, other credentials may open.
             Reader::Pass(pass) => {
@@ -145,7 +151,7 @@ impl Core {
         let account = signer.and(names_owner.then_some(*owner));
         let scope = Scope::One(asked.digest());
         let leave = Leave { key: signer.unwrap_or(*owner), account, broker, until, scope };
-        Some(leave.sign(self.genesis.id(), key, None))
+        Some(trader.sign_leave(self.genesis.id(), leave, Bearer::Named))
     }
 
     /// Whether a refusal of the job's pass may be down to a clock that this client has yet to set.

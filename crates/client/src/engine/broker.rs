@@ -1,7 +1,7 @@
 //! What the client knows of one broker: its connection, and how it has behaved.
 
 use super::pace::{MS, SECOND};
-use harbourline_types::{ClientMessage, GroupId, Micros};
+use harbourline_types::{ClientMessage, GroupId, Micros, PeerId};
 
 /// How long a connection may take to say Welcome, which is three round trips.
 pub const WELCOME_WITHIN: Micros = 8 * SECOND;
@@ -90,6 +90,8 @@ pub struct Broker {
     struck_at: Micros,
     /// Whether the caller named it, so that it stays in the pool.
     pub chosen: bool,
+    /// The seat that it says it serves from, if it is reached by URL.
+    pub claimed_seat: Option<PeerId>,
     /// The groups for which it says that orders wait for room.
     pub crowded: Vec<GroupId>,
     pub outbox: Vec<ClientMessage>,
@@ -115,6 +117,7 @@ impl Broker {
             strikes: 0,
             struck_at: 0,
             chosen,
+            claimed_seat: None,
             crowded: Vec::new(),
             outbox: Vec::new(),
         }

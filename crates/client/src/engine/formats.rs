@@ -11,7 +11,7 @@ use super::Core;
 use super::jobs::{Body, Excuse, Purpose, Wait, Work};
 use super::pace::{MS, SECOND};
 use crate::{Outcome, Unserved};
-use harbourline_types::{GroupId, Micros, PeerId, Reason, Rules, Seat, SignedLocks};
+use harbourline_types::{GroupId, Micros, PeerId, Reason, Rules, Seat, SignedLocks, SignedRequest};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -107,6 +107,7 @@ impl Core {
         if rules < Rules::NEWEST {
             return false;
         }
+        let broker = self.pool.seat_of(broker);
         let (groups, is_any_behind) = ([group, broker.group()], self.is_any_behind());
         let is_barred = self.is_behind(group) || is_only_marked && is_any_behind;
         let are_behind = is_barred || self.is_behind(broker.group());
@@ -140,12 +141,12 @@ impl Core {
         excuse: Excuse,
     ) -> bool {
         let Some(job) = self.jobs.table.get(&number) else { return false };
-        let group = job.group;
+        let (group, own) = (job.group, self.pool.seat_of(broker).group());
         let may_be_blind = matches!(job.work, Work::Fetch(..))
             && matches!(excuse, Excuse::NoSuchHistory | Excuse::Rejected(Reason::Overloaded))
-            && broker.group() != group
+            && own != group
             && job.attempts.last().is_some_and(|last| last.peer == broker && last.excuse.is_none());
-        if !may_be_blind || !self.is_any_behind() || !self.is_behind(broker.group()) {
+        if !may_be_blind || !self.is_any_behind() || !self.is_behind(own) {
             return false;
         }
         let member = self.untried_member(number);
@@ -206,13 +207,14 @@ impl Core {
         if !(is_whole || may_refuse && open.iter().any(|id| ids.contains(id))) {
             return false;
         }
-        (*signed, job.first_seal) =
-            (Arc::new(older.sign(self.genesis.id(), &author.trader.key)), None);
+        let signature = author.trader.key.sign_if_here(&older.message(self.genesis.id()));
+        (*signed, job.first_seal) = (Arc::new(SignedRequest::new(older, signature)), None);
         for (position, id) in ids.iter().enumerate().filter(|(_, id)| open.contains(id)) {
             self.actions.entry(*id).and_modify(|it| it.sent_in(number, signed.clone(), position));
         }
         let refused = Vec::from_iter(open.extract_if(.., |id| !ids.contains(id)));
         refused.into_iter().for_each(|id| self.finish(id, Outcome::NotUpgraded));
+        self.seek_signature(number);
         true
     }
 }

@@ -151,6 +151,8 @@ pub enum Wait {
     Until(Micros),
     Credit,
     Locks,
+    /// Only the signer's answer ends this.
+    Signature,
 }
 
 pub struct Job {

@@ -28,6 +28,7 @@ mod room;
 mod sealing;
 mod search;
 mod session;
+mod signing;
 mod stale;
 mod submit;
 mod survey;
@@ -38,6 +39,7 @@ pub(crate) use broker::WELCOME_WITHIN;
 pub(crate) use citing::HEIGHTS_WITHIN;
 pub(crate) use delay::OUT_OF_REACH;
 pub use sealing::may_take;
+pub use signing::Wanted;
 pub use submit::admitting_group;
 
 use crate::GoneOffers;
@@ -69,6 +71,7 @@ pub struct Core {
     pool: pool::Pool,
     jobs: Jobs,
     unsigned: submit::Unsigned,
+    signatures: signing::Signatures,
     wishes: room::Wishes,
     actions: HashMap<ActionId, resolve::Pending>,
     searches: search::Searches,
@@ -99,6 +102,7 @@ impl Core {
             session: session::Session { id: random.number() as u32, ..Default::default() },
             jobs: Jobs::default(),
             unsigned: Default::default(),
+            signatures: Default::default(),
             wishes: Default::default(),
             actions: HashMap::new(),
             searches: Default::default(),
@@ -147,7 +151,12 @@ impl Core {
 
     /// Whether it may turn to brokers other than those that it was given.
     pub fn roams(&self) -> bool {
-        self.config.roam
+        self.config.roam && self.config.by_url.is_none()
+    }
+
+    /// Who holds a seat, as far as this client knows.
+    pub fn member(&self, peer: PeerId) -> Option<harbourline_types::Member> {
+        self.pool.member(peer).cloned()
     }
 
     /// The brokers that are connected, ready and trusted.

@@ -4,7 +4,8 @@ use super::broker::{Broker, Due};
 use super::pace::MS;
 use crate::{Config, Output};
 use harbourline_types::{
-    ClientMessage, Committee, Genesis, GroupId, Member, Micros, PeerId, SEATS, Seat, codec, limits,
+    ClientMessage, Committee, Genesis, GroupId, Member, Micros, PeerId, PublicKey, SEATS, Seat,
+    codec, limits,
 };
 use std::cmp::Reverse;
 
@@ -14,6 +15,8 @@ const WANTED: usize = 2;
 const MOST_EXTRA: usize = 6;
 /// For this long after a call has named a broker, it is kept even beyond that.
 const VISIT_LASTS: Micros = 2_000 * MS;
+/// Further URLs are not used.
+const MOST_URLS: usize = 16;
 const ADD_GAP: Micros = 50 * MS;
 const SWAP_GAP: Micros = 500 * MS;
 const TIMING_GAP: Micros = 1_000 * MS;
@@ -30,6 +33,7 @@ pub struct Pool {
     /// The broker for calls that prefer none. It changes only when it fails.
     current: Option<PeerId>,
     roam: bool,
+    frame_limit: usize,
     /// Walks the network's peers, a different group at each step.
     cursor: usize,
     add_at: Micros,
@@ -53,6 +57,7 @@ impl Pool {
             order: Vec::new(),
             current: None,
             roam: config.roam || config.brokers.is_empty(),
+            frame_limit: limits::MAX_CLIENT_FRAME,
             cursor: cursor.into(),
             // A broker that the caller named gets a head start on the spare.
             add_at: if config.brokers.is_empty() { 0 } else { ADD_GAP },
@@ -63,9 +68,33 @@ impl Pool {
             deserted: Vec::new(),
         };
         genesis.groups().for_each(|group| pool.add_group(group, &genesis[group].members));
-        config.brokers.iter().for_each(|peer| pool.add(*peer, true));
+        match &config.by_url {
+            Some(by_url) => pool.use_only(genesis, &by_url.urls),
+            None => config.brokers.iter().for_each(|peer| pool.add(*peer, true)),
+        }
         pool.current = pool.order.first().copied();
         pool
+    }
+
+    /// Each URL goes by the number of a seat in a group of its own, which no network can have.
+    fn use_only(&mut self, genesis: &Genesis, urls: &[String]) {
+        (self.roam, self.frame_limit) = (false, limits::MAX_URL_FRAME);
+        for (group, url) in (genesis.most_groups() as u16..).map(GroupId).zip(urls).take(MOST_URLS)
+        {
+            let (firm, key, address) = (String::new(), PublicKey([0; 32]), url.clone());
+            let member = Member { firm, key, address };
+            self.add_group(group, &std::array::from_fn(|_| member.clone()));
+            self.add(PeerId::new(group, Seat(0)), true);
+        }
+    }
+
+    pub fn member(&self, peer: PeerId) -> Option<&Member> {
+        self.members.get(&peer)
+    }
+
+    /// The seat that a broker holds. For one that is reached by URL, that is its own word.
+    pub fn seat_of(&self, peer: PeerId) -> PeerId {
+        self.get(peer).and_then(|broker| broker.claimed_seat).unwrap_or(peer)
     }
 
     /// Takes a group's first members, unless it is known.
@@ -336,7 +365,7 @@ impl Pool {
         out.extend(self.closing.drain(..).map(Output::Close));
         for peer in &self.order {
             if let Some(broker) = &mut self.by_peer[peer.index()] {
-                frames(*peer, &broker.outbox, out);
+                frames((*peer, self.frame_limit), &broker.outbox, out);
                 broker.flushed(now);
             }
         }
@@ -352,14 +381,16 @@ impl Pool {
     }
 }
 
-fn frames(peer: PeerId, messages: &[ClientMessage], out: &mut Vec<Output>) {
+fn frames((peer, limit): (PeerId, usize), messages: &[ClientMessage], out: &mut Vec<Output>) {
     const MOST_MESSAGES: usize = 1024;
     for messages in messages.chunks(MOST_MESSAGES) {
         let frame = codec::encode(messages);
-        if frame.len() <= limits::MAX_CLIENT_FRAME || messages.len() == 1 {
+        if frame.len() <= limit || messages.len() == 1 {
             out.push(Output::Send { peer, frame: frame.into() });
         } else {
-            messages.chunks(messages.len().div_ceil(4)).for_each(|part| frames(peer, part, out));
+            messages
+                .chunks(messages.len().div_ceil(4))
+                .for_each(|part| frames((peer, limit), part, out));
         }
     }
 }

@@ -64,7 +64,10 @@ impl Core {
                 BrokerMessage::Welcome { network, .. } if network != *self.genesis.id() => {
                     return self.caught_lying(peer);
                 }
-                BrokerMessage::Welcome { ready, .. } => {
+                BrokerMessage::Welcome { ready, peer: seat, .. } => {
+                    if let Some(broker) = self.pool.get_mut(peer) {
+                        broker.claimed_seat = self.config.by_url.is_some().then_some(seat);
+                    }
                     self.pool.end_timing(peer, now.monotonic);
                     self.welcomed(peer, ready);
                 }

@@ -81,14 +81,14 @@ impl Core {
             _ => self.pool.next_choice(job.preferred, &tried),
         };
         let Some(peer) = choice else { return false };
-        if self.is_too_new(number, peer) {
+        if self.is_too_new(number, peer) || self.jobs.is_waiting(number, Wait::Signature) {
             return true;
         }
         follows.into_iter().for_each(|topic| self.note_opening(topic, peer));
         let mut session = 0;
         for message in self.messages(number) {
-            let message = self.dress(&self.jobs.table[&number], peer, message);
-            session = self.pool.send(peer, message);
+            let message = self.dress(&self.jobs.table[&number], self.pool.seat_of(peer), message);
+            session = self.send_copy(number, peer, message);
         }
         let Some(job) = self.jobs.table.get_mut(&number) else { return true };
         let repeat = tried.iter().position(|other| *other == peer);
@@ -200,7 +200,8 @@ impl Core {
     }
 
     pub(super) fn resend(&mut self, number: u64) {
-        if let Some(job) = self.jobs.table.get_mut(&number).filter(|job| job.wait != Wait::Broker) {
+        let is_due = |job: &&mut Job| !matches!(job.wait, Wait::Broker | Wait::Signature);
+        if let Some(job) = self.jobs.table.get_mut(&number).filter(is_due) {
             job.wait = Wait::Broker;
             self.jobs.unplaced.push_back(number);
         }

@@ -53,7 +53,7 @@ pub type Searches = HashMap<(Searcher, GroupId), Search>;
 impl Reader {
     pub(super) fn name(&self) -> Digest {
         Digest::of(&match self {
-            Reader::Key(trader) => codec::encode(&trader.key.public()),
+            Reader::Key(trader) => codec::encode(&trader.public_key()),
             Reader::Pass(pass) => codec::encode(&**pass),
         })
     }

@@ -50,7 +50,14 @@ impl Client {
             Some((group, read.ok()?.proof.header().height))
         };
         let seen = reads.await.into_iter().filter_map(height).collect();
-        trader.pass_for(self.genesis.id(), to, secret, |hash| Scope::AnySince(hash, seen))
+        let network = self.genesis.id();
+        let mut pass = trader.pass_for(network, to, secret, |hash| Scope::AnySince(hash, seen));
+        if let Some(signer) = trader.key.signer() {
+            let message = harbourline_types::Domain::Pass.message(network, &pass.leave);
+            let signature = signer.sign(crate::ToSign { message, actions: Vec::new() }).await;
+            pass.signature = signature.unwrap_or(pass.signature);
+        }
+        pass
     }
 
     /// Ends, in `groups`, every lasting pass that the owner's own key has signed so far.
