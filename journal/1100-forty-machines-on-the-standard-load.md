@@ -6,3 +6,90 @@
 2. Why does a commit take about 150 ms at half the peak, where its hops are 80? The suspects are waits for a core, TCP's windows and the beat.
 3. What do the machines spend their time on, and which are last?
 4. What does each later change gain there by itself?
+
+## Method
+
+240 peers on 40 virtual machines of two AMD EPYC cores with AVX-512, at three sites 80 ms apart, with packets of up to 60,000 bytes and no loss. Programs are in the profile `timing`.
+
+    harbourline replay gen:assets=60,traders=1200000,resting=200000,rate=40000,seconds=15,seed=N \
+        --as-founded --client-ids --own-sealers --sites 3 --hosts ... --host-index I
+
+Waits are a taker's p50 / p99 in ms. A taker that is refused counts with the time to its refusal, which is about 15 s for one that was signed and then turned away. Each *set* is a different 40 machines, so compare only within one. Every audit passed.
+
+## Set A: the baseline, and the one book alone
+
+One run each, with seed 7101. In brackets is the share of takers refused for overload.
+
+| Actions a second | Load | [Baseline](baseline-7.md) | The one book, `0de75ba5` |
+|---|---|---|---|
+| 40,000 | Standard | 3,224 / 15,679 (43%) | 1,923 / 26,018 (31%) |
+| 40,000 | Shared sealers | 2,863 / 15,581 (33%) | 1,313 / 15,401 (7%) |
+| 40,000 | Shared sealers, no edits | 1,167 / 15,434 (9%) | 1,614 / 15,516 (21%) |
+| 20,000 | Shared sealers | 1,903 / 15,532 (13%) | 716 / 1,157 |
+| 2,000 | Shared sealers | | 430 / 667 |
+
+Neither carried the peak, even on the old load. The one book was the worse of the two there.
+
+Two beliefs fell:
+
+- **"A twentieth of the load takes half the processor time of the peak."** Over half of the report's `cpu_seconds` is start-up, in which the machines are full for 10 s. During the load a machine's peers took 0.25 of a core at 2,000 a second, 0.50 at 20,000 and 0.57 at 40,000 (some refused). So the fixed cost is large, but the totals did not show it.
+- **"The machines are alike."** Their hosts took 0.2 of a core on average, and 0.5 to 1.1 from seven of them.
+
+TCP's windows held back few of the peers' writes with packets this large: 179 sightings in two runs, from four looks a second on each machine.
+
+## Set B: where the time goes
+
+`29b6421a` has the one book, cheaper sealers, 1,024 seals in a block, and the spare's fix. These were not run one by one here.
+
+| Actions a second | Seed | Baseline | `29b6421a` | Its edit-takers | Its actions refused for overload |
+|---|---|---|---|---|---|
+| 20,000 | 7102 | | 534 / 1,133 | 851 / 1,585 | 7 |
+| 40,000 | 7102 | | 1,036 / 1,765 | 1,720 / 2,712 | 33 |
+| 40,000 | 7103 | 3,244 / 15,565 (35%) | 1,008 / 1,692 | 1,688 / 2,523 | 14 |
+| 40,000, the three hubs' members at nice -15 | 7103 | | 892 / 1,638 | 1,458 / 2,372 | 11 |
+| 40,000, with `fault=pause` | 7104 | | 1,208 / 5,046 before; 1,513 / 3,465 during | 2,576 / 15,532 during | 9,361 |
+| 60,000 | 7104 | | 1,802 / 15,450 (12%) | 3,203 / 15,598 | 115,603 |
+
+So the peak is carried, with no slack. The rest of this section is the run at 40,000 with seed 7102.
+
+**The limit.** A fill takes three commits, which is seven hops of 40 ms as it is built: 280 ms. The least for three commits is five hops, 200 ms, if members sign before their round is decided. Syncs add under 2 ms. The busiest group's least processor time is reckoned at 1.6 µs for each of the network's actions, or 0.06 of a core. **The median is 5.2 times the limit of 200 ms, and the p99 8.8 times.**
+
+| Phase, ms | Least, as built | The typical taker | The slowest 1% |
+|---|---|---|---|
+| To the broker and its group | 0 | 20 | 36 |
+| The order waits for a block | 0 | 38 | 303 |
+| The order's commit | 80 | 198 | 932 |
+| To the other group, and its block | 0 | 73 | 14 |
+| That group's commit | 80 | 392 | 135 |
+| Back, and the home's block | 0 | 62 | 21 |
+| The home's commit | 80 | 172 | 65 |
+| Its signatures | 40 | 51 | 22 |
+| To the client | 0 | 29 | 661 |
+| **All** | **280** | **1,035** | **2,189** |
+
+A stage that was not sighted counts toward the next, so the slowest column's last row is too large and its middle rows too small.
+
+| A machine's two cores | Half of the machines | 90% | The most | The three of the busiest group |
+|---|---|---|---|---|
+| Computing, in programs | 0.45 | 0.75 | 0.91 | 0.92 to 0.95 |
+| In the kernel, mostly for packets | 0.43 | 0.55 | 0.62 | 0.58 to 0.67 |
+| Taken by the host | 0.05 | 0.15 | 0.64 | 0.06 to 0.22 |
+| Idle, for the disk | 0.03 | 0.04 | 0.04 | 0.01 |
+| Idle, for a message | 1.01 | 1.16 | 1.28 | 0.19 to 0.36 |
+
+The last column leaves out the warm-up, and the others do not.
+
+| Mean / p99, ms | A working member of the busiest group | The median peer |
+|---|---|---|
+| A round | 81 / 246 | 45 / 85 |
+| Of that, its sync and the wait to see it | 16 to 24 | 3 |
+| A mate's reply, beyond the round trip | 100 / 294 | 12 / 57 |
+| A commit | 200 / 393 | 94 / 184 |
+| Running it | 72 to 83 / 262 | 4 |
+| The loop runs; waits for a core | 0.36; 0.33 | 0.07; 0.08 |
+| The ledger runs; waits for a core | 0.31; 0.22 | 0 |
+
+**The last are last because they have more work.** One asset is on 80% of the orders. Its three working members each take 0.85 of a core, and send 17 MB a second. With their machines' packets and clients, that leaves a tenth idle, and each second has a burst. Most of the loop's work lies between a mate's block and its own vote, so a round takes twice its hop. The other machines idle for half of the time, waiting for those three.
+The first two seconds are the worst: at 20,000 a second their p99 was 1,298 and 1,107, and each later second's 617 to 760.
+
+So the busiest members need less to do, and their votes must go before their bulk work. A higher priority alone gave a tenth off the median, and nothing off the tail.
