@@ -16,6 +16,8 @@
 | Always send it for the replaced order first | A read and a commit more for every edit. |
 | Only if the holder could have come from it (chosen) | Usual edits pay nothing. |
 
-**Limits.** A name alone cannot tell a repeat from a new edit once the order has been edited or reduced again, so that runs as a new one. So does a repeat whose order rests and whose request has been pruned. If that order has ended, the call raises `MayHaveRun`.
+**Once its request is pruned,** a repeat ran anew, and lost the order's place. Now, if the resting order has every term that is asked for, that is the answer. It is the first try's order, or else the edit would have changed nothing. If that order has ended, the call raises `MayHaveRun`.
 
-**Tests.** Python's `test_a_program_that_has_restarted_gets_the_first_answer_to_an_edit_by_name` and `test_a_name_follows_its_edits_until_the_last_has_ended` fail without the fix. `test_before_it_ccxt_still_edits_and_cancels_by_name` repeats one in format 6.
+**Once the order has changed again,** no fix exists for a name alone. A restarted program's repeat of "1 at 1010" is the same call, on the same ledger, as a maker's that returns to 1010, which must run. So the caller can give the edit an id of its own, `editId`. It is sent for the present order, and if the ledger says that the id is used, for the order that its holder replaced. Usual edits pay nothing. A program that still runs needs none, since it remembers an edit that had no answer.
+
+**Tests.** Python's `test_a_program_that_has_restarted_gets_the_first_answer_to_an_edit_by_name` and `test_a_name_follows_its_edits_until_the_last_has_ended` fail without the fix, and so do the last two of `test_ccxt_edit_retry.py`. `test_before_it_ccxt_still_edits_and_cancels_by_name` repeats one in format 6.

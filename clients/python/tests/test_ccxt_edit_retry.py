@@ -8,6 +8,7 @@ import ccxt
 import pytest
 from conftest import Dev, NewTrader, ccxt_config
 from liar import Liar
+from test_pruned import prune_all
 
 import harbourline.ccxt.pro
 
@@ -108,3 +109,43 @@ async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_a_r
             await edit()
         liar.lie = lambda answer: answer
         assert (await edit())["price"] == 1010
+
+
+async def test_a_repeat_whose_request_is_pruned_keeps_the_order_and_its_place(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    async def edit(**params: Any) -> Any:
+        settings = ccxt_config(dev, owner, brokers=[liar.url])
+        async with harbourline.ccxt.pro.harbourline(settings) as bot:
+            terms = MARKET, "limit", "sell", 1, 1010, params
+            return (await bot.edit_order_with_client_order_id("ask", *terms))["id"]
+
+    owner = await trader()
+    await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    first = await edit()
+    await prune_all(liar, owner)
+    assert await edit() == first
+    assert await edit(postOnly=True) != first
+
+
+async def test_an_edit_with_an_id_of_its_own_runs_once_whatever_has_happened_since(
+    dev: Dev, trader: NewTrader
+) -> None:
+    async def edit(own: str, price: int) -> Any:
+        async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner)) as bot:
+            terms = MARKET, "limit", "sell", 1, price, {"editId": own}
+            return (await bot.edit_order_with_client_order_id("ask", *terms))["id"]
+
+    owner = await trader()
+    await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    first, second = await edit("first", 1010), await edit("second", 1020)
+    await owner.reduce_order(second, MARKET, "0.5")
+    assert [await edit("first", 1010), await edit("second", 1020)] == [first, second]
+    with pytest.raises(ccxt.DuplicateOrderId):
+        await edit("first", 1030)
+    (resting,) = await owner.fetch_open_orders(MARKET)
+    assert (resting.id, resting.client_id, resting.amount) == (second, "ask", 0.5)
+    await owner.cancel_order(second)
+    assert await edit("first", 1010) == first
+    with pytest.raises(ccxt.OrderNotFound):
+        await edit("third", 1030)

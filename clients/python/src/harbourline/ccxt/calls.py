@@ -383,7 +383,8 @@ class Calls(Connection):
         price: Any = None,
         params: Params = None,
     ) -> Any:
-        changes = order_options(accept(params, *ORDER_PARAMS))
+        given = accept(params, *ORDER_PARAMS, *(() if id else ("editId",)))
+        changes, own = order_options(given), given.get("editId")
         if params and "expiresAt" in params:
             changes["expires_at"] = params["expiresAt"]
         if self.settings.names_fee:
@@ -399,7 +400,9 @@ class Calls(Connection):
             if name is None:
                 raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
             under = partial(self._edit_under, terms, changes)
-            return await self._named_edits.run(name, market, side, (size, limit), under)
+            if own is not None:
+                return await self._named_edits.run_once(name, market, side, str(own), under)
+            return await self._named_edits.run(name, market, side, (size, limit, changes), under)
 
         return self._orders([await self._by_present_steps(symbol, edit)])[0]
 
