@@ -116,8 +116,16 @@ impl Genesis {
         answer: Mirrored<(Record, Vec<Terms>, Option<Effects>)>,
     ) -> Option<String> {
         let ((id, owner, action), (record, fills, effects)) = (signed.0, &answer.0);
-        let signed =
-            Signed { id, owner, key: owner, action, client_id: None, is_full_size, memo: None };
+        let signed = Signed {
+            id,
+            owner,
+            key: owner,
+            action,
+            client_id: None,
+            inherited: None,
+            is_full_size,
+            memo: None,
+        };
         let at = RecordRef { group: id.group, height: 0, index: 0 };
         let (fills, effects) = (fills.iter().collect(), effects.as_ref());
         let told = Told { at, record, time: 0, fills, effects };

@@ -41,6 +41,8 @@ pub struct Signed {
     pub key: PublicKey,
     pub action: Action,
     pub client_id: Option<ClientId>,
+    /// The client id that a replacement has taken over from its order (O9).
+    pub inherited: Option<Box<ClientId>>,
     /// A replacement keeps all of its size, whatever the old order has filled (O3).
     pub is_full_size: bool,
     pub memo: Option<Box<harbourline_types::Memo>>,
@@ -56,6 +58,7 @@ impl Signed {
             key: request.signing_key(),
             action: action.clone(),
             client_id: extras.client_id().copied(),
+            inherited: extras.inherited().copied().map(Box::new),
             is_full_size: extras.is_full_size(),
             memo: extras.memo().copied().map(Box::new),
         }

@@ -173,7 +173,7 @@ fn signed_row(signed: Option<&Signed>, blank: &Row) -> Row {
     Row {
         signed_by: signed.map(|signed| signed.key.to_string()).unwrap_or_default(),
         client_id: signed
-            .and_then(|it| it.client_id)
+            .and_then(|it| it.inherited.as_deref().or(it.client_id.as_ref()))
             .map(|id| text(id.as_str()))
             .unwrap_or_default(),
         ..blank.clone()
