@@ -1,6 +1,6 @@
 # One request of format 7 kept every older broker from serving its account
 
-**Fixed in the clients.** One case is open, since released brokers cannot be changed.
+**The wrong answers are fixed.** One read still fails, since released brokers cannot be changed.
 
 **Found by** an independent test of the upgrade from format 6, on real peers.
 
@@ -15,6 +15,15 @@
 - The Rust client does not count an older broker's `overloaded` or denial of a fetch, and asks a member of the group.
 - A new broker's `not_found` names its format. Without that, Python takes a denial of a request, receipt or proof as `HistoryAway`, and never as `NotKept`.
 
-**What is open.** A cancel or reduction by client id, or an edit that inherits one, runs as soon as its group has upgraded. A caller that has only brokers of format 6 may then get no history of that account past that commit. Python raises `Unavailable`. Over bare HTTP the answer can be a 404, or a page that ends early.
+**The false "no".** A cancel or reduction by client id, or an edit that inherits one, runs as soon as its group has upgraded. An older broker passed over its request wherever the same commit had another record of the order, and said 404. An order that shares a request with a cancel by client id showed that.
+Now an upgraded member or broker says that it is busy, in place of sending such a request to an older program, which then fails as `overloaded`. A fetch's token shows who asks: programs of format 7 count from 2^52, and older ones only echo it.
 
-**Tests.** `history_that_an_older_broker_cannot_read_is_had_from_its_group`, the end of `what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_cancel`, and Python's `test_staggered.py`, which has the expected failure.
+| Option | Verdict |
+|---|---|
+| Sign none of these until every group has upgraded | CCXT's edits would [lose their names](ccxt-edit-drops-the-name.md) meanwhile, which is a wrong answer in plain use. |
+| Write an inherited id as a memo, which format 6 decodes | A memo has no semicolon, and a cancel by client id would still blind. |
+| Go by the locks of the asker's group | A member may not have them, and a broker with no seat has no group. |
+
+**What is open.** A caller that has only brokers of format 6 gets no history of that account past that commit. It is told so: `overloaded`, or in Python `Unavailable`. Such a caller cannot have signed the request itself.
+
+**Tests.** `history_that_an_older_broker_cannot_read_is_had_from_its_group`, the end of `what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_cancel`, and Python's `test_staggered.py`, which has the expected failure. Its `test_nor_is_it_denied_over_bare_http` got `not_found` without the fix.

@@ -11,6 +11,8 @@ from conftest import BINARY, NewTrader, run
 from test_founded import MARKET, Founded
 
 import harbourline as hl
+from harbourline import wire
+from harbourline.transport import BrokerError
 
 
 @pytest.fixture(scope="module")
@@ -64,6 +66,18 @@ async def test_what_old_brokers_cannot_read_is_not_denied(dev: Founded, trader: 
         assert (await reader.prove("limit", new.id)).holds
     async with hl.Client(dev.network, [*dev.urls[8:], dev.urls[4]], key) as reader:
         assert new.id in [it.id for it in await reader.fetch_orders(MARKET)]
+
+
+async def test_nor_is_it_denied_over_bare_http(dev: Founded, trader: NewTrader) -> None:
+    maker = await trader(dev.urls[:4])
+    edit = await inheriting_order(maker)
+    ask = maker._place(hl.OrderRequest(MARKET, "sell", 1, 950))
+    _, beside_a_cancel = await maker.batch([(0, wire.CancelNamed(wire.NamedOrder("a"))), (0, ask)])
+    async with hl.Client(dev.network, dev.urls[8:], maker._sender._key) as reader:
+        for id in edit.id, beside_a_cancel.id:
+            with pytest.raises(BrokerError) as raised:
+                await reader._brokers.ask(f"{dev.urls[8]}/v1/actions/{id}/request", {}, group=0)
+            assert raised.value.code == "overloaded"
 
 
 @pytest.mark.xfail(strict=True, raises=hl.Unavailable, reason="they cannot decode its request")

@@ -3,10 +3,21 @@
 //! An older peer drops the whole frame, so nothing newer than its rules may be sent to it or through
 //! it. The matches here are exhaustive, so that each new variant must name its format.
 
-use crate::{Action, Extra, Form, Query, Request, Rules};
+use crate::{Action, Extra, Extract, Form, Query, Request, Rules};
 
 /// Stands for every format up to this one, since no program still talks to an earlier one.
 const SIXTH: Rules = Rules(6);
+
+/// A fetch with this token or a higher one is from a program of format 7. No earlier one counts so far.
+pub const FIRST_NEW_TOKEN: u64 = 1 << 52;
+
+/// Whether the asker with `token` would pass over a request in `extracts`. It is then told that the
+/// peer is busy, or it might say that history has no such request.
+pub fn is_too_new_for(token: u64, extracts: &[Extract]) -> bool {
+    let mut records = extracts.iter().flat_map(Extract::decoded);
+    token < FIRST_NEW_TOKEN
+        && records.any(|(_, it)| it.request().is_some_and(|it| it.request.first_rules() > SIXTH))
+}
 
 impl Action {
     pub fn first_rules(&self) -> Rules {

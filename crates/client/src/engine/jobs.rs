@@ -203,7 +203,7 @@ pub enum Subject {
 pub struct Jobs {
     /// In order of creation, so that every walk is repeatable.
     pub table: BTreeMap<u64, Job>,
-    last: u64,
+    taken: u64,
     /// The jobs of reads and matches.
     pub questions: HashMap<ActionId, u64>,
     pub used: UsedIds,
@@ -245,14 +245,14 @@ impl Jobs {
         }
     }
 
-    /// The number that the next job will have.
+    /// The number that the next job will have. It is also a fetch's token, which shows the format (V7).
     pub fn next_number(&self) -> u64 {
-        self.last + 1
+        harbourline_types::first_rules::FIRST_NEW_TOKEN + self.taken
     }
 
     pub fn take_number(&mut self) -> u64 {
-        self.last += 1;
-        self.last
+        self.taken += 1;
+        self.next_number() - 1
     }
 
     pub fn add(&mut self, group: GroupId, work: Work, preferred: Option<PeerId>) -> Ticket {

@@ -13,6 +13,7 @@ use crate::outbox::links::Priority;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_flow::FairQueue;
+use harbourline_types::first_rules::{FIRST_NEW_TOKEN, is_too_new_for};
 use harbourline_types::io::SessionId;
 use harbourline_types::{
     BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, SEATS, Seat,
@@ -224,7 +225,7 @@ impl Fetches {
         self.tokens = now.max(self.tokens + 1);
         let token = self.tokens;
         let (fetch, credentials) = (asked.fetch.clone(), asked.credentials.clone());
-        let message = PeerMessage::Fetch { token, fetch, credentials };
+        let message = PeerMessage::Fetch { token: token | FIRST_NEW_TOKEN, fetch, credentials };
         cx.send(asked.member, Priority::Now, &message);
         // What the first member is likely to have is not asked of two at once, since it may be large.
         let is_search =
@@ -290,6 +291,7 @@ impl Fetches {
 
     fn end_fetch(&mut self, cx: &mut Context, asked: Asked, found: Option<Vec<Extract>>) {
         self.leave_line(cx, &asked, found.as_deref().map_or(0, bytes_of));
+        let found = found.filter(|extracts| !is_too_new_for(asked.client_token, extracts));
         Self::answer(cx, asked.session, asked.client_token, found);
     }
 
@@ -306,6 +308,7 @@ impl Fetches {
     }
 
     fn answered_by(&mut self, cx: &Context, from: PeerId, token: u64) -> Option<Asked> {
+        let token = token & !FIRST_NEW_TOKEN;
         self.mute.remove(&from);
         match cx.now.monotonic.saturating_sub(token) {
             took if took > WAIT / 2 => self.slow.insert(from, took),

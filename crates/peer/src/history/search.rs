@@ -12,6 +12,7 @@ use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
 use harbourline_flow::FairQueue;
+use harbourline_types::first_rules::is_too_new_for;
 use harbourline_types::io::{DiskOp, Effect};
 use harbourline_types::{
     Account, ActionId, Bytes, CertifiedCommit, Depth, Extract, Fetch, Header, Height, MarketId,
@@ -235,7 +236,9 @@ impl Searches {
             return self.deny(cx, search);
         }
         let Search { asker, token, height, found: extracts, next, select, .. } = search;
-        if !extracts.is_empty() {
+        if is_too_new_for(token, &extracts) {
+            say_busy(cx, asker, token);
+        } else if !extracts.is_empty() {
             cx.send(asker, Priority::Now, &PeerMessage::Fetched { token, extracts });
         } else if next.is_some() {
             // It has not looked everywhere, so it may keep this.
