@@ -1,6 +1,6 @@
 # A switch fired after timely renewals, when its group's clocks stepped ahead
 
-**Fixed** for `prepare`. **Open** for a Rust or Python client that lives on, as it was in format 6.
+**Fixed.**
 
 **Found by** an independent test of the answers.
 
@@ -10,12 +10,16 @@
 
 **Fix.** `prepare` reads the group before it dates an arming. Its caller trusts that broker for the date anyway.
 
-**What is left.** A library's date can be early by the age of the group's last answer. So while a group catches up, a switch is safe only if it is renewed within about a quarter of its span. We have no proof that this cannot be fixed.
+A library that lives on renews once more if the answer's time is past the date by more than twice its round trip, and 50 ms. That answer has told it the time. The call returns after the second, whose failure changes nothing.
 
-| Option | Why it was left |
+| Option | Verdict |
 |---|---|
-| Extrapolate at double speed | Every date would be late by that age, so a broker that holds a renewal back would gain it. |
-| Read before each renewal | A broker could hold back that read instead. |
-| Renew again at once if the acknowledgement is later than the date allows | The likeliest fix, since a broker gains nothing by it. It has not been built. |
+| Extrapolate at double speed | Every date would be late by the age of the last answer, so a broker that holds a renewal back would gain it. |
+| Read before each renewal | A trip more for each, and a broker could hold back that read instead. |
+| **Renew again if the answer is later than the date allows** | Chosen. It costs nothing on other days, and a broker gains nothing by it. |
 
-**Tests.** Python's `test_double_speed.py` has one for `prepare`, which fails without the fix, and the expected failure.
+The first renewal never brings the switch forward. So a renewal must now come two round trips before the switch is due, in place of one.
+
+FIX, by reading: its switch lasts 7 s, and is renewed every 2 s from an answer that is 2 s old. At double speed it is due 9 s after that answer and renewed after 8, so it holds, with 1 s to spare in place of 5.
+
+**Tests.** Python's `test_double_speed.py` on real peers, where the switch had fired 3.7 s early. In `client`, `a_renewal_is_made_again_if_its_groups_time_has_run_ahead_of_its_date`. All fail without their fixes.

@@ -47,12 +47,14 @@ async def test_prepare_dates_it_no_earlier_than_its_call(dev: Dev, trader: NewTr
     assert date_of(await prepare()) >= called
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it extrapolates at single speed")
-async def test_known_issue_so_does_a_client_that_has_not_heard_since(
+async def test_a_client_that_has_not_heard_since_renews_for_the_whole_span(
     dev: Dev, trader: NewTrader
 ) -> None:
     client = await trader(dev.urls[:1])
-    await client._sender.group_time(0)
+    order = await client.create_order("BTC/EUR", "limit", "sell", 1, 900_000)
+    await client.cancel_all_orders_after(14_000, assets=["BTC"])
     called = await time_after_a_pause(dev, client)
-    signed = await client._sender.sign([(0, wire.CancelAllAfter(10_000))])
-    assert date_of(signed.request) >= called
+    await client.cancel_all_orders_after(14_000, assets=["BTC"])
+    while await client.fetch_open_orders_by_id([order.id]):  # noqa: ASYNC110
+        await asyncio.sleep(0.1)
+    assert client._brokers.clocks.newest[0].time >= called + 14_000

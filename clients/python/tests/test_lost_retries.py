@@ -60,6 +60,19 @@ async def test_a_timeout_names_the_client_id_by_which_another_program_takes_the_
                 await other.cancel_order_by_client_id(name, MARKET)
 
 
+async def test_the_id_of_an_order_whose_client_id_was_used_leads_to_no_other(
+    trader: NewTrader,
+) -> None:
+    client, signed = await trader(), list[str]()
+    live = await client.create_order(MARKET, "limit", "buy", 1, 1000, client_id="c")
+    other = hl.OrderRequest(MARKET, "buy", 2, 1000, client_id="c")
+    (used,) = await client._create([other], lambda id: signed.append(str(id)))
+    assert isinstance(used, hl.DuplicateId)
+    with pytest.raises(hl.OrderNotFound):
+        await client.cancel_order(signed[0])
+    assert [it.id for it in await client.fetch_open_orders()] == [live.id]
+
+
 async def test_the_id_of_an_order_that_was_turned_down_leads_to_no_other(
     trader: NewTrader, liar: Liar
 ) -> None:

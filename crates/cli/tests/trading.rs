@@ -630,6 +630,10 @@ fn a_trader_seals_its_own_offer_order_and_cancel() {
     assert_eq!(dev.json("nobody", "verify fill.json")["trades"], bought["trades"]);
     assert_eq!(dev.json("alice", &format!("cancel {offer} --seal"))["released"], "0.006");
     dev.fails("bob", "buy BTC/EUR 9000 60100 --seal", "refused");
+    let offer = dev.id("alice", "sell BTC/EUR 0.01 60000");
+    dev.json("alice", "cancel-all --after 1h --seal");
+    dev.json("alice", "cancel-all --seal");
+    assert!(!dev.json("alice", "orders").to_string().contains(&offer));
 }
 
 #[test]

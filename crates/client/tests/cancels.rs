@@ -45,3 +45,48 @@ async fn a_group_that_is_out_of_reach_keeps_no_cancel_of_its_batch_from_another(
     sent.pop().unwrap().unwrap().answer().await.unwrap();
     assert!(sent.iter().all(Result::is_err));
 }
+
+#[tokio::test]
+async fn a_renewal_is_made_again_if_its_groups_time_has_run_ahead_of_its_date() {
+    let (served, trader) =
+        (Served::start(Manner::Honest).await, Trader::new(fixture::trader_key(0)));
+    served.brokers().ledger.answers_cancels = true;
+    let arming = Action::CancelAllAfter { after_ms: Some(60_000) };
+    let options = Options::in_group(GroupId(0));
+    for is_batch in [false, true] {
+        served.client.health(GroupId(0)).await.unwrap();
+        served.brokers().ledger.time += 10_000;
+        let called = served.brokers().ledger.time;
+        if is_batch {
+            let sent = served.client.send(&trader, vec![(arming.clone(), options)]).await;
+            sent.unwrap().remove(0).unwrap().answer().await.unwrap();
+        } else {
+            served.client.act(&trader, arming.clone(), options).await.unwrap();
+        }
+        let last = served.brokers().ledger.requests.pop().unwrap();
+        assert!(last.extras_of(0).first_tried() >= Some(called), "{last:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_header_that_a_cold_keys_disarming_cites_is_asked_for_before_it_is_sent() {
+    let (served, key) = (Served::start(Manner::Honest).await, fixture::trader_key(0));
+    let (client, group) = (&served.client, GroupId(0));
+    let stamp = client.stamp(group).await.unwrap();
+    let actions = vec![(1, Action::CancelAllAfter { after_ms: None })];
+    let request = Request::new(key.public(), group, stamp.time + 9_000, actions);
+    let seen = client.seen(&request).await.unwrap();
+    let cited = seen.of(group);
+    let signed = Request { seen, stamp: Some(stamp), ..request }.sign(client.genesis().id(), &key);
+    _ = client.send_signed(signed.into()).await.unwrap().remove(0).answer().await;
+    assert_eq!(served.brokers().ledger.recalled, [(cited, 0)]);
+}
+
+#[tokio::test]
+async fn a_handle_that_seals_sends_no_stop_plain() {
+    let (served, trader) =
+        (Served::start(Manner::Honest).await, Trader::new(fixture::trader_key(0)));
+    served.client.sealing().cancel_all(&trader, None).await.unwrap();
+    let brokers = served.brokers();
+    assert_eq!((brokers.plain, brokers.ledger.requests.len()), (0, 2));
+}

@@ -50,6 +50,8 @@ _MOST_ACTIONS = 256
 _MOST_TRIES = 3
 # By how much an answer's way back may be slower than those from which the time was learnt.
 _JITTER_MS = 250
+# By how much a commit's time may lag.
+_DATE_SLACK_MS = 50
 # Half of the time for which a group remembers a stop (O8).
 _REMEMBERED_MS = 120_000
 _REQUESTS_AT_ONCE = 4
@@ -289,6 +291,11 @@ class Sender:
         except HarbourlineError as unsent:
             return [unsent] * len(items), [False] * len(items)
         outcomes = await self.submit(signed, signed_at, progress)
+        for early in _dated_too_early(signed, outcomes, signed_at) if tries <= _MOST_TRIES else ():
+            # Its answer has told the time. That answer stands, whatever becomes of this try (O8).
+            extras = (it for it in items[early][2:] if not isinstance(it, wire.ClientId))
+            renewal: Item = (items[early][0], items[early][1], *extras)
+            await self._try([renewal], sequence, _MOST_TRIES + 1)
         if self.follow_for and _cannot_be_repeated(signed, outcomes):
             await self._follow(signed, signed_at, outcomes, progress)
         reasons = {it.reason for it in outcomes if isinstance(it, Refused)}
@@ -462,6 +469,20 @@ class Sender:
     async def _read_time(self, asset: Asset) -> None:
         """Any fresh read shows it. One that names the account would give away a hidden key."""
         await read_time(self._brokers, None if self.sealers.hides else self._owner, asset)
+
+
+def _dated_too_early(signed: SignedRequest, outcomes: Sequence[Outcome], at: Instant) -> list[int]:
+    """The position of its last setting, if that is an arming whose date was past when it was
+    signed. A group that makes up a step of its clocks runs at double speed (G5)."""
+    request = signed.request
+    actions = (action for _, action in request.actions)
+    last = [n for n, action in enumerate(actions) if isinstance(action, wire.CancelAllAfter)][-1:]
+    if not last or not isinstance(said := outcomes[last[0]], Answer):
+        return []
+    at_signing = said.timestamp - 2 * (Instant.now().monotonic - at.monotonic)
+    dates = (it for n, it in request.extras if n in last and isinstance(it, wire.FirstTried))
+    is_arming = request.actions[last[0]][1] != _DISARM
+    return last if is_arming and any(it.time + _DATE_SLACK_MS < at_signing for it in dates) else []
 
 
 def _cannot_be_repeated(signed: SignedRequest, outcomes: Sequence[Outcome]) -> bool:

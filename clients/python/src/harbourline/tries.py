@@ -208,8 +208,9 @@ class Tries:
 
 
 def _is_no_retry(id: wire.Id, outcome: Outcome | None) -> bool:
-    """Whether `id` ran or was refused itself, so that no other order stands for it."""
-    return isinstance(outcome, Refused) or (isinstance(outcome, Answer) and outcome.id == id)
+    """Whether `id` ran, was refused, or is not what holds its client id. None stands for it."""
+    is_refused = isinstance(outcome, Refused) or type(outcome) is DuplicateId
+    return is_refused or (isinstance(outcome, Answer) and outcome.id == id)
 
 
 def is_order(action: wire.Action) -> bool:

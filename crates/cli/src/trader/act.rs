@@ -615,6 +615,9 @@ pub struct CancelAll {
     /// Turn off the switch that --after set
     #[arg(long, conflicts_with = "after")]
     disarm: bool,
+    /// Seal it, and hide your key too
+    #[arg(long)]
+    seal: bool,
     #[command(flatten)]
     online: Online,
 }
@@ -623,6 +626,7 @@ impl CancelAll {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), trader) =
             (self.online.connect().await?, self.online.signer.trader()?);
+        let client = if self.seal { client.sealing() } else { client };
         let everywhere =
             async |action| granted(&genesis, client.act_everywhere(&trader, action).await);
         if self.after.is_none() && !self.disarm {

@@ -80,6 +80,9 @@ pub struct TradingKey {
     trading_key: PublicKey,
     #[command(flatten)]
     assets: Assets,
+    /// Seal it, and hide your key too
+    #[arg(long)]
+    seal: bool,
     #[command(flatten)]
     online: Online,
 }
@@ -129,6 +132,7 @@ impl TradingKey {
     async fn run(self, change: Change) -> Result<()> {
         let ((client, genesis), trader) =
             (self.online.connect().await?, self.online.signer.trader()?);
+        let client = if self.seal { client.sealing() } else { client };
         let is_own = self.trading_key == trader.account();
         ensure!(!is_own || matches!(change, Change::Revoke), OWN_KEY);
         let results = self.make(&client, &trader, &change).await?;

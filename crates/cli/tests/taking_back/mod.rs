@@ -36,6 +36,40 @@ fn a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_and_no_other_
 }
 
 #[test]
+fn the_id_of_an_order_that_was_told_its_client_id_is_used_leads_to_no_other() {
+    with_client(async |client| {
+        let (trader, limit) = (Trader::new(trader_key(1)), limit(&client, Side::Buy, "100"));
+        let bid = |lots| Action::Place(Order::new(Limit { lots, ..limit }, TimeInForce::Gtc));
+        let named = Options { client_id: Some(7.into()), ..Options::default() };
+        let first = client.act(&trader, bid(limit.lots), named).await.unwrap().id;
+        let other = client.send(&trader, vec![(bid(2 * limit.lots), named)]).await;
+        let other = other.unwrap().remove(0).unwrap();
+        let id = other.id;
+        other.answer().await.unwrap_err();
+        client.cancel(&trader, id).await.unwrap();
+        assert!(client.open_order(first).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn a_statement_calls_an_edit_by_the_client_id_that_it_inherits() {
+    with_client(async |client| {
+        let trader = Trader::new(trader_key(1));
+        let bid = |price| Order::new(limit(&client, Side::Buy, price), TimeInForce::Gtc);
+        let named = |id: &str| Options { client_id: id.parse().ok(), ..Options::default() };
+        let old = client.act(&trader, Action::Place(bid("100")), named("bid")).await.unwrap().id;
+        let edit = Action::Place(Order { replaces: Some(old), ..bid("110") });
+        let options = Options { inherits: "bid".parse().ok(), ..named("the edit's own") };
+        client.act(&trader, edit, options).await.unwrap();
+        let statement = client.statement(trader.account(), &[EUR], 0).await.unwrap();
+        let mut csv = Vec::new();
+        statement.write_csv(client.genesis(), &mut csv).unwrap();
+        let csv = String::from_utf8(csv).unwrap();
+        assert!(csv.matches(",bid,").count() >= 2 && !csv.contains("the edit's own"), "{csv}");
+    });
+}
+
+#[test]
 fn an_arming_is_dated_no_earlier_than_its_call() {
     with_client(async |client| {
         let before = client.health(EUR).await.unwrap().proof.header().time;

@@ -4,9 +4,14 @@
 use super::{Client, Error};
 use crate::engine::HEIGHTS_WITHIN;
 use crate::{Options, Trader, admitting_group};
-use harbourline_types::{Action, GroupId, Millis, Request, Seen, Stamp};
+use harbourline_types::{
+    Action, GroupId, Millis, Query, Request, Seen, Stamp, limits::CITATION_MS,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+/// Members have 2 s to find a header (T4).
+const RECALL_WITHIN: Duration = Duration::from_secs(3);
 
 impl Client {
     /// A group's time, from its certified headers. Use it for an order's `expires_at`.
@@ -58,6 +63,20 @@ impl Client {
     /// The same, with no read. A stop that this client has not heard of refuses the request's orders.
     pub async fn seen_so_far(&self, request: Request) -> Result<Seen, Error> {
         self.call(move |hub| hub.driver.core().seen(&request)).await
+    }
+
+    /// Has the ledger look up the header that `request` cites, if it may have been signed long ago. It
+    /// could not check that citation otherwise, which would then count for nothing (O5).
+    pub(super) async fn recall_citation(&self, request: &Request) {
+        let signed_at = request.stamp.map_or(request.admit_by, |it| it.time);
+        let may_be_old = request.actions.iter().any(|(_, action)| action.reverses())
+            || request.admit_by.saturating_sub(signed_at) > CITATION_MS / 2
+                && request.needs_heights();
+        let height = request.seen.of(request.group);
+        if may_be_old && height > 0 {
+            let asking = self.with_timeout(RECALL_WITHIN);
+            _ = asking.read(request.group, Query::Header(height)).await;
+        }
     }
 
     async fn learn_times(&self, mut groups: BTreeSet<GroupId>) -> Result<(), Error> {

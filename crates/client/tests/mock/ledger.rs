@@ -33,6 +33,8 @@ pub struct Ledger {
     pub in_doubt: Vec<FillId>,
     /// Every request that has come.
     pub requests: Vec<Request>,
+    /// The heights whose headers were asked for, each with the number of requests before that.
+    pub recalled: Vec<(Height, usize)>,
     balances: HashMap<(GroupId, Account), Balance>,
     /// The asks of market 0, and the last delta of them.
     pub asks: BTreeMap<Ticks, Lots>,
@@ -64,6 +66,7 @@ impl Ledger {
             knows_ids_from: 0,
             has_old_index: false,
             in_doubt: Vec::new(),
+            recalled: Vec::new(),
             requests: Vec::new(),
             balances: HashMap::new(),
             asks: BTreeMap::new(),
@@ -229,6 +232,9 @@ impl Ledger {
                 &Action::Transfer { to, amount } => {
                     Record::Transferred { id, from: owner, to, amount, memo: None }
                 }
+                Action::CancelAllAfter { .. } if self.answers_cancels => {
+                    Record::Acknowledged { id, owner, closed: 0 }
+                }
                 _ => Record::Refused { id, owner, reason: Reason::NotAuthorised },
             };
             let answer = self.say(id.group, record);
@@ -244,6 +250,10 @@ impl Ledger {
                 Reading::Locks(Some(self.locksmiths[id.group.index()].locks.locks.clone().into()))
             }
             Query::Watermark(_) => Reading::Watermark(self.watermark.clone()),
+            Query::Header(height) => {
+                self.recalled.push((*height, self.requests.len()));
+                Reading::Header(None)
+            }
             Query::Listings => Reading::Listings(Vec::new()),
             Query::Newcomer(_) => Reading::Newcomer(None),
             Query::Handovers(_) => Reading::Handovers(Vec::new()),
