@@ -1,6 +1,6 @@
 # An order that cited a future height outlived a stop
 
-**Fixed** for orders and transfers.
+**Fixed.**
 
 **Found by** reading [entry 230](../230-citations-in-place-of-clocks.md).
 
@@ -10,17 +10,7 @@
 
 **Fix.** A citation has a mark of its header. [Entry 911](../911-a-citation-has-a-mark.md) has the options.
 
-**Open** for a grant or a disarming that is held until its invented height is four minutes old, and for an arming. A cold key needs such old citations, and a ledger that kept every mark for good would grow by 70 MB a day at 200 commits a second. An arming needs no mark, so that an older watchdog goes on working. Only the account's own key, or for the switch one that it has granted, can sign these.
+**The rest of its kind.** The ledger has only four minutes of marks, and at first took any other citation on trust. So a grant or a disarming that was held until its invented height was old still undid a later revocation or setting. An arming needed no mark at all, and nor did a regranted key's transfer with no client id.
+Now a citation that the ledger cannot check counts for nothing, and a cold key's old one is checked against the members' history. [Entry 1040](../1040-checking-an-old-citation.md) has the options.
 
-We have no proof that these cannot be fixed. What was weighed:
-
-| Option | Why it was left |
-|---|---|
-| An arming must show a mark | A watchdog of format 6 could no longer renew, so its switch would fire at the upgrade. It can be asked once no such client is served. |
-| Check an arming's mark only if it has one | Whoever invents a height leaves the mark out. |
-| An unmarked arming counts as citing nothing | An old watchdog would be refused for good once another program had set the switch. |
-| Keep the mark of each revocation's or setting's own commit, and have an old citation name exactly that | It would do, but each signer must first read that header, and an account's rows and the audit change. |
-
-The expected failures are `clocks::known_issue_an_arming_that_invents_a_height_undoes_a_later_setting` and `known_issue_a_grant_that_is_held_until_its_invented_height_is_old_outlives_a_revocation`. A held disarming goes by the grant's check, and has no test of its own.
-
-**Test.** `market` `clocks::nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made`, which fails without the fix.
+**Tests.** In `market`'s `clocks`: `nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made`, `an_arming_that_invents_a_height_undoes_no_later_setting`, `nothing_that_is_held_until_its_invented_height_is_old_undoes_a_safeguard` and `a_new_grant_revives_no_transfer_that_invented_a_height`. In `client`, `the_header_that_a_cold_keys_disarming_cites_is_asked_for_before_it_is_sent`. Each fails without its fix.

@@ -16,6 +16,7 @@
 
 **Open, by proof, for a fast clock.** Take a cancel that cites nothing, from a clock that is 5 s ahead, 2 s before the revocation. A right clock makes the same bytes 3 s after it, with the key granted again.
 The ledger's inputs are the same in both cases. O5 bars the first, and O8 says that the second is not refused for its citation. So one must give, and it is O5, since a cancel is refused last.
+[Checking old citations](../1040-checking-an-old-citation.md) does not help, since this cancel cites nothing.
 The libraries stamp by the group's time, so they are affected only with no lease. The expected failure is `known_issue_a_new_grant_revives_a_cancel_from_a_fast_clock`.
 
 **Cost.** A cancel that cites nothing, from a clock that is behind, is refused until that clock has passed the revocation.

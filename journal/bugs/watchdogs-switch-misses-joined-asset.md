@@ -18,21 +18,19 @@
 
 The newcomer's history shows only the firing. So its audit allows one for an account that never set a switch there, and the audit of all groups checks that over half of the founders told of it.
 
+**An asset that joined during the first arming.** A founder told only those that it had admitted since, so one that the signer had just missed was never told. It now tells every newcomer.
+Having the arming say how many assets it knew was weighed. That changes three clients and the audit, a count is no set where founders admit in different orders, and it misses an arming that was sent to the newcomer and lost. Telling all was thought to show newcomers the accounts that never use them, but an arming for all assets goes to each of them anyway. It costs a message to each newcomer at a firing.
+
+**A second firing.** A newcomer counted each founder's word once for good, so a watchdog that again failed to reach it was not covered. The count now starts afresh. `Fired` says when the switch was armed, so that the late half's word of one firing does not count for the next. The audit demands over half of the founders' word for each.
+
 **What is left.**
 
 - A key with no grant in the newcomer ends nothing there. No fix exists: O7 says that a key ends only what it could cancel, and [breaking that was a bug](key-ends-offers-in-another-asset.md). The owner can grant it there at any time before the firing.
-- While half of the founders are down, the newcomer waits for them.
-- An arming from a client of format 6, or from `prepare` without `all_assets`, is the same bytes as one that names its assets.
-- If the founders admit an asset between a first call's look for assets and its arming, only the next renewal covers it.
+- While half of the founders are down, the newcomer waits for them. That is the price of not trusting half of them. They could instead hand it the switch while they are up, which is the second option above. The expected failure is `known_issue_a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off`.
+- An arming with no mark is the same bytes as one that names its assets. That is any from a client of format 6, from `prepare` without `all_assets`, or [while a group is behind](../902-history-beside-older-brokers.md). No ledger can tell the two apart, but a client could refuse to arm unmarked. It is asserted as it stands, in `a_newcomer_heeds_no_switch_that_names_its_assets_or_that_few_founders_tell_of`.
 
-The last three have no proof that no fix exists.
-
-- The wait is the price of not trusting half of the founders. They could instead hand the newcomer the switch while they are up, which is the second option above.
-- An unmarked arming could be taken for one of all assets only by ending offers that a watchdog which names its assets meant to keep. No ledger can tell those two apart, but a client could refuse to arm unmarked.
-- The first arming could say how many assets its signer knew. That changes the extra in three clients and the audit. Telling every newcomer, whenever it joined, is simpler, but shows each the accounts that never use it.
-
-The first and the third have expected failures in `newcomers`: `known_issue_a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off` and `known_issue_a_switch_covers_an_asset_that_joined_just_before_its_first_arming`. The second is asserted as it stands, in `a_newcomer_heeds_no_switch_that_names_its_assets_or_that_few_founders_tell_of`.
+The last two have no proof that no fix exists.
 
 FIX's `cancel_on_disconnect` never had this gap: each request of orders sets its own switch.
 
-**Tests.** `newcomers::a_switch_for_all_assets_covers_one_that_joins_before_it_fires` and the next three. On real peers, `another_programs_switch_covers_an_asset_that_has_joined_since`.
+**Tests.** In `newcomers`, `a_switch_for_all_assets_covers_one_that_joins_before_it_fires` and the next six. On real peers, `another_programs_switch_covers_an_asset_that_has_joined_since`.

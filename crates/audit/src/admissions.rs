@@ -21,12 +21,15 @@ pub(crate) fn check(
             || genesis.assets.len() > 1 && silent.count() > Panel::full(genesis).may_be_away()
     });
     let heeded = groups.values().flat_map(|summary| &summary.evidence.heeded_firings);
-    let untold = heeded.filter(|(at, owner)| {
-        let silent =
-            founders.clone().filter(|it| !it.evidence.told_firings.contains(&(at.group, *owner)));
-        2 * silent.count() >= genesis.founders().count()
+    let untold = heeded.filter(|(at, owner, nth)| {
+        let unsaid = |founder: &GroupSummary| {
+            let told = founder.evidence.told_firings.get(&(at.group, *owner));
+            (*nth as usize).saturating_sub(told.map_or(0, |all| all.len()))
+        };
+        let may_be_silent = (genesis.founders().count() - 1) / 2;
+        founders.clone().map(unsaid).sum::<usize>() > *nth as usize * may_be_silent
     });
-    let stopped = untold.map(|(at, owner)| {
+    let stopped = untold.map(|(at, owner, _)| {
         fault!(StaysFillable, "{owner}'s orders are stopped without cause").at(*at)
     });
     wrong

@@ -78,9 +78,10 @@ pub(crate) struct Evidence {
     /// The groups that this one has admitted, and those for which it has spoken before that (L6).
     pub joined: Vec<(RecordRef, Newcomer)>,
     pub approved: Vec<Newcomer>,
-    /// The switches that fired here with no setting, and those that this group told newcomers of (L9).
-    pub heeded_firings: Vec<(RecordRef, harbourline_types::Account)>,
-    pub told_firings: BTreeSet<(GroupId, harbourline_types::Account)>,
+    /// The switches that fired here with no setting, and for which time (L9).
+    pub heeded_firings: Vec<(RecordRef, harbourline_types::Account, u32)>,
+    /// Those that this group told newcomers of, and when each firing had been armed.
+    pub told_firings: BTreeMap<(GroupId, harbourline_types::Account), BTreeSet<u64>>,
 }
 
 /// A version of the rules, and how often a test network has upgraded to it again.

@@ -3,7 +3,8 @@
 //! A citation shows what its signer had heard of, and a recent one that it was signed lately, whatever
 //! the signer's clock says. So stops and refusals need be remembered only as far back as one can reach.
 //!
-//! It has a mark of its header, so nobody can cite a commit that is yet to be made.
+//! It has a mark of its header, so nobody can cite a commit that is yet to be made. The ledger has the
+//! marks of recent commits, and of any older one whose header it has just been asked for (T4).
 //!
 //! A citation ages only while the group commits. So one of a quiet group lasts, and no outage or leap
 //! of the group's time spoils those that are on their way.
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 const SECOND: Millis = 1_000;
+/// So many other headers must be asked for before a mark is lost again.
+const MOST_RECALLED: usize = 4_096;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Commit {
@@ -32,6 +35,8 @@ pub struct Citations {
     /// Those of every commit from the floor on that this format has made, and the last one's height.
     marks: VecDeque<HeaderMark>,
     marked_through: Height,
+    /// Those that members have found in their history, oldest finding first.
+    recalled: VecDeque<(Height, HeaderMark)>,
     /// The last revocation whose height no account keeps.
     unkept_revocation: Height,
 }
@@ -46,8 +51,9 @@ impl Citations {
     /// For a ledger that remembers no stop, refusal or revocation up to `height`.
     pub fn starting_at(height: Height) -> Citations {
         let floor = Commit { uptime: 0, height };
-        let (time, recent, marks) = Default::default();
-        Citations { time, floor, recent, marks, marked_through: height, unkept_revocation: height }
+        let (time, recent, marks, recalled) = Default::default();
+        let (marked_through, unkept_revocation) = (height, height);
+        Citations { time, floor, recent, marks, marked_through, recalled, unkept_revocation }
     }
 
     pub fn begin_commit(&mut self, (time, height): (Millis, Height), life: Millis) {
@@ -68,27 +74,46 @@ impl Citations {
         self.marks.drain(..self.marks.len().saturating_sub(kept as usize));
     }
 
-    /// Refuses a citation of `group` that may have been made up before its commit. One that is no longer
-    /// recent cannot be checked, and serves only a grant or a disarming.
+    /// Two members have found that the header at `height` has this `mark`.
+    pub fn recall(&mut self, height: Height, mark: HeaderMark) {
+        self.recalled.retain(|(known, _)| *known != height);
+        self.recalled.push_back((height, mark));
+        self.recalled.drain(..self.recalled.len().saturating_sub(MOST_RECALLED));
+    }
+
+    fn mark_at(&self, height: Height) -> Option<HeaderMark> {
+        let age = self.marked_through.checked_sub(height)?;
+        let recalled = || self.recalled.iter().rfind(|it| it.0 == height).map(|(_, mark)| mark);
+        self.marks.iter().nth_back(age as usize).or_else(recalled).copied()
+    }
+
+    /// Refuses a citation of `group` that is known to have been made up before its commit.
     pub fn check_made(&self, seen: &Seen, group: GroupId) -> Verdict {
-        let age = seen.get(group).and_then(|height| self.marked_through.checked_sub(height));
-        let age = age.ok_or(Reason::StaleCitation)?;
-        let Some(mark) = self.marks.iter().nth_back(age as usize) else { return Ok(()) };
+        let height = seen.get(group).filter(|height| *height <= self.marked_through);
+        let height = height.ok_or(Reason::StaleCitation)?;
+        let Some(mark) = self.mark_at(height) else { return Ok(()) };
         match seen.mark_of(group) {
-            Some(shown) if shown == *mark => Ok(()),
+            Some(shown) if shown == mark => Ok(()),
             Some(_) => Err(Reason::StaleCitation),
             None => Err(Reason::Unstamped),
         }
     }
 
+    /// The height of `group` that the signer is certain to have seen. Zero unless its mark is known.
+    pub fn proven(&self, seen: &Seen, group: GroupId) -> Height {
+        let height = seen.of(group);
+        let is_shown = self.mark_at(height).is_some_and(|mark| seen.mark_of(group) == Some(mark));
+        if is_shown || self.is_unmarked(height) { height } else { 0 }
+    }
+
+    /// Whether it is the last commit before an import, and still recent. That is taken on trust.
+    fn is_unmarked(&self, height: Height) -> bool {
+        height == self.floor.height && height + self.marks.len() as Height == self.marked_through
+    }
+
     /// For how long the group has committed. No gap between two commits counts for over a second.
     pub fn uptime(&self) -> Millis {
         self.recent.back().map_or(0, |last| last.uptime)
-    }
-
-    /// That of the commit which has begun last.
-    pub fn height(&self) -> Height {
-        self.recent.back().unwrap_or(&self.floor).height
     }
 
     /// Every recent citation covers what happened before this uptime.

@@ -117,7 +117,17 @@ impl Context {
         } else if request.must_cite(position) {
             self.citations.check_made(&request.seen, self.group)?;
         }
-        Ok(Signing::of(request, self.group, out.height()))
+        // Any other citation is refused as stale, so these are spared a second look.
+        Ok(match request.must_be_fresh(position) {
+            true => Signing::of(request, self.group, out.height()),
+            false => self.proven_signing(request),
+        })
+    }
+
+    /// The same, where a citation that cannot be checked counts for nothing.
+    pub fn proven_signing(&self, request: &Request) -> Signing {
+        let seen = self.citations.proven(&request.seen, self.group);
+        Signing { serial: harbourline_types::Serial::of(request.stamp), seen }
     }
 
     /// The last time at which this group funds an attempt at another group's sweep, unless that

@@ -30,6 +30,8 @@ struct Switch {
     spell: Option<u32>,
     /// Set from the firing of a short switch to the next setting: the markets that it has stopped again.
     stopped_again: Option<Vec<MarketId>>,
+    /// How often the founders' word has fired it, unless it has been set here (L9).
+    heeded: u32,
 }
 
 /// Those of the accounts that have ever set one.
@@ -56,19 +58,22 @@ impl Replay {
     fn may_heed_founders(&self, owner: &Account) -> bool {
         self.rules.has(Rule::FoundersSwitches)
             && !self.genesis.is_founder(self.group)
-            && !self.switches.all.contains_key(owner)
+            && self.switches.all.get(owner).is_none_or(|it| it.heeded > 0)
     }
 
-    fn note_heeding(&mut self, owner: &Account) {
-        if self.may_heed_founders(owner) {
-            self.evidence.heeded_firings.push((self.at, *owner));
-        }
+    /// Gives the number of the firing that the founders must have told of, if any.
+    fn note_heeding(&mut self, owner: &Account) -> Option<u32> {
+        let nth = self.switches.all.get(owner).map_or(0, |it| it.heeded) + 1;
+        let nth = self.may_heed_founders(owner).then_some(nth)?;
+        self.evidence.heeded_firings.push((self.at, *owner, nth));
+        Some(nth)
     }
 
     pub(super) fn note_told_firing(&mut self, envelope: &harbourline_types::Envelope) -> Check {
         let harbourline_types::Message::Fired(fired) = &envelope.message else { return Ok(()) };
         let owner = fired.owner;
-        if self.evidence.told_firings.insert((envelope.to, owner)) {
+        let told = self.evidence.told_firings.entry((envelope.to, owner)).or_default();
+        if told.insert(fired.armed_at) {
             let has_fired =
                 self.switches.all.get(&owner).is_some_and(|it| it.fired_through.is_some());
             require!(has_fired, TrueRecords, "{owner}'s switch is said to have fired, and has not");
@@ -133,7 +138,7 @@ impl Replay {
         }
         // The first rules fired switches with no record.
         switch.is_armed = self.rules.has(Rule::Stops);
-        switch.stopped_again = None;
+        (switch.stopped_again, switch.heeded) = (None, 0);
         switch.spell = self.accounts.spell(&owner);
         Ok(())
     }
@@ -161,9 +166,10 @@ impl Replay {
         self.switches.firings += 1;
         let is_unknown = self.switch_is_unknown(owner);
         let could = is_unknown || self.switch_is_due(owner);
-        self.note_heeding(owner);
+        let heeded = self.note_heeding(owner);
         if could {
             let switch = self.switches.all.entry(*owner).or_default();
+            switch.heeded = heeded.unwrap_or(0);
             switch.due = switch.due.filter(|_| !is_unknown);
             (switch.is_armed, switch.spell) = (false, self.accounts.spell(owner));
             switch.fired_through = Some(self.orders.arrivals);

@@ -1,4 +1,4 @@
-//! What is kept so that a switch for all assets reaches one that joins later (L9).
+//! What is kept so that a switch for all assets reaches one that its signer did not know of (L9).
 
 use crate::accounts::settings::ForAllAssets;
 use crate::accounts::{AccountNo, Accounts};
@@ -14,11 +14,8 @@ impl Accounts {
         signer: Option<PublicKey>,
         is_for_all: bool,
     ) {
-        let scope = &mut self.settings_mut(account).for_all_assets;
-        // A renewal may reach a founder and not the newcomer.
-        let joined = scope.map_or(cx.listings.admissions.joined.len(), |it| it.joined);
-        *scope = (is_for_all && cx.genesis.is_founder(cx.group))
-            .then_some(ForAllAssets { signer, joined });
+        self.settings_mut(account).for_all_assets = (is_for_all && cx.genesis.is_founder(cx.group))
+            .then_some(ForAllAssets { signer, armed_at: cx.now });
     }
 
     pub fn take_switch_scope(&mut self, account: AccountNo) -> Option<ForAllAssets> {
@@ -27,14 +24,23 @@ impl Accounts {
 
     /// Counts a founder's word of a firing, and says whether it is the one that makes over half.
     /// A switch that was set in this group itself stands in place of theirs.
-    pub fn count_firing(&mut self, cx: &Context, account: AccountNo, founder: GroupId) -> bool {
+    pub fn count_firing(
+        &mut self,
+        cx: &Context,
+        account: AccountNo,
+        (founder, armed_at): (GroupId, Millis),
+    ) -> bool {
         let settings = self.settings_mut(account);
         let has_own = settings.has_set_switch() || settings.switch.is_some();
-        if has_own || settings.fired_in.contains(&founder) {
+        if has_own || armed_at < settings.heeded_at || settings.fired_in.contains(&founder) {
             return false;
         }
         settings.fired_in.push(founder);
-        settings.fired_in.len() == cx.genesis.founders().count() / 2 + 1
+        let is_enough = settings.fired_in.len() > cx.genesis.founders().count() / 2;
+        if is_enough {
+            (settings.fired_in, settings.heeded_at) = (Vec::new(), cx.now);
+        }
+        is_enough
     }
 
     /// For an account whose switch is not armed.

@@ -161,7 +161,7 @@ impl Accounts {
         request: &Request,
         out: &Output,
     ) -> Verdict {
-        let signed = Signing::of(request, cx.group, out.height());
+        let signed = cx.proven_signing(request);
         if due.is_none() {
             cx.citations.check_lasting(signed.seen)?;
         }

@@ -99,10 +99,9 @@ fn refusal(cx: &Context, action: &Action, may_have_orders: bool) -> Reason {
 impl Accounts {
     /// Checks that the request's signer may do `action` for the owner now.
     pub fn authorise(&self, cx: &Context, request: &Request, action: &Action) -> Verdict {
-        let seen = Signing::of(request, cx.group, cx.citations.height()).seen;
-        let signer = (&request.owner, request.signer);
+        let Some(key) = request.signer.filter(|key| *key != request.owner) else { return Ok(()) };
+        let (signer, seen) = ((&request.owner, request.signer), cx.proven_signing(request).seen);
         let verdict = self.authorise_key(cx, signer, seen, action);
-        let Some(key) = request.signer.filter(|key| *key != request.owner) else { return verdict };
         let Some(settings) = self.settings_of(&request.owner) else { return verdict };
         let Some(held) = settings.trading_key(&key) else {
             return Err(refusal(cx, action, settings.revoked.may_have_left_orders(&key)));

@@ -70,12 +70,15 @@ impl Accounts {
                 let switch = SessionSwitch { signer, through: through.into(), due };
                 self.set_session_switch(AccountNo(owner), switch);
             }
-            Row::SwitchForAllAssets { owner, signer, joined } if owner < self.len() => {
-                let scope = ForAllAssets { signer, joined };
+            Row::SwitchForAllAssets { owner, signer, armed_at } if owner < self.len() => {
+                let scope = ForAllAssets { signer, armed_at };
                 self.settings_mut(AccountNo(owner)).for_all_assets = Some(scope);
             }
             Row::FiredIn(owner, founder) if owner < self.len() => {
                 self.settings_mut(AccountNo(owner)).fired_in.push(founder);
+            }
+            Row::Heeded(owner, at) if owner < self.len() => {
+                self.settings_mut(AccountNo(owner)).heeded_at = at;
             }
             Row::ClosedReserve(owner) if owner < self.len() => {
                 self.settings_mut(AccountNo(owner)).is_closed = true;
@@ -117,6 +120,7 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         switch,
         for_all_assets,
         fired_in,
+        heeded_at,
         session_switches,
         grants_owed_until,
         passes_withdrawn,
@@ -153,12 +157,13 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         .chain(is_closed.then_some(Row::ClosedReserve(owner)))
         .chain(revocations)
         .chain(session_switches)
-        .chain(for_all_assets.map(|ForAllAssets { signer, joined }| Row::SwitchForAllAssets {
+        .chain(for_all_assets.map(|ForAllAssets { signer, armed_at }| Row::SwitchForAllAssets {
             owner,
             signer,
-            joined,
+            armed_at,
         }))
         .chain(fired_in.into_iter().map(|founder| Row::FiredIn(owner, founder)))
+        .chain((heeded_at > 0).then_some(Row::Heeded(owner, heeded_at)))
         .chain(spending.into_sums().map(|(key, hour, amount)| Row::Spent {
             owner,
             key,

@@ -18,6 +18,8 @@ pub struct Settings {
     pub for_all_assets: Option<ForAllAssets>,
     /// In a newcomer, the founders that have said that such a switch has fired.
     pub fired_in: Vec<harbourline_types::GroupId>,
+    /// When their word last fired it here.
+    pub heeded_at: Millis,
     /// Where another session set the switch, if the last one has renewed it without having seen that.
     unseen_setting: Height,
     /// Soonest first.
@@ -47,8 +49,7 @@ pub struct Settings {
 pub struct ForAllAssets {
     /// The granted key of the last arming, if it had one.
     pub signer: Option<PublicKey>,
-    /// How many groups had joined before the first. Each arming goes to those itself.
-    pub joined: usize,
+    pub armed_at: Millis,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

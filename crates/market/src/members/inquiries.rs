@@ -59,15 +59,14 @@ impl Inquiries {
         }
     }
 
+    /// Gives the header, once two members agree on it.
     pub fn vouch(
         &mut self,
         height: Height,
         (by, header): (Seat, Option<Digest>),
         out: &mut Output,
-    ) {
-        let Some(open) = self.open.get_mut(&height).filter(|o| !o.found.contains_key(&by)) else {
-            return;
-        };
+    ) -> Option<Digest> {
+        let open = self.open.get_mut(&height).filter(|o| !o.found.contains_key(&by))?;
         let agreed = header.filter(|_| open.found.values().any(|other| *other == header));
         open.found.insert(by, header);
         let lacking = open.found.values().filter(|found| found.is_none()).count();
@@ -75,6 +74,7 @@ impl Inquiries {
             open.answer(height, agreed, out);
             self.open.remove(&height);
         }
+        agreed
     }
 
     /// With fewer than three members heard there is no answer, since they may only be busy.

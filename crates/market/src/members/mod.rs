@@ -228,7 +228,9 @@ impl Members {
             }
             Membership::Lineage(_) | Membership::Upgrade(_) | Membership::Motion(_) => {}
             Membership::Vouch { height, header } => {
-                self.inquiries.vouch(*height, (author, *header), out)
+                if let Some(found) = self.inquiries.vouch(*height, (author, *header), out) {
+                    cx.citations.recall(*height, found.into());
+                }
             }
         }
     }

@@ -201,14 +201,16 @@ pub enum Row {
     OrdersApart,
     /// An open replacement that has inherited a client id, and how many had it before (O9).
     Heir(Box<OpenIdRow>, u32),
-    /// The owner's switch also covers the groups that have joined after the first so many (L9).
+    /// The owner's switch also covers the groups that have joined (L9).
     SwitchForAllAssets {
         owner: Holder,
         signer: Option<PublicKey>,
-        joined: usize,
+        armed_at: Millis,
     },
     /// That founder has told of its firing.
     FiredIn(Holder, GroupId),
+    /// When the founders' word last fired it.
+    Heeded(Holder, Millis),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

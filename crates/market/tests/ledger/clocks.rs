@@ -33,6 +33,19 @@ fn catch_up(s: &mut Script, is_busy: bool) {
     (0..5).for_each(|_| _ = s.read(BASE, Query::Health));
 }
 
+/// Asks for the header that `request` cites, as a client or broker does before it sends one that is old.
+fn recall(s: &mut Script, request: &Request) {
+    let height = request.seen.of(BASE);
+    let made = s.groups[BASE.index()].history.iter().map(|commit| &commit.header.header);
+    let header = made.filter(|it| it.height == height).map(|it| it.digest(s.genesis.id())).next();
+    s.ask(BASE, Query::Header(height));
+    s.run_for(10);
+    for seat in [0, 1].map(Seat) {
+        s.order_block(BASE, seat, vec![Input::Membership(Membership::Vouch { height, header })]);
+    }
+    s.run_for(10);
+}
+
 fn outcome_of(s: &mut Script, trader: u64, request: &Request) -> Result<Lots, Reason> {
     let id = s.submit(trader, request);
     s.outcome(id)
@@ -163,6 +176,7 @@ fn a_cold_key_has_time_to_sign_a_grant_and_a_quiet_groups_citation_lasts() {
         s.session = Some(2);
         let slow = ahead(&mut s, action);
         catch_up(&mut s, is_busy);
+        recall(&mut s, &slow);
         assert_eq!(outcome_of(&mut s, 0, &slow), Ok(0));
     }
 }
@@ -279,10 +293,8 @@ fn after_a_stop(action: &Action, ahead: Height, has_mark: bool) -> Result<Lots, 
     outcome_of(&mut s, 0, &held)
 }
 
-/// journal/bugs/invented-height-outlives-a-stop.md
 #[test]
-#[should_panic(expected = "the arming undid a later one")]
-fn known_issue_an_arming_that_invents_a_height_undoes_a_later_setting() {
+fn an_arming_that_invents_a_height_undoes_no_later_setting() {
     let runs = |ahead: Height| {
         let arming = |after_ms| Action::CancelAllAfter { after_ms: Some(after_ms) };
         let mut s = Script::new(2, 2);
@@ -314,27 +326,62 @@ fn nothing_that_must_cite_a_commit_can_cite_one_that_is_yet_to_be_made() {
     }
 }
 
-/// journal/bugs/invented-height-outlives-a-stop.md
+/// What becomes of `held`, if it cites a commit `ahead` of its signing, and is kept back until `later` has
+/// run and that commit is old.
+fn when_old((held, later): (&Action, &Action), ahead: Height, is_recalled: bool) -> bool {
+    let mut s = Script::new(2, 2);
+    let first = s.act(0, BASE, Action::GrantKey { key: account(1) });
+    assert_eq!(s.outcome(first), Ok(0));
+    let mut held = s.request(0, BASE, vec![held.clone()]);
+    let now = held.seen.citation_of(BASE);
+    held.seen = Seen::from_iter([(BASE, Citation { height: now.height + ahead, ..now })]);
+    held.admit_by += 300_000;
+    s.session = Some(2);
+    let later = s.act(0, BASE, later.clone());
+    assert_eq!(s.outcome(later), Ok(0));
+    while s.now + 5_000 < held.admit_by {
+        s.now += 1_000;
+        s.read(BASE, Query::Health);
+    }
+    if is_recalled {
+        recall(&mut s, &held);
+    }
+    let has_run = outcome_of(&mut s, 0, &held).is_ok();
+    s.finish();
+    has_run
+}
+
 #[test]
-#[should_panic(expected = "the grant undid a later revocation")]
-fn known_issue_a_grant_that_is_held_until_its_invented_height_is_old_outlives_a_revocation() {
-    let runs = |ahead: Height| {
-        let (mut s, key) = (Script::new(2, 2), account(1));
-        let first = s.act(0, BASE, Action::GrantKey { key });
-        assert_eq!(s.outcome(first), Ok(0));
-        let mut held = s.request(0, BASE, vec![Action::GrantKey { key }]);
-        let now = held.seen.citation_of(BASE);
-        held.seen = Seen::from_iter([(BASE, Citation { height: now.height + ahead, ..now })]);
-        held.admit_by += 300_000;
-        s.session = Some(2);
-        let revocation = s.act(0, BASE, Action::RevokeKey { key });
-        assert_eq!(s.outcome(revocation), Ok(0));
-        while s.now + 5_000 < held.admit_by {
-            s.now += 1_000;
-            s.read(BASE, Query::Health);
+fn nothing_that_is_held_until_its_invented_height_is_old_undoes_a_safeguard() {
+    let setting = |after_ms| Action::CancelAllAfter { after_ms };
+    let key = account(1);
+    for (held, later) in [
+        (Action::GrantKey { key }, Action::RevokeKey { key }),
+        (setting(None), setting(Some(3_600_000))),
+        (setting(Some(60_000)), setting(None)),
+    ] {
+        for (ahead, is_recalled) in [(0, true), (10, false), (10, true)] {
+            assert!(!when_old((&held, &later), ahead, is_recalled), "{held:?} undid {later:?}");
         }
-        outcome_of(&mut s, 0, &held).is_ok()
+    }
+}
+
+#[test]
+fn a_new_grant_revives_no_transfer_that_invented_a_height() {
+    let (mut s, key) = (Script::new(2, 2), account(1));
+    let grant = Action::grant(key, Rights { daily_limit: 10, ..Rights::default() });
+    let pay = |s: &mut Script| Request {
+        signer: Some(key),
+        ..s.request(0, BASE, vec![Action::Transfer { to: key, amount: 1 }])
     };
-    assert!(!runs(0));
-    assert!(!runs(10), "the grant undid a later revocation");
+    let mut held = pay(&mut s);
+    held.seen = Seen::from_iter([(BASE, held.seen.of(BASE) + 10)]);
+    for action in [grant.clone(), Action::RevokeKey { key }, grant] {
+        let id = s.act(0, BASE, action);
+        assert!(s.outcome(id).is_ok());
+    }
+    (0..10).for_each(|_| _ = s.read(BASE, Query::Health));
+    assert_eq!(outcome_of(&mut s, 1, &held), Err(Reason::NotAuthorised));
+    let fresh = pay(&mut s);
+    assert!(outcome_of(&mut s, 1, &fresh).is_ok());
 }

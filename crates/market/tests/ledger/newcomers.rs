@@ -404,13 +404,27 @@ fn a_newcomer_heeds_no_switch_that_names_its_assets_or_that_few_founders_tell_of
     assert!(!is_covered(|s| s.arm_in(&[0, 1], 0, true), |_| {}));
 }
 
-/// journal/bugs/watchdogs-switch-misses-joined-asset.md
 #[test]
-#[should_panic(expected = "the offer stays")]
-fn known_issue_a_switch_covers_an_asset_that_joined_just_before_its_first_arming() {
+fn a_switch_covers_an_asset_that_joined_just_before_its_first_arming() {
     assert!(is_covered(|_| {}, |s| s.arm_in(&ALL, 0, true)), "the offer stays");
 }
 
+#[test]
+fn a_switch_covers_a_newcomer_each_time_that_it_fires() {
+    let mut s = network();
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let market = s.open(TIN, BASE);
+    // The fourth founder's word of a firing comes after it, and does not count for the next.
+    for (founders, ends) in [(&ALL[..], true), (&ALL, true), (&ALL[..2], false)] {
+        let offer = s.rest(0, within(market, sell(7, 3)));
+        s.arm_in(founders, 0, true);
+        s.run_for(15_000);
+        assert_eq!(s.closed(offer).is_some(), ends);
+    }
+    s.finish();
+}
+
+/// journal/bugs/watchdogs-switch-misses-joined-asset.md
 #[test]
 #[should_panic(expected = "the offer stays")]
 fn known_issue_a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off() {
