@@ -93,3 +93,24 @@ fn a_keys_own_sealer_is_used_only_if_it_has_the_groups_locks() {
         assert_eq!((own, world.outcomes.len()), (vec![has_the_locks, false], 2));
     }
 }
+
+#[test]
+fn a_key_has_the_same_sealer_in_every_run_but_never_on_a_seal_that_hides_it() {
+    let run = |seed: u8| {
+        let mut world = World::seeded(&[0], 10 * MS, seed);
+        let other = harbourline_client::Trader::new(SecretKey::from_seed([8; 32]));
+        let own = world.trader.clone();
+        for (trader, seal) in [(&own, false), (&own, true), (&other, false), (&own, false)] {
+            let limit = Limit { market: MarketId(0), side: Side::Buy, price: 10, lots: 1 };
+            let options = Options { seal, ..Options::default() };
+            world.send(trader, Action::Place(Order::new(limit, Ioc)), options);
+            world.run(100);
+        }
+        assert_eq!(world.outcomes.len(), 4);
+        <[_; 4]>::try_from(world.brokers.sealers.clone()).unwrap()
+    };
+    let ([first, hidden, others, last], again) = (run(1), run(2));
+    assert_eq!([last, again[0], again[3]], [first; 3]);
+    assert!(![first, again[1]].contains(&hidden), "it would link the hidden order to the key");
+    assert!(![first, again[2]].contains(&others), "the first key's owner could read it");
+}

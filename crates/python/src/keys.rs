@@ -76,6 +76,14 @@ impl Sealer {
         sealer.map(Sealer).ok_or_else(|| forged("a lock is no usable key"))
     }
 
+    /// The one that `key` has in every run.
+    #[staticmethod]
+    fn lasting(genesis: &Genesis, locks: Mirrored<Locks>, key: &SecretKey) -> PyResult<Sealer> {
+        let seed = harbourline_seal::Sealer::lasting_seed(&key.0);
+        let sealer = harbourline_seal::Sealer::new(*genesis.0.id(), locks.0, &seed);
+        sealer.map(Sealer).ok_or_else(|| forged("a lock is no usable key"))
+    }
+
     fn seal(&self, signed: Mirrored<SignedRequest>) -> PyResult<(Vec<u8>, Mirrored<Signature>)> {
         let sealed = self.0.seal(&signed.0).ok_or_else(too_long)?;
         Ok((codec::encode(&sealed.seal), Mirrored(sealed.signature)))

@@ -23,7 +23,13 @@ impl Sealer {
         Sealer::with_key(network, locks, key)
     }
 
-    /// The same with a `key` that seals for nothing else.
+    /// The seed that gives a trading `key` the same sealers in every run, so that members know them. They
+    /// would give the key away, so no seal that hides it may use them.
+    pub fn lasting_seed(key: &SecretKey) -> Secret {
+        blake3::derive_key("harbourline/7 a key's sealers", &key.seed())
+    }
+
+    /// A sealer with a `key` that seals for nothing else.
     pub fn with_key(network: NetworkId, locks: Locks, key: SecretKey) -> Option<Sealer> {
         let [a, b, c, d] =
             locks.keys.each_ref().map(|lock| cipher::agree(&key, lock).as_ref().map(Agreed::new));

@@ -33,7 +33,9 @@ class Sealers:
     def __init__(self, brokers: Brokers, hides: bool) -> None:
         self.hides, self.quotes = hides, False
         self._brokers, self._sealers = brokers, dict[int, Sealer]()
-        self._locks, self._read_at = dict[int, object](), dict[int, float]()
+        self._locks, self._read_at = dict[int, r.Locks](), dict[int, float]()
+        # The key's own, which members know from earlier runs. Only a seal that shows it has one.
+        self._lasting = dict[int, Sealer]()
         # A take of an offer that is gone has nothing to hide, and a broker can refuse it (M5).
         self.gone = deque[wire.Id](maxlen=_GONE_KEPT)
         self._reading = defaultdict[int, asyncio.Lock](asyncio.Lock)
@@ -68,6 +70,7 @@ class Sealers:
             if group not in self._sealers or locks != self._locks[group]:
                 self._sealers[group] = Sealer(network.genesis, locks, os.urandom(32))
                 self._locks[group] = locks
+                self._lasting.pop(group, None)
 
         self._read_at[group] = time.monotonic()
         await self._brokers.read("/v1/locks", {"asset": network.assets[group].symbol}, use)
@@ -97,15 +100,20 @@ class Sealers:
 
     def cover(self, request: Request, key: Key) -> SignedRequest | None:
         """Signs the request together with its seal, if the group's locks are at hand."""
-        sealer = self._sealers.get(request.group)
-        if sealer is None or self.hides or not self.want(it for _, it in request.actions):
+        group, genesis = request.group, self._brokers.network.genesis
+        if self.lack(group) or self.hides or not self.want(it for _, it in request.actions):
             return None
-        cover, signature = sealer.cover(request, key._key)
+        if group not in self._lasting:
+            self._lasting[group] = Sealer.lasting(genesis, self._locks[group], key._key)
+        cover, signature = self._lasting[group].cover(request, key._key)
         return SignedRequest(replace(request, cover=cover), signature)
 
     async def seal(self, signed: SignedRequest) -> tuple[bytes, bytes]:
         """The seal that it was signed with, if that is still good, or else a wrapping."""
-        return (await self.of(signed.request.group)).seal(signed)
+        sealer = await self.of(signed.request.group)
+        if signed.request.cover is not None:
+            sealer = self._lasting.get(signed.request.group, sealer)
+        return sealer.seal(signed)
 
     def forget(self, group: int) -> None:
         """A handover may have ended its locks."""

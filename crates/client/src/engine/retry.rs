@@ -185,7 +185,8 @@ impl Core {
                 ClientMessage::Submit(signed.clone())
             }
             Work::Request { body: Body::ToSeal(signed), .. } => {
-                let seal = self.sealer_for(&signed.request).and_then(|sealer| {
+                let may_show = job.author.as_ref().is_some_and(|it| !it.hides_key);
+                let seal = self.sealer_for(&signed.request, may_show).and_then(|sealer| {
                     let made = first_seal.filter(|it| sealer.has_made(&it.seal));
                     made.or_else(|| sealer.seal(signed).map(Arc::new))
                 });

@@ -3,12 +3,14 @@
 use super::Core;
 use super::broker::Broker;
 use super::jobs::{Body, Purpose, Wait, Work};
+use crate::signer::Key;
 use harbourline_seal::Sealer;
 use harbourline_types::{
     Action, ClientMessage, GroupId, Locks, Micros, PeerId, PublicKey, Query, Reading, Request,
     SignedLocks, TimeInForce,
 };
 use hashbrown::HashMap;
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +24,10 @@ const CANCEL_WAITS: Micros = 2_000_000;
 #[derive(Default)]
 pub struct Sealers {
     known: BTreeMap<GroupId, Sealer>,
+    /// The first key that has signed an order that can take, and the seed of its sealers. They are the same
+    /// in every run, so members know them. Each other key would cost both sides a sealer more.
+    first_key: Option<(PublicKey, [u8; 32])>,
+    lasting: BTreeMap<GroupId, OnceCell<Option<Sealer>>>,
     /// Those that serve one signing key alone.
     own: HashMap<(PublicKey, GroupId), Box<Sealer>>,
     /// The locks of each known one, and when they were last learnt.
@@ -56,11 +62,26 @@ impl Core {
         self.sealers.own.insert((key, sealer.locks().group), sealer);
     }
 
-    /// The sealer of the request's key, or else of its group.
-    pub(super) fn sealer_for(&self, request: &Request) -> Option<&Sealer> {
-        let shared = self.sealer(request.group)?;
-        let own = self.sealers.own.get(&(request.signing_key(), request.group));
-        Some(own.filter(|own| own.locks() == shared.locks()).map_or(shared, Box::as_ref))
+    /// Notes a `key` that signs an order that can take. One that lies elsewhere can give no seed.
+    pub(super) fn seal_for(&mut self, key: &Key) {
+        if let Key::Here(key) = key {
+            self.sealers.first_key.get_or_insert_with(|| (key.public(), Sealer::lasting_seed(key)));
+        }
+    }
+
+    /// The sealer of the request's key, or else this run's. One that lasts would give the key away, so it
+    /// serves only where the seal `may_show` that.
+    pub(super) fn sealer_for(&self, request: &Request, may_show: bool) -> Option<&Sealer> {
+        let (shared, key) = (self.sealer(request.group)?, request.signing_key());
+        let own = self.sealers.own.get(&(key, request.group));
+        let lasting = || {
+            let (_, seed) =
+                self.sealers.first_key.filter(|(first, _)| may_show && *first == key)?;
+            let make = || Sealer::new(*self.genesis.id(), shared.locks().clone(), &seed);
+            self.sealers.lasting.get(&request.group)?.get_or_init(make).as_ref()
+        };
+        let own = own.map(Box::as_ref).filter(|own| own.locks() == shared.locks());
+        Some(own.or_else(lasting).unwrap_or(shared))
     }
 
     /// Retired members could read a seal for their locks, so none is made until the members are confirmed (T3).
@@ -114,6 +135,7 @@ impl Core {
         }
         let seed = blake3::hash([self.random.bytes(), self.random.bytes()].as_flattened());
         let sealer = Sealer::new(*self.genesis.id(), locks, seed.as_bytes());
+        self.sealers.lasting.insert(group, OnceCell::new());
         self.sealers.known.extend(sealer.map(|sealer| (group, sealer)));
     }
 

@@ -41,12 +41,17 @@ impl World {
 
     /// The same with a client that knows nothing of the groups.
     pub fn cold(brokers: &[u16], latency: Micros) -> World {
+        World::seeded(brokers, latency, 7)
+    }
+
+    /// A cold one, whose client draws its secrets from `seed`.
+    pub fn seeded(brokers: &[u16], latency: Micros, seed: u8) -> World {
         let genesis = fixture::small_network(4, 2, 1).0;
         let config =
             Config { brokers: brokers.iter().copied().map(PeerId).collect(), ..Config::default() };
         let (outcomes, others, waits, busy, connected, sent_at, in_flight) = Default::default();
         let mut world = World {
-            core: Core::new(genesis.clone(), config, [7; 32]),
+            core: Core::new(genesis.clone(), config, [seed; 32]),
             brokers: Brokers::new(Ledger::new(genesis, START)),
             trader: Trader::new(fixture::trader_key(0)),
             clock: 0,
