@@ -29,11 +29,21 @@ pub struct Context {
     pub counters: Counters,
     pub stages: Stages,
     pub liar: Option<Box<dyn Distortion>>,
+    pub unchecked: Unchecked,
     wake: Option<Micros>,
     /// Bytes of blocks checked or executed in this tick.
     turn_bytes: usize,
     budgets: [WorkBudget; SEATS],
     halted: bool,
+}
+
+/// Inputs that the peer holds back for the next block, so as to check their signatures together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unchecked {
+    None,
+    Held,
+    /// That block is due, and waits for them.
+    CalledFor,
 }
 
 impl Context {
@@ -48,6 +58,7 @@ impl Context {
         Context {
             network: *verifier.genesis().id(),
             liar: None,
+            unchecked: Unchecked::None,
             wake: Some(now.monotonic),
             turn_bytes: 0,
             halted: false,

@@ -226,18 +226,6 @@ impl Order {
         self.queue.backlog(cx.now.monotonic)
     }
 
-    /// Whether a block that this member made `now` is sure to carry no queued input.
-    pub fn is_between_waves(&self, cx: &Context, now: Micros) -> bool {
-        let (epoch, next) = (&self.epoch, self.epoch.attendance.latest(cx.me.index()) + 1);
-        let opens = |block: &Block| block.head().has_work();
-        self.pacer.is_between_waves(next, now)
-            && !self.overflows()
-            && !self.is_spread(cx)
-            && self.wants_bare_votes(cx)
-            && epoch.latest_work.iter().all(|round| *round < next)
-            && !epoch.waiting.after(BlockRef::first(next, 0)).any(opens)
-    }
-
     /// Whether more than a block's worth of inputs is waiting.
     pub fn overflows(&self) -> bool {
         self.queue.overflows()

@@ -8,7 +8,7 @@ use super::share::Fared;
 use super::timing::PIPELINE_ROUNDS;
 use super::{Batch, BlockRef, Demand, Downstream, Order, Role, Round, Seats, Vertex};
 use crate::block::{Block, Entry, Halves, Head, Work};
-use crate::context::Context;
+use crate::context::{Context, Unchecked};
 use crate::log::Logged;
 use crate::stages::Hold;
 use crate::unseal::needs_commit;
@@ -118,6 +118,11 @@ impl Order {
             return Err(Some(at));
         }
         let links = self.links(cx, round).ok_or(None)?;
+        let is_bare = self.pacer.is_between_waves(round, now) && !demand.wave_started;
+        if cx.unchecked != Unchecked::None && (!is_bare || self.queue.overflows()) {
+            cx.unchecked = Unchecked::CalledFor;
+            return Err(Some(now));
+        }
         cx.counters.slot_timeouts +=
             u64::from(awaited != Seats::NONE && now < wait_ends + self.slot_wait(cx));
         // Their slots are about to be skipped, and each round is slow until they have none.

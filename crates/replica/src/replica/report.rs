@@ -6,6 +6,7 @@ use std::sync::Arc;
 use harbourline_types::{Committee, Digest, Height, Machine, Micros, Millis, Seat};
 
 use super::Replica;
+use crate::context::Unchecked;
 use crate::{Backlog, Disagreement, Phase, Stages, Status};
 
 impl<M: Machine> Replica<M> {
@@ -86,9 +87,9 @@ impl<M: Machine> Replica<M> {
         self.order.backlog(&self.cx)
     }
 
-    /// Whether a tick at this time is sure to put no queued input in a block.
-    pub fn is_between_waves(&self, now: Micros) -> bool {
-        self.order.is_between_waves(&self.cx, now)
+    /// Whether the last tick has left a block unmade, for the inputs that [`Self::expect_inputs`] promised.
+    pub fn calls_for_inputs(&self) -> bool {
+        self.cx.unchecked == Unchecked::CalledFor
     }
 
     pub fn phase(&self) -> Phase {
