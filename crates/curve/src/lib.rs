@@ -17,6 +17,9 @@ pub type Bytes = [u8; 32];
 /// The secrets that one member holds.
 pub const SECRETS: usize = 3;
 
+/// So many keys may take no longer than one.
+pub const MOST_LANES: usize = 8;
+
 /// A way to do the arithmetic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {

@@ -17,13 +17,15 @@ use harbourline_types::{
 };
 
 use crate::Urgency;
-use crate::block::EpochRound;
+use crate::block::{Block, EpochRound};
 use crate::context::Context;
 use crate::execute::Executor;
 use crate::order::{Batch, BlockRef, Commit, Draft, Order, Round, Sealed};
 
 /// Commits whose parts go in one block.
 const MOST_COMMITS: usize = 256;
+/// A block with fewer inputs is not worth a tick for its sealers.
+const FEWEST_AHEAD: usize = 32;
 /// A member that has voted for so many judged commits in a row, and given no true parts, has lied.
 const WITHHELD_COMMITS: u8 = 4;
 
@@ -50,6 +52,8 @@ struct Giver {
     owed: VecDeque<Parts>,
     /// For each round that is yet to be executed, the last place that this run has given parts for.
     given: BTreeMap<Round, Digest>,
+    /// For each author, the last round whose sealers it has met ahead of its vote.
+    met: [Round; SEATS],
 }
 
 impl Giver {
@@ -159,6 +163,28 @@ impl<M: Machine> Unsealer<M> {
             let say = |parts: Parts| Input::Unsealing(Unsealing::Parts(parts.into()));
             let next = || self.giver.owed.pop_front().map(say);
             draft.batch = Batch::top_up(draft.batch.take(), cx.now.monotonic, next);
+        }
+    }
+
+    /// Meets the new sealers of one block that it has yet to vote on, so that the vote need not. What a tick
+    /// sends or syncs leaves only after it, so such a tick leaves this to the next.
+    pub fn meet_ahead(&mut self, cx: &mut Context, order: &Order) {
+        let Giver { keyholder: Some(holder), met, .. } = &mut self.giver else { return };
+        let is_due = |block: &&Block| {
+            block.inputs.len() >= FEWEST_AHEAD && block.id().round > met[block.id().author]
+        };
+        let mut due = order.blocks_after(order.position().at().1).filter(is_due);
+        let Some(block) = due.next().filter(|_| order.is_at_work(cx)) else { return };
+        let is_quiet = cx.events.is_empty();
+        if !is_quiet || due.next().is_some() {
+            cx.wake_now();
+        }
+        if is_quiet {
+            met[block.id().author] = block.id().round;
+            holder.meet_ahead(block.inputs.iter().filter_map(|input| match input {
+                Input::Sealed { seal, .. } => Some(&seal.seal),
+                _ => None,
+            }));
         }
     }
 

@@ -5,7 +5,7 @@ use crate::dealing::Dealing;
 use crate::known::Known;
 use crate::mask;
 use crate::sealing::Sealing;
-use harbourline_curve::Secrets;
+use harbourline_curve::{MOST_LANES, Secrets};
 use harbourline_flow::crew;
 use harbourline_types::{
     Committee, Deal, Digest, Micros, NetworkId, Parts, PublicKey, SEATS, Seal, Seat, SecretKey,
@@ -14,7 +14,7 @@ use harbourline_types::{
 use std::sync::Arc;
 
 /// New sealers that one thread meets at a time. They fill its lanes, and are worth waking it for.
-const PIECE: usize = 16;
+const PIECE: usize = 2 * MOST_LANES;
 
 pub struct Keyholder {
     network: NetworkId,
@@ -125,22 +125,36 @@ impl Keyholder {
         Some(Parts { context, locks })
     }
 
+    /// Meets the new sealers of `seals` ahead of [`Self::give`], but for a few that would leave lanes empty.
+    pub fn meet_ahead<'a>(&mut self, seals: impl IntoIterator<Item = &'a Seal>) {
+        let sealers = seals.into_iter().map(|seal| seal.sealer);
+        let mut new = Vec::from_iter(sealers.filter(|sealer| self.sealers.get(sealer).is_none()));
+        new.sort_unstable();
+        new.dedup();
+        self.meet(&new[..new.len() / MOST_LANES * MOST_LANES]);
+    }
+
+    /// Agrees with each of the `new` sealers, which must all differ.
+    fn meet(&mut self, new: &[PublicKey]) -> Option<Vec<[Agreed; SEATS - 1]>> {
+        let locks = self.locks.as_ref()?;
+        let piece = |keys: &[PublicKey]| (locks.clone(), keys.iter().map(|key| key.0).collect());
+        let met = crew::map(new.chunks(PIECE).map(piece).collect(), agree).concat();
+        new.iter().zip(&met).for_each(|(sealer, agreed)| self.sealers.insert(*sealer, *agreed));
+        Some(met)
+    }
+
     /// Its bare parts of the keys of `seals`, if they are of this epoch.
     fn parts(&mut self, seals: &[&Seal]) -> Option<Vec<[Tag; SEATS - 1]>> {
-        let locks = self.locks.as_ref()?;
         seals.iter().all(|seal| seal.is_for(&self.committee)).then_some(())?;
         let known = Vec::from_iter(seals.iter().map(|seal| self.sealers.get(&seal.sealer)));
-        let strangers = seals.iter().zip(&known).filter(|(_, known)| known.is_none());
-        let mut strangers = Vec::from_iter(strangers.map(|(seal, _)| seal.sealer.0));
-        strangers.sort_unstable();
-        strangers.dedup();
-        let pieces = strangers.chunks(PIECE).map(|keys| (locks.clone(), keys.to_vec()));
-        let met = crew::map(pieces.collect(), meet).concat();
-        for (sealer, agreed) in strangers.iter().zip(&met) {
-            self.sealers.insert(PublicKey(*sealer), *agreed);
-        }
+        let new = seals.iter().zip(&known).filter(|(_, known)| known.is_none());
+        let mut new = Vec::from_iter(new.map(|(seal, _)| seal.sealer));
+        new.sort_unstable();
+        new.dedup();
+        // A flood may push these out of the table before they are read.
+        let met = self.meet(&new)?;
         let parts = seals.iter().zip(known).map(|(seal, known)| {
-            let agreed = known.or_else(|| Some(met[strangers.binary_search(&seal.sealer.0).ok()?]));
+            let agreed = known.or_else(|| Some(met[new.binary_search(&seal.sealer).ok()?]));
             Some(agreed?.map(|it| it.part(&seal.name())))
         });
         parts.collect()
@@ -159,6 +173,6 @@ impl Keyholder {
     }
 }
 
-fn meet((locks, sealers): (Arc<Secrets>, Vec<Secret>)) -> Vec<[Agreed; SEATS - 1]> {
+fn agree((locks, sealers): (Arc<Secrets>, Vec<Secret>)) -> Vec<[Agreed; SEATS - 1]> {
     locks.agree(&sealers).iter().map(|shared| shared.each_ref().map(Agreed::new)).collect()
 }

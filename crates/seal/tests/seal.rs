@@ -356,3 +356,25 @@ fn j4_the_largest_requests_keep_their_places_if_their_seals_took_the_slots() {
         assert!(!group.open_one(&seal).unwrap().1);
     }
 }
+
+#[test]
+fn known_and_new_sealers_open_alike_whether_or_not_they_were_met_ahead() {
+    let mut group = Group::honest();
+    let locks = group.ledger.locks(&group.committee).unwrap().locks;
+    let seal = |number: u64| {
+        let sealer = Sealer::new(group.network(), locks.clone(), &[number as u8 % 45; 32]);
+        sealer.unwrap().seal(&group.request(number)).unwrap()
+    };
+    let mut seals = Vec::from_iter((0..100).map(seal));
+    // One is no point, and one has a small order.
+    for (at, y) in [(7, 2), (8, 1)] {
+        let sealer = PublicKey(std::array::from_fn(|byte| if byte == 0 { y } else { 0 }));
+        seals[at].seal = Seal { sealer, ..seals[at].seal.clone() };
+    }
+    group.members[0].meet_ahead(seals.iter().map(|it| &it.seal));
+    group.members[1].meet_ahead(seals[..20].iter().map(|it| &it.seal));
+    let inputs = Vec::from_iter(seals.iter().map(|seal| sealed(0, seal)));
+    for speakers in [[0, 1, 2], [1, 2, 3]] {
+        assert_eq!(group.open(&inputs, speakers), Vec::from_iter((0..7).chain(9..100)));
+    }
+}
