@@ -10,8 +10,8 @@ use crate::{
     world::World,
 };
 use harbourline_types::{
-    Appeal, Case, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
-    PanelStep, RecordRef, Roster, SignedRequest, Ticks, Verifier,
+    Appeal, Case, Envelope, Extract, Genesis, GroupId, Message, Millis, Output, Panel, PanelStep,
+    RecordRef, Roster, SignedRequest, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -26,8 +26,6 @@ pub(crate) struct Link {
     pub held: Option<Vec<Message>>,
     /// Meanwhile it is out of reach even as a judge, if it may forget its cases or ignore our marks (V7).
     pub is_off_panel: bool,
-    /// The prices that are yet to be sent.
-    tops: BTreeMap<MarketId, Option<Ticks>>,
     /// Empty between commits.
     #[serde(skip)]
     bundles: Bundles,
@@ -52,12 +50,6 @@ impl Link {
         }
         for (sequence, message) in self.outbox.overdue(now) {
             self.say(to, sequence, message, out);
-        }
-        while self.outbox.flows(now)
-            && self.held.is_none()
-            && let Some((market, price)) = self.tops.pop_first()
-        {
-            self.send(to, Message::Top { market, price }, out);
         }
         if self.inbox.next_timer().is_some_and(|at| at <= now) {
             self.say(to, 0, Message::Ack, out);
@@ -110,18 +102,6 @@ impl Links {
 
     pub fn applied(&self, from: GroupId) -> u64 {
         self.each.get(&from).map_or(0, |link| link.inbox.reached().1)
-    }
-
-    pub fn hold_top(&mut self, to: GroupId, market: MarketId, price: Option<Ticks>) {
-        self.with(to).tops.insert(market, price);
-    }
-
-    pub fn drop_top(&mut self, to: GroupId, market: MarketId) {
-        self.with(to).tops.remove(&market);
-    }
-
-    pub fn holds_top(&self, to: GroupId, market: MarketId) -> bool {
-        self.each.get(&to).is_some_and(|link| link.tops.contains_key(&market))
     }
 
     pub fn send(&mut self, to: GroupId, message: Message, out: &mut Output) {

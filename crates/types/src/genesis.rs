@@ -127,11 +127,6 @@ impl Timings {
         (self.claim_wait_ms / 2).saturating_mul(3)
     }
 
-    /// How long a claim may wait for older orders. That leaves its fill the time for both trips (C10).
-    pub fn longest_in_line_ms(&self) -> Millis {
-        self.longest_hold_ms() - self.fill_deadline_ms / 2
-    }
-
     /// By then a silent group has given up every claim that it had opened, so none can be passed (F4, J7).
     pub fn longest_fence_ms(&self) -> Millis {
         self.fill_deadline_ms.max(FENCED)

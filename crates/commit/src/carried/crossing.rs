@@ -223,7 +223,7 @@ impl Crossing {
         if fill.agreements.is_empty() {
             let aborted = (!fill.settled).then_some(Reason::FillAborted);
             let held_ms = world.now().saturating_sub(fill.opened_at);
-            world.emit(Event::Ended { fill: id, aborted, held_ms, has_refused: false });
+            world.emit(Event::Ended { fill: id, aborted, held_ms });
             self.fills.remove(&id);
             let its = (id, GroupId(0))..=(id, GroupId(u16::MAX));
             self.promised.extract_if(its, |_| true).for_each(drop);

@@ -23,7 +23,7 @@ impl Engine {
     /// Refuses all that this group has yet to lock, and takes a stance on the rest.
     pub fn give_up_all(&mut self, out: &mut Output) {
         for fill in Vec::from_iter(self.state.protocol.fills().map(|it| it.pledges.fill)) {
-            self.give_up(fill, out);
+            self.update(fill, out, |fill, _| fill.pass_deadline());
         }
     }
 
@@ -57,7 +57,6 @@ impl Engine {
 
     pub fn carry_last_fill(&mut self, number: u64) {
         self.state.protocol.go_on_from(self.me, number);
-        self.state.protocol.last_late = number;
     }
 
     pub fn carry_stream(&mut self, ends: StreamEnds) {

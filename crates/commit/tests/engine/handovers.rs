@@ -7,9 +7,8 @@ use harbourline_commit::{
     samples,
 };
 use harbourline_types::{
-    Appeal, Case, Decision, Digest, Envelope, Extract, Gathered, GroupId, MarketId, Message,
-    PanelStep, Record, RecordRef, Relayed, Step, Taken, Terms, TopMark, Trade, fixture,
-    limits::MAX_EPOCHS,
+    Appeal, Case, Decision, Digest, Envelope, Extract, Gathered, GroupId, Message, PanelStep,
+    Record, RecordRef, Relayed, Step, Taken, Terms, TopMark, Trade, fixture, limits::MAX_EPOCHS,
 };
 use std::sync::Arc;
 
@@ -31,10 +30,9 @@ fn sweep_without_its_home() -> Network {
     network.run(2 * TICK);
     network.cut_off(HOME);
     network.cuts.remove(&(MAKER, HOME));
-    // Unacknowledged prices keep the two from calling the panel until the links are back both ways.
+    // Unacknowledged messages keep the two from calling the panel until the links are back both ways.
     for away in &mut network.ledgers[usize::from(HOME)..] {
-        (0..HOME).for_each(|to| away.engine.send_top(GroupId(to), MarketId(0), None));
-        away.commit(network.now, &[]);
+        away.ping(network.now, (0..HOME).map(GroupId));
     }
     network.run(10_000);
     network

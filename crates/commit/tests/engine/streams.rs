@@ -3,7 +3,7 @@
 use crate::network::{Network, TICK};
 use harbourline_commit::limits::{PROBE_MESSAGES, RESEND_MS, WINDOW};
 use harbourline_types::{
-    Digest, Envelope, Extract, GroupId, MarketId, Message, Reason, Record, Step, fixture,
+    Digest, Envelope, Extract, GroupId, Message, Reason, Record, Step, fixture,
 };
 use std::sync::Arc;
 
@@ -126,7 +126,6 @@ fn state_levels_off_while_a_group_is_away_for_an_hour() {
     let mut sizes = Vec::new();
     for second in 0..3_600 {
         network.order(0, 1);
-        network.ledgers[0].engine.send_top(GroupId(1), MarketId(0), Some(1_000 + second));
         // Nothing but probes happens after the first seconds, so skip between them.
         network.now += if second < 10 { 0 } else { 1_000 - TICK };
         network.run(if second < 10 { 1_000 } else { TICK });
@@ -136,6 +135,5 @@ fn state_levels_off_while_a_group_is_away_for_an_hour() {
     assert!(sizes[3_599] <= sizes[20] + 8, "{} then {}", sizes[20], sizes[3_599]);
     assert!(network.said(0).len() < 3_600 * PROBE_MESSAGES * 1_000 / RESEND_MS as usize);
     network.heal_and_check();
-    assert_eq!(network.ledgers[1].tops, [1_000, 1_001, 4_599].map(|p| (MarketId(0), Some(p))));
     assert_eq!(network.ledgers[0].engine.admits(GroupId(1), network.now), Ok(()));
 }

@@ -8,13 +8,13 @@ use harbourline_types::{Output, Reason};
 
 impl Exchange {
     pub(crate) fn take_event(&mut self, event: Event, out: &mut Output) {
-        if self.cx.is_of_no_market(&event) {
-            if let Event::GrantWanted { fill, .. } = event {
-                self.cx.engine.refuse(fill, Reason::UnknownMarket, out);
-            }
-            return;
-        }
         match event {
+            // Anyone can make up a market's id, so nothing may be kept for one that this group never opened.
+            Event::GrantWanted { fill, open }
+                if self.cx.made_here(&open).any(|leg| !self.cx.serves(leg.limit.market)) =>
+            {
+                self.cx.engine.refuse(fill, Reason::UnknownMarket, out)
+            }
             Event::Newcomer { from, newcomer } => self.hear_of_newcomer(from, &newcomer, out),
             Event::Fired { from, fired } => self.hear_of_firing(from, fired, out),
             Event::Upgraded(group) => self.resume_admissions(group, out),

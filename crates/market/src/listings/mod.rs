@@ -9,7 +9,6 @@ use crate::actions::Verdict;
 use crate::context::Context;
 use crate::rows::Row;
 pub use admissions::Admissions;
-use harbourline_commit::Event;
 use harbourline_types::{Digest, Listing, MarketId, MarketState, Motions, Newcomer, Open, Reason};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -88,22 +87,6 @@ impl Context {
         let markets = open.legs.iter().map(|leg| leg.limit.market);
         let mut own = markets.filter(|it| self.market(*it).partner_of(self.group).is_some());
         own.try_for_each(|market| self.check_open(market))
-    }
-
-    /// Whether another group speaks of a market that this one never opened. Anyone can make up an
-    /// id, so nothing may be kept for it.
-    pub(crate) fn is_of_no_market(&self, event: &Event) -> bool {
-        match event {
-            Event::GrantWanted { open, .. } => {
-                self.made_here(open).any(|leg| !self.serves(leg.limit.market))
-            }
-            Event::Top { market, .. }
-            | Event::TopWanted { market, .. }
-            | Event::TopAnswered { market, .. } => !self.serves(*market),
-            Event::Outlook(outlook) => !self.serves(outlook.market),
-            Event::Place(place) => !self.serves(place.market),
-            _ => false,
-        }
     }
 
     fn keep_listing(&mut self, listing: Listing) {

@@ -234,7 +234,7 @@ fn abort_the_second_fill(own: usize) {
         s.flood(1, Order::new(sell(100, 1), Gtc), limits::MAX_TRADES);
         s.rest(1, sell(if is_cut { 100 } else { 200 }, 1));
         let ioc = s.place(0, buy(100, 2_000), Ioc);
-        let opened = |s: &Script| s.groups[1].exchange.engine().undecided_since(SECOND).is_some();
+        let opened = |s: &Script| s.groups[1].exchange.engine().has_pledged(SECOND);
         while is_cut && !opened(&s) {
             assert!(!s.answers.contains_key(&ioc), "it needed no second fill");
             s.run_for(1);
