@@ -48,8 +48,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             net.groups
                 .iter_mut()
                 .for_each(|group| (group.applied, group.actions) = (Vec::new(), 0));
-            (net.messages, net.tops, net.extracts) = (0, 0, 0);
-            (net.claims, net.matches, net.waits) = Default::default();
+            (net.messages, net.extracts, net.claims) = (0, 0, 0);
             net.now
         });
         if net.now >= frozen.0 {
@@ -61,23 +60,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let seconds = (net.now - began.ok_or("the trace has no tagged load")?) as f64 / 1000.0;
     net.run_for(5_000);
     println!("fills: {} of the instant exchange's {}", net.trades, generator.instant_fills());
-    println!("messages between groups: {}, of which {} tops", net.messages, net.tops);
+    println!("messages between groups: {}", net.messages);
     println!("actions in all, the warm-up's included: {all}");
     println!("extracts that carried them: {}", net.extracts);
-    report_line(net);
+    println!("fills opened: {}", net.claims);
     sent.iter().for_each(|((tag, kind), sent)| report_waits(net, &format!("{tag}{kind}"), sent));
     let busiest = net.groups.iter_mut().max_by_key(|group| group.actions).ok_or("no groups")?;
     report_speed(busiest, seconds);
     report_size(busiest)
-}
-
-fn report_line(net: &Net) {
-    let mut waits: Vec<_> = net.waits.values().collect();
-    waits.sort_unstable();
-    let [p50, p99, most] = [50, 99, 100]
-        .map(|percent| *waits.get(waits.len().saturating_sub(1) * percent / 100).unwrap_or(&&0));
-    println!("claims: {}, of which {} matches", net.claims, net.matches);
-    println!("  {} waited, for {p50} commits at p50, {p99} at p99 and {most} at most", waits.len());
 }
 
 fn report_waits(net: &Net, tag: &str, sent: &[(ActionId, Millis)]) {
@@ -86,25 +76,10 @@ fn report_waits(net: &Net, tag: &str, sent: &[(ActionId, Millis)]) {
     if answers.len() < sent.len() {
         println!("{tag}: {} actions were dropped from a full backlog", sent.len() - answers.len());
     }
-    // An order's wait ends with the last fill in which it is the taker, though that be a match.
-    let wait = |(id, at): &(ActionId, Millis)| {
-        Some(net.answers.get(id)?.0.max(net.matched_at.get(id).copied().unwrap_or(0)) - at)
-    };
-    let mut waits: Vec<_> = sent.iter().filter_map(wait).collect();
+    let mut waits = Vec::from_iter(answers.iter().map(|((answered, _), at)| answered - *at));
     waits.sort_unstable();
     let [p50, p99] = [50, 99].map(|percent| waits.get(waits.len() * percent / 100).unwrap_or(&0));
     println!("{tag}: {} actions, answered in {p50} ms at p50 and {p99} ms at p99", waits.len());
-    let claims = || sent.iter().filter_map(|(id, _)| net.claims_of.get(id));
-    let [claimed, waited, again, matched] = [
-        claims().filter(|all| !all.is_empty()).count(),
-        claims().filter(|all| all.iter().any(|fill| net.waits.contains_key(fill))).count(),
-        claims().filter(|all| all.len() > 1).count(),
-        sent.iter().filter(|(id, _)| net.matched_at.contains_key(id)).count(),
-    ]
-    .map(|count| 100.0 * count as f64 / sent.len() as f64);
-    println!(
-        "  {claimed:.2}% claimed, {waited:.2}% waited, {again:.2}% claimed again, {matched:.2}% took in a match"
-    );
     let mut refusals = BTreeMap::<_, u64>::new();
     for ((_, answer), _) in answers {
         if let Record::Refused { reason, .. } = answer {

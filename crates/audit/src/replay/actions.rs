@@ -462,7 +462,12 @@ impl Replay {
         self.check_payee(id, &to)
     }
 
-    pub(super) fn acknowledged(&mut self, id: ActionId, owner: Account) -> Check {
+    pub(super) fn acknowledged(
+        &mut self,
+        id: ActionId,
+        owner: Account,
+        listed: &[harbourline_types::Finished],
+    ) -> Check {
         let actions = &mut self.actions;
         let Signed { action, stamp, date, .. } = actions.run(id, &owner, self.time)?;
         match action {
@@ -476,7 +481,7 @@ impl Replay {
             Action::CancelSessionAt { at } => {
                 self.session_switch_set(owner, stamp.unwrap_or_default(), at)
             }
-            Action::CancelAll { .. } => self.stops.acknowledge(&owner, id),
+            Action::CancelAll { .. } => self.stops.acknowledge(&owner, id, listed)?,
             _ => return Err(fault!(TrueRecords, "{id} is acknowledged, but was not carried out")),
         }
         Ok(())

@@ -178,7 +178,9 @@ impl Replay {
                 self.note_under_way((owner, market), by, under_way);
                 Ok(())
             }
-            Record::SwitchDone { owner, stopped, .. } => self.switch_done(owner, stopped),
+            Record::SwitchDone { owner, stopped, finished, .. } => {
+                self.switch_done(owner, stopped, &finished)
+            }
             // A replacement that is not placed has an empty receipt (O10).
             Record::Escrowed(receipt) if receipt.amount == 0 => self.escrowed(&receipt),
             // One that was entered before a halt rests all the same (D17).
@@ -211,9 +213,8 @@ impl Replay {
             Record::Pooled { owner, transfers, amount } => {
                 self.accounts.pooled(&owner, (transfers, amount))
             }
-            Record::Acknowledged { id, owner, .. } | Record::StopDone { id, owner, .. } => {
-                self.acknowledged(id, owner)
-            }
+            Record::Acknowledged { id, owner, .. } => self.acknowledged(id, owner, &[]),
+            Record::StopDone { id, owner, finished, .. } => self.acknowledged(id, owner, &finished),
             Record::Skipped { id, fate } => self.actions.check_fate(id, &fate),
             Record::Claimed(claimed) => self.claimed(&claimed),
             Record::Sent(envelope) => {

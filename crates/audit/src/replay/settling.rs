@@ -1,5 +1,6 @@
 //! A fill that has its certificate: its trades against what was reserved and signed (F5, F7).
 
+use super::rule::{Has, Rule};
 use super::{Replay, fills::Fill, orders::Order};
 use crate::{
     summary::{Settlement, shorten, spot},
@@ -112,6 +113,9 @@ impl Replay {
             CancelIsFinal,
             "{order_id} trades after a stop that did not list {id}"
         );
+        if let Some(order) = order.filter(|it| !it.is_sweep && self.rules.has(Rule::OneBook)) {
+            self.stops.note_trade(order, id);
+        }
         let is_late = |order: &Order| {
             side == Side::Buy && trade.time.is_some_and(|time| time >= order.expires_at)
         };

@@ -3,10 +3,13 @@
 use super::rule::{Has, Rule};
 use super::{Replay, orders::Order};
 use crate::{
-    Map,
-    violation::{Check, require},
+    Map, Set,
+    violation::{Check, fault, require},
 };
-use harbourline_types::{Account, Action, ActionId, FillId, Form, MarketId, Millis, Stamp};
+use harbourline_types::limits::MAX_FINISHED;
+use harbourline_types::{
+    Account, Action, ActionId, FillId, Finished, Form, MarketId, Millis, Stamp,
+};
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
 const SESSIONS: usize = 4;
@@ -42,6 +45,8 @@ struct Stop {
     successors: usize,
     /// The fills that it found under way, if its record has them all.
     listed: Option<Vec<FillId>>,
+    /// What its orders have traded since, which its end must list (D13).
+    traded: Set<(FillId, ActionId)>,
     /// The markets whose books have been given it, or a later one (D13).
     entered: Vec<MarketId>,
 }
@@ -110,10 +115,15 @@ impl Stops {
     }
 
     /// A switch that fired at this height has told its owner that its orders are over.
-    pub fn finish_switch(&mut self, owner: &Account, (height, market): (u64, Option<MarketId>)) {
+    pub fn finish_switch(
+        &mut self,
+        owner: &Account,
+        (height, market): (u64, Option<MarketId>),
+        listed: &[Finished],
+    ) -> Check {
         let is_it =
             |stop: &Stop| stop.stamp.is_none() && (stop.height, stop.market) == (height, market);
-        self.finish(owner, is_it);
+        self.finish(owner, is_it, listed)
     }
 
     /// Gives the owner's last stop its list of fills.
@@ -129,18 +139,39 @@ impl Stops {
         self.of(order).any(|stop| stop.covers(order) && lacks(stop))
     }
 
-    pub fn acknowledge(&mut self, owner: &Account, id: ActionId) {
-        self.finish(owner, |stop| stop.awaited == Some(id));
+    /// Notes that an order trades in `fill`, for the stops that have yet to end.
+    pub fn note_trade(&mut self, order: &Order, fill: FillId) {
+        let own = self.0.get_mut(&order.owner).into_iter().flatten();
+        own.filter(|stop| stop.covers(order))
+            .for_each(|stop| _ = stop.traded.insert((fill, order.origin.id)));
     }
 
-    fn finish(&mut self, owner: &Account, is_it: impl Fn(&Stop) -> bool) {
-        let Some(stops) = self.0.get_mut(owner) else { return };
-        let Some(at) = stops.iter().position(is_it) else { return };
+    pub fn acknowledge(&mut self, owner: &Account, id: ActionId, listed: &[Finished]) -> Check {
+        self.finish(owner, |stop| stop.awaited == Some(id), listed)
+    }
+
+    fn finish(
+        &mut self,
+        owner: &Account,
+        is_it: impl Fn(&Stop) -> bool,
+        listed: &[Finished],
+    ) -> Check {
+        let Some(stops) = self.0.get_mut(owner) else { return Ok(()) };
+        let Some(at) = stops.iter().position(is_it) else { return Ok(()) };
+        let mut traded = std::mem::take(&mut stops[at].traded);
+        listed.iter().for_each(|it| _ = traded.remove(&(it.fill, it.order)));
+        if let Some((fill, order)) = traded.iter().min().filter(|_| listed.len() < MAX_FINISHED) {
+            return Err(fault!(
+                CancelIsFinal,
+                "{order} traded after a stop whose end does not list {fill}"
+            ));
+        }
         (stops[at].awaited, stops[at].acknowledged) = (None, true);
         // It says more than the earlier ones like it, except of its own session's orders, which a
         // switch may still be closing.
         let (market, time) = (stops[at].market, stops[at].time);
         stops.retain(|stop| !stop.acknowledged || stop.market != market || stop.time >= time);
+        Ok(())
     }
 }
 
@@ -207,6 +238,7 @@ impl Replay {
             earlier,
             successors: 0,
             listed: None,
+            traded: Set::default(),
             entered: Vec::new(),
         });
         Ok(())

@@ -4,7 +4,7 @@ use super::Replay;
 use crate::Map;
 use crate::violation::{Check, fault, require};
 use harbourline_types::{
-    Account, ActionId, FillId, MarketId, RecordRef, Rules, limits::MAX_FINISHED,
+    Account, ActionId, FillId, Finished, MarketId, RecordRef, Rules, limits::MAX_FINISHED,
 };
 
 /// The first rules under which a stop lists its fills.
@@ -41,12 +41,17 @@ impl Replay {
         }
     }
 
-    pub(super) fn switch_done(&mut self, owner: Account, stopped: RecordRef) -> Check {
+    pub(super) fn switch_done(
+        &mut self,
+        owner: Account,
+        stopped: RecordRef,
+        listed: &[Finished],
+    ) -> Check {
         let firing = self.under_way.0.remove(&stopped).filter(|it| it.owner == owner);
         let Firing { market, fills, through, .. } = firing
             .ok_or_else(|| fault!(TrueRecords, "no switch of {owner}'s waits at {stopped}"))?;
         if self.has_one_book() {
-            self.stops.finish_switch(&owner, (stopped.height, market));
+            self.stops.finish_switch(&owner, (stopped.height, market), listed)?;
         }
         for id in fills {
             let Some(fill) = self.fills.get(id) else { continue };

@@ -31,6 +31,8 @@ pub fn retry_at(
     let admit_by = leg.claimant.order.admit_by;
     let after = |ms| leg.escrowed_at.saturating_add(latest.min(ms)).min(admit_by).max(until);
     let soonest = now + STEP_MS * taker.attempts;
+    // A longer pause than that is cut short if it would end too late.
+    let owed = (soonest <= until).then_some(until);
     let is_slow = held_ms >= fill_deadline_ms * 2 / 5;
     let (again, until) = if has_outranked {
         // Its other payers need over a hop to let the last attempt go. Besides its wait, that took
@@ -55,5 +57,5 @@ pub fn retry_at(
     } else {
         (now, until)
     };
-    Some(again.max(soonest)).filter(|again| *again <= until)
+    Some(again.max(soonest)).filter(|again| *again <= until).or(owed)
 }

@@ -104,7 +104,8 @@ fn the_switch_fires_only_when_it_is_not_set_again() {
         s.run_for(400);
     }
     assert_eq!(s.closed(order), None);
-    s.run_for(101);
+    // It fires on time, and its book ends the offer after one exchange with the other group (D13).
+    s.run_for(101 + 10);
     assert_eq!(s.closed(order), Some((CloseCause::DeadMansSwitch, 0, 1)));
     s.rest(0, sell(9, 1));
     s.finish();
@@ -118,6 +119,7 @@ fn a_switch_that_has_fired_closes_all_earlier_orders_though_it_is_set_again() {
     s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(0) });
     s.run_for(2);
     assert_eq!(as_owner(&mut s, Action::CancelAllAfter { after_ms: None }), Ok(0));
+    s.run_for(10);
     assert!((1..5_000).contains(&s.groups[0].exchange.counts().open_orders));
     s.rest(0, sell(9, 1));
     s.finish();

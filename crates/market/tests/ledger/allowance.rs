@@ -58,14 +58,14 @@ fn long_claims_take_turns_and_hold_up_no_other_market() {
 }
 
 #[test]
-fn long_iocs_fill_in_order_in_few_fills_and_end_with_a_cancel_all() {
+fn long_iocs_fill_in_order_in_few_fills_and_hold_up_no_cancel_all() {
     let mut s = deep_book(2, 32_000);
     let iocs: Vec<_> = (0..16).map(|_| s.place(1, buy(100, 2_000), Ioc)).collect();
     assert!(matches!(s.answer(iocs[5]), Record::Completed(it) if it.fills.len() == 2));
     assert!(iocs[..6].iter().map(|ioc| s.answers[ioc].0).is_sorted());
     let stop = timed(&mut s, |s| s.act(1, QUOTE, Action::CancelAll { market: None }));
     assert!(stop.0 < 30 && s.holds(1, QUOTE).1 == 0, "{stop:?}");
-    assert!(s.outcome(iocs[15]).unwrap_or(0) < 2_000);
+    assert_eq!(s.outcome(iocs[15]), Ok(2_000), "it came before the stop");
     s.finish();
 }
 

@@ -161,7 +161,7 @@ fn nothing_is_paid_to_an_account_that_nobody_can_sign_for() {
 }
 
 #[test]
-fn an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer() {
+fn an_ioc_whose_fill_is_aborted_says_so_and_ends_no_own_offer_that_it_does_not_list() {
     // The maker group's grant is lost for good, or comes after the deadline.
     for groups in [5, 2] {
         let mut s = Script::new(groups, 2);
@@ -172,9 +172,17 @@ fn an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer() {
         s.cut.insert(BASE);
         s.run_for(if groups == 2 { 2_200 } else { 4_000 });
         s.finish();
-        let now = (s.outcome(ioc), s.closed(own).is_some());
-
-        assert_eq!(now, (Err(Reason::FillAborted), false));
+        match s.answer(ioc) {
+            Record::Refused { reason, .. } => {
+                assert_eq!((reason, s.closed(own)), (Reason::FillAborted, None))
+            }
+            // The word that it had passed its owner's offer came before the fill's end did.
+            Record::Completed(done) => {
+                assert_eq!((groups, done.filled, done.reason), (2, 0, Some(Reason::FillAborted)));
+                assert!(told(&mut s, ioc).2.own_offers == [own] && s.closed(own).is_some());
+            }
+            other => panic!("{other:?}"),
+        }
     }
 }
 
@@ -192,7 +200,7 @@ fn an_ioc_names_all_of_more_own_offers_than_it_could_set_aside() {
 }
 
 #[test]
-fn an_aborted_ioc_that_replaced_an_order_says_that_it_was_aborted() {
+fn an_ioc_that_replaced_an_order_and_was_cut_off_says_so() {
     let reason = |is_cut| {
         let mut s = Script::new(5, 1);
         let bid = s.rest(0, buy(100, 10));
@@ -201,61 +209,37 @@ fn an_aborted_ioc_that_replaced_an_order_says_that_it_was_aborted() {
         let Record::Completed(completed) = s.answer(ioc) else { panic!("it was refused") };
         completed.reason
     };
-    assert_eq!([true, false].map(reason), [Some(Reason::FillAborted), None]);
+    assert_eq!([true, false].map(reason), [Some(Reason::GroupUnreachable), None]);
 }
 
-#[test]
-fn an_ioc_that_is_ended_between_two_fills_says_by_what() {
-    for reason in [Reason::Stopped, Reason::CancelledFirst] {
-        let mut s = Script::new(2, 2);
-        (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
-        s.flood(1, Order::new(sell(100, 1), Gtc), 1_025);
-        let order = s.place(0, buy(100, 2_000), Ioc);
-        s.run_for(2);
-        let is_stop = reason == Reason::Stopped;
-        s.act(
-            0,
-            QUOTE,
-            if is_stop { Action::CancelAll { market: None } } else { Action::Cancel { order } },
-        );
-        let Record::Completed(completed) = s.answer(order) else { panic!("it was refused") };
-        s.finish();
-        assert_eq!((completed.filled, completed.reason), (1_024, Some(reason)));
-    }
-}
-
-/// An ioc finds so many `own` offers, and as many others as a fill holds. Or there is one more, but its second fill
-/// is aborted. Only then has its answer a reason.
-fn abort_the_second_fill(own: usize) {
+/// An ioc finds so many `own` offers, and more of another's than its keeper picks in one commit. That is cut
+/// off after the first. Only then has its answer a reason.
+fn cut_between_fills(own: usize) {
+    const OFFERS: usize = harbourline_market::bounds::CLAIM_WORK_PER_COMMIT + 2_048;
     let answer = |is_cut| {
         let mut s = Script::new(5, 2);
         (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
         s.flood(0, Order::new(sell(100, 1), Gtc), own);
-        s.flood(1, Order::new(sell(100, 1), Gtc), limits::MAX_TRADES);
-        s.rest(1, sell(if is_cut { 100 } else { 200 }, 1));
-        let ioc = s.place(0, buy(100, 2_000), Ioc);
-        let opened = |s: &Script| s.groups[1].exchange.engine().has_pledged(SECOND);
-        while is_cut && !opened(&s) {
-            assert!(!s.answers.contains_key(&ioc), "it needed no second fill");
-            s.run_for(1);
-        }
+        s.flood(1, Order::new(sell(100, 1), Gtc), OFFERS);
+        let ioc = s.place(0, buy(100, 30_000), Ioc);
+        s.run_for(10);
         s.cut.extend(Some(BASE).filter(|_| is_cut));
         let Record::Completed(completed) = s.answer(ioc) else { panic!("it was refused") };
         s.finish();
+        assert_eq!((completed.filled, s.trades < OFFERS as u64), (s.trades, is_cut));
         completed.reason
     };
-    const SECOND: FillId = FillId { home: QUOTE, sequence: 2 };
-    assert_eq!([true, false].map(answer), [Some(Reason::FillAborted), None]);
+    assert_eq!([true, false].map(answer), [Some(Reason::GroupUnreachable), None]);
 }
 
 #[test]
-fn an_aborted_ioc_that_had_already_traded_says_that_it_was_aborted() {
-    abort_the_second_fill(0);
+fn an_ioc_that_had_already_traded_says_that_it_was_cut_off() {
+    cut_between_fills(0);
 }
 
 #[test]
-fn an_aborted_ioc_that_had_cancelled_own_offers_says_that_it_was_aborted() {
-    abort_the_second_fill(300);
+fn so_does_one_that_had_cancelled_own_offers() {
+    cut_between_fills(300);
 }
 
 #[test]
@@ -367,8 +351,10 @@ fn an_order_names_its_own_offers_though_only_the_panel_joins_its_two_groups() {
             let is_refused = s.outcome(order).is_err();
             s.finish();
             let names = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
-            let told = [!is_refused, s.records(QUOTE).any(names)];
-            assert_eq!(told, [s.closed(own).is_some(); 2], "{others}, {tif:?}, {cut_after}");
+            let (is_named, case) = (s.records(QUOTE).any(names), (others, tif, cut_after));
+            assert_eq!(is_named, s.closed(own).is_some(), "{case:?}");
+            // An own offer stays if the word that it was passed is lost, though the order has traded.
+            assert!(if is_refused { !is_named } else { is_named || cut_after < 13 }, "{case:?}");
         }
     }
 }

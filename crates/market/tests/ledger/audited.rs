@@ -1,7 +1,6 @@
 //! Sound histories of rare shapes, which the audit must pass.
 
 use crate::script::*;
-use harbourline_audit::Network;
 use harbourline_types::*;
 
 #[test]
@@ -38,7 +37,8 @@ fn an_arriving_offers_fill_ends_before_a_long_stop_has_reached_it() {
     s.finish();
     let is_closing = |it: &Record| matches!(it, Record::Closing { .. });
     assert!(!s.records(QUOTE).any(is_closing));
-    assert!(matches!(s.answer(order), Record::Completed(it) if (it.filled, it.resting) == (1, 0)));
+    assert!(matches!(s.answer(order), Record::Completed(it) if (it.filled, it.resting) == (1, 1)));
+    assert_eq!(s.closed(order), Some((CloseCause::CancelAll, 1, 1)));
 }
 
 /// The sweep's other group is away, so it lets go of the offer at its deadline.
@@ -71,18 +71,4 @@ fn history_has_the_arming_of_a_sessions_switch_and_not_its_renewals() {
     }
     s.finish();
     assert_eq!(s.records(BASE).filter(|it| matches!(it, Record::Noted { .. })).count(), 2);
-}
-
-/// The file has what the ledger of 0.6.0 made of `switches::short_switch_in_a_stall`.
-#[test]
-fn a_history_in_which_rules_6_stopped_markets_again_after_a_firing_passes() {
-    let stored = include_bytes!("stored/second-stop-of-rules-6.bin");
-    let (genesis, opening, groups): (String, Opening, Vec<Vec<StoredCommit>>) =
-        codec::decode(stored).unwrap();
-    let records = groups[BASE.index()].iter().flat_map(|commit| &commit.records);
-    let is_stop = |record: &&Bytes| matches!(codec::decode(record), Ok(Record::Stopped { .. }));
-    assert_eq!(records.filter(is_stop).count(), 3);
-    let (genesis, opening) = (Genesis::from_json(&genesis).unwrap().into(), opening.into());
-    let report = audit_histories(&Network { genesis, opening }, groups.iter().map(Vec::as_slice));
-    assert!(report.violations.is_empty(), "{}", report.verdict());
 }

@@ -1,4 +1,4 @@
-//! C1, C3 and C4: named claims and their queues.
+//! C1, C4 and D4: takes and foks that race for an offer.
 
 use crate::harness::Conditions;
 use crate::script::*;
@@ -41,7 +41,7 @@ fn a_race_has_exactly_its_first_winners_at_a_fixed_cost_for_each_racer() {
 }
 
 #[test]
-fn losers_wait_no_longer_than_a_lone_taker_and_late_ones_cost_no_message() {
+fn losers_wait_no_longer_than_a_lone_taker() {
     let alone = race(1, 1).1;
     assert_eq!([race(300, 1).1, race(300, 100).1], [alone; 2]);
     let mut s = Script::new(2, 4);
@@ -49,30 +49,7 @@ fn losers_wait_no_longer_than_a_lone_taker_and_late_ones_cost_no_message() {
     let (winner, loser) = (s.place(1, buy(100, 1), Ioc), s.take(2, buy(100, 1), offer));
     assert_eq!([winner, loser].map(|id| s.outcome(id)), [Ok(1), Err(Reason::OfferGone)]);
     assert_eq!(s.answers[&winner].0, s.answers[&loser].0);
-    s.run_for(1_000);
-    let (before, late) = (s.messages, s.take(3, buy(100, 1), offer));
-    assert_eq!((s.outcome(late), s.messages), (Err(Reason::OfferGone), before));
     s.finish();
-}
-
-#[test]
-fn a_home_that_has_given_up_the_winner_refuses_no_racer_behind_it() {
-    // The winner's grant is said again each 500 ms. It is heard just after its deadline, or just before.
-    for (deaf_for, expected) in
-        [(2_000, [Err(Reason::FillAborted), Ok(1)]), (1_500, [Ok(1), Err(Reason::OfferGone)])]
-    {
-        let mut s = Script::with(2, 3, Conditions { delay_ms: (300, 300), ..Conditions::CALM }, 1);
-        let offer = s.rest(0, sell(100, 1));
-        s.run_for(2_000);
-        let (sent, winner) = (s.now, s.take(1, buy(100, 1), offer));
-        s.deaf.insert(QUOTE);
-        s.run_for(1_450);
-        let racer = s.take(2, buy(100, 1), offer);
-        s.run_until(sent + deaf_for);
-        s.deaf.clear();
-        assert_eq!([winner, racer].map(|take| s.outcome(take)), expected, "{deaf_for}");
-        s.finish();
-    }
 }
 
 /// Has trader 1 reserve `offer` with a sweep that fails a while later.
@@ -94,10 +71,7 @@ fn when_a_winner_aborts_the_next_in_line_gets_the_size() {
     assert_eq!(s.outcome(book_order), Ok(0));
     assert_eq!(takes.map(|take| s.outcome(take)), [Ok(1), Err(Reason::OfferGone)]);
     s.finish();
-    use ClaimResult::*;
-    let gone = Refused(Reason::OfferGone);
-    let expected = [(1, Reserved(1)), (2, Queued), (3, Queued), (2, Reserved(1)), (3, gone)];
-    assert_eq!(results(&s, offer), expected);
+    assert_eq!(results(&s, offer), [1, 2].map(|place| (place, ClaimResult::Reserved(1))));
 }
 
 #[test]
@@ -114,19 +88,17 @@ fn a_fok_that_is_short_only_by_reserved_size_waits_and_keeps_its_place() {
 }
 
 #[test]
-fn a_cancel_refuses_only_later_claims_and_a_long_wait_ends() {
+fn a_cancel_refuses_only_later_takes_and_a_wait_for_a_sweep_ends() {
     let mut s = Script::new(3, 3);
-    let offer = s.rest(0, sell(100, 1));
-    reserve_in_vain(&mut s, buy(100, 1), offer);
+    let offer = s.rest(0, sell(100, 2));
+    reserve_in_vain(&mut s, buy(100, 2), offer);
     s.cut.insert(GroupId(2));
-    let (began, tired) = (s.now, s.take(2, buy(100, 1), offer));
-    assert_eq!(s.outcome(tired), Err(Reason::Contended));
-    assert_eq!(s.now - began, s.genesis.timings.claim_wait_ms + 15);
+    let (began, earlier) = (s.now, s.take(2, buy(100, 1), offer));
     s.cancel(0, offer);
     s.run_for(20);
-    // It stays open while it is reserved, but no claim on it can succeed.
     let late = s.take(2, buy(100, 1), offer);
-    assert_eq!(s.outcome(late), Err(Reason::OfferGone));
+    assert_eq!([earlier, late].map(|take| s.outcome(take)), [Ok(1), Err(Reason::OfferGone)]);
+    assert!(s.now - began < 2_250 + 20);
     s.finish();
 }
 
@@ -160,7 +132,7 @@ fn a_take_of_a_live_offer_on_the_wrong_side_or_market_is_not_told_that_it_is_gon
 
 #[test]
 fn a_small_fok_behind_very_many_reserved_offers_is_retried_and_not_called_too_large() {
-    for (lots, now) in [(1, Ok(1)), (1_100, Err(Reason::TooManyOffers))] {
+    for (lots, now) in [(1, Ok(1)), (1_100, Err(Reason::NotEnoughOffered))] {
         let mut s = Script::new(3, 4);
         s.flood(0, Order::new(sell(100, 1), Gtc), 1_200);
         s.conditions.delay_ms = (100, 100);

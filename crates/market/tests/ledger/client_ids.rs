@@ -78,15 +78,17 @@ fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused() {
 fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_told_anothers_refusal() {
     for (first, held) in [(0, 1), (1, 0)] {
         let mut s = Script::new(2, 2);
-        s.rest(1, buy(9, 1));
-        let tries = [(); 3].map(|()| new_try(&mut s, Action::Place(Order::new(sell(9, 2), Fok))));
+        s.rest(1, sell(9, 1));
+        // A bid is refused only by its keeper, so the first try is under way when the last comes.
+        let fok = Action::Place(Order::new(buy(9, 2), Fok));
+        let tries = [(); 3].map(|()| Request { group: QUOTE, ..new_try(&mut s, fok.clone()) });
         s.conditions.delay_ms = (50, 50);
         let first = s.submit(0, &tries[first]);
         s.run_for(10);
         let last = s.submit(0, &tries[2]);
         assert!(matches!(duplicate(&mut s, last).unwrap().fate, Fate::Pending { .. }));
         assert_eq!(s.outcome(first), Err(Reason::NotEnoughOffered));
-        s.rest(1, buy(9, 1));
+        s.rest(1, sell(9, 1));
         assert_eq!(outcome_of(&mut s, &tries[held]), Err(Reason::RefusedMeanwhile));
         s.finish();
     }

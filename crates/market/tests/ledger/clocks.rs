@@ -182,21 +182,6 @@ fn a_cold_key_has_time_to_sign_a_grant_and_a_quiet_groups_citation_lasts() {
 }
 
 #[test]
-fn a_sweep_must_cite_a_recent_commit_of_each_group_that_pays() {
-    let mut s = Script::new(3, 2);
-    s.rest(0, sell(100, 1));
-    s.rest(0, on(1, buy(100, 1)));
-    let legs = [buy(100, 1), on(1, sell(100, 1))].map(|limit| SweepLeg { limit, offers: vec![] });
-    let held = s.request(1, QUOTE, vec![Action::Sweep { legs: legs.into(), fee: None }]);
-    s.session = Some(2);
-    s.act(1, BASE, Action::CancelAll { market: None });
-    outlast_memory(&mut s, BASE);
-    let held = Request { admit_by: s.now + 10_000, ..held };
-    assert_eq!(outcome_of(&mut s, 1, &held), Err(Reason::StaleCitation));
-    s.finish();
-}
-
-#[test]
 fn an_offer_that_crosses_a_known_price_is_the_newer_whichever_clock_is_ahead() {
     for (first, second) in [(sell(100, 1), buy(120, 1)), (buy(120, 1), sell(100, 1))] {
         let mut s = Script::new(2, 2);
@@ -210,20 +195,6 @@ fn an_offer_that_crosses_a_known_price_is_the_newer_whichever_clock_is_ahead() {
         s.finish();
         let prices = s.settled(BASE)[0].price;
         assert_eq!(prices, first.price);
-    }
-}
-
-#[test]
-fn a_sweep_fills_though_a_group_that_pays_is_minutes_ahead_of_its_home() {
-    for (ahead, now) in [(300_000, Ok(2)), (700_000, Err(Reason::TooLate))] {
-        let mut s = Script::new(3, 2);
-        s.rest(0, sell(100, 1));
-        s.rest(0, on(1, buy(100, 1)));
-        s.groups[BASE.index()].ahead = ahead;
-        let sweep = s.sweep(1, &[(buy(100, 1), &[]), (on(1, sell(100, 1)), &[])]);
-        s.finish();
-        let outcome = s.outcome(sweep);
-        assert_eq!(outcome, now);
     }
 }
 

@@ -11,9 +11,13 @@ fn a_cancel_during_a_fill_frees_the_rest_at_once_and_reports_the_fill() {
     s.place(1, buy(100, 4), Ioc);
     s.run_for(6);
     let [first, second] = [(); 2].map(|()| s.cancel(0, offer));
-    s.run_for(6);
+    // The fill stays open past the cancel's fence.
+    s.deaf.insert(BASE);
+    s.conditions.repeats = 0.0;
+    s.run_for(2_100);
     assert_eq!((s.holds(0, BASE), s.closed(offer)), ((-40, 40), None));
     assert_eq!(s.groups[0].exchange.fate(&first), Fate::Pending { in_doubt: false });
+    s.deaf.clear();
     s.answer(first);
     assert_eq!(s.closed(offer), Some((CloseCause::Cancel(first), 4, 6)));
     let Record::NothingToCancel { fate, .. } = s.answer(second) else { panic!() };
@@ -116,7 +120,7 @@ fn cancel_all_is_spread_out_and_spares_later_orders_and_other_markets() {
     s.run_for(6);
     let purge = s.act(0, BASE, Action::CancelAll { market: Some(MarketId(0)) });
     s.place(0, sell(9, 7), Gtc);
-    assert!(matches!(s.answer(purge), Record::StopDone { closed: 3000, .. }));
+    assert!(matches!(s.answer(purge), Record::StopDone { closed: 2999, .. }));
     assert_eq!(s.answer(purge).finished().len(), 1);
     assert_eq!(s.holds(0, BASE), (-3080, 3070));
     assert!(largest_commit(&s, height) < 1100);
@@ -128,12 +132,11 @@ fn cancel_all_is_spread_out_and_spares_later_orders_and_other_markets() {
 fn end_during_a_fill(ioc: Option<Ticks>, by_stop: bool) -> (Lots, Lots, Option<Lots>) {
     let mut s = Script::with(2, 3, crate::harness::Conditions::CALM, 1);
     s.rest(0, sell(100, 1));
-    let order = s.place(1, buy(100, 5), Gtc);
-    s.run_for(2);
+    let order = s.enter(1, Order::new(buy(100, 5), Gtc));
     if let Some(price) = ioc {
         s.place(2, sell(price, 2), Ioc);
     }
-    s.run_for(6);
+    s.run_for(3);
     let action =
         if by_stop { Action::CancelAll { market: None } } else { Action::Cancel { order } };
     s.act(1, QUOTE, action);
@@ -143,16 +146,9 @@ fn end_during_a_fill(ioc: Option<Ticks>, by_stop: bool) -> (Lots, Lots, Option<L
 }
 
 #[test]
-fn a_gtc_that_is_ended_during_a_fill_is_not_said_to_rest() {
-    for (ioc, by_stop) in [(None, false), (Some(100), false), (None, true), (Some(100), true)] {
-        assert_eq!(end_during_a_fill(ioc, by_stop), (1, 0, Some(1)));
-    }
-}
-
-/// This ioc would go far past the gtc, so it waits for that (M7), and the close waits for the ioc.
-#[test]
-fn a_gtc_that_an_earlier_ioc_waits_for_rests_until_that_has_traded() {
+fn a_gtc_that_is_ended_during_a_fill_is_answered_as_it_ran_and_then_closed() {
     for by_stop in [false, true] {
-        assert_eq!(end_during_a_fill(Some(90), by_stop), (1, 4, Some(3)));
+        assert_eq!(end_during_a_fill(None, by_stop), (1, 4, Some(1)));
+        assert_eq!(end_during_a_fill(Some(100), by_stop), (1, 4, Some(3)));
     }
 }

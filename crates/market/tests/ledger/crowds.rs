@@ -31,7 +31,8 @@ fn stop(s: &mut Script, markets: &[Option<u16>]) {
         .map(|market| Action::CancelAll { market: market.map(|it| MarketId(it.into())) });
     let request = s.request(0, BASE, stops.collect());
     s.submit(0, &request);
-    s.run_for(1);
+    // The read that follows comes just as the books have had their fences.
+    s.run_for(11);
 }
 
 #[test]
@@ -63,7 +64,7 @@ fn many_stops_withdraw_the_same_offers_once() {
     let commits = [first, commits_to_read(&mut s, 0)];
     s.groups[0].renew_twin();
     let now = commits;
-    assert_eq!(now, [3, 1]);
+    assert_eq!(now, [2, 1]);
 }
 
 #[test]

@@ -16,17 +16,25 @@ fn audit_with(edit: fn(&mut Record)) -> Vec<Violation> {
     audit_of(s, edit)
 }
 
-fn audit_of(mut s: Script, mut edit: impl FnMut(&mut Record)) -> Vec<Violation> {
+fn audit_of(mut s: Script, edit: impl FnMut(&mut Record)) -> Vec<Violation> {
     s.finish();
-    let (genesis, mut previous) = (s.genesis.clone(), Digest::ZERO);
-    for commit in &mut s.groups[BASE.index()].history {
+    sign_anew(&s.genesis.clone(), &mut s.groups[BASE.index()].history, edit);
+    s.audit().violations
+}
+
+pub fn sign_anew(
+    genesis: &Genesis,
+    history: &mut [StoredCommit],
+    mut edit: impl FnMut(&mut Record),
+) {
+    let mut previous = Digest::ZERO;
+    for commit in history {
         let mut records: Vec<_> = commit.clone().into_whole().decoded().map(|it| it.1).collect();
         records.iter_mut().for_each(&mut edit);
-        let Header { height, time, .. } = commit.header.header;
-        *commit = fixture::certify(&genesis, (BASE, height, time), previous, &records).stored;
+        let Header { group, height, time, .. } = commit.header.header;
+        *commit = fixture::certify(genesis, (group, height, time), previous, &records).stored;
         previous = commit.header.header.digest(genesis.id());
     }
-    s.audit().violations
 }
 
 fn rejects(words: &str, edit: fn(&mut Record)) {
@@ -52,10 +60,10 @@ fn an_order_runs_with_a_mark_that_its_header_lacks() {
 }
 
 #[test]
-fn a_stop_lists_another_fill() {
-    rejects("did not list", |record| {
-        if let Record::Stopped { under_way, .. } = record {
-            under_way[0].sequence += 1;
+fn a_stops_end_lists_another_fill() {
+    rejects("does not list", |record| {
+        if let Record::SwitchDone { finished, .. } = record {
+            finished[0].fill.sequence += 1;
         }
     });
 }
@@ -118,138 +126,6 @@ fn a_request_that_is_admitted_in_part_is_forged() {
             *record = Record::PartlyAdmitted { request: forged.into(), skipped: Vec::new() };
         }
     });
-}
-
-#[test]
-fn anothers_order_passes_an_offer_that_gives_way() {
-    let mut s = Script::new(2, 3);
-    s.rest(0, sell(100, 1));
-    s.rest(1, sell(101, 1));
-    s.place(0, buy(101, 1), Ioc);
-    let found = audit_of(s, |record| {
-        if let Record::Sent(Envelope { message: Message::Fill(_, Step::Granted(trades)), .. }) =
-            record
-        {
-            std::sync::Arc::make_mut(trades)[0].claimant.owner = account(2);
-        }
-    });
-    assert!(format!("{found:?}").contains("ahead of"), "{found:?}");
-}
-
-/// What an audit finds if the first order, an ask at 105, was at 100. Whatever trades at 102 has then passed it.
-fn audit_if_undercut(s: Script) -> String {
-    let (genesis, mut ids) = (s.genesis.clone(), None);
-    let found = audit_of(s, |record| match (record, ids) {
-        (Record::Admitted(signed), None) => {
-            let mut request = signed.request.clone();
-            request.actions[0].1 = Action::Place(Order::new(sell(100, 1), Gtc));
-            ids = Some((signed.request.id_at(0), request.id_at(0)));
-            *signed = request.sign(genesis.id(), &fixture::trader_key(0)).into();
-        }
-        (Record::Escrowed(it), Some((old, new))) if it.id == old => {
-            (it.id, it.offer) = (new, Some(sell(100, 1)))
-        }
-        (Record::Claimed(Claimed { offer, .. }) | Record::Restored(offer), Some((old, new)))
-            if *offer == old =>
-        {
-            *offer = new
-        }
-        _ => {}
-    });
-    format!("{found:?}")
-}
-
-#[test]
-fn a_claim_passes_an_older_order_of_its_side() {
-    let mut s = Script::new(3, 3);
-    s.rest(0, sell(105, 1));
-    s.rest(1, buy(102, 1));
-    s.place(2, sell(102, 1), Ioc);
-    let found = audit_if_undercut(s);
-    assert!(found.contains("ahead of the older"), "{found}");
-}
-
-#[test]
-fn a_match_passes_an_offer_that_gave_way_and_came_back() {
-    let mut s = Script::new(3, 3);
-    s.rest(0, sell(105, 1));
-    s.rest(1, sell(106, 1));
-    let failing = s.sweep(0, &[(buy(106, 1), &[]), (on(2, sell(1, 1)), &[])]);
-    assert!(s.outcome(failing).is_err());
-    s.run_for(100);
-    s.cut.insert(BASE);
-    s.rest(1, buy(102, 1));
-    s.rest(2, sell(102, 1));
-    let found = audit_if_undercut(s);
-    assert!(found.contains("ahead of"), "{found}");
-}
-
-#[test]
-fn a_match_passes_a_better_offer_that_was_there_before_its_taker() {
-    let mut s = Script::new(2, 3);
-    s.cut.insert(BASE);
-    for (by, limit) in [(0, buy(100, 1)), (1, sell(100, 1)), (2, buy(101, 1))] {
-        s.rest(by, limit);
-    }
-    let found = audit_of(s, |record| {
-        if let Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) = record {
-            std::sync::Arc::make_mut(open).legs[0].escrowed_at += 41;
-        }
-    });
-    assert!(format!("{found:?}").contains("ahead of"), "{found:?}");
-}
-
-/// What an audit finds if these rest in turn, unheard of each other, and the best ask came `later` than it did.
-fn audit_if_redated(limits: &[Limit], later: i64) -> String {
-    let mut s = Script::new(2, 3);
-    s.cut.insert(BASE);
-    for (by, limit) in (0..).zip(limits) {
-        s.rest(by, *limit);
-        s.run_for(100);
-    }
-    let found = audit_of(s, |record| {
-        if let Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) = record {
-            let date = &mut std::sync::Arc::make_mut(open).legs[0].escrowed_at;
-            *date = date.saturating_add_signed(later);
-        }
-    });
-    format!("{found:?}")
-}
-
-#[test]
-fn a_match_serves_a_later_order_before_an_earlier_one_that_crosses() {
-    let found = audit_if_redated(&[buy(100, 1), sell(100, 1), sell(99, 1)], -180);
-    assert!(found.contains("ahead of an earlier order"), "{found}");
-}
-
-#[test]
-fn a_match_grants_its_homes_worse_offer() {
-    let found = audit_if_redated(&[sell(100, 1), buy(100, 1), sell(99, 1)], -180);
-    assert!(found.contains("ahead of a better offer"), "{found}");
-}
-
-#[test]
-fn a_match_has_the_later_orders_price() {
-    let found = audit_if_redated(&[sell(99, 1), buy(100, 1)], 180);
-    assert!(found.contains("the older order's price"), "{found}");
-}
-
-#[test]
-fn a_match_misdates_an_offer() {
-    let [sound, found] = [0, 1].map(|later| audit_if_redated(&[sell(99, 1), buy(100, 1)], later));
-    assert!(sound == "[]" && found.contains("misdates"), "{sound} {found}");
-}
-
-#[test]
-fn another_homes_sweep_passes_an_older_order_of_its_side() {
-    let mut s = Script::new(3, 3);
-    s.rest(0, sell(105, 1));
-    s.rest(1, buy(102, 1));
-    s.rest(1, on(2, buy(1, 1)));
-    let sweep = s.sweep(2, &[(on(2, sell(1, 1)), &[]), (sell(102, 1), &[])]);
-    assert!(sweep.group != BASE && s.outcome(sweep).is_ok());
-    let found = audit_if_undercut(s);
-    assert!(found.contains("ahead of the older"), "{found}");
 }
 
 /// An order rests under a client id, and `edit` makes up the answer to a cancel by that id and its market.

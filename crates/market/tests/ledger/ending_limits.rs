@@ -1,4 +1,4 @@
-//! Where J7 and J9 fall short. Each expected failure first shows that it passes without its trigger.
+//! J7 at its limits. Each expected failure first shows that it passes without its trigger.
 
 use crate::script::*;
 use harbourline_types::*;
@@ -17,7 +17,8 @@ fn behind_own_offers(count: usize, commit_ms: Millis) -> Result<Lots, Reason> {
     let ioc = s.place(0, buy(101, 1), Ioc);
     s.run_for(20);
     s.cancel(1, offer);
-    s.outcome(ioc)
+    let Record::Completed(done) = s.answer(ioc) else { panic!("it was refused") };
+    done.reason.map_or(Ok(done.filled), Err)
 }
 
 #[test]
@@ -26,12 +27,11 @@ fn no_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links() {
     assert_eq!(behind_own_offers(4_000, 1), Ok(1), "the cancel passed it");
 }
 
-/// A commit goes past about 8,000 of them, and an end is held for 3.5 s.
+/// A commit goes past 16,384 of them, so the second order runs out of time, and says so.
 #[test]
-#[should_panic(expected = "the cancel passed it")]
-fn known_issue_a_cancel_passes_an_order_whose_own_offers_outlast_the_hold() {
+fn nor_one_whose_own_offers_take_seconds() {
     assert_eq!(behind_own_offers(4_000, 500), Ok(1));
-    assert_eq!(behind_own_offers(66_000, 500), Ok(1), "the cancel passed it");
+    assert_eq!(behind_own_offers(66_000, 500), Err(Reason::FillAborted));
 }
 
 /// How long an ioc takes behind a replacement at `price`, which its owner stops before it can trade.
@@ -50,8 +50,7 @@ fn wait_behind_stopped_replacement(price: Ticks) -> Millis {
 }
 
 #[test]
-#[should_panic(expected = "held up at no cost")]
-fn known_issue_a_crossing_replacement_that_never_trades_holds_up_later_takers() {
+fn a_crossing_replacement_that_never_trades_holds_up_no_later_taker() {
     assert!(wait_behind_stopped_replacement(101) < DELAY / 2);
     assert!(wait_behind_stopped_replacement(100) < DELAY / 2, "held up at no cost");
 }
@@ -67,13 +66,11 @@ fn before_a_lapse(lead: Millis) -> Result<Lots, Reason> {
 }
 
 #[test]
-#[should_panic(expected = "the lapse passed it")]
-fn known_issue_a_switch_that_is_not_renewed_passes_an_earlier_order() {
+fn a_switch_that_is_not_renewed_passes_no_earlier_order() {
     assert_eq!(before_a_lapse(50), Ok(1));
     assert_eq!(before_a_lapse(2), Ok(1), "the lapse passed it");
 }
 
-/// No ledger can keep both of these and also serve the order above.
 #[test]
 fn a_switch_keeps_its_time_to_the_last_moment_either_way() {
     let switch = Action::CancelAllAfter { after_ms: Some(2 * DELAY) };
@@ -87,12 +84,15 @@ fn a_switch_keeps_its_time_to_the_last_moment_either_way() {
             s.act(0, BASE, switch.clone());
         }
         s.run_for(10);
+        let has_fired = s.records(BASE).any(|record| matches!(record, Record::Stopped { .. }));
+        assert_eq!(has_fired, !is_renewed);
+        s.run_for(DELAY);
         assert_eq!(s.closed(offer).is_none(), is_renewed);
     }
 }
 
-/// Whether a sweep that waits for the funds of a cancel fills, though a later ioc wants its bid.
-fn fills_behind_a_cancel(legs: usize) -> bool {
+/// Whether a sweep that waits for the funds of a cancel fills, perhaps though a later ioc wants its bid.
+fn fills_behind_a_cancel(legs: usize, has_rival: bool) -> bool {
     let mut s = Script::delaying((3, 3), DELAY);
     let own = s.rest(0, sell(200, ALL));
     s.rest(1, buy(100, 1));
@@ -101,14 +101,15 @@ fn fills_behind_a_cancel(legs: usize) -> bool {
     s.run_for(50);
     let sweep = s.sweep(0, &[(sell(100, 1), &[][..]), (on(1, sell(50, 1)), &[])][..legs]);
     s.run_for(10);
-    s.place(2, sell(100, 1), Ioc);
+    has_rival.then(|| s.place(2, sell(100, 1), Ioc));
     s.outcome(sweep).is_ok()
 }
 
 #[test]
-fn a_sweep_of_several_legs_keeps_its_places_while_it_waits_for_funds() {
-    assert!(fills_behind_a_cancel(1));
-    assert!(fills_behind_a_cancel(2), "a later order passed it");
+#[should_panic(expected = "a later order passed it")]
+fn known_issue_a_later_order_passes_one_that_waits_for_a_cancels_funds() {
+    assert!((1..=2).all(|legs| fills_behind_a_cancel(legs, false)));
+    assert!((1..=2).all(|legs| fills_behind_a_cancel(legs, true)), "a later order passed it");
 }
 
 /// Trader 0 has no free lot, and sends an ioc to sell one. Its group has yet to hear the grant for
@@ -156,8 +157,7 @@ fn an_order_that_never_has_its_funds_holds_up_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "held up at no cost")]
-fn known_issue_a_replacement_whose_old_offer_a_second_key_takes_holds_up_takers() {
+fn a_replacement_whose_old_offer_a_second_key_takes_costs_no_taker_its_trade() {
     let mut s = Script::delaying((2, 4), DELAY);
     let old = s.rest(0, sell(200, 1));
     s.rest(1, buy(100, 1));

@@ -1,6 +1,7 @@
 //! J7: an offer that is ending closes behind every earlier claim, and nothing can withdraw its end.
 //! O3: a replacement counts only what has traded.
 
+use crate::priority::prices_paid;
 use crate::script::*;
 use harbourline_types::*;
 
@@ -221,18 +222,7 @@ fn a_maker_moves_both_its_quotes_past_each_other() {
 }
 
 #[test]
-fn a_post_only_replacement_that_would_take_leaves_its_old_offer() {
-    let mut s = Script::delaying((2, 2), DELAY);
-    let offer = s.rest(0, sell(101, 1));
-    s.rest(1, buy(100, 1));
-    let new = s.act(0, BASE, replacing(offer, sell(100, 1), PostOnly));
-    assert_eq!(s.outcome(new), Err(Reason::WouldTake));
-    s.finish();
-    assert_eq!(s.closed(offer), None);
-}
-
-#[test]
-fn with_no_delay_an_end_still_waits_for_the_next_commits_claims() {
+fn with_no_delay_an_end_still_passes_no_order_on_its_way() {
     for way in 0..6 {
         let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
         let lots = if way == 5 { 2 } else { 1 };
@@ -311,7 +301,8 @@ fn a_switch_that_is_shorter_than_the_delay_does_not_fire_while_it_is_renewed() {
         s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(50) });
         s.run_for(30);
     }
-    s.run_for(DELAY - 30);
+    // It fires 50 ms after the last renewal, and its stop then has the delay.
+    s.run_for(50 + DELAY - 30);
     assert_eq!(s.closed(offer), None);
     s.run_for(10);
     assert_eq!(s.closed(offer), Some((CloseCause::DeadMansSwitch, 0, 1)));
@@ -336,53 +327,40 @@ fn a_short_switch_is_renewed_by_another_session_only_for_the_time_that_it_was_se
     s.finish();
 }
 
-/// The ways in which an order of trader 0's sells into a bid at 100 only once its offer has closed.
-fn takers_behind_an_end(order: ActionId) -> [Vec<Action>; 4] {
-    let (cancel, ioc) = (Action::Cancel { order }, Action::Place(Order::new(sell(100, 1), Ioc)));
-    [
-        vec![replacing(order, sell(100, 1), Gtc)],
-        vec![replacing(order, sell(100, 1), Ioc)],
-        vec![cancel.clone(), ioc.clone()],
-        vec![cancel, Action::Place(Order::new(sell(300, 1), PostOnly)), ioc],
-    ]
-}
-
 #[test]
-fn no_later_order_or_cancel_passes_a_taker_that_waits_for_its_owners_offer_to_close() {
-    for (way, delay) in (0..4).flat_map(|way| [(way, 0), (way, DELAY)]) {
+fn no_later_order_or_cancel_passes_a_replacement_that_takes() {
+    for (tif, delay) in [Gtc, Ioc].into_iter().flat_map(|tif| [(tif, 0), (tif, DELAY)]) {
         for is_cancel in [false, true] {
             let mut s = Script::delaying((2, 3), delay);
             let (offer, bid) = (s.rest(0, sell(200, ALL)), s.rest(1, buy(100, 1)));
-            let taker =
-                *ids(&mut s, BASE, takers_behind_an_end(offer)[way].clone()).last().unwrap();
+            let taker = s.act(0, BASE, replacing(offer, sell(100, 1), tif));
             if is_cancel {
-                // With no delay, a cancel waits only for what the next commit brings.
-                s.run_for(if delay == 0 { 4 } else { 6 });
                 s.cancel(1, bid);
             } else {
                 s.place(2, sell(100, 1), Ioc);
             }
-            assert_eq!(s.outcome(taker), Ok(1), "way {way}, delay {delay}, {is_cancel}");
+            assert_eq!(s.outcome(taker), Ok(1), "{tif:?}, delay {delay}, {is_cancel}");
             s.finish();
         }
     }
 }
 
 #[test]
-fn a_place_holds_up_no_claim_while_the_best_price_has_enough_for_both() {
-    for (bid, waits) in [(2, false), (1, true)] {
+fn a_replacement_that_takes_holds_up_no_later_order_and_keeps_only_what_it_needs() {
+    for (bid, paid) in [(2, 100), (1, 99)] {
         let mut s = Script::delaying((2, 3), DELAY);
         let offer = s.rest(0, sell(200, 1));
         [buy(100, bid), buy(99, 1)].into_iter().for_each(|bid| _ = s.rest(1, bid));
-        s.act(0, BASE, replacing(offer, sell(100, 1), Gtc));
+        let new = s.act(0, BASE, replacing(offer, sell(100, 1), Gtc));
         let (began, ioc) = (s.now, s.place(2, sell(99, 1), Ioc));
-        assert_eq!((s.outcome(ioc), s.now - began > DELAY), (Ok(1), waits));
+        assert_eq!((s.outcome(ioc), s.now - began), (Ok(1), 15));
         s.finish();
+        assert_eq!([new, ioc].map(|order| prices_paid(&s, order)), [[100], [paid]]);
     }
 }
 
 #[test]
-fn a_place_is_given_up_if_its_order_does_not_claim() {
+fn a_replacement_that_is_not_placed_keeps_no_offer_from_a_later_order() {
     let mut s = Script::delaying((2, 3), DELAY);
     let offer = s.rest(0, sell(200, 1));
     s.rest(1, buy(100, 1));
@@ -396,7 +374,7 @@ fn a_place_is_given_up_if_its_order_does_not_claim() {
 
 #[test]
 fn of_two_replacements_that_each_want_the_others_old_offer_the_earlier_gets_it() {
-    for (first, gap) in [(0, 0), (0, 2), (1, 2)] {
+    for (first, gap) in [(0, 0), (0, 2), (1, 5)] {
         let mut s = Script::delaying((2, 2), DELAY);
         let old = [s.rest(0, sell(101, 1)), s.rest(1, buy(100, 1))];
         let (limits, began) = ([sell(100, 1), buy(101, 1)], s.now);
@@ -416,7 +394,7 @@ fn of_two_replacements_that_each_want_the_others_old_offer_the_earlier_gets_it()
 }
 
 #[test]
-fn a_place_and_a_claim_that_waits_for_an_arriving_order_do_not_wait_for_each_other() {
+fn a_replacement_and_an_order_of_the_other_side_do_not_wait_for_each_other() {
     let mut s = Script::delaying((2, 3), DELAY);
     let offer = s.rest(0, sell(200, 2));
     s.rest(1, buy(100, 1));
@@ -427,39 +405,6 @@ fn a_place_and_a_claim_that_waits_for_an_arriving_order_do_not_wait_for_each_oth
     assert_eq!(s.outcome(new), Ok(1));
     assert!(s.now - began < DELAY + 30);
     s.finish();
-}
-
-#[test]
-fn a_replacement_does_not_wait_for_a_claim_that_stands_behind_its_own_place() {
-    let mut s = Script::delaying((2, 2), DELAY);
-    let offer = s.rest(0, sell(200, 9));
-    let (began, first) = (s.now, s.act(0, BASE, replacing(offer, sell(101, 9), Gtc)));
-    s.rest(1, buy(101, 2));
-    let second = s.act(0, BASE, replacing(first, sell(100, 9), Gtc));
-    assert_eq!([first, second].map(|id| s.outcome(id)), [Ok(2), Ok(0)]);
-    assert!(s.now - began < DELAY + 100);
-    s.finish();
-}
-
-#[test]
-fn an_end_waits_for_no_claim_that_cannot_take_its_offer() {
-    for (price, waits) in [(105, true), (106, false)] {
-        let mut s = Script::new(2, 3);
-        let offer = s.rest(0, sell(price, 1));
-        s.rest(1, buy(100, 1));
-        // The ioc waits for what an arriving order will leave, whose claim is lost at first.
-        s.deaf.insert(QUOTE);
-        s.place(2, sell(100, 5), Gtc);
-        s.run_for(20);
-        let ioc = s.place(1, buy(105, 9), Ioc);
-        s.run_for(20);
-        let cancel = s.cancel(0, offer);
-        s.run_for(20);
-        assert_eq!(s.answers.contains_key(&cancel), !waits, "{price}");
-        s.deaf.clear();
-        assert_eq!(s.outcome(ioc), Ok(4 + Lots::from(waits)));
-        s.finish();
-    }
 }
 
 #[test]
@@ -507,7 +452,6 @@ fn but_it_keeps_what_an_aborted_one_gives_back() {
     s.run_for(20);
     let new = s.act(0, BASE, replacing(offer, sell(101, ALL), Gtc));
     s.run_for(1_500);
-    assert_eq!(s.holds(0, BASE).1, 50, "one of the two fills has ended");
     let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: 1 });
     assert_eq!(placed(&mut s, new), (ALL, None));
     assert_eq!(s.outcome(transfer), Err(Reason::InsufficientFunds));

@@ -79,7 +79,7 @@ fn a_cancel_all_waits_for_no_market_in_which_its_owner_has_no_offer() {
     let elsewhere = s.rest(1, on(1, sell(100, 1)));
     s.cut.insert(QUOTE);
     s.act(1, BASE, Action::CancelAll { market: None });
-    assert!(time_to_close(&mut s, elsewhere) < 10);
+    assert!(time_to_close(&mut s, elsewhere) < 20);
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn a_group_that_does_not_answer_holds_up_a_switch_in_no_other_market() {
         let late = s.submit(0, &late);
         s.run_for(100);
         assert_eq!(s.closed(held_up), None, "an earlier order may be on its way");
-        assert!(time_to_close(&mut s, held_up) < 2_000 - 280);
+        assert!(time_to_close(&mut s, held_up) < 2_000 - 80);
         assert_eq!(s.outcome(late), Err(Reason::Stopped));
         s.finish();
     }

@@ -1,4 +1,4 @@
-//! A market between sites keeps serving its takers, and serves them again soon after an overload (C10, J9).
+//! A market between sites keeps serving its takers, and serves them again soon after an overload (D12, D16).
 
 use crate::harness::{Conditions, Player};
 use crate::script::*;
@@ -63,8 +63,7 @@ fn so_they_are_on_slower_links() {
 }
 
 #[test]
-#[should_panic(expected = "takers failed")]
-fn known_issue_on_the_slowest_links_a_market_stays_contended_after_a_surge() {
+fn and_on_the_slowest() {
     assert_recovers_from_a_surge(550);
 }
 
@@ -127,8 +126,7 @@ fn one_keys_replacements_have_no_others_refused() {
 }
 
 #[test]
-#[should_panic(expected = "another's edit is refused")]
-fn known_issue_several_keys_whose_replacements_trade_have_anothers_refused() {
+fn nor_have_those_of_several_keys_that_trade() {
     assert!(!is_refused_beside(6, false));
     assert!(!is_refused_beside(6, true), "another's edit is refused");
 }
@@ -167,7 +165,7 @@ fn a_cross_of_thirty_thousand_trades_clears_within_ten_seconds() {
 }
 
 #[test]
-fn no_match_takes_what_an_overfull_one_ahead_of_it_has_left() {
+fn a_wide_cross_takes_no_worse_offer_ahead_of_a_better_one() {
     time_to_clear(&[(sell(98, 1), 1_200), (sell(99, 3_000), 1), (sell(100, 1), 900)], 4_300);
 }
 

@@ -64,17 +64,17 @@ fn known_issue_an_owners_key_cannot_be_revoked() {
 
 #[test]
 #[should_panic(expected = "the offer traded after its switch was due")]
-fn known_issue_a_short_switch_fires_late() {
-    let taken_after = |span| {
+fn known_issue_an_offer_trades_for_its_markets_delay_after_its_switch_was_due() {
+    let taken_after = |lateness| {
         let mut s = Script::delaying((2, 3), DELAY);
         s.rest(OWNER, sell(100, 1));
-        let setting = s.act(OWNER, BASE, Action::CancelAllAfter { after_ms: Some(span) });
+        let setting = s.act(OWNER, BASE, Action::CancelAllAfter { after_ms: Some(500) });
         assert_eq!(s.outcome(setting), Ok(0));
-        s.run_for(span + 20);
+        s.run_for(500 + lateness);
         ioc(&mut s, OTHER, buy(100, 1))
     };
-    assert_eq!(taken_after(2 * DELAY), 0);
-    assert_eq!(taken_after(DELAY / 4), 0, "the offer traded after its switch was due");
+    assert_eq!(taken_after(DELAY + 20), 0);
+    assert_eq!(taken_after(20), 0, "the offer traded after its switch was due");
 }
 
 #[test]

@@ -304,6 +304,26 @@ fn a_second_key_waits_for_plain_trades_too() {
     second_key_waits_for(FillId { home: OURS, sequence: 1 }, |ledger| {
         let genesis = ledger.origin.genesis.clone();
         let open = harbourline_commit::samples::sweep(&genesis, &[(0, 1)], 1);
+        // An ask opens a fill only if its book has a bid for it.
+        let limit = Limit { side: Side::Buy, ..open.legs[0].limit };
+        let owner = fixture::trader_key(1).public();
+        let party = Party { order: ActionId::new(OTHER, 0, &owner, 0), owner };
+        let order = book::Placing {
+            party,
+            signer: KeyMark::OWNER,
+            serial: Default::default(),
+            limit,
+            counted: 0,
+            tif: TimeInForce::Gtc,
+            expires_at: None,
+            named: None,
+        };
+        let entries = book::Entries {
+            first: 1,
+            entries: vec![book::Entry::Place { order, claim: None }],
+            heard: None,
+        };
+        ledger.commit(&[said(&genesis, 1, (1, 0), Message::Entries(entries.into()))]);
         let mut request = open.kind.sweep().unwrap().request.clone();
         request.admit_by = ledger.now + 10_000;
         request.seen = [(OURS, 0)].into_iter().collect();

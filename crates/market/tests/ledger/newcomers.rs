@@ -187,14 +187,16 @@ fn a_ledger_checks_a_newcomers_signatures_itself() {
     let mut lineage = members.lineage().to_vec();
     lineage[0].replacement.member.address.push('0');
     s.send(BASE, Input::Membership(Membership::Lineage(lineage)));
-    for (extract, expected) in [(forged, Ok(0)), (genuine, Err(Reason::MarketHalted))] {
+    for (extract, expected) in [(forged, MarketState::Open), (genuine, MarketState::Halted)] {
         let input = Input::Stream(extract);
         let members = [s.genesis.clone(), s.genesis.as_founded().into()];
         assert_eq!(members.map(|it| Verifier::new(it).all_valid([&input])), [true; 2]);
         s.send(BASE, input);
         s.run_for(20);
-        let order = s.rest(1, within(market, buy(7, 2)));
-        assert_eq!(s.outcome(order), expected);
+        // An order would take the forged message's place in the stream.
+        let listing =
+            s.groups[BASE.index()].exchange.listings().changed().find(|it| it.market == market);
+        assert_eq!(listing.unwrap().state(), expected);
     }
 }
 

@@ -1,4 +1,4 @@
-//! C11, M6 and M7: no claim passes an older order, on either side.
+//! D4: no order passes one that reached its book first, on either side.
 
 use crate::script::*;
 use harbourline_types::*;
@@ -25,7 +25,7 @@ impl Sides {
 
 pub fn prices_paid(s: &Script, order: ActionId) -> Vec<Ticks> {
     let trades = s.settled(order.group).into_iter();
-    trades.filter(|trade| trade.claimant.order == order).map(|trade| trade.price).collect()
+    trades.filter(|trade| trade.taker().order == order).map(|trade| trade.price).collect()
 }
 
 pub fn quiet(groups: u16, traders: u32) -> Script {
@@ -41,7 +41,7 @@ fn an_offer_that_takes_one_lot_on_arrival_is_not_passed_meanwhile() {
             let mut s = Script::new(2, 4);
             s.rest(0, it.offer(50, 10));
             s.rest(1, it.bid(0, 1));
-            s.place(2, it.offer(0, 1_000), Gtc);
+            s.enter(2, Order::new(it.offer(0, 1_000), Gtc));
             s.run_for(after);
             let taker = s.place(3, it.bid(60, 1), tif);
             s.finish();
@@ -51,11 +51,11 @@ fn an_offer_that_takes_one_lot_on_arrival_is_not_passed_meanwhile() {
 }
 
 #[test]
-fn an_offer_that_a_match_holds_for_one_lot_is_not_passed_meanwhile() {
+fn nor_is_one_that_a_gtc_is_taking_a_lot_of() {
     for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (0..25).map(move |after| (it, after))) {
         let mut s = Script::new(2, 4);
         s.rest(0, it.offer(50, 10));
-        s.place(2, it.offer(0, 1_000), Gtc);
+        s.enter(2, Order::new(it.offer(0, 1_000), Gtc));
         s.place(1, it.bid(0, 1), Gtc);
         s.run_for(after);
         let taker = s.place(3, it.bid(60, 1), Ioc);
@@ -100,38 +100,10 @@ fn a_claim_from_a_group_whose_clock_is_behind_passes_no_arriving_order() {
         s.groups[makers.index()].ahead = 5_000;
         s.rest(0, it.offer(50, 10));
         s.rest(1, it.bid(0, 1));
-        s.place(2, it.offer(0, 1_000), Gtc);
+        s.enter(2, Order::new(it.offer(0, 1_000), Gtc));
         let taker = s.place(3, it.bid(60, 1), Ioc);
         s.finish();
         assert_eq!(prices_paid(&s, taker), [it.price(0)], "{it:?}");
-    }
-}
-
-#[test]
-fn nobody_waits_for_an_arriving_order_that_is_small_beside_the_claims_under_way() {
-    for it in BOTH_WAYS {
-        let mut s = Script::new(2, 5);
-        s.rest(0, it.offer(5, 10));
-        s.rest(1, it.bid(0, 100));
-        s.place(4, it.offer(0, 10), Ioc);
-        let [gtc, ioc] = [s.place(2, it.offer(0, 10), Gtc), s.place(3, it.bid(5, 1), Ioc)];
-        assert_eq!([gtc, ioc].map(|order| s.outcome(order)), [Ok(10), Ok(1)]);
-        assert!(s.waits.is_empty(), "{it:?}");
-    }
-}
-
-/// The bid that seems to fill a large gtc may be gone, so a claim that would lose much waits to see.
-#[test]
-fn a_claim_waits_for_a_large_arriving_order_only_if_it_would_go_far_past_it() {
-    for (it, (away, waits)) in BOTH_WAYS.into_iter().flat_map(|it| [(it, (10, 0)), (it, (11, 1))]) {
-        let dear = |limit: Limit| Limit { price: limit.price + 9_900, ..limit };
-        let mut s = Script::new(2, 4);
-        s.rest(0, dear(it.offer(away, 10)));
-        s.rest(1, dear(it.bid(0, 100)));
-        let gtc = s.place(2, dear(it.offer(0, 10)), Gtc);
-        let ioc = s.place(3, dear(it.bid(away, 1)), Ioc);
-        assert_eq!([gtc, ioc].map(|order| s.outcome(order)), [Ok(10), Ok(1)]);
-        assert_eq!(s.waits.len(), waits, "{it:?}, {away}");
     }
 }
 
@@ -193,13 +165,13 @@ fn the_rest_of_an_arriving_order_gets_a_new_offer_before_a_later_order_does() {
 }
 
 #[test]
-fn a_replacement_that_kept_a_place_passes_no_offer_that_was_told_behind_that() {
+fn a_replacement_takes_no_offer_that_came_behind_it() {
     for it in BOTH_WAYS {
         let mut s = Script::new(2, 4);
         s.rest(0, it.bid(-5, 1));
         let old = s.rest(1, it.offer(40, 1));
-        s.place(2, it.offer(0, 1), Gtc);
-        let new = s.order(1, Order { replaces: Some(old), ..Order::new(it.offer(-5, 1), Gtc) });
+        s.enter(2, Order::new(it.offer(0, 1), Gtc));
+        let new = s.enter(1, Order { replaces: Some(old), ..Order::new(it.offer(-5, 1), Gtc) });
         s.place(3, it.bid(0, 1), Gtc);
         s.finish();
         assert_eq!((prices_paid(&s, new), s.trades), (vec![it.price(-5)], 2), "{it:?}");
@@ -224,29 +196,17 @@ fn an_order_keeps_its_place_between_its_fills() {
 }
 
 #[test]
-fn the_place_of_an_order_that_does_not_come_back_is_soon_given_up() {
-    let mut s = quiet(2, 3);
-    s.flood(0, Order::new(sell(100, 1), Gtc), 3_000);
-    let large = s.place(1, buy(100, 3_000), Ioc);
-    s.cancel(1, large);
-    let (began, later) = (s.now, s.place(2, buy(100, 1), Ioc));
-    assert_eq!([large, later].map(|order| s.outcome(order)), [Ok(1_024), Ok(1)]);
-    assert!(s.now - began < 50, "{} ms", s.now - began);
-    s.finish();
-}
-
-#[test]
-fn a_claim_that_an_older_order_outlasts_is_refused() {
+fn an_order_behind_one_of_many_fills_is_neither_refused_nor_served_first() {
     let mut s = quiet(2, 3);
     s.flood(0, Order::new(sell(100, 1), Gtc), 9_000);
     s.conditions.delay_ms = (200, 200);
     let [large, later] = [(1, 9_000), (2, 1)].map(|(by, lots)| s.place(by, buy(100, lots), Ioc));
-    assert_eq!([later, large].map(|order| s.outcome(order)), [Err(Reason::Contended), Ok(9_000)]);
+    assert_eq!([later, large].map(|order| s.outcome(order)), [Ok(0), Ok(9_000)]);
     s.finish();
 }
 
 #[test]
-fn a_wide_cross_clears_in_a_few_matches_and_no_order_passes_it() {
+fn no_order_passes_a_wide_cross_after_a_partition() {
     for (it, is_behind_many) in BOTH_WAYS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut s = quiet(2, 3);
         s.cut.insert(BASE);
@@ -261,7 +221,7 @@ fn a_wide_cross_clears_in_a_few_matches_and_no_order_passes_it() {
         }
         s.finish();
         assert!(later.iter().all(|ioc| s.outcome(*ioc) == Ok(0)), "{it:?}, {is_behind_many}");
-        assert!(s.trades == 3_000 && s.matches <= 5, "{} matches", s.matches);
+        assert_eq!(s.trades, 3_000);
     }
 }
 
@@ -295,5 +255,16 @@ fn no_order_passes_an_offer_whose_match_was_given_up_on_its_way() {
         s.deaf.clear();
         s.finish();
         assert_eq!((prices_paid(&s, late), s.trades), (vec![], 1), "{cut_ms} ms");
+    }
+}
+
+#[test]
+fn a_gtc_has_an_offer_that_its_group_has_not_heard_of_before_a_later_order() {
+    for it in BOTH_WAYS {
+        let mut s = Script::new(2, 4);
+        s.enter(0, Order::new(it.offer(0, 1), Gtc));
+        let [gtc, later] = [Gtc, Ioc].map(|tif| s.place(2, it.bid(0, 1), tif));
+        assert_eq!([gtc, later].map(|id| s.outcome(id)), [Ok(1), Ok(0)], "{it:?}");
+        s.finish();
     }
 }

@@ -28,6 +28,7 @@ fn deltas_are_conflated_and_add_up_to_the_book() {
         s.place(0, buy(100 + step % 5, 1), Gtc);
         s.run_for(2);
     }
+    s.run_for(5);
     s.place(1, sell(104, 25), Ioc);
     s.run_for(300);
     let published = deltas(&s, QUOTE);

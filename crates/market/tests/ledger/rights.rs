@@ -260,7 +260,9 @@ fn a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_later_cance
     let later = s.request(OWNER, QUOTE, vec![Action::Cancel { order: other }]);
     s.submit(KEY, &Request { signer: Some(key), seen: Seen::default(), ..later });
     s.finish();
-    assert_eq!(s.holds(OWNER, QUOTE), (0, 0));
+    assert_eq!(s.outcome(waiting.id_at(1)), Err(Reason::NotAuthorised));
+    // The edit was in its book by then, and nothing withdraws that (D10).
+    assert_eq!((s.closed(other).is_some(), s.holds(OWNER, QUOTE)), (true, (-2, 2)));
 }
 
 #[test]

@@ -142,6 +142,14 @@ impl Script {
         id
     }
 
+    /// Sends an order so that its book has it before any that is sent next. A bid has one more link to go.
+    pub fn enter(&mut self, trader: u64, order: Order) -> ActionId {
+        let lead = if order.limit.side == Side::Buy { self.conditions.delay_ms.1 } else { 0 };
+        let id = self.order(trader, order);
+        self.run_for(lead);
+        id
+    }
+
     /// Places `count` equal orders, in full requests.
     pub fn flood(&mut self, trader: u64, order: Order, count: usize) {
         for batch in vec![Action::Place(order.clone()); count].chunks(limits::MAX_ACTIONS) {

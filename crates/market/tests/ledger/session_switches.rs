@@ -75,11 +75,11 @@ fn an_order_that_comes_after_its_switch_was_due_is_refused() {
 }
 
 #[test]
-fn an_order_that_is_placed_after_it_was_due_gets_nothing() {
+fn an_order_gets_nothing_once_the_firing_has_had_its_delay_and_one_exchange() {
     for delay in [0, 200] {
         let mut s = Script::delaying((2, 2), delay);
         let (due, offer) = (s.now + 7_000, rest(&mut s, 100, 7_000));
-        s.run_until(due);
+        s.run_until(due + delay.max(10));
         let ioc = s.place(1, buy(100, 1), Ioc);
         s.finish();
         assert_eq!((s.outcome(ioc), cause(&s, offer)), (Ok(0), Some(LAPSED)), "{delay}");
@@ -98,10 +98,10 @@ fn it_holds_though_more_are_due_than_a_commit_can_fire() {
         let request = s.request(trader, BASE, actions);
         s.submit(trader, &request);
     }
-    s.run_until(at - 10);
-    let ioc = s.place(MANY, buy(9, 100), Ioc);
     s.run_until(at - 5);
     s.act(MANY - 1, BASE, Action::CancelSessionAt { at: at + 600_000 });
+    s.run_until(at + 1);
+    let ioc = s.place(MANY, buy(9, 100), Ioc);
     s.finish();
     assert_eq!((s.outcome(ioc), s.holds(MANY - 1, BASE).1), (Ok(0), 0));
 }
@@ -139,8 +139,7 @@ fn a_short_setting_passes_no_earlier_order_and_spares_the_sessions_next() {
 }
 
 #[test]
-#[should_panic(expected = "the lapse passed it")]
-fn known_issue_a_sessions_switch_that_is_not_renewed_passes_an_earlier_order() {
+fn one_that_is_not_renewed_passes_no_earlier_order() {
     let filled = |before_ms| {
         let mut s = Script::delaying((2, 2), 200);
         let due = s.now + 1_000;
@@ -272,6 +271,7 @@ fn it_outlasts_an_upgrade() {
     let mut s = Script::new(2, 2);
     let offer = rest(&mut s, 100, 1_000);
     s.groups[BASE.index()].import(|row| row);
-    s.run_for(2_000);
+    // The other group has not upgraded, so the stop waits out its fence.
+    s.run_for(3_000);
     assert_eq!(cause(&s, offer), Some(LAPSED));
 }

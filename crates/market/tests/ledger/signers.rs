@@ -1,4 +1,4 @@
-//! O6: a granted key's order ends no offer that the key could not cancel.
+//! O6 and D8: a granted key's order of any kind ends no offer but the key's own.
 
 use crate::script::*;
 use harbourline_types::*;
@@ -32,12 +32,18 @@ fn sweep(legs: Vec<(Limit, Vec<ActionId>)>) -> Action {
 }
 
 #[test]
-fn a_keys_order_stops_at_an_own_offer_in_an_asset_where_it_may_not_cancel() {
+fn a_keys_order_stops_at_an_offer_that_its_owner_signed() {
     for (way, groups) in (0..7).flat_map(|way| [(way, &[BASE][..]), (way, &[BASE, QUOTE])]) {
         let mut s = granted_in(groups);
         let far = s.rest(OWNER, sell(200, 2));
-        let [best, bid, _] = [(OTHER, 101), (OWNER, 100), (OTHER, 99)]
-            .map(|(trader, price)| s.rest(trader, buy(price, 1)));
+        let [best, _] = [101, 99].map(|price| s.rest(OTHER, buy(price, 1)));
+        let own = Order::new(buy(100, 1), Gtc);
+        let bid = if groups.contains(&QUOTE) {
+            by_key(&mut s, Action::Place(own))
+        } else {
+            s.order(OWNER, own)
+        };
+        s.run_for(40);
         let sale = |tif| Order::new(sell(99, 2), tif);
         let (action, if_stopped, if_free) = match way {
             0 => (Action::Place(sale(Ioc)), Ok(1), 2),
@@ -52,7 +58,7 @@ fn a_keys_order_stops_at_an_own_offer_in_an_asset_where_it_may_not_cancel() {
             5 => (sweep(vec![(sell(99, 2), vec![])]), Err(Reason::SelfTrade), 2),
             _ => {
                 let legs = vec![(sell(99, 1), vec![]), (sell(101, 1), vec![best])];
-                (sweep(legs), Err(Reason::NotEnoughOffered), 2)
+                (sweep(legs), Err(Reason::SelfTrade), 2)
             }
         };
         let (order, may_cancel) = (by_key(&mut s, action), groups.contains(&QUOTE));
@@ -61,22 +67,6 @@ fn a_keys_order_stops_at_an_own_offer_in_an_asset_where_it_may_not_cancel() {
         s.finish();
         assert_eq!(s.closed(bid).is_some(), may_cancel, "way {way}");
         assert_eq!(outcome, if may_cancel { Ok(if_free) } else { if_stopped }, "way {way}");
-    }
-}
-
-#[test]
-fn of_two_own_offers_that_rest_across_each_other_a_keys_ends_only_what_it_could_cancel() {
-    for (older, newer) in [(buy(100, 1), sell(99, 1)), (sell(99, 1), buy(100, 1))] {
-        for may_cancel in [false, true] {
-            let own = if newer.side == Side::Sell { BASE } else { QUOTE };
-            let mut s = granted_in(&if may_cancel { vec![BASE, QUOTE] } else { vec![own] });
-            s.apart.extend([(BASE, QUOTE), (QUOTE, BASE)]);
-            let older = s.rest(OWNER, older);
-            let newer = by_key(&mut s, Action::Place(Order::new(newer, Gtc)));
-            assert!(matches!(s.answer(newer), Record::Escrowed(_)));
-            s.finish();
-            assert_eq!([older, newer].map(|it| s.closed(it).is_some()), [may_cancel, !may_cancel]);
-        }
     }
 }
 

@@ -60,10 +60,14 @@ fn a_quote_that_overtakes_its_own_sessions_cancel_all_stays_open() {
         let [later, theirs] = [later, theirs].map(|request| s.submit(0, &request));
         s.run_for(10);
         s.submit(0, &both);
-        assert!(matches!(s.answer(stop), Record::Acknowledged { closed: 3, .. }), "{delay}");
+        // Another session's order that comes behind the stop is refused, and not closed.
+        let is_closed = delay == 0;
+        let count = 2 + u32::from(is_closed);
+        assert!(matches!(s.answer(stop), Record::Acknowledged { closed, .. } if closed == count));
         s.finish();
         let closed = [old, with, theirs, later].map(|order| s.closed(order).is_some());
-        assert_eq!(closed, [true, true, true, false], "{delay}");
+        assert_eq!(closed, [true, true, is_closed, false], "{delay}");
+        assert_eq!(s.outcome(theirs), if is_closed { Ok(0) } else { Err(Reason::Stopped) });
     }
 }
 
@@ -76,9 +80,9 @@ fn a_taker_that_overtakes_its_own_sessions_cancel_all_still_fills() {
     let ioc = s.place(0, sell(100, 1), Ioc);
     s.run_for(10);
     let stop = s.submit(0, &stop);
-    assert!(matches!(s.answer(stop), Record::Acknowledged { closed: 0, .. }));
     s.run_for(400);
     s.cut.clear();
+    assert!(matches!(s.answer(stop), Record::Acknowledged { closed: 0, .. }));
     assert_eq!(s.outcome(ioc), Ok(1));
     s.finish();
 }

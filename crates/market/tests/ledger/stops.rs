@@ -67,7 +67,7 @@ fn a_cancel_all_waits_for_a_fill_that_is_about_to_be_made() {
 }
 
 #[test]
-fn a_fok_that_queues_behind_a_rival_is_stopped() {
+fn a_cancel_all_waits_for_a_fok_that_waits_for_a_sweep_and_lists_its_fill() {
     let mut s = Script::new(5, 3);
     s.rest(0, sell(100, 1));
     s.cut.insert(GroupId(2));
@@ -79,10 +79,10 @@ fn a_fok_that_queues_behind_a_rival_is_stopped() {
     let fok = s.place(2, buy(100, 1), Fok);
     s.run_for(30);
     let stop = s.act(2, QUOTE, CANCEL_ALL);
-    assert!(matches!(s.answer(stop), Record::Acknowledged { closed: 1, .. }));
-    assert_eq!(s.outcome(fok), Err(Reason::Stopped));
+    let listed = Vec::from_iter(s.answer(stop).finished().iter().map(|it| (it.order, it.lots)));
+    assert_eq!((listed, s.outcome(fok)), (vec![(fok, 1)], Ok(1)));
+    assert!(s.answers[&fok].0 <= s.answers[&stop].0);
     s.finish();
-    assert_eq!(s.trades, 0);
 }
 
 #[test]
@@ -131,6 +131,7 @@ fn one_session_needs_no_clock_to_order_its_stop_and_its_orders() {
     s.run_for(1);
     let [before, after] = [&before, &after].map(|request| s.submit(0, request));
     assert_eq!([before, after].map(|id| s.outcome(id)), [Err(Reason::Stopped), Ok(0)]);
+    s.answer(both.id_at(1));
     assert_eq!(s.holds(0, BASE), (-20, 20));
     s.finish();
 }
@@ -338,7 +339,8 @@ fn doomed_book(by_switch: bool) -> (Script, Millis) {
     s.flood(0, Order { expires_at, ..Order::new(sell(9, 1), Gtc) }, MANY);
     s.rest(1, sell(10, 2));
     if by_switch {
-        let after_ms = due - s.now - 5;
+        // Its stop takes one exchange (D13).
+        let after_ms = due - s.now - 5 - 11;
         s.act(0, BASE, switch(after_ms));
     }
     (s, due)

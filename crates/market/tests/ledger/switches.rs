@@ -34,11 +34,12 @@ fn until_due(s: &mut Script, less: Millis) {
 }
 
 #[test]
-fn no_offer_trades_or_is_listed_once_its_switch_is_due() {
+fn no_offer_trades_or_is_listed_one_exchange_after_its_switch_is_due() {
     let mut s = armed();
-    until_due(&mut s, 10);
+    until_due(&mut s, 0);
+    s.run_for(1);
     let ioc = s.place(BUYER, buy(9, 100), Ioc);
-    until_due(&mut s, 5);
+    s.run_for(5);
     let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 1 });
     let Reading::Book { levels, .. } = book else { panic!() };
     let filled = s.outcome(ioc);
@@ -235,11 +236,12 @@ fn dated_switch(s: &mut Script, after_ms: Millis) -> Request {
 }
 
 fn fires_at(s: &mut Script, offer: ActionId) -> Millis {
-    while s.closed(offer).is_none() {
+    while !s.records(BASE).any(|record| matches!(record, Record::Stopped { .. })) {
         s.run_for(1);
     }
     let fired = s.now;
     s.finish();
+    assert!(s.closed(offer).is_some());
     fired
 }
 

@@ -137,6 +137,8 @@ fn a_group_whose_time_is_too_far_ahead_for_a_trades_date_takes_only_once_it_is_n
         if !is_datable {
             assert_eq!(take(&mut s), Err(Reason::GroupUnreachable));
             s.groups[BASE.index()].ahead = ahead;
+            // Its book is down until a question has been answered (D17).
+            s.run_for(1_000);
         }
         assert_eq!(take(&mut s), Ok(1));
         assert!(s.settled(QUOTE)[0].time >= Some(mark.before), "it settles behind the watermark");

@@ -93,7 +93,7 @@ fn a_key_that_may_not_transfer_cannot_take_or_bar_the_id_and_a_stranger_cannot_r
     assert!(matches!(s.answer(id), Record::Transferred { .. }));
     assert!(is_repeat(deposit(&mut s, trader)) && is_untold(deposit(&mut s, stranger)));
     let order = Action::Place(Order::new(buy(1, 1), Gtc));
-    assert!(matches!(named(&mut s, trader, order), Record::Escrowed { .. }));
+    assert!(matches!(named(&mut s, trader, order), Record::Completed(it) if it.resting == 1));
     assert!(is_repeat(deposit(&mut s, OWNER)));
     s.finish();
 }

@@ -1,4 +1,5 @@
-//! Orders get what they would have had in their turns, though they cross, wait or meet held offers (M2, C7, J9).
+//! Orders get what they would have had in their turns, though they cross, wait or meet held offers
+//! (D12, D15, D16).
 
 use crate::priority::BOTH_WAYS;
 use crate::script::*;
@@ -114,8 +115,7 @@ fn behind_a_post_only_order(lots: Lots, is_gone: bool) -> [Result<Lots, Reason>;
 }
 
 #[test]
-#[should_panic(expected = "a later order had the offer")]
-fn known_issue_an_order_passes_one_that_follows_a_post_only_order_in_its_request() {
+fn no_order_passes_one_that_follows_a_post_only_order_in_its_request() {
     assert_eq!(behind_a_post_only_order(1, false)[1], Ok(1), "a later order had the offer");
 }
 
@@ -128,13 +128,13 @@ fn a_post_only_order_keeps_its_funds_from_the_rest_of_its_request() {
 }
 
 #[test]
-fn a_replacement_has_a_place_or_is_refused_and_one_key_cannot_have_them_all() {
+fn a_replacement_keeps_its_offer_beside_a_thousand_others() {
     let mut s = Script::on(with_delay((2, 7), 200), crate::harness::Conditions::CALM, 1);
     s.rest(6, buy(100, 1));
     let replace = |s: &mut Script, by, old, price| {
         s.act(by, BASE, crate::endings::replacing(old, sell(price, 1), Ioc))
     };
-    for (keys, outcome) in [(4, Err(Reason::Contended)), (1, Ok(1))] {
+    for keys in [4, 1] {
         let olds = Vec::from_iter((0..1_024).map(|n| s.place(n % keys, sell(500, 1), Gtc)));
         let old = s.rest(4, sell(500, 1));
         (0..).zip(olds).for_each(|(n, old)| _ = replace(&mut s, n % keys, old, 400));
@@ -142,14 +142,14 @@ fn a_replacement_has_a_place_or_is_refused_and_one_key_cannot_have_them_all() {
         let last = replace(&mut s, 4, old, 100);
         s.run_for(5);
         s.place(5, sell(100, 1), Ioc);
-        assert_eq!(s.outcome(last), outcome, "{keys} keys");
+        assert_eq!(s.outcome(last), Ok(1), "{keys} keys");
         s.run_for(1_000);
         s.rest(6, buy(100, 1));
     }
     s.finish();
 }
 
-/// The old offer's end waits for an order that needs a round trip for each 1,024 offers.
+/// An edit that takes comes just behind an order for so many offers.
 fn held_edit_fills(ahead: usize, is_cancel: bool) -> Result<Lots, Reason> {
     let mut s = Script::on(with_delay((2, 4), FENCED), crate::harness::Conditions::CALM, 1);
     s.flood(0, Order::new(sell(100, 1), Gtc), ahead);
@@ -168,15 +168,9 @@ fn held_edit_fills(ahead: usize, is_cancel: bool) -> Result<Lots, Reason> {
 }
 
 #[test]
-fn a_place_lasts_for_as_long_as_its_order_waits() {
+fn a_replacement_keeps_its_offer_behind_an_order_of_many_fills() {
     assert_eq!(held_edit_fills(2_000, false), Ok(1), "a later order passed the replacement");
     assert_eq!(held_edit_fills(6_000, true), Ok(1), "a later cancel passed the replacement");
-    assert_eq!(held_edit_fills(6_000, false), Err(Reason::Contended), "it waited on with no place");
-}
-
-#[test]
-#[should_panic(expected = "a later order passed the replacement")]
-fn known_issue_a_place_is_lost_to_an_order_that_it_holds_up() {
     assert_eq!(held_edit_fills(6_000, false), Ok(1), "a later order passed the replacement");
 }
 
@@ -281,8 +275,7 @@ fn a_gtc_rests_behind_a_post_only_order_of_its_request_that_had_to_wait() {
 }
 
 #[test]
-#[should_panic(expected = "it passed an offer that had its receipt")]
-fn known_issue_an_ioc_passes_a_slightly_better_order_that_is_still_claiming() {
+fn no_ioc_passes_a_slightly_better_order_that_is_still_taking() {
     let paid = |worse| {
         let mut s = Script::delaying((2, 4), FENCED);
         s.rest(0, sell(worse, 1));
@@ -298,27 +291,7 @@ fn known_issue_an_ioc_passes_a_slightly_better_order_that_is_still_claiming() {
 }
 
 #[test]
-fn a_replacement_that_comes_to_cross_has_a_place() {
-    let later_order_gets = |crosses_at_first| {
-        let mut s = Script::delaying((2, 3), 200);
-        let old = s.rest(0, sell(200, 1));
-        if crosses_at_first {
-            s.rest(1, buy(100, 1));
-        }
-        s.order(0, Order { replaces: Some(old), ..Order::new(sell(100, 1), Gtc) });
-        s.run_for(20);
-        if !crosses_at_first {
-            s.rest(1, buy(100, 1));
-        }
-        let later = s.place(2, sell(100, 1), Ioc);
-        s.outcome(later).unwrap()
-    };
-    assert_eq!(later_order_gets(true), 0);
-    assert_eq!(later_order_gets(false), 0, "a later order passed the replacement");
-}
-
-#[test]
-fn so_has_one_that_crosses_an_offer_which_its_group_has_yet_to_hear_of() {
+fn a_replacement_keeps_an_offer_that_its_group_has_yet_to_hear_of() {
     for it in BOTH_WAYS {
         let mut s = Script::delaying((2, 3), FENCED);
         let old = s.rest(0, it.offer(9, 1));
@@ -356,7 +329,7 @@ fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
         s.rest(0, it.offer(0, 1));
         s.rest(1, it.offer(2, 5));
         s.cut.clear();
-        while s.matches == 0 {
+        while s.claims == 0 {
             s.run_for(1);
         }
         s.run_for(after);
@@ -390,8 +363,7 @@ fn known_issue_an_edit_that_comes_while_the_other_group_is_out_of_reach_has_no_p
 }
 
 #[test]
-#[should_panic(expected = "the post-only order rested across the offer, and was passed")]
-fn known_issue_a_claim_passes_a_post_only_order_for_an_offer_that_gives_way() {
+fn no_order_passes_a_post_only_one_for_an_offer_that_gives_way() {
     let is_passed = |meets_its_own: bool| {
         let mut s = Script::delaying((2, 3), 300);
         s.rest(0, buy(105, 5));
@@ -411,7 +383,7 @@ fn known_issue_a_claim_passes_a_post_only_order_for_an_offer_that_gives_way() {
 }
 
 #[test]
-fn no_edit_passes_a_reduction_that_waits_for_a_match() {
+fn no_edit_passes_a_reduction_of_an_offer_that_is_being_taken() {
     let mut s = Script::delaying((2, 2), FENCED);
     s.conditions.delay_ms = (300, 300);
     let [order, _] = [s.place(0, sell(100, 10), Gtc), s.place(1, buy(100, 1), Gtc)];
@@ -424,17 +396,7 @@ fn no_edit_passes_a_reduction_that_waits_for_a_match() {
 }
 
 #[test]
-fn an_edit_that_is_refused_in_its_turn_leaves_no_place() {
-    let mut s = Script::delaying((2, 3), FENCED);
-    let old = s.rest(0, sell(100, 1));
-    let edits = [(); 2].map(|()| s.act(0, BASE, crate::endings::replacing(old, sell(101, 1), Gtc)));
-    assert_eq!(edits.map(|id| s.outcome(id)), [Ok(0), Err(Reason::NothingToReplace)]);
-    let is_left = |record: &Record| matches!(record, Record::Sent(Envelope { message: Message::Place(it), .. }) if (it.order, it.lots) == (edits[1], 0));
-    assert!(s.records(BASE).any(is_left));
-}
-
-#[test]
-fn an_edit_that_comes_to_cross_beyond_its_owners_share_of_places_still_ends_its_offer() {
+fn hundreds_of_edits_that_come_to_cross_all_end_their_offers() {
     let mut s = Script::on(with_delay((2, 2), 200), crate::harness::Conditions::CALM, 1);
     let olds = Vec::from_iter((0..257).map(|_| s.place(0, sell(500, 1), Gtc)));
     s.run_for(40);

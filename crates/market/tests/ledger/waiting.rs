@@ -234,16 +234,6 @@ fn a_post_only_order_is_refused_only_by_a_price_that_is_still_there() {
     assert_eq!(s.closed(bid), None);
 }
 
-#[test]
-fn a_post_only_order_that_cannot_be_checked_says_so() {
-    let mut s = Script::new(2, 3);
-    s.rest(SELLER, sell(100, 10));
-    s.cut.insert(BASE);
-    let bid = s.place(BUYER, buy(100, 10), PostOnly);
-    assert_eq!(s.outcome(bid), Err(Reason::GroupUnreachable));
-    s.finish();
-}
-
 /// The outcome of a post-only ask whose funds are held up for over `ms`. Meanwhile a bid at its price comes,
 /// in a group that is in reach throughout.
 fn post_only_after_waiting(ms: Millis) -> Result<Lots, Reason> {

@@ -96,19 +96,15 @@ pub struct Net {
     /// The first answer to each action, with its time.
     pub answers: HashMap<ActionId, (Millis, Record)>,
 
-    /// Trades settled, and messages and tops sent between groups.
+    /// Trades settled, and messages sent between groups.
     pub trades: u64,
     pub messages: u64,
-    pub tops: u64,
     /// How many signed extracts have carried those messages.
     pub extracts: u64,
-    /// Claims sent, the matches among them, and for each that has waited, how many commits it has.
+    /// Opens sent.
     pub claims: u64,
-    pub matches: u64,
-    pub waits: HashMap<FillId, u64>,
-    /// Each order's claims of its own, and when a match in which it is the taker last settled.
+    /// Each order's claims of its own.
     pub claims_of: HashMap<ActionId, BTreeSet<FillId>>,
-    pub matched_at: HashMap<ActionId, Millis>,
     transit: BTreeMap<Millis, Vec<(GroupId, Input)>>,
 }
 
@@ -149,13 +145,9 @@ impl Net {
 
             trades: 0,
             messages: 0,
-            tops: 0,
             extracts: 0,
             claims: 0,
-            matches: 0,
-            waits: HashMap::default(),
             claims_of: HashMap::default(),
-            matched_at: HashMap::default(),
             transit: BTreeMap::new(),
             genesis,
             opening,
@@ -288,31 +280,15 @@ impl Net {
             match &record {
                 Record::Sent(envelope) => {
                     self.messages += 1;
-                    self.tops += u64::from(matches!(
-                        envelope.message,
-                        Message::Top { .. } | Message::Outlook(_)
-                    ));
                     if let Message::Fill(fill, Step::Open(open)) = &envelope.message {
                         let own = self.claims_of.entry(open.legs[0].claimant.order).or_default();
                         own.extend((open.kind != FillKind::Match).then_some(*fill));
                         self.claims += 1;
-                        self.matches += u64::from(open.kind == FillKind::Match);
                     }
                 }
                 Record::Filled(filled) if filled.stage != FillStage::Certified => {
                     let is_base = |trade: &&Trade| self.genesis.pair(trade.market).base == id;
                     self.trades += filled.terms.trades.iter().filter(is_base).count() as u64;
-                    let Terms { fill, trades, .. } = &filled.terms;
-                    for it in trades.iter().filter(|_| fill.home == id) {
-                        if self
-                            .claims_of
-                            .get(&it.claimant.order)
-                            .is_none_or(|own| !own.contains(fill))
-                        {
-                            let taker = if it.offer_is_taker { it.offer } else { it.claimant };
-                            self.matched_at.insert(taker.order, self.now);
-                        }
-                    }
                 }
                 _ => {}
             }

@@ -16,11 +16,14 @@ fn a_requote_finds_room_to_wait_however_many_accounts_fill_it() {
         let mut s = Script::delaying((2, accounts + 2), 500);
         (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
         let all = Order::new(sell(100, FUNDS / 10), Gtc);
-        let (order, _) = (s.rest(0, all.limit), s.rest(1, buy(50, 1)));
-        s.deaf.insert(QUOTE);
-        let crossing = vec![Action::Place(Order::new(sell(50, 1), PostOnly)); each];
-        for trader in 2..u64::from(accounts) + 2 {
-            for batch in crossing.chunks(limits::MAX_ACTIONS) {
+        let order = s.rest(0, all.limit);
+        let funds =
+            Vec::from_iter((2..u64::from(accounts) + 2).map(|it| (it, s.rest(it, all.limit))));
+        // These wait for the funds that a cancel frees.
+        let unfunded = vec![Action::Place(Order::new(sell(50, 1), PostOnly)); each];
+        for (trader, offer) in funds {
+            s.cancel(trader, offer);
+            for batch in unfunded.chunks(limits::MAX_ACTIONS) {
                 let request = s.request(trader, BASE, batch.to_vec());
                 s.submit(trader, &request);
             }
@@ -33,7 +36,6 @@ fn a_requote_finds_room_to_wait_however_many_accounts_fill_it() {
         assert_eq!(s.outcome(requote.id_at(1)), Ok(0), "{accounts} accounts");
         let gave_way = if accounts == 1 { 0 } else { limits::MAX_ACTIONS };
         assert_eq!((refused, overloaded(&s) - refused), (each - own, gave_way));
-        s.deaf.clear();
         s.finish();
     }
 }
@@ -92,9 +94,12 @@ fn the_stops_of_thousands_of_accounts_take_turns() {
         for trader in 0..ACCOUNTS {
             let request = s.request(trader, BASE, actions.clone());
             s.submit(trader, &request);
+            // The quotes must not fill their book's queue (D24).
+            s.run_for(u64::from(actions.len() > 1 && trader % 500 == 0));
         }
         s.run_for(30);
     }
+    s.run_for(200);
     let closes = s.groups[0].records.iter().filter(|it| matches!(it.1, Record::Closed(_)));
     let heights: Vec<_> = closes.map(|(at, _)| at.height).collect();
     let later = heights.chunk_by(PartialEq::eq).skip(1).map(<[_]>::len).max();

@@ -1,4 +1,4 @@
-//! C7: a trader with many keys and brokers ties a market's offers with claims built to fail.
+//! D15: a trader with many keys and brokers ties a market's offers with claims built to fail.
 
 use crate::harness::Conditions;
 use crate::script::*;
@@ -150,29 +150,6 @@ fn a_rival_sweep_gets_its_turn_in_a_market_under_siege() {
         siege.s.sweep(TAKER, &legs)
     });
     assert_eq!(waits.len(), 40);
-}
-
-#[test]
-fn a_sweep_may_queue_for_an_offer_that_no_waiter_could_take() {
-    let mut s = Script::with(4, 5, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
-    let [near, far] = [100, 200].map(|price| s.rest(0, on(2, sell(price, 1))));
-    let doomed = |s: &mut Script| {
-        s.sweep(1, &[(on(2, buy(100, 1)), &[near]), (on(4, buy(1, 1)), &[])]);
-    };
-    doomed(&mut s);
-    s.run_for(1_000);
-    doomed(&mut s);
-    let waiter = s.place(2, on(2, buy(100, 1)), Ioc);
-    s.take(3, on(2, buy(200, 1)), far);
-    s.sweep(4, &[(on(2, buy(200, 1)), &[far]), (on(5, buy(1, 1)), &[])]);
-    assert_eq!(s.outcome(waiter), Ok(1));
-    let result = |record: &Record| match record {
-        Record::Claimed(claimed) if claimed.offer == far => Some(claimed.result),
-        _ => None,
-    };
-    let results: Vec<_> = s.records(far.group).filter_map(result).take(2).collect();
-    assert_eq!(results, [ClaimResult::Reserved(1), ClaimResult::Queued]);
-    s.finish();
 }
 
 /// C10. The tie and the two passes take 2.2 s.

@@ -1,11 +1,11 @@
-//! M1-M3 and O6: offers that cross in flight.
+//! D4, D8 and D16: offers that cross on their way, or in a partition.
 
 use crate::script::*;
 use harbourline_types::*;
 
-/// Places two orders so close together that neither group knows of the other's.
+/// Places two orders so close together that the first has no answer when the second is sent.
 fn cross(s: &mut Script, older: (u64, Order), newer: (u64, Order)) -> [ActionId; 2] {
-    let older = s.order(older.0, older.1);
+    let older = s.enter(older.0, older.1);
     s.run_for(2);
     let newer = s.order(newer.0, newer.1);
     s.run_for(200);
@@ -62,75 +62,6 @@ fn orders_that_each_find_the_other_reserved_still_meet() {
 }
 
 #[test]
-fn a_hint_cannot_open_a_match_that_the_books_do_not_show() {
-    let mut s = Script::new(2, 2);
-    let (sell, buy) = (s.rest(0, sell(101, 1)), s.rest(1, buy(100, 1)));
-    for market in [0, 7].map(MarketId) {
-        let hint = Match { id: ActionId::new(BASE, 0, &account(0), market.0), market, buy, sell };
-        s.send(BASE, Input::Match(hint.clone()));
-        let answer = s.answer(hint.id);
-        assert!(matches!(
-            answer,
-            Record::Reading { reading: Reading::Match { opened: false }, .. }
-        ));
-    }
-}
-
-#[test]
-fn a_cross_that_cannot_clear_backs_off() {
-    let mut s = Script::new(2, 1);
-    // The quote group claims a bid that it does not have.
-    let top = Message::Top { market: MarketId(0), price: Some(100) };
-    let lie = Record::Sent(Envelope { to: BASE, sequence: 1, ack: 0, message: top });
-    let commit = fixture::certify(&s.genesis, (QUOTE, 1, s.now), Digest::ZERO, &[lie]);
-    s.rest(0, sell(100, 1));
-    s.cut.insert(QUOTE);
-    s.send(BASE, Input::Stream(commit.extract(&[0])));
-    s.run_for(20_000);
-    assert!(s.groups[0].applied.len() < 200, "{}", s.groups[0].applied.len());
-}
-
-#[test]
-fn only_a_better_price_is_told_at_once() {
-    let mut s = Script::new(2, 1);
-    let best = s.rest(0, sell(100, 1));
-    s.rest(0, sell(101, 1));
-    assert_eq!(s.tops, 1);
-    s.cancel(0, best);
-    s.run_for(20);
-    let again = s.rest(0, sell(100, 1));
-    s.run_for(500);
-    assert_eq!(s.tops, 1);
-    s.cancel(0, again);
-    s.run_for(110);
-    assert_eq!(s.tops, 2);
-}
-
-#[test]
-fn a_hint_opens_a_match_only_if_it_names_an_offer_that_crosses() {
-    let mut s = Script::new(2, 2);
-    let top = Message::Top { market: MarketId(0), price: Some(100) };
-    let lie = Record::Sent(Envelope { to: BASE, sequence: 1, ack: 0, message: top });
-    let commit = fixture::certify(&s.genesis, (QUOTE, 1, s.now), Digest::ZERO, &[lie]);
-    // The lie takes the place of the quote group's true first word, so each match finds nothing.
-    s.send(BASE, Input::Stream(commit.extract(&[0])));
-    s.rest(1, buy(1, 1));
-    let (crossing, dearer) = (s.rest(0, sell(100, 1)), s.rest(0, sell(101, 1)));
-    let (invented, buy) = [BASE, QUOTE].map(|group| ActionId::new(group, 0, &account(1), 0)).into();
-    let mut opened = Vec::new();
-    for (number, sell) in (1..).zip([invented, dearer, crossing].repeat(200)) {
-        let id = ActionId::new(BASE, 0, &account(0), number);
-        s.send(BASE, Input::Match(Match { id, market: MarketId(0), buy, sell }));
-        if let Record::Reading { reading: Reading::Match { opened: true }, .. } = s.answer(id) {
-            opened.push(sell);
-        }
-        s.run_for(20);
-    }
-    assert!(opened.iter().all(|sell| *sell == crossing), "{opened:?}");
-    assert!(!opened.is_empty());
-}
-
-#[test]
 fn a_bid_across_a_hundred_own_asks_clears_in_a_few_round_trips_whoever_rests_between() {
     for (tif, others) in [(Gtc, 0), (PostOnly, 0), (Gtc, 1)] {
         let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
@@ -169,40 +100,14 @@ fn an_own_offer_that_others_use_up_first_cancels_nothing() {
 fn post_only_offers_that_prove_to_cross_are_cancelled_together() {
     let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
     s.cut.insert(BASE);
-    s.rest(1, buy(300, 1));
-    let asks: Vec<_> =
-        (100..200).map(|price| s.order(0, Order::new(sell(price, 1), PostOnly))).collect();
+    s.rest(1, sell(50, 1));
+    let bids = Vec::from_iter((100..200).map(|price| s.place(0, buy(price, 1), PostOnly)));
     s.run_for(40);
     s.cut.clear();
-    while s.closed(asks[0]).is_none() {
-        s.run_for(1);
-    }
+    s.answer(bids[0]);
     s.run_for(30);
-    assert!(asks.iter().all(|ask| s.closed(*ask) == Some((CloseCause::WouldTake, 0, 1))));
+    assert!(bids.iter().all(|bid| s.closed(*bid) == Some((CloseCause::WouldTake, 0, 1))));
     s.finish();
-}
-
-#[test]
-fn a_post_only_offer_is_no_self_trade_for_an_own_order_that_does_not_cross_it() {
-    for is_bid in [false, true] {
-        let mut s = Script::new(2, 3);
-        let ours =
-            |away: u64, lots| if is_bid { buy(100 - away, lots) } else { sell(100 + away, lots) };
-        let theirs =
-            |far: u64, lots| if is_bid { sell(100 - far, lots) } else { buy(100 + far, lots) };
-        s.cut.insert(BASE);
-        s.rest(2, ours(1, 1));
-        s.rest(1, theirs(5, 5));
-        s.run_for(10);
-        let quote = s.order(0, Order::new(ours(4, 1), PostOnly));
-        s.run_for(40);
-        // This crosses the first order, and so is in the same match.
-        s.rest(0, theirs(2, 1));
-        s.cut.clear();
-        s.run_for(5_000);
-        assert_eq!(s.closed(quote), Some((CloseCause::WouldTake, 0, 1)));
-        s.finish();
-    }
 }
 
 #[test]
@@ -271,7 +176,7 @@ fn behind_a_wide_cross(delay: Millis, count: usize, ioc: Limit) -> Lots {
 }
 
 #[test]
-fn no_new_order_passes_resting_ones_that_take_several_matches() {
+fn no_new_order_passes_a_wide_cross() {
     for (delay, count) in [(0, limits::MAX_LEGS + 1), (0, 1_000), (100, 200)] {
         for ioc in [buy(100, 1), sell(101, 1)] {
             assert_eq!(behind_a_wide_cross(delay, count, ioc), 0, "{count}, {ioc:?}");
@@ -334,10 +239,10 @@ fn a_maker_gains_no_time_to_cancel_behind_a_stream_that_is_a_second_late() {
 }
 
 #[test]
-fn a_new_order_in_the_home_does_not_pass_an_offer_whose_cross_the_home_has_yet_to_hear_of() {
+fn what_a_cross_leaves_goes_to_the_first_order_behind_it() {
     let mut s = Script::new(2, 4);
     s.place(0, sell(100, 1), Gtc);
-    s.place(1, buy(101, 2), Gtc);
+    s.enter(1, Order::new(buy(101, 2), Gtc));
     s.place(2, sell(101, 2), Ioc);
     s.run_for(2);
     s.place(3, sell(101, 2), Ioc);
@@ -408,5 +313,22 @@ fn no_new_order_passes_an_offer_that_a_doomed_fill_still_holds() {
         s.run_for(cut_ms - sent);
         s.cut.clear();
         assert_ne!(s.outcome(ioc), Ok(1), "the ioc passed the resting bid");
+    }
+}
+
+#[test]
+fn a_gtc_that_crosses_nothing_is_freed_though_its_group_is_cut_off() {
+    for it in crate::priority::BOTH_WAYS {
+        let mut s = Script::new(2, 3);
+        s.rest(0, it.offer(9, 100));
+        s.rest(0, it.bid(-9, 100));
+        s.place(1, it.bid(9, 50), Ioc);
+        s.place(1, it.offer(-9, 50), Ioc);
+        let order = s.place(2, it.offer(3, 1), Gtc);
+        s.cut = [s.payer(&it.bid(0, 1))].into();
+        s.cancel(2, order);
+        s.run_for(10_000);
+        assert_eq!(s.holds(2, order.group).1, 0, "{it:?}");
+        s.finish();
     }
 }
