@@ -73,6 +73,34 @@ async def test_the_id_of_an_order_whose_client_id_was_used_leads_to_no_other(
     assert [it.id for it in await client.fetch_open_orders()] == [live.id]
 
 
+@pytest.mark.parametrize("way", ["cancel", "reduce"])
+async def test_nor_does_it_if_that_answer_was_lost(trader: NewTrader, liar: Liar, way: str) -> None:
+    client = await trader([liar.url], timeout=2)
+    place = partial(client.create_order, MARKET, "limit", "buy", price=1000, client_id="c")
+    live = await place(1)
+    liar.lie = lambda _: None
+    with pytest.raises(hl.OutcomeUnknown) as unknown:
+        await place(2)
+    liar.lie = lambda answer: answer
+    id = unknown.value.id
+    with pytest.raises(hl.OrderNotFound):
+        await (
+            client.cancel_order(id) if way == "cancel" else client.reduce_order(id, MARKET, "0.5")
+        )
+    assert [(it.id, it.amount) for it in await client.fetch_open_orders()] == [(live.id, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by client id and price")
+async def test_known_issue_nor_does_it_if_that_order_never_arrived(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], patience=30)
+    live = await client.create_order(MARKET, "limit", "buy", 2, 1000, client_id="b")
+    smaller, _ = await lost_bid(client, liar)
+    await client.cancel_orders([smaller], return_errors=True)
+    assert [it.id for it in await client.fetch_open_orders()] == [live.id]
+
+
 async def test_the_id_of_an_order_that_was_turned_down_leads_to_no_other(
     trader: NewTrader, liar: Liar
 ) -> None:

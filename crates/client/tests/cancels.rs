@@ -90,3 +90,26 @@ async fn a_handle_that_seals_sends_no_stop_plain() {
     let brokers = served.brokers();
     assert_eq!((brokers.plain, brokers.ledger.requests.len()), (0, 2));
 }
+
+#[tokio::test]
+async fn a_cancel_of_an_order_whose_refusal_went_unheard_does_not_go_on_by_its_client_id() {
+    let (served, key) = (Served::start(Manner::Honest).await, fixture::trader_key(0));
+    let (client, trader) = (&served.client, Trader::new(key.clone()));
+    client.place(&trader, Order::new(LIMIT, TimeInForce::Gtc)).await.unwrap();
+    served.brokers().ledger.requests.clear();
+    served.brokers().ledger.answers_cancels = true;
+    served.brokers().ledger.refuses_next = Some(Reason::InsufficientFunds);
+    let slow = client.genesis().peers().map(|it| (it, Manner::Delay(500_000)));
+    served.brokers().manners.extend(slow);
+    let named = Options { client_id: Some(7.into()), ..Options::default() };
+    let sent = client.send(&trader, vec![(order(TimeInForce::Gtc), named)]).await;
+    let id = sent.unwrap().remove(0).unwrap().id;
+    while served.brokers().ledger.requests.is_empty() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let request = served.brokers().ledger.requests.remove(0);
+    client.abandon(request.sign(client.genesis().id(), &key).into());
+    served.brokers().manners.clear();
+    let answer = client.cancel(&trader, id).await.unwrap();
+    assert!(matches!(answer.record, Record::NothingToCancel { order, .. } if order == id));
+}

@@ -24,6 +24,7 @@ from .errors import (
     HistoryEnds,
     MayHaveRun,
     NeverRan,
+    OrderBarred,
     OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
@@ -649,6 +650,11 @@ class Client(Reader):
         under a client id, a cancel or a reduction that has `missed` goes on by that."""
         if not (named := self._sender.named_order(id)):
             return missed
+        # One that has arrived is no retry, or the group would have named its first try.
+        with suppress(Unavailable):
+            is_barred = isinstance(missed, OrderBarred)
+            if not is_barred and isinstance(await self.fetch_fate(str(id)), r.Answered):
+                return missed
         action = wire.CancelNamed(named)
         if reduction:
             action = wire.ReduceNamed(replace(named, market=reduction[0].number), reduction[1])

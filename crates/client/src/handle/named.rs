@@ -65,6 +65,14 @@ impl Client {
             return result;
         }
         let Some(order) = self.call(move |hub| hub.tries.named(id)).await? else { return result };
+        // One that has arrived is no retry, or the group would have named its first try.
+        let fate = match &result {
+            Ok(Answer { record: Record::NothingToCancel { fate, .. }, .. }) => Some(fate.clone()),
+            _ => self.reading_as(trader).fate_alone(id).await.ok().map(|it| it.value),
+        };
+        if matches!(fate, Some(Fate::Answered { .. })) {
+            return result;
+        }
         let named = match action.reduction() {
             Some((market, lots)) => Action::ReduceNamed {
                 order: NamedOrder { market: Some(market), ..order }.into(),
