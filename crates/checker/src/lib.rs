@@ -6,6 +6,7 @@
 pub mod certificate;
 pub mod check;
 pub mod clients;
+pub mod entries;
 pub mod evidence;
 pub mod harness;
 mod http;

@@ -184,7 +184,7 @@ pub enum Event {
         back_us: u64,
     },
     Decided(Decision),
-    /// The messages, claims, answers and fills' ends in one group's commits, oldest first, fetched at the end.
+    /// The messages, books' moves, answers and fills' ends in one group's commits, oldest first, fetched at the end.
     Steps(Vec<Certified>),
     /// The peers' machine held up a small job of the harness's own, which needs no peer.
     Stall {

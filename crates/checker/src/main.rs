@@ -82,6 +82,11 @@ fn show(record: &Path) -> Result<()> {
                     writeln!(out, "Final {:?} {} {:?}", it.at, it.time, it.record)
                 })?;
             }
+            Event::Steps(records) => {
+                records.iter().try_for_each(|it| {
+                    writeln!(out, "Step {:?} {} {:?}", it.at, it.time, it.record)
+                })?;
+            }
             Event::Signed(request) => {
                 writeln!(
                     out,

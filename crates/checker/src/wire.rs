@@ -2,6 +2,7 @@
 //!
 //! A variant that ends a record and that no check needs is declared without its fields.
 
+use crate::entries::{Entries, Move, Replies};
 pub use crate::request::Request;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::fmt;
@@ -39,6 +40,7 @@ impl<const N: usize> fmt::Debug for Bytes<N> {
 macro_rules! formats {
     ($($item:item)*) => { $(#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)] $item)* };
 }
+pub(crate) use formats;
 
 /// Declares a name that sorts, and prints as the API prints it.
 macro_rules! name {
@@ -160,7 +162,7 @@ formats! {
         SwitchDone { owner: Key, stopped: Ref, closed: u32, finished: Vec<(FillId, Id, u64)> },
         Restated, Listing, Joined,
         Reduced { id: Id, owner: Key, order: Id, size: u64, counted: u64, filled: u64, released: u64 },
-        Heard, Restored(Id), Ran,
+        Heard, Restored, Ran { market: u64, moves: Vec<Move> },
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: Flag, pub filled: u64, pub tail: TapeTail,
@@ -212,7 +214,7 @@ formats! {
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
-        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer, Entries, Replies, Fired,
+        Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer, Entries(Entries), Replies(Replies), Fired,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Trades), Refused, Ready(Digest), GiveUp, Concede,
@@ -411,6 +413,15 @@ impl Genesis {
         })
     }
 
+    /// The least that an end waits in `market`. A stated delay of 1 ms adds nothing, and 1,001 means the fence alone.
+    pub fn cancel_delay(&self, market: u64) -> u64 {
+        let stated = match self.markets.get(market as usize) {
+            Some(terms) => self.cancel_delays.get(&terms.name).copied().unwrap_or_default(),
+            None => market >> 26 & 1023,
+        };
+        if matches!(stated, 1 | 1001) { 0 } else { stated }
+    }
+
     /// The group of the asset that `side` gives in `market`.
     pub fn payer(&self, market: u64, side: Side) -> u16 {
         let market = self.market(market);
@@ -437,8 +448,11 @@ impl Trade {
 }
 
 impl Kind {
-    pub fn is_match(&self) -> bool {
-        if let Self::Salted(_, kind) = self { kind.is_match() } else { *self == Self::Match }
+    pub fn is_sweep(&self) -> bool {
+        match self {
+            Self::Salted(_, kind) => kind.is_sweep(),
+            kind => matches!(kind, Self::Sweep(..) | Self::Star(..)),
+        }
     }
 }
 

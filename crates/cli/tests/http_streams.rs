@@ -153,7 +153,8 @@ fn a_group_that_is_out_of_reach_is_reported_and_hides_nothing() {
     assert_eq!(news(&mut socket)["type"], "error");
 
     (4..8).for_each(|peer| api.signal(peer, Signal::CONT));
-    assert_eq!(api.submit(1, &signed)[0]["record"]["type"], "escrowed");
+    let record = api.submit(1, &signed)[0]["record"].take();
+    assert_eq!([&record["type"], &record["resting"]], ["completed", "1.000"]);
     socket.send(&bids);
     assert_eq!(news(&mut socket)["type"], "resumed");
     assert_eq!(news(&mut socket)["levels"], json!([{ "price": "50000", "size": "1.000" }]));
@@ -312,7 +313,15 @@ fn thousands_of_subscribers_to_one_book_share_its_reads_and_miss_nothing() {
     };
     all_get(&|message| message["type"] == "snapshot");
     api.act(2, order("buy", "1", "5000", json!({})));
-    assert_eq!(news(&mut own)["escrowed"], "5000.00");
+    // A bid's receipt and its answer are in commits of their own.
+    for record in ["escrowed", "completed"] {
+        let update = news(&mut own);
+        assert_eq!(
+            [&update["escrowed"], &update["records"][0]["type"]],
+            ["5000.00", record],
+            "{update}"
+        );
+    }
     all_get(&|message| message["levels"] == json!([{ "price": "5000", "size": "1.000" }]));
     all_get(&|message| message["type"] == "heartbeat");
 

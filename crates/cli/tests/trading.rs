@@ -477,7 +477,18 @@ fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
     let bid = dev.id("bob", &format!("buy BTC/EUR 1 59600 --replaces {bid} --full-size"));
     let after = dev.json("bob", "orders");
     assert_eq!((&after[0]["expires"], &after[0]["size"]), (&before[0]["expires"], &json!("1.000")));
-    dev.fails("bob", &format!("edit {bid} --price 60000"), "refused");
+    // It is still post-only, so at the ask's price it ends its old offer and places nothing.
+    let crossing = dev.json("bob", &format!("edit {bid} --price 60000"));
+    assert_eq!(
+        [&crossing["status"], &crossing["reason"]],
+        ["unfilled", "would_take"],
+        "{crossing}"
+    );
+    assert_eq!(
+        (&crossing["replaced"]["order"], dev.open_orders("bob")),
+        (&json!(bid), 0),
+        "{crossing}"
+    );
     dev.fails("bob", &format!("edit {ask} --price 60000"), "not one of this account's");
 
     let own = dev.json("alice", "buy BTC/EUR 1 60000 --tif ioc --save own.json");
@@ -557,9 +568,9 @@ fn verify_finds_offline_that_a_proof_leaves_out_a_last_claim() {
     let dev = Dev::start();
     let offer = dev.id("alice", "sell BTC/EUR 1 60000");
     dev.text("bob", &format!("take {offer} 0.4"));
-    // The owner's own claim trades nothing, and ends the offer.
-    dev.text("alice", &format!("take {offer} 0.1"));
-    eventually(0, || dev.open_orders("alice"));
+    // This claim has a place and trades nothing, since its other leg fails.
+    dev.fails("bob", "sweep buy_BTC/EUR_0.1_60000 buy_GOLD/EUR_5_2000", "refused");
+    dev.text("alice", &format!("cancel {offer}"));
     let is_last = |record: &Record| matches!(record, Record::Claimed(Claimed { place: 2, .. }));
     for (file, option) in [("own", ""), ("public", " --public")] {
         let made = dev.json("alice", &format!("prove claims {offer} --save {file}{option}"));

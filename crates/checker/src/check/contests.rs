@@ -1,11 +1,11 @@
-//! Claims that contend for the same offers do not all lose, and do not wait for each other in a ring (C3 to C5).
+//! Claims that contend for the same offers do not all lose, and no seat is favoured (C3 to C5, J4).
 
 use super::calm::Troubles;
 use super::view::{Act, View};
-use super::{Tally, claims, require};
+use super::{Tally, require};
 use crate::log::Event;
-use crate::wire::{Claim, FillId, Id, Reason, Record};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::wire::{Id, Reason, Record};
+use std::collections::BTreeMap;
 
 /// One contest's claims.
 pub struct Contest<'a> {
@@ -91,56 +91,5 @@ pub fn heats_are_even(view: &View, tally: &mut Tally) {
             won.abs_diff(lost) <= (heats / 10).max(4 * heats.isqrt()),
             "seat {one} won {won} of {heats} dead heats with seat {other}"
         );
-    }
-}
-
-/// A sweep that never gets one of its offers is an obstacle until it has failed, and may queue only behind younger ones.
-/// So a ring of them breaks wait-die whatever their ages, and whatever the faults.
-pub fn no_deadlock(view: &View, tally: &mut Tally) {
-    let (troubles, limit) = (Troubles::of(view), view.genesis.timings.claim_wait_ms);
-    for contest in all(view).filter(|it| it.offers.len() > 1 && it.claims.len() > 1) {
-        let chains = contest.offers.iter().filter_map(|offer| view.claims.get(offer).copied());
-        let failed_before = |holder: FillId, time: u64| {
-            chains.clone().flatten().any(|it| {
-                it.time < time
-                    && matches!(it.record, Record::Claimed { fill, result: Claim::Refused(_), .. } if fill == holder)
-            })
-        };
-        let waits: Vec<_> = chains.clone().flat_map(claims::waits).collect();
-        let timed_out =
-            |holder| waits.iter().any(|it| it.fill == holder && !it.served && it.ms() >= limit);
-        let (from, to) = contest.span();
-        // Each claim wants the whole offer, so the last to be served holds it.
-        let blocked = waits.iter().filter_map(|wait| {
-            // A wait within one commit outlasts nothing, and its holder may have let go just before.
-            let holder = wait.holder.filter(|_| wait.ms() > 0)?;
-            let counts = match wait.served {
-                // A ring that a timeout breaks leaves one sweep served. With a fault, late news could look the same.
-                true => timed_out(holder) && wait.ms() >= limit / 2 && troubles.is_calm(from, to),
-                // A sweep that some group has refused waits for no offer. That excuse compares two groups' clocks, so
-                // it does not hold for a sweep that itself queued until the timeout.
-                false => timed_out(holder) || !failed_before(holder, wait.queued.time),
-            };
-            counts.then_some((wait.fill, holder))
-        });
-        let ring = rings(blocked.collect());
-        require!(
-            tally,
-            ring.is_empty(),
-            "on {:?}, these waited in a ring: {ring:?}",
-            contest.offers
-        );
-    }
-}
-
-/// What is left once every wait for a fill that does not itself wait is dropped.
-fn rings(mut waits: BTreeSet<(FillId, FillId)>) -> BTreeSet<(FillId, FillId)> {
-    loop {
-        let waiting: BTreeSet<_> = waits.iter().map(|wait| wait.0).collect();
-        let before = waits.len();
-        waits.retain(|(_, holder)| waiting.contains(holder));
-        if waits.len() == before {
-            return waits;
-        }
     }
 }

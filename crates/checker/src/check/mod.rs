@@ -10,6 +10,7 @@ mod fills;
 mod gone;
 mod guards;
 mod listings;
+mod lists;
 mod liveness;
 mod money;
 mod orders;
@@ -21,9 +22,7 @@ mod reasons;
 mod refusals;
 mod restarts;
 mod retries;
-mod serving;
 mod sessions;
-mod shelter;
 mod steps;
 mod stops;
 mod succession;
@@ -75,7 +74,7 @@ enum Arises {
 }
 
 /// Each check of a promise in docs/promises.md, under the name that a report gives it.
-const CHECKS: [(&str, Check, Arises); 56] = [
+const CHECKS: [(&str, Check, Arises); 63] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -89,7 +88,7 @@ const CHECKS: [(&str, Check, Arises); 56] = [
     ("no receipt lost", orders::no_receipt_lost, Always),
     ("offers stay fillable", orders::stay_fillable, Always),
     ("gone means gone", gone::truly_gone, Sometimes),
-    ("markets are sheltered", shelter::sheltered, Sometimes),
+    ("sweeps hide nothing", book::picks::sweeps_hide_nothing, Alone),
     ("assets conserved", money::conserved, Always),
     ("no double spend", money::no_double_spend, Always),
     ("no overfill", fills::no_overfill, Always),
@@ -103,18 +102,25 @@ const CHECKS: [(&str, Check, Arises); 56] = [
     ("the switch fires", guards::switch_fires, Always),
     ("a session's switch fires", sessions::switch_fires, Always),
     ("claims in order", claims::in_order, Always),
-    ("queues end", timers::queues_end, Sometimes),
+    ("entered as signed", book::order::entered_as_signed, Alone),
+    ("books keep real time", book::order::keeps_real_time, Alone),
+    ("picks are on offer", book::picks::are_on_offer, Alone),
+    ("picks settle", book::picks::all_settle, Alone),
+    ("holds are kept", book::picks::holds_are_kept, Sometimes),
+    ("ends wait their turn", book::ends::wait_their_turn, Alone),
+    ("ends close offers", book::ends::close_offers, Alone),
+    ("waits have causes", book::waits::have_causes, Alone),
     ("best offer first", priority::best_first, Alone),
-    ("no offer is passed", serving::none_passed, Alone),
-    ("no needless shortfall", serving::gets_what_is_offered, Alone),
-    ("lists are whole", serving::lists_are_whole, Sometimes),
+    ("no offer is passed", book::picks::none_passed, Alone),
+    ("no needless shortfall", book::picks::gets_what_is_offered, Alone),
+    ("lists are whole", lists::are_whole, Sometimes),
     ("reasons are true", reasons::are_true, Sometimes),
     ("escrow is exact", reasons::escrow_is_exact, Always),
     ("one rival wins", contests::one_wins, Always),
     ("dead heats are even", contests::heats_are_even, Sometimes),
     ("sweeps are retried", timers::sweeps_retried, Sometimes),
     ("groups are in reach", calm::within_reach, Sometimes),
-    ("no deadlock", contests::no_deadlock, Always),
+    ("no deadlock", book::waits::no_deadlock, Alone),
     ("limits kept", fills::limits_kept, Always),
     ("no barred trade", fills::none_barred, Always),
     ("listings are obeyed", listings::obeyed, Sometimes),

@@ -1,6 +1,5 @@
 //! An offer lasts until it is filled, cancelled or expired, and no longer.
 
-use super::guards::longest_wait;
 use super::sessions::session_of;
 use super::view::{Act, View};
 use super::{Tally, require};
@@ -131,9 +130,8 @@ impl<'a> Enders<'a> {
                     && session_of(id, offer) == session_of(id, setting)
             }
             Action::CancelAllAfter { after_ms: Some(ms) } => {
-                let latest = set.time + ms.max(longest_wait(self.view, id.group));
                 set.time + ms <= time
-                    && receipt.at.height <= self.view.timeline.height_after(id.group, latest)
+                    && receipt.at.height <= self.view.timeline.height_after(id.group, set.time + ms)
             }
             _ => false,
         }

@@ -77,16 +77,38 @@ pub fn current(view: &View, tally: &mut Tally) {
     }
 }
 
-/// For each group, the greatest height that a client had verified by each time.
-pub struct Heights(HashMap<u16, Vec<(u64, u64)>>);
+/// Each group's heights, by the clients' clock.
+pub struct Heights {
+    /// The greatest that a client had verified by each time.
+    seen: HashMap<u16, Vec<(u64, u64)>>,
+    /// The least that answered a read which was sent at each time or later.
+    reads: HashMap<u16, Vec<(u64, u64)>>,
+}
 
 impl Heights {
     pub fn before(&self, group: u16, time_us: u64) -> u64 {
-        let seen = self.0.get(&group).map_or(&[][..], Vec::as_slice);
+        let seen = self.seen.get(&group).map_or(&[][..], Vec::as_slice);
         seen[..seen.partition_point(|(time, _)| *time < time_us)].last().map_or(0, |it| it.1)
     }
 
+    /// A height that the group had not passed by then: that of the first read that was sent later.
+    pub fn after(&self, group: u16, time_us: u64) -> Option<u64> {
+        let reads = self.reads.get(&group)?;
+        reads.get(reads.partition_point(|(time, _)| *time <= time_us)).map(|it| it.1)
+    }
+
     pub fn of(view: &View) -> Self {
+        let mut reads = HashMap::<_, Vec<_>>::new();
+        for event in view.events {
+            let Event::Read { group, call, .. } = event else { continue };
+            let own = call.records().iter().filter(|it| it.at.group == *group);
+            let height = own.map(|it| it.at.height).max();
+            reads.entry(*group).or_default().extend(height.map(|it| (call.sent_us, it)));
+        }
+        for later in reads.values_mut() {
+            later.sort_unstable();
+            (1..later.len()).rev().for_each(|i| later[i - 1].1 = later[i - 1].1.min(later[i].1));
+        }
         let mut heights = HashMap::<_, Vec<_>>::new();
         for call in view.calls() {
             call.records().iter().for_each(|it| {
@@ -97,7 +119,7 @@ impl Heights {
             seen.sort_unstable();
             (1..seen.len()).for_each(|i| seen[i].1 = seen[i].1.max(seen[i - 1].1));
         }
-        Self(heights)
+        Self { seen: heights, reads }
     }
 }
 

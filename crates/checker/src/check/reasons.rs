@@ -18,7 +18,7 @@ pub fn are_true(view: &View, tally: &mut Tally) {
         }
         if let Some(end @ &Certified { record: Record::Closed { cause, .. }, .. }) = act.close() {
             let is_true = match cause {
-                Cause::WouldTake => !view.alone || rivals(view, act, end).next().is_some(),
+                Cause::WouldTake => has_rival(view, act, end),
                 Cause::SelfTrade => {
                     rivals(view, act, end).any(|it| it.request.owner == act.request.owner)
                 }
@@ -43,10 +43,14 @@ fn explains(
     Some(match reason {
         Reason::Expired => order?.expires_at.is_some_and(|time| time <= answer.time),
         Reason::CancelledFirst => view.acts.values().any(takes_back),
-        Reason::WouldTake => !view.alone || rivals(view, act, answer).next().is_some(),
+        Reason::WouldTake => has_rival(view, act, answer),
         Reason::AlreadyFilled => old()?.counted() + old()?.filled() >= order?.limit.lots,
         _ => return None,
     })
+}
+
+pub fn has_rival(view: &View, act: &Act, end: &Certified) -> bool {
+    !view.alone || rivals(view, act, end).next().is_some()
 }
 
 /// The orders that cross that of `act`, and may have been live between its sending and `end`.

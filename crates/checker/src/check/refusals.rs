@@ -1,13 +1,10 @@
 //! A refusal changes nothing, an answer tells all that its action did, and no money goes to nobody (O3, O10, O12).
 
 use super::view::{Act, View};
-use super::{Tally, require};
+use super::{Tally, reasons, require};
 use crate::log::Event;
 use crate::signing::is_usable;
-use crate::wire::{Action, Cause, Id, Order, Reason, Record};
-
-/// A replacement that has waited this long may have lost its place in line (J9).
-const SHORTEST_PLACE_MS: u64 = 750;
+use crate::wire::{Action, Cause, Id, Order, Reason, Record, Tif};
 
 fn closed_by(view: &View, order: Id) -> Option<Cause> {
     match view.acts.get(&order)?.close()?.record {
@@ -21,8 +18,12 @@ pub fn change_nothing(view: &View, tally: &mut Tally) {
     for (id, act) in &view.acts {
         let Some((_, answer)) = act.answers(*id).next() else { continue };
         let Record::Refused { reason, .. } = answer.record else { continue };
+        // An order that could have rested gives its escrow back by closing.
+        let closed = act.close().map(|it| &it.record);
+        let is_whole = matches!(closed, Some(&Record::Closed { filled: 0, released, .. }) if Some(released) == act.size());
         let kept: i128 = (act.story.iter().chain(&act.releases))
             .map(|found| match found.record {
+                Record::Escrowed { .. } if is_whole => 0,
                 Record::Escrowed { amount, .. }
                 | Record::Transferred { amount, .. }
                 | Record::Trickled { amount, .. } => amount.into(),
@@ -72,7 +73,8 @@ pub fn tell_all(view: &View, tally: &mut Tally) {
     }
 }
 
-/// A replacement's answer says what the old order had filled, and its size counts just that.
+/// A replacement's answer says what the old order had filled, and its size counts just what that, and those
+/// before it, traded in the end.
 fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
     let Action::Place(order @ Order { replaces: Some(old), limit, .. }) = act.action else {
         return;
@@ -84,7 +86,7 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
         "{id:?} escrowed nothing, and left {old:?}"
     );
     let Some((_, answer)) = act.answers(id).next().filter(|_| has_replaced) else { return };
-    let filled = view.acts[old].filled();
+    let (before, filled) = (view.acts[old].counted(), view.acts[old].filled());
     let told = act.effects().and_then(|(replaced, _)| replaced).filter(|it| it.order == *old);
     let (least, reserved, counted) =
         told.map_or((0, 0, 0), |it| (it.filled, it.reserved, it.counted));
@@ -93,20 +95,26 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
         (least..=least + reserved).contains(&filled),
         "{id:?} was told {told:?}, and the old order filled {filled}"
     );
-    let to_count = if act.request.counts_fills() { least } else { 0 };
+    let to_count = if act.request.counts_fills() { before + filled } else { 0 };
     require!(tally, counted == to_count, "{id:?} counts {counted}, and not {to_count}");
+    let adds_up = !act.request.counts_fills() || counted == before + least + reserved;
+    require!(tally, adds_up, "{id:?} was told {told:?}, which does not add up");
     if !act.is_unplaced() {
-        let is_known = reserved == 0 && counted < limit.lots;
-        require!(tally, is_known, "{id:?} was placed, though it was told {told:?}");
+        require!(tally, counted < limit.lots, "{id:?} was placed, though it was told {told:?}");
         return;
     }
-    let waited =
-        answer.time.saturating_sub(act.admission.map_or(act.sent_us() / 1000, |it| it.time));
     let has_cause = match answer.record {
         Record::Completed { filled: 0, resting: 0, reason: Some(Some(reason)), .. } => match reason
         {
-            Reason::InDoubt => reserved > 0,
-            Reason::Contended => waited >= SHORTEST_PLACE_MS,
+            Reason::WouldTake => {
+                order.tif == Tif::PostOnly && reasons::has_rival(view, act, answer)
+            }
+            // Only in a fault, which `calm` sees to (D18).
+            Reason::GroupUnreachable => true,
+            // Fills held all that was left of the old offer.
+            Reason::NothingToReplace => {
+                view.acts[old].resting().is_some_and(|it| it.limit.lots == least + reserved)
+            }
             Reason::AlreadyFilled => counted >= limit.lots,
             Reason::Expired => order.expires_at.is_some_and(|time| time <= answer.time),
             Reason::Stopped => view.acts.values().any(|it| may_stop(it, act)),

@@ -1,7 +1,6 @@
 //! A session's switch ends that session's orders when it is due, and no others (O18).
 
-use super::calm::Troubles;
-use super::guards::latest_turn;
+use super::guards::has_fired;
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::wire::{Action, Cause, Id, Key, Record};
@@ -16,14 +15,13 @@ pub fn session_of(id: Id, act: &Act) -> Session {
 
 /// The clients set a session's switch once, and never that account's own.
 pub fn switch_fires(view: &View, tally: &mut Tally) {
-    let troubles = Troubles::of(view);
     let settings: HashMap<_, _> = (view.acts.iter())
         .filter_map(|(id, act)| match act.action {
             Action::CancelSessionAt { at } => Some((session_of(*id, act), (*id, act, *at))),
             _ => None,
         })
         .collect();
-    for (id, offer) in view.acts.iter().filter(|(_, act)| act.closing().is_none()) {
+    for (id, offer) in &view.acts {
         let Some(&(name, setting, due)) = settings.get(&session_of(*id, offer)) else { continue };
         let (Some(receipt), Some(end)) = (offer.receipt(), offer.close()) else { continue };
         let is_guarded = offer.signed < setting.signed;
@@ -38,8 +36,7 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
         if let Some(set) =
             setting.acknowledgement(name).filter(|it| is_guarded && receipt.at < it.at)
         {
-            let latest = due.max(latest_turn(view, &troubles, set, setting.sent_us() / 1000));
-            let in_time = end.at.height <= view.timeline.height_after(id.group, latest);
+            let in_time = has_fired(view, (*id, offer), due.max(set.time));
             require!(
                 tally,
                 in_time,

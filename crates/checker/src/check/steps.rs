@@ -1,22 +1,22 @@
-//! Each fill's steps, and each action's answer, from the groups' whole commits. A record that was made beside a replay has none.
+//! Each fill's steps, each book's moves and each action's answer, from the groups' whole commits. A record that was made beside a replay has none.
 
+use crate::entries::{Entry, Move, Pick, Placing, Word};
 use crate::evidence::Certified;
 use crate::log::Event;
-use crate::wire::{Claim, FillId, Id, Key, Message, Open, Record, Ref, Step, Trade};
+use crate::wire::{FillId, Id, Key, Message, Record, Ref, Side, Step, Trade};
 use std::collections::{BTreeMap, HashMap};
 
 #[derive(Default)]
 pub struct Fill<'a> {
-    pub open: Option<(Ref, &'a Open)>,
     /// By group, where it first locked something, and its last word on the outcome.
     pub pledges: BTreeMap<u16, &'a Certified>,
     pub ends: BTreeMap<u16, &'a Certified>,
-    /// Each maker group's answer. A refusal has no trades.
-    pub grants: BTreeMap<u16, (Ref, &'a [Trade])>,
-    pub has_queued: bool,
+    /// Its taker and the keeper's picks, unless it is a sweep's.
+    pub picks: Option<(Id, Vec<Pick>)>,
+    is_sweep: bool,
 }
 
-/// One message of a stream.
+/// One message of a stream. One that is said again counts as a bare acknowledgement.
 pub struct Sent<'a> {
     pub found: &'a Certified,
     pub sequence: u64,
@@ -24,15 +24,30 @@ pub struct Sent<'a> {
     pub message: &'a Message,
 }
 
+/// A keeper's question, the sender's commit that answered it, and the keeper's by which it had that answer.
+#[derive(Clone, Copy)]
+pub struct Fence {
+    pub question: u64,
+    pub answered_in: u64,
+    pub known_by: u64,
+}
+
 #[derive(Default)]
 pub struct Steps<'a> {
     pub fills: BTreeMap<FillId, Fill<'a>>,
     /// The fills in which each order claimed.
     pub claimed_in: HashMap<Id, Vec<FillId>>,
-    /// Each offer's `Claimed` and `Restored` records.
-    pub on_offer: HashMap<Id, Vec<&'a Certified>>,
+    /// Each market's `Ran` records, oldest first.
+    pub books: BTreeMap<u64, Vec<(&'a Certified, &'a [Move])>>,
+    /// Where its sender sent each bid.
+    pub bids: HashMap<Id, (Ref, &'a Placing)>,
+    /// Where its sender first sent an `End` for each bid, and that entry's number.
+    pub ends: HashMap<Id, (&'a Certified, u64)>,
+    /// By keeper, sender and number, where the keeper said that each entry had taken effect.
+    pub done: HashMap<(u16, u16, u64), Ref>,
     pub answers: HashMap<Id, &'a Certified>,
-    pub stops: HashMap<(Key, u16), Vec<Ref>>,
+    /// By owner and market, where the paying group gave each stop to the book.
+    pub stops: HashMap<(Key, u64), Vec<&'a Certified>>,
     /// By sender and receiver.
     pub streams: BTreeMap<(u16, u16), Vec<Sent<'a>>>,
 }
@@ -44,6 +59,7 @@ impl<'a> Steps<'a> {
             let Event::Steps(records) = event else { continue };
             records.iter().for_each(|found| steps.add(found));
         }
+        steps.fills.values_mut().filter(|it| it.is_sweep).for_each(|it| it.picks = None);
         steps
     }
 
@@ -55,18 +71,21 @@ impl<'a> Steps<'a> {
         match &found.record {
             &Record::Sent { to, sequence, ack, ref message } => {
                 let stream = self.streams.entry((group, to)).or_default();
-                stream.push(Sent { found, sequence, ack, message });
-                if let Message::Fill(fill, step) = message {
-                    self.add_step(found, *fill, step);
+                let before = stream.last().map_or(0, |it| it.sequence);
+                let is_new = sequence > before;
+                let message = if is_new { message } else { &Message::Ack };
+                stream.push(Sent { found, sequence: sequence.max(before), ack, message });
+                self.add_message(found, to, message);
+            }
+            Record::Ran { market, moves } => {
+                self.books.entry(*market).or_default().push((found, moves));
+                for made in moves {
+                    if let Move::Entered(ticket, entry) = made
+                        && ticket.side == Side::Sell
+                    {
+                        self.add_stop(found, entry);
+                    }
                 }
-            }
-            Record::Claimed { offer, fill, result, .. } => {
-                self.fills.entry(*fill).or_default().has_queued |= *result == Claim::Queued;
-                self.on_offer.entry(*offer).or_default().push(found);
-            }
-            Record::Restored(offer) => self.on_offer.entry(*offer).or_default().push(found),
-            Record::Stopped { owner, .. } => {
-                self.stops.entry((*owner, group)).or_default().push(found.at)
             }
             Record::Aborted { fill, .. }
             | Record::PairAborted { fill, .. }
@@ -77,41 +96,96 @@ impl<'a> Steps<'a> {
         }
     }
 
-    fn add_step(&mut self, found: &'a Certified, id: FillId, step: &'a Step) {
-        let (fill, at) = (self.fills.entry(id).or_default(), found.at);
-        if matches!(step, Step::Open(_) | Step::Funded(_) | Step::Granted(_)) {
-            fill.pledges.entry(at.group).or_insert(found);
+    fn add_stop(&mut self, found: &'a Certified, entry: &Entry) {
+        if let Entry::Stop { market, owner, .. } = *entry {
+            self.stops.entry((owner, market)).or_default().push(found);
         }
-        match step {
-            Step::Open(open) if fill.open.is_none() => {
-                fill.open = Some((at, open));
-                for leg in &open.legs.all {
-                    self.claimed_in.entry(leg.claimant.order).or_default().push(id);
+    }
+
+    fn add_message(&mut self, found: &'a Certified, to: u16, message: &'a Message) {
+        match message {
+            Message::Fill(fill, step) => self.add_step(found, *fill, step),
+            Message::Entries(sent) => {
+                for (number, entry) in (sent.first..).zip(&sent.entries) {
+                    if let Entry::End { order, .. } = *entry {
+                        self.ends.entry(order).or_insert((found, number));
+                    }
+                    self.bids.extend(entry.placing().map(|it| (it.party.order, (found.at, it))));
+                    self.add_stop(found, entry);
                 }
             }
-            Step::Granted(trades) => _ = fill.grants.entry(at.group).or_insert((at, trades)),
-            Step::Refused => _ = fill.grants.entry(at.group).or_insert((at, &[])),
+            Message::Replies(sent) => {
+                for word in &sent.replies {
+                    if let Word::Done(number) = *word {
+                        self.done.insert((found.at.group, to, number), found.at);
+                    }
+                    let Word::Picked(fill, picks) = word else { continue };
+                    self.fills.entry(*fill).or_default().picks =
+                        Some((picks.taker, picks.picks.clone()));
+                }
+            }
             _ => {}
         }
     }
 
-    /// The time by which the group of `at` had the answer to each question of that commit (J7).
-    pub fn fences_end(&self, at: Ref) -> Option<u64> {
-        let ends = self.streams.range((at.group, 0)..=(at.group, u16::MAX)).filter_map(
-            |((_, to), ours)| {
-                let is_asked =
-                    |it: &&Sent| it.found.at.height == at.height && *it.message == Message::AskTop;
-                let question = ours.iter().filter(is_asked).map(|it| it.sequence).max()?;
-                let heard = || {
-                    let theirs = self.streams.get(&(*to, at.group))?;
-                    let height = theirs.iter().find(|it| it.ack >= question)?.found.at.height;
-                    let answers = theirs.iter().filter(|it| it.found.at.height == height);
-                    let answer = answers.map(|it| it.sequence).max()?;
-                    Some(ours.iter().find(|it| it.ack >= answer)?.found.time)
-                };
-                Some(heard().unwrap_or(u64::MAX))
-            },
-        );
-        ends.max()
+    fn add_step(&mut self, found: &'a Certified, id: FillId, step: &'a Step) {
+        let fill = self.fills.entry(id).or_default();
+        if matches!(step, Step::Open(_) | Step::Funded(_) | Step::Granted(_)) {
+            fill.pledges.entry(found.at.group).or_insert(found);
+        }
+        match step {
+            Step::Open(open) => {
+                fill.is_sweep = open.kind.is_sweep();
+                for leg in &open.legs.all {
+                    let fills = self.claimed_in.entry(leg.claimant.order).or_default();
+                    fills.extend((fills.last() != Some(&id)).then_some(id));
+                }
+            }
+            // A keeper states its picks for a bid's claim by granting them (D5).
+            Step::Granted(trades) if trades.iter().all(|it| it.side == Side::Buy) => {
+                let pick =
+                    |it: &Trade| Pick { maker: it.offer.order, price: it.price, lots: it.lots };
+                fill.picks =
+                    trades.first().map(|it| (it.claimant.order, trades.iter().map(pick).collect()));
+            }
+            _ => {}
+        }
+    }
+
+    fn stream(&self, from: u16, to: u16) -> &[Sent<'a>] {
+        self.streams.get(&(from, to)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The commit in which the group of `sent` acknowledged it at the latest, and so had applied it.
+    fn applied_by(&self, sent: &Sent, group: u16) -> Option<u64> {
+        let back = self.stream(group, sent.found.at.group);
+        back.get(back.partition_point(|it| it.ack < sent.sequence)).map(|it| it.found.at.height)
+    }
+
+    /// The commit by which `group` had all that the commit of `at` said to it.
+    pub fn heard_by(&self, at: Ref, group: u16) -> Option<u64> {
+        if group == at.group {
+            return Some(at.height);
+        }
+        let stream = self.stream(at.group, group);
+        self.applied_by(
+            stream[..stream.partition_point(|it| it.found.at.height <= at.height)].last()?,
+            group,
+        )
+    }
+
+    /// The first question that a keeper asked in the commit of `at` or later, if `sender` answered it (D10).
+    pub fn fence(&self, at: Ref, sender: u16) -> Option<Fence> {
+        let (asked, back) = (self.stream(at.group, sender), self.stream(sender, at.group));
+        let later = &asked[asked.partition_point(|it| it.found.at.height < at.height)..];
+        let (sequence, question) = later.iter().find_map(|it| match it.message {
+            Message::Replies(replies) => Some((it.sequence, replies.question?)),
+            _ => None,
+        })?;
+        let mut answers = back[back.partition_point(|it| it.ack < sequence)..].iter();
+        let answer = answers
+            .find(|it| matches!(it.message, Message::Entries(it) if it.heard >= Some(question)))?;
+        let known_by = self.applied_by(answer, at.group).unwrap_or(u64::MAX);
+        Some(Fence { question, answered_in: answer.found.at.height, known_by })
     }
 }

@@ -181,14 +181,6 @@ impl<'a> Act<'a> {
         }
     }
 
-    /// Whether it can count as later than `other` in a match: by their receipts' times, or since its group had heard
-    /// of that one's time (M2).
-    pub fn may_follow(&self, id: Id, other: &Act) -> bool {
-        let time = |act: &Act| act.receipt().map(|it| it.time);
-        time(self) >= time(other)
-            || self.answers(id).all(|(call, _)| call.back_us >= other.sent_us())
-    }
-
     /// Whether it is a sweep or a fok.
     pub fn is_all_or_none(&self) -> bool {
         matches!(self.action, Action::Sweep { .. } | Action::Place(Order { tif: Tif::Fok, .. }))

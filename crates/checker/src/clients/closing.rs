@@ -4,8 +4,10 @@ use super::{Brokers, Cast, together};
 use crate::evidence::Certified;
 use crate::http::persist;
 use crate::log::{Admission, Event, Link, Reply};
-use crate::signing::{Signer, action_id};
-use crate::wire::{Action, Digest, Extract, Id, Key, Query, Reading, Record, Ref, Request};
+use crate::signing::{Signer, action_id, encode};
+use crate::wire::{
+    Action, Digest, Extract, Id, Key, Message, Query, Reading, Record, Ref, Request,
+};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -71,6 +73,14 @@ fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 3]> {
             Ok(page)
         })?;
         admissions.extend(page.iter().flat_map(|(extract, _)| admissions_in(extract)));
+        for (extract, _) in &page {
+            let unknown = extract.records.iter().find(|(_, bytes)| is_unknown_step(bytes));
+            ensure!(
+                unknown.is_none(),
+                "commit {} has a step that is not in the formats",
+                extract.header.height
+            );
+        }
         let records = page.iter().flat_map(|(extract, digest)| steps_in(extract, *digest));
         steps.extend(records.map(|found| (found.at, found)));
         for (Extract { header, lineage, .. }, digest) in page {
@@ -89,10 +99,18 @@ fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 3]> {
     ])
 }
 
+/// Other records may have parts that no check needs, and that this crate does not declare.
+fn is_unknown_step(bytes: &[u8]) -> bool {
+    let sent = Record::Sent { to: 0, sequence: 0, ack: 0, message: Message::Ack };
+    let kinds = [sent, Record::Ran { market: 0, moves: Vec::new() }].map(|it| encode(&it)[0]);
+    bytes.first().is_some_and(|it| kinds.contains(it))
+        && postcard::from_bytes::<Record>(bytes).is_err()
+}
+
 fn steps_in(extract: &Extract, header: Digest) -> impl Iterator<Item = Certified> {
     use Record::*;
     crate::evidence::records_of(extract, header).flatten().filter(|Certified { record, .. }| {
-        matches!(record, Sent { .. } | Claimed { .. } | Stopped { .. } | Restored(_))
+        matches!(record, Sent { .. } | Ran { .. } | Stopped { .. })
             || matches!(record, Filled { .. } | Aborted { .. } | PairAborted { .. })
             || record.answers().is_some()
     })

@@ -15,10 +15,10 @@ impl Scene<'_> {
     /// Builds ladders of bids and of asks in turn, if there is a market for them.
     pub fn climb(mut self, until_ms: u64) {
         let Some(market) = self.cast.ladder else { return };
-        // The two sides never cross, so neither half of the book claims for itself.
         let sides = [(Side::Sell, 2000), (Side::Buy, 500)];
         for (side, price) in sides.into_iter().cycle().take_while(|_| now_ms() < until_ms) {
             self.ladder(Limit { market, side, price, lots: 1 });
+            self.chase(Limit { market, side, price, lots: 1 });
             sleep(REST);
         }
     }

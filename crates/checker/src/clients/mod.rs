@@ -4,6 +4,7 @@ mod brokers;
 mod cast;
 mod closing;
 mod contests;
+mod edits;
 mod flips;
 mod guards;
 pub mod joined;

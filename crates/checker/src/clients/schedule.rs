@@ -90,6 +90,14 @@ pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce()
                 sleep(2 * BEAT);
             }
         });
+        let mut maker = scenes(u64::MAX - 7);
+        threads.spawn(move || {
+            while now_ms() < until_ms {
+                let maker = maker();
+                threads.spawn(move || maker.requote());
+                sleep(BEAT);
+            }
+        });
         threads.spawn(move || play_hasty_scenes(cast, scenes(u64::MAX - 2), until_ms));
         for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
             threads.spawn(move || nibbler.nibble(until_ms));

@@ -27,7 +27,7 @@ impl Scene<'_> {
         }
     }
 
-    /// A bid and an ask arrive at once, so both may rest. Nobody else trades here, so only a match clears them.
+    /// A bid and an ask arrive at once. Nobody else trades here, so if a fault lets both rest, only their book clears them.
     fn cross_at_rest(&self, ask: Limit) {
         let limits = [ask, Limit { side: Side::Buy, ..ask }];
         let pair = self.cast.traders.iter().zip(limits);

@@ -1,10 +1,10 @@
-//! Rivals who all lose, wait in a ring or give up, and groups that are out of reach without cause.
+//! Rivals who all lose or give up, and groups that are out of reach without cause.
 
 use crate::forgery::Forgery;
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Event, Outage};
 use harbourline_checker::signing::action_id;
-use harbourline_checker::wire::{Action, Claim, FillId, Reason, Record};
+use harbourline_checker::wire::{Action, Reason, Record};
 
 #[test]
 fn a_contest_without_a_winner_is_caught_unless_a_fault_explains_it() {
@@ -34,49 +34,6 @@ fn a_seat_that_wins_every_dead_heat_is_caught() {
     let heat = forgery.0.iter().find(|event| matches!(event, Event::DeadHeat(_))).unwrap().clone();
     forgery.0.extend(vec![heat; 500]);
     assert!(forgery.breaks("dead heats are even"));
-}
-
-#[test]
-fn sweeps_that_wait_for_each_other_are_caught() {
-    let (held, refused) = (Claim::Reserved(1), Claim::Refused(Reason::Contended));
-    // Each offer's claims, as a sweep, its result and the time.
-    let ring = |chains: &[&[(u16, Claim, u64)]]| {
-        let mut forgery = Forgery::calm();
-        let model = forgery.pick(|it| Some(it.clone()));
-        let offers = forgery.0.iter_mut().find_map(|event| match event {
-            Event::Contest { offers, claims } if claims.len() == 2 => Some(offers),
-            _ => None,
-        });
-        let offers = offers.unwrap();
-        let mut third = offers[0];
-        third.tag.0[0] ^= 1;
-        offers.push(third);
-        for (offer, chain) in offers.clone().into_iter().zip(chains) {
-            let claim = |&(home, result, time): &(u16, Claim, u64)| {
-                let fill = FillId { home, sequence: 1 };
-                let record = Record::Claimed { offer, place: 0, previous: None, fill, result };
-                Certified { record, time, ..model.clone() }
-            };
-            forgery.0.push(Event::Claims { offer, records: chain.iter().map(claim).collect() });
-        }
-        forgery
-    };
-    let is_ring = |chains: &[&[_]]| ring(chains).breaks("no deadlock");
-    // One of sweeps 0 and 1 holds the offer, and the other queues from `from` until it gets `end` at `to`.
-    let wait = |sweep: u16, from, to, end| {
-        [(1 - sweep, held, 0), (sweep, Claim::Queued, from), (sweep, end, to)]
-    };
-    let (first, second) = (wait(1, 100, 1100, refused), wait(0, 200, 1200, refused));
-    assert!(is_ring(&[&first, &second]));
-    let served = wait(0, 200, 1200, held);
-    assert!(is_ring(&[&first, &served]), "only the timeout broke it");
-    let fault = Event::Outage(Outage { from_ms: 0, to_ms: u64::MAX / 2, groups: Vec::new() });
-    assert!(!ring(&[&first, &served]).with(fault).breaks("no deadlock"), "news may have been late");
-    assert!(!is_ring(&[&wait(1, 100, 200, refused), &served]), "the holder did not time out");
-    assert!(is_ring(&[&wait(1, 100, 200, refused), &second]));
-    assert!(!is_ring(&[&wait(1, 100, 199, refused), &second]), "the holder had already failed");
-    assert!(is_ring(&[&first, &wait(0, 30_200, 31_200, refused)]), "one group's time lags");
-    assert!(is_ring(&[&first, &second, &[(1, refused, 50)]]), "the holder ignored its refusal");
 }
 
 #[test]

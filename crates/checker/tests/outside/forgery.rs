@@ -2,6 +2,7 @@
 
 use crate::runs::run;
 use harbourline_checker::check::check;
+use harbourline_checker::entries::Move;
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Call, Event, Reply};
 use harbourline_checker::signing::action_id;
@@ -56,6 +57,18 @@ impl Forgery {
             Event::History { records, .. } | Event::Claims { records, .. } => Some(records),
             _ => None,
         })
+    }
+
+    /// What the groups' whole commits show.
+    pub fn steps(&mut self) -> impl Iterator<Item = &mut Vec<Certified>> {
+        self.0.iter_mut().filter_map(|it| if let Event::Steps(all) = it { Some(all) } else { None })
+    }
+
+    pub fn moves(&mut self) -> impl Iterator<Item = &mut Move> {
+        let lists = self.steps().flatten().filter_map(|it| {
+            if let Record::Ran { moves, .. } = &mut it.record { Some(moves) } else { None }
+        });
+        lists.flatten()
     }
 
     pub fn calls(&mut self) -> impl Iterator<Item = &mut Call> {
@@ -164,6 +177,10 @@ impl Forgery {
     pub fn breaches(&self, promise: &str) -> Vec<String> {
         let report = check(&self.0).unwrap();
         report.checks.into_iter().find(|(name, _)| *name == promise).unwrap().1.breaches
+    }
+
+    pub fn says(&self, promise: &str, words: &str) -> bool {
+        self.breaches(promise).iter().any(|it| it.contains(words))
     }
 
     pub fn breaks(&self, promise: &str) -> bool {

@@ -1,8 +1,10 @@
 //! The checker against real peers: short runs with faults pass, and each check rejects a doctored record.
 
 mod answers;
+mod books;
 mod claims;
 mod contests;
+mod entries;
 mod fills;
 mod forgery;
 mod gone;
@@ -13,5 +15,6 @@ mod orders;
 mod privacy;
 mod runs;
 mod steps;
+mod story;
 mod succession;
 mod timing;

@@ -31,7 +31,9 @@ pub fn run(options: &str) -> Vec<Event> {
     command.arg("run").arg("--binary").arg(binary).arg("--dir").arg(dir.path());
     // Below the ports that replays pick, which other tests may be running.
     command.args(["--assets", "4", "--traders", "8", "--port", "9100"]).args(options.split(' '));
-    assert!(command.status().unwrap().success(), "the checker's report is above");
+    let output = command.output().unwrap();
+    let said = [output.stderr, output.stdout].concat();
+    assert!(output.status.success(), "`run {options}` failed:\n{}", String::from_utf8_lossy(&said));
     log::read(&dir.path().join("record")).unwrap()
 }
 

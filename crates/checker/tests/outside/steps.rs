@@ -3,42 +3,12 @@
 use crate::forgery::{Forgery, change};
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Call, Event, Outage, Reply};
-use harbourline_checker::signing::action_id;
 use harbourline_checker::wire::*;
-
-fn steps(forgery: &mut Forgery) -> impl Iterator<Item = &mut Vec<Certified>> {
-    forgery.0.iter_mut().filter_map(|it| if let Event::Steps(all) = it { Some(all) } else { None })
-}
 
 fn without_steps(gone: impl Fn(&Record) -> bool) -> Forgery {
     let mut forgery = Forgery::new();
-    steps(&mut forgery).for_each(|all| all.retain(|it| !gone(&it.record)));
+    forgery.steps().for_each(|all| all.retain(|it| !gone(&it.record)));
     forgery
-}
-
-fn says(forgery: &Forgery, promise: &str, words: &str) -> bool {
-    forgery.breaches(promise).iter().any(|it| it.contains(words))
-}
-
-/// No later claim proves that these offers were free.
-#[test]
-fn offers_at_the_best_price_that_never_trade_are_caught() {
-    let mut forgery = Forgery::new();
-    let untouched = forgery.lists().flatten().filter_map(|it| match it.record {
-        Record::Closed { order, filled: 0, .. } => Some(order),
-        _ => None,
-    });
-    let untouched = std::collections::HashSet::<Id>::from_iter(untouched);
-    let forgery = forgery.edit_requests(|request| {
-        if untouched.contains(&action_id(request))
-            && let Action::Place(Order { limit, .. }) = &mut request.actions[0].1
-        {
-            limit.price = if limit.side == Side::Sell { 1 } else { 1 << 30 };
-        }
-    });
-    assert!(says(&forgery, "no offer is passed", "and passed"));
-    assert!(says(&forgery, "no offer is passed", "ahead of the older"));
-    assert!(forgery.breaks("no needless shortfall"));
 }
 
 #[test]
@@ -85,8 +55,8 @@ fn a_fill_or_a_refused_action_that_never_ends_is_caught() {
 fn an_end_by_a_switch_that_was_not_due_is_a_lost_receipt() {
     let of_session = change!(Action::CancelSessionAt { at } => *at += 60_000);
     let of_account = change!(Action::CancelAllAfter { after_ms } => *after_ms = None);
-    assert!(says(&Forgery::new().resign(|it| _ = of_session(it)), "no receipt lost", "Switch"));
-    assert!(says(&Forgery::new().resign(|it| _ = of_account(it)), "no receipt lost", "Switch"));
+    assert!(Forgery::new().resign(|it| _ = of_session(it)).says("no receipt lost", "Switch"));
+    assert!(Forgery::new().resign(|it| _ = of_account(it)).says("no receipt lost", "Switch"));
 }
 
 #[test]
@@ -103,18 +73,13 @@ fn an_order_that_runs_after_a_bar_that_called_it_live_is_caught() {
 }
 
 #[test]
-fn a_late_switch_is_caught_if_history_shows_no_fence_however_slow_the_answers() {
-    let mut forgery = Forgery::calm();
-    steps(&mut forgery).for_each(Vec::clear);
-    forgery.calls().for_each(|call| call.back_us += 900_000);
+fn a_switch_whose_stop_is_late_is_caught_however_soon_its_offers_close() {
     let sooner = change!(Action::CancelAllAfter { after_ms: Some(ms) } => *ms = 1);
-    let mut forgery = forgery.resign(|it| _ = sooner(it));
+    let mut forgery = Forgery::calm().resign(|it| _ = sooner(it));
     // A reading in the commit before each firing shows that the group's time had come.
-    let fired = |it: &&mut Certified| {
-        matches!(it.record, Record::Closed { cause: Cause::DeadMansSwitch, .. })
-    };
+    let fired = |it: &&mut Certified| matches!(it.record, Record::Stopped { by: None, .. });
     let firings =
-        Vec::from_iter(forgery.lists().flatten().filter(fired).map(|it| (it.at, it.time)));
+        Vec::from_iter(forgery.steps().flatten().filter(fired).map(|it| (it.at, it.time)));
     let reads = forgery.0.iter_mut().filter_map(|event| match event {
         Event::Read { call: Call { reply: Reply::Answer(all), .. }, .. } => all.last_mut(),
         _ => None,
@@ -134,11 +99,7 @@ fn only_a_fault_of_its_groups_or_a_stall_of_the_machine_excuses_an_aborted_fill(
     let (id, from_ms) = (id.unwrap(), 0);
     forgery.refuse(id, Reason::FillAborted);
     let is_caught = |more: Vec<Event>| {
-        says(
-            &Forgery([forgery.0.clone(), more].concat()),
-            "groups are in reach",
-            &format!("{id:?}"),
-        )
+        Forgery([forgery.0.clone(), more].concat()).says("groups are in reach", &format!("{id:?}"))
     };
     let (to_ms, first) = (id.admit_by + 60_000, 4 * usize::from(id.group));
     let fault = |peers| Event::Fault { kind: "Kill".into(), peers, from_ms, to_ms, problem: None };

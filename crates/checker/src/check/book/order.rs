@@ -1,0 +1,127 @@
+//! A book gets each order as it was signed, and in an order that agrees with what traders saw (D2, D9).
+
+use super::{Happening, follow};
+use crate::check::calm::Troubles;
+use crate::check::view::{Act, View};
+use crate::check::{Tally, require};
+use crate::entries::{Entry, Move, Placing, Serial};
+use crate::request::Extra;
+use crate::wire::{Action, Id, Limit, Record};
+use std::collections::{HashMap, HashSet};
+
+/// Each order is entered once, on its own side, and with the terms that its owner signed.
+pub fn entered_as_signed(view: &View, tally: &mut Tally) {
+    let mut entered = HashSet::new();
+    follow(view, |book, happening| {
+        let Happening::Moves(Move::Entered(ticket, entry)) = *happening else { return };
+        let is_signed = match entry {
+            Entry::Sweep(sweep) => view.acts.get(&sweep.party.order).is_some_and(|act| {
+                let signed = act.legs();
+                let is_signed = |(leg, want): (&crate::entries::SweepingLeg, super::Want)| {
+                    signed.get(usize::from(leg.position)) == Some(&(want.limit, want.named))
+                };
+                act.request.owner == sweep.party.owner
+                    && sweep.legs.iter().zip(book.wants(entry)).all(is_signed)
+                    && sweep.is_alone == (sweep.legs.len() == signed.len())
+            }),
+            _ => {
+                let Some(order) = entry.placing() else { return };
+                let act = view.acts.get(&order.party.order);
+                entered.insert(order.party.order)
+                    && (order.limit.market, order.limit.side) == (book.market, ticket.side)
+                    && act.is_some_and(|act| is_as_signed(view, act, entry, order))
+            }
+        };
+        require!(tally, is_signed, "{:?} enters what nobody signed: {entry:?}", book.now.at);
+    });
+}
+
+fn is_as_signed(view: &View, act: &Act, entry: &Entry, order: &Placing) -> bool {
+    let serial = act.request.stamp.map(|it| Serial { session: it.session, place: it.sequence + 1 });
+    // A bid that has yet to be sent is reduced where it is (D19).
+    let sent = view.steps.bids.get(&order.party.order).map(|it| it.0);
+    let cuts = act.story.iter().filter(|it| Some(it.at) < sent).map(|it| match it.record {
+        Record::Reduced { released, .. } => released,
+        _ => 0,
+    });
+    let limit = Limit { lots: order.limit.lots + order.counted + cuts.sum::<u64>(), ..order.limit };
+    let has_terms = match *act.action {
+        Action::Place(signed) => {
+            let is_counted = |counts| counts == act.request.counts_fills();
+            (signed.limit, signed.tif, signed.expires_at, None)
+                == (limit, order.tif, order.expires_at, order.named)
+                && match *entry {
+                    Entry::Replace { old, counts_picks, .. } => {
+                        signed.replaces == Some(old) && is_counted(counts_picks)
+                    }
+                    _ => order.counted == 0 || signed.replaces.is_some(),
+                }
+        }
+        Action::Take { limit: signed, offer, .. } => (signed, Some(offer)) == (limit, order.named),
+        _ => false,
+    };
+    has_terms && order.party.owner == act.request.owner && Some(order.serial) == serial
+}
+
+/// An order that has its answer is in the book, ahead of all that were sent afterwards. A quote's answer does not
+/// promise that. In a fault a bid may be answered as saved, and then nothing that was sent later trades before it is in.
+pub fn keeps_real_time(view: &View, tally: &mut Tally) {
+    let troubles = Troubles::of(view);
+    // For each market, the last to be sent of the orders that have run, and of those that traded as they did.
+    let mut latest = HashMap::<u64, [Option<(u64, Id)>; 2]>::new();
+    let mut ran = HashSet::new();
+    follow(view, |book, happening| {
+        let Happening::Runs(waiter, picks) = *happening else { return };
+        let Some(id) = waiter.entry.placing().map(|it| it.party.order) else { return };
+        let Some(act) = view.acts.get(&id) else { return };
+        let [any, traded] = latest.entry(book.market).or_default();
+        ran.insert(id);
+        if let Some(back_us) = answered_us(id, act) {
+            let is_calm =
+                troubles.spares(&[book.keeper, book.sender], act.sent_us() / 1000, back_us / 1000);
+            let is_bid = id.group == book.sender;
+            let rival = if is_calm || !is_bid { *any } else { traded.filter(|_| rests(id, act)) };
+            let ahead = rival.filter(|(sent_us, _)| *sent_us > back_us).map(|it| it.1);
+            require!(
+                tally,
+                ahead.is_none(),
+                "{id:?} had its answer, and ran behind the later {ahead:?}"
+            );
+        }
+        *any = Some((act.sent_us(), id)).max(*any);
+        let has_traded = |pick: &crate::entries::Pick| {
+            act.trades
+                .iter()
+                .any(|it| [it.trade.claimant.order, it.trade.offer.order].contains(&pick.maker))
+        };
+        if picks.iter().any(has_traded) {
+            *traded = Some((act.sent_us(), id)).max(*traded);
+        }
+    });
+    for (id, act) in view.acts.iter().filter(|(id, act)| rests(**id, act)) {
+        let Some(end) = act.closing().or(act.close()) else { continue };
+        let until = view.timeline.moment(id.group, end.time).latest;
+        if troubles.spares(&view.groups_of(act), act.sent_us() / 1000, until) {
+            require!(
+                tally,
+                ran.contains(id),
+                "{id:?} was said to rest, and never reached its book"
+            );
+        }
+    }
+}
+
+fn answered_us(id: Id, act: &Act) -> Option<u64> {
+    let is_quote = act.request.extras.contains(&(0, Extra::Quote));
+    let ran = act
+        .answers(id)
+        .filter(|(_, it)| !(is_quote && matches!(it.record, Record::Escrowed { .. })));
+    ran.map(|(call, _)| call.back_us).min()
+}
+
+fn rests(id: Id, act: &Act) -> bool {
+    let says = |it: &Record| {
+        matches!(it, Record::Escrowed { .. } | Record::Completed { resting: 1.., .. })
+    };
+    act.resting().is_some() && act.answers(id).any(|(_, it)| says(&it.record))
+}

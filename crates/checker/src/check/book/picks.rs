@@ -1,0 +1,362 @@
+//! Each order gets the best that its book has for it, and nothing that the book does not have (D4, D7, D12, D15, D16).
+
+use super::state::{Offer, lots_of};
+use super::{Book, Happening, Waiter, Want, follow, longest_tie};
+use crate::check::calm::Troubles;
+use crate::check::reads::Heights;
+use crate::check::view::{Act, View};
+use crate::check::{Tally, require};
+use crate::entries::{Entry, Move, Pick, Ticket};
+use crate::log::Event;
+use crate::wire::{Id, Limit, Reason, Record, Side, Tif};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A pick names free lots of a live offer, at its price. So of any number of racers, only the first gets them.
+pub fn are_on_offer(view: &View, tally: &mut Tally) {
+    follow(view, |book, happening| {
+        let (Happening::Runs(_, picks) | Happening::Uncrosses(_, picks)) = *happening else {
+            return;
+        };
+        for pick in picks {
+            let is_there = book.offer(pick.maker).is_some_and(|offer| {
+                offer.order.limit.price == pick.price
+                    && offer.free() >= lots_of(picks, Some(pick.maker))
+            });
+            let at = book.now.at;
+            require!(tally, is_there, "{at:?} picks {pick:?}, which was not on offer");
+            require!(tally, book.down.is_none(), "{at:?} picks {pick:?} while its market is down");
+        }
+    });
+}
+
+/// No taker passes a better or an older offer. Of two resting orders that cross, the newer takes, and in that commit.
+pub fn none_passed(view: &View, tally: &mut Tally) {
+    follow(view, |book, happening| match *happening {
+        _ if book.is_blind || book.down.is_some() => {}
+        Happening::Runs(waiter, picks) => {
+            if let [want] = book.wants(waiter.entry)[..] {
+                judge_picks(book, want, matches!(waiter.entry, Entry::Sweep(_)), picks, tally);
+            }
+        }
+        Happening::Uncrosses(id, picks) => judge_uncrossing(book, id, picks, tally),
+        Happening::Pauses => {
+            let is_free = |offer: &Offer, other: &Offer| {
+                book.left_for(want_of(other), false, &[]).iter().any(|it| it.0.id() == offer.id())
+            };
+            let mut crossed = book.crossed().into_iter();
+            let left = crossed.find(|[one, other]| is_free(one, other) && is_free(other, one));
+            let (left, at) = (left.map(|pair| pair.map(Offer::id)), book.now.at);
+            require!(tally, left.is_none(), "{at:?} leaves {left:?} crossed");
+        }
+        Happening::Moves(_) => {}
+    });
+}
+
+fn want_of(offer: &Offer) -> Want<'static> {
+    let limit = Limit { lots: offer.free(), ..offer.order.limit };
+    Want { id: offer.id(), owner: offer.owner(), limit, named: &[], is_all_or_none: false }
+}
+
+fn judge_picks(book: &Book, want: Want, is_sweep: bool, picks: &[Pick], tally: &mut Tally) {
+    let Some(last) =
+        picks.iter().filter_map(|it| book.offer(it.maker)).max_by_key(|it| it.priority)
+    else {
+        return;
+    };
+    let best = book.left_for(want, is_sweep, picks).first().map(|it| it.0);
+    let passed = best.filter(|it| it.priority < last.priority).map(Offer::id);
+    let (id, taken, at) = (want.id, last.id(), book.now.at);
+    require!(tally, passed.is_none(), "{id:?} took {taken:?} at {at:?}, and passed {passed:?}");
+}
+
+fn judge_uncrossing(book: &Book, id: Id, picks: &[Pick], tally: &mut Tally) {
+    let (taker, at) = (book.offer(id), book.now.at);
+    let is_newer = |taker: &&Offer| {
+        let mut makers = picks.iter().filter_map(|it| book.offer(it.maker));
+        taker.free() >= lots_of(picks, None) && makers.all(|it| it.priority.2 < taker.priority.2)
+    };
+    let taker = taker.filter(is_newer);
+    require!(tally, taker.is_some(), "{id:?} took at {at:?}, and was not the newer of a cross");
+    let Some(taker) = taker else { return };
+    judge_picks(book, want_of(taker), false, picks, tally);
+    if let Some(maker) = picks.first().and_then(|it| book.offer(it.maker)) {
+        let first = book.left_for(want_of(maker), false, &[]).first().map(|it| it.0);
+        let ahead = first.filter(|it| it.priority < taker.priority).map(Offer::id);
+        require!(tally, ahead.is_none(), "{id:?} took at {at:?}, ahead of the better {ahead:?}");
+    }
+}
+
+/// An order that runs takes all that is offered within its limit, and none is told of too little while there was enough.
+pub fn gets_what_is_offered(view: &View, tally: &mut Tally) {
+    follow(view, |book, happening| {
+        let Happening::Runs(waiter, picks) = *happening else { return };
+        let [want] = book.wants(waiter.entry)[..] else { return };
+        let is_barred = waiter.entry.placing().is_some_and(|order| {
+            let has_expired = order.expires_at.is_some_and(|time| time <= book.now.time);
+            order.tif == Tif::Gtc && has_expired
+                || book.stops_at_own(order)
+                || !book.is_sure_to_run(waiter.entry)
+        });
+        // An order may stop short of a price that only a sweep's tie makes the best.
+        let is_tied = book
+            .ties
+            .values()
+            .flat_map(|it| &it.picks)
+            .any(|pick| book.offer(pick.maker).is_some_and(|offer| want.meets(offer)));
+        if book.is_blind || book.down.is_some() || is_barred || is_tied {
+            return;
+        }
+        let got = lots_of(picks, None);
+        let offered = got + book.lots_left(want, matches!(waiter.entry, Entry::Sweep(_)), picks);
+        let is_due = !want.is_all_or_none || offered >= want.limit.lots;
+        let due = if is_due { offered.min(want.limit.lots) } else { 0 };
+        let (id, at) = (want.id, book.now.at);
+        require!(tally, got >= due, "{id:?} came up short at {at:?}, with {got} lots of {due}");
+        require!(
+            tally,
+            got <= want.limit.lots,
+            "{id:?} picked {got} lots at {at:?}, past its size"
+        );
+    });
+    is_not_turned_away(view, tally);
+}
+
+/// One leg of an order that was told of too little, and the keeper's commits between its sending and its answer.
+struct Lack<'a> {
+    want: Want<'a>,
+    is_sweep: bool,
+    from: u64,
+    to: u64,
+}
+
+/// That also holds for an order that never reached a book, and for a sweep of several.
+fn is_not_turned_away(view: &View, tally: &mut Tally) {
+    let heights = Heights::of(view);
+    let mut lacks = BTreeMap::<u64, Vec<Lack>>::new();
+    let mut unexplained = BTreeSet::new();
+    for (id, act) in view.acts.iter().filter(|(_, act)| act.resting().is_none()) {
+        let Some(legs) = lacks_of(view, &heights, *id, act) else { continue };
+        legs.into_iter().for_each(|it| lacks.entry(it.want.limit.market).or_default().push(it));
+        unexplained.insert(*id);
+    }
+    tally.checked += unexplained.len() as u64;
+    lacks.values_mut().for_each(|all| all.sort_by_key(|it| std::cmp::Reverse(it.from)));
+    let mut open = Vec::<Lack>::new();
+    follow(view, |book, _| {
+        let (height, coming) = (book.now.at.height, lacks.entry(book.market).or_default());
+        open.extend(std::iter::from_fn(|| coming.pop_if(|it| it.from < height)));
+        open.retain(|Lack { want, is_sweep, to, .. }| {
+            let offered = book.lots_left(*want, *is_sweep, &[]);
+            let enough = if want.is_all_or_none { want.limit.lots } else { 1 };
+            if want.limit.market != book.market || book.is_blind || offered < enough {
+                unexplained.remove(&want.id);
+            }
+            height <= *to && unexplained.contains(&want.id)
+        });
+    });
+    // The record does not show these books to the end of the order's time.
+    open.iter().chain(lacks.values().flatten()).for_each(|it| _ = unexplained.remove(&it.want.id));
+    let breach = |id| format!("{id:?} came up short, though enough was free");
+    tally.breaches.extend(unexplained.into_iter().map(breach));
+}
+
+fn lacks_of<'a>(view: &View, heights: &Heights, id: Id, act: &Act<'a>) -> Option<Vec<Lack<'a>>> {
+    let ((call, answer), legs) = (act.answers(id).next()?, act.legs());
+    let is_short = match answer.record {
+        Record::Completed { reason: Some(Some(reason)), .. } | Record::Refused { reason, .. } => {
+            matches!(reason, Reason::OfferGone | Reason::NotEnoughOffered)
+        }
+        Record::Completed { filled, .. } => !act.is_all_or_none() && Some(filled) < act.size(),
+        _ => false,
+    };
+    let halves = BTreeSet::from_iter(legs.iter().map(|(it, _)| (it.market, it.side)));
+    let lack = |(limit, named): (Limit, &'a [Id])| {
+        let keeper = view.genesis.payer(limit.market, Side::Sell);
+        let (owner, is_all_or_none) = (act.request.owner, act.is_all_or_none());
+        Some(Lack {
+            want: Want { id, owner, limit, named, is_all_or_none },
+            is_sweep: matches!(act.action, crate::wire::Action::Sweep { .. }),
+            from: heights.before(keeper, act.sent_us()),
+            to: heights.after(keeper, call.back_us)?,
+        })
+    };
+    (is_short && halves.len() == legs.len().max(1)).then(|| legs.into_iter().map(lack).collect())?
+}
+
+/// No order passes, or comes up short of, lots that a sweep had picked when it came, until that sweep's deadline.
+/// So failing sweeps keep no offer from a taker (D15).
+pub fn sweeps_hide_nothing(view: &View, tally: &mut Tally) {
+    follow(view, |book, happening| {
+        let Happening::Runs(waiter, picks) = *happening else { return };
+        let (Some(order), &[want]) = (waiter.entry.placing(), &book.wants(waiter.entry)[..]) else {
+            return;
+        };
+        if book.down.is_some()
+            || book.is_blind
+            || book.stops_at_own(order)
+            || !book.is_sure_to_run(waiter.entry)
+        {
+            return;
+        }
+        let is_awaited = |since: super::When| {
+            since.step < waiter.entered.step && book.now.time < since.time + longest_tie(view)
+        };
+        let tied = book.ties.values().filter(|it| is_awaited(it.since)).flat_map(|it| &it.picks);
+        let tied = Vec::from_iter(tied.filter(|pick| {
+            book.offer(pick.maker)
+                .is_some_and(|it| it.is_sure && want.meets(it) && it.owner() != want.owner)
+        }));
+        let (got, more) = (lots_of(picks, None), tied.iter().map(|it| it.lots).sum::<u64>());
+        let rank = |pick: &Pick| super::rank(want.limit.side.opposite(), pick.price);
+        let is_better = tied.iter().any(|it| picks.iter().any(|got| rank(it) < rank(got)));
+        let offered = book.lots_left(want, false, &[]);
+        let would_help = !want.is_all_or_none || offered + more >= want.limit.lots;
+        let is_short = got < want.limit.lots && more > 0 && would_help;
+        let (id, at) = (want.id, book.now.at);
+        require!(
+            tally,
+            !is_better && !is_short,
+            "{id:?} ran at {at:?}, and did not wait for {tied:?}"
+        );
+    });
+    let troubles = Troubles::of(view);
+    for event in view.events {
+        let Event::Siege { offer, ioc } = event else { continue };
+        let Some(act) = view.acts.get(ioc) else { continue };
+        let Some((call, _)) = act.answers(*ioc).next() else { continue };
+        if troubles.is_calm(act.sent_us() / 1000, call.back_us / 1000) {
+            require!(tally, act.filled() > 0, "failing sweeps kept {offer:?} from {ioc:?}");
+        }
+    }
+}
+
+/// A waiting order has what it would have taken on arrival: no later order picks that, and no later end takes it back (D12).
+pub fn holds_are_kept(view: &View, tally: &mut Tally) {
+    let mut holds = BTreeMap::<(u64, Ticket), Vec<(Id, u64)>>::new();
+    follow(view, |book, happening| {
+        let waiter_of = |&(market, ticket): &(u64, Ticket)| {
+            book.waiters.get(&ticket).filter(|_| market == book.market && book.down.is_none())
+        };
+        holds.retain(|key, _| waiter_of(key).is_some_and(|it| is_undisturbed(book, it)));
+        match *happening {
+            Happening::Moves(&Move::Waits(id)) => {
+                let is_it =
+                    |it: &&Waiter| it.entry.placing().is_some_and(|it| it.party.order == id);
+                let waiter = book.waiters.values().find(is_it);
+                holds.extend(
+                    waiter.and_then(|it| Some(((book.market, it.ticket), hold(book, it)?))),
+                );
+            }
+            Happening::Moves(&Move::Holds(ticket)) => _ = holds.remove(&(book.market, ticket)),
+            Happening::Runs(_, picks) | Happening::Uncrosses(_, picks) => {
+                for (key, held) in &holds {
+                    let holder = &book.waiters[&key.1];
+                    let ended = match *happening {
+                        Happening::Runs(end, _) if end.entered.step > holder.entered.step => {
+                            book.covered(end)
+                        }
+                        _ => Vec::new(),
+                    };
+                    let is_lost = |(id, lots): &&(Id, u64)| {
+                        let taken = lots_of(picks, Some(*id));
+                        let is_taken =
+                            book.offer(*id).is_some_and(|it| taken > 0 && it.free() < lots + taken);
+                        is_taken || ended.iter().any(|it| it.id() == *id)
+                    };
+                    let (lost, at, entry) = (held.iter().find(is_lost), book.now.at, holder.entry);
+                    require!(tally, lost.is_none(), "{at:?} took {lost:?} from under {entry:?}");
+                }
+            }
+            _ => {}
+        }
+    });
+}
+
+/// Whether nothing has touched the order that it replaces, if any, and it cannot expire or be stopped first.
+fn is_undisturbed(book: &Book, waiter: &Waiter) -> bool {
+    let Some(order) = waiter.entry.placing().filter(|it| it.expires_at.is_none()) else {
+        return false;
+    };
+    let old = waiter.entry.target();
+    let disturbs = |other: &Waiter| match *other.entry {
+        Entry::Stop { owner, .. } => owner == order.party.owner,
+        ref entry => old.is_some() && entry.target() == old && other.ticket != waiter.ticket,
+    };
+    old.is_none_or(|id| {
+        book.offer(id)
+            .is_some_and(|it| it.is_sure && it.picked == 0 && it.order.expires_at.is_none())
+    }) && !book.waiters.values().any(disturbs)
+}
+
+/// What it holds, if that is certain: no other waiter wants the same, and no offer in its way is its owner's or in doubt.
+fn hold(book: &Book, waiter: &Waiter) -> Option<Vec<(Id, u64)>> {
+    let &[want] = &book.wants(waiter.entry)[..] else { return None };
+    let (mut left, mut held) = (want.limit.lots, Vec::new());
+    let rivals = book.rivals(want, false);
+    for offer in book.within(want).filter(|it| it.free() > 0) {
+        if left == 0 {
+            break;
+        }
+        if !offer.is_sure || offer.owner() == want.owner || rivals.iter().any(|it| it.meets(offer))
+        {
+            return None;
+        }
+        held.push((offer.id(), offer.free().min(left)));
+        left -= offer.free().min(left);
+    }
+    (!held.is_empty() && !book.is_blind && is_undisturbed(book, waiter)).then_some(held)
+}
+
+/// With no fault, each pick is granted and settles (D7), and no market goes down (D17).
+pub fn all_settle(view: &View, tally: &mut Tally) {
+    let troubles = Troubles::of(view);
+    follow(view, |book, happening| {
+        let moment = view.timeline.moment(book.keeper, book.now.time);
+        let is_calm = || {
+            troubles.spares(
+                &[book.keeper, book.sender],
+                moment.earliest,
+                moment.latest.saturating_add(longest_tie(view)),
+            )
+        };
+        let is_founding = book.market < view.genesis.markets.len() as u64;
+        let at = book.now.at;
+        match *happening {
+            Happening::Moves(Move::Down(reason)) if is_founding && is_calm() => {
+                require!(
+                    tally,
+                    false,
+                    "market {} went down at {at:?} as {reason:?}, with no fault",
+                    book.market
+                );
+            }
+            Happening::Moves(Move::FillEnded(fill)) if is_founding && is_calm() => {
+                let picks = view.steps.fills.get(fill).and_then(|it| it.picks.as_ref());
+                let picked = picks.map_or(0, |it| lots_of(&it.1, None));
+                let trades = view.settled.get(&(book.keeper, *fill)).into_iter().flatten();
+                let settled: u64 = trades.map(|it| it.lots).sum();
+                require!(
+                    tally,
+                    settled == picked,
+                    "fill {fill:?} settled {settled} of {picked} lots, with no fault"
+                );
+            }
+            _ => {}
+        }
+    });
+    for (id, fill) in &view.steps.fills {
+        let Some((taker, picks)) = &fill.picks else { continue };
+        for trade in fill.ends.keys().filter_map(|it| view.settled.get(&(*it, *id))).flatten() {
+            let is_it = |pick: &Pick| {
+                let pair = [trade.claimant.order, trade.offer.order];
+                let is_pair = pair == [*taker, pick.maker] || pair == [pick.maker, *taker];
+                is_pair && trade.price == pick.price && trade.lots <= pick.lots
+            };
+            require!(
+                tally,
+                picks.iter().any(is_it),
+                "fill {id:?} settled what nobody picked: {trade:?}"
+            );
+        }
+    }
+}

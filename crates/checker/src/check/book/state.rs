@@ -1,0 +1,418 @@
+//! One book, as far as its keeper's moves show it.
+
+use super::{When, crosses, rank};
+use crate::check::view::View;
+use crate::entries::{Entry, Move, Pick, Placing, Sweeping, Ticket};
+use crate::evidence::Certified;
+use crate::wire::{FillId, Id, Key, Limit, Reason, Side, Tif};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// Side, then price, then the step at which it came to rest (D4).
+pub type Priority = (Side, u64, u64);
+
+pub struct Offer<'a> {
+    pub order: &'a Placing,
+    pub priority: Priority,
+    /// The step at which its entry came.
+    entered: u64,
+    /// These three count what the orders that it replaced had picked.
+    size: u64,
+    pub picked: u64,
+    spent: u64,
+    /// Unless the book may have ended it by itself, for an order of its owner's or as a post-only order (D8, D16).
+    pub is_sure: bool,
+}
+
+/// An entry that has yet to take effect.
+pub struct Waiter<'a> {
+    pub ticket: Ticket,
+    pub entry: &'a Entry,
+    pub entered: When,
+}
+
+/// What a sweep that has not ended has picked.
+pub struct Tie<'a> {
+    pub sweep: &'a Sweeping,
+    pub picks: Vec<Pick>,
+    pub since: When,
+    own_offers: &'a [Id],
+}
+
+/// What an order, or one leg of a sweep, asks of the book.
+#[derive(Clone, Copy)]
+pub struct Want<'a> {
+    pub id: Id,
+    pub owner: Key,
+    pub limit: Limit,
+    pub named: &'a [Id],
+    pub is_all_or_none: bool,
+}
+
+pub struct Book<'a> {
+    pub view: &'a View<'a>,
+    pub market: u64,
+    pub keeper: u16,
+    pub sender: u16,
+    pub now: When,
+    offers: BTreeMap<Priority, Offer<'a>>,
+    places: HashMap<Id, Priority>,
+    expiries: BTreeSet<(u64, Id)>,
+    pub waiters: BTreeMap<Ticket, Waiter<'a>>,
+    pub ties: BTreeMap<Ticket, Tie<'a>>,
+    fills: HashMap<FillId, (Id, &'a [Pick])>,
+    pub down: Option<Reason>,
+    /// The last question whose answer the keeper has told it of.
+    pub heard: u64,
+    /// While picks that made no fill have yet to come back.
+    pub is_blind: bool,
+}
+
+impl Offer<'_> {
+    pub fn id(&self) -> Id {
+        self.order.party.order
+    }
+
+    pub fn owner(&self) -> Key {
+        self.order.party.owner
+    }
+
+    pub fn free(&self) -> u64 {
+        self.size.saturating_sub(self.picked)
+    }
+}
+
+impl Want<'_> {
+    pub fn meets(&self, offer: &Offer) -> bool {
+        crosses(offer.order.limit, self.limit)
+            && (self.named.is_empty() || self.named.contains(&offer.id()))
+    }
+}
+
+impl<'a> Book<'a> {
+    pub fn new(view: &'a View, market: u64) -> Self {
+        let terms = view.genesis.market(market);
+        let at = crate::wire::Ref { group: terms.base, height: 0, index: 0 };
+        let (offers, places, expiries, waiters, ties, fills) = Default::default();
+        Self {
+            view,
+            market,
+            keeper: terms.base,
+            sender: terms.quote,
+            now: When { at, time: 0, step: 0 },
+            offers,
+            places,
+            expiries,
+            waiters,
+            ties,
+            fills,
+            down: None,
+            heard: 0,
+            is_blind: false,
+        }
+    }
+
+    pub fn offer(&self, id: Id) -> Option<&Offer<'a>> {
+        self.offers.get(self.places.get(&id)?)
+    }
+
+    fn offer_mut(&mut self, id: Id) -> Option<&mut Offer<'a>> {
+        self.offers.get_mut(self.places.get(&id)?)
+    }
+
+    /// One side, best first.
+    pub fn side(&self, side: Side) -> impl Iterator<Item = &Offer<'a>> {
+        self.offers.range((side, 0, 0)..=(side, u64::MAX, u64::MAX)).map(|(_, offer)| offer)
+    }
+
+    /// The offers that `want` could meet, best first.
+    pub fn within(&self, want: Want) -> impl Iterator<Item = &Offer<'a>> {
+        let crossing = move |it: &&Offer| crosses(it.order.limit, want.limit);
+        self.side(want.limit.side.opposite()).take_while(crossing).filter(move |it| want.meets(it))
+    }
+
+    /// The live offers that an entry would take back.
+    pub fn covered(&self, end: &Waiter) -> Vec<&Offer<'a>> {
+        match *end.entry {
+            Entry::Stop { owner, scope, .. } => {
+                Vec::from_iter(self.side(end.ticket.side).filter(|it| {
+                    it.owner() == owner
+                        && it.entered < end.entered.step
+                        && scope.covers(it.order.serial)
+                }))
+            }
+            ref entry => Vec::from_iter(entry.target().and_then(|id| self.offer(id))),
+        }
+    }
+
+    /// The most that an entry could take now.
+    pub fn wants(&self, entry: &'a Entry) -> Vec<Want<'a>> {
+        if let Entry::Sweep(sweep) = entry {
+            let (id, owner, market, side) =
+                (sweep.party.order, sweep.party.owner, self.market, sweep.side);
+            let want = |leg: &'a crate::entries::SweepingLeg| {
+                let limit = Limit { market, side, price: leg.price, lots: leg.lots };
+                Want { id, owner, limit, named: &leg.named, is_all_or_none: true }
+            };
+            return sweep.legs.iter().map(want).collect();
+        }
+        let order = entry.placing().filter(|it| it.tif != Tif::PostOnly);
+        let want = |order: &'a Placing| Want {
+            id: order.party.order,
+            owner: order.party.owner,
+            limit: Limit { lots: self.size_of(entry, order).0, ..order.limit },
+            named: order.named.as_slice(),
+            is_all_or_none: order.tif == Tif::Fok,
+        };
+        Vec::from_iter(order.map(want))
+    }
+
+    /// The lots that a new order would have, and those that it would count as picked (D12).
+    fn size_of(&self, entry: &Entry, order: &Placing) -> (u64, u64) {
+        let Entry::Replace { old, counts_picks, most_picked, .. } = *entry else {
+            return (order.limit.lots, order.counted);
+        };
+        match self.offer(old).filter(|old| old.free() > 0 && old.picked <= most_picked) {
+            Some(old) if counts_picks => (order.limit.lots.saturating_sub(old.picked), old.picked),
+            Some(_) => (order.limit.lots, 0),
+            None => (0, 0),
+        }
+    }
+
+    /// Takes a commit's time, at which offers expire (D14).
+    pub(super) fn begin(&mut self, commit: &Certified) {
+        (self.now.at, self.now.time) = (commit.at, commit.time);
+        while let Some((_, id)) = self.expiries.first().copied().filter(|it| it.0 <= commit.time) {
+            self.expiries.pop_first();
+            self.remove(id);
+        }
+    }
+
+    fn remove(&mut self, id: Id) {
+        self.places.remove(&id).into_iter().for_each(|place| _ = self.offers.remove(&place));
+    }
+
+    /// An entry takes effect. Its order's picks are yet to be bound.
+    pub(super) fn run(&mut self, waiter: &Waiter<'a>, picks: &[Pick]) {
+        let entry = waiter.entry;
+        let placed = entry.placing().map(|order| (order, self.size_of(entry, order)));
+        let was_sure = self.is_sure_to_run(entry);
+        if !matches!(entry, Entry::Sweep(_)) && self.down.is_none() {
+            self.wants(entry).into_iter().for_each(|want| self.doubt_own(want, picks));
+        }
+        match *entry {
+            Entry::Reduce { order, lots, .. }
+                if self.offer(order).is_some_and(|it| it.picked < lots) =>
+            {
+                self.offer_mut(order).into_iter().for_each(|it| it.size = it.size.min(lots));
+            }
+            Entry::Displace { offer, .. } => self.remove(offer),
+            Entry::Restore { offer, .. } => {
+                self.offer_mut(offer).into_iter().for_each(|it| it.is_sure = true);
+            }
+            _ => {
+                let ended = Vec::from_iter(self.covered(waiter).into_iter().map(Offer::id));
+                ended.into_iter().for_each(|id| self.remove(id));
+            }
+        }
+        if let Some((order, (lots @ 1.., counted))) = placed
+            && self.may_rest(order)
+        {
+            let (id, side) = (order.party.order, order.limit.side);
+            let priority = (side, rank(side, order.limit.price), self.now.step);
+            let (size, picked, spent) = (lots + counted, counted, counted);
+            let (entered, is_sure) = (waiter.entered.step, was_sure && !self.stops_at_own(order));
+            self.offers
+                .insert(priority, Offer { order, priority, entered, size, picked, spent, is_sure });
+            self.places.insert(id, priority);
+            self.expiries.extend(order.expires_at.map(|time| (time, id)));
+        }
+    }
+
+    /// A replacement places nothing if the book has ended its old offer. If that is in doubt, only its receipt tells.
+    pub fn is_sure_to_run(&self, entry: &Entry) -> bool {
+        let Entry::Replace { old, order, .. } = entry else { return true };
+        let act = self.view.acts.get(&order.party.order);
+        self.offer(*old).is_some_and(|it| it.is_sure)
+            || act.is_some_and(|it| it.receipt().is_some() && !it.is_unplaced())
+    }
+
+    fn may_rest(&self, order: &Placing) -> bool {
+        matches!(order.tif, Tif::Gtc | Tif::PostOnly)
+            && order.named.is_none()
+            && order.expires_at.is_none_or(|time| time > self.now.time)
+    }
+
+    /// Whether a granted key signed it, and it may have met an offer that the key cannot end (D8).
+    pub fn stops_at_own(&self, order: &Placing) -> bool {
+        let by_key =
+            self.view.acts.get(&order.party.order).is_some_and(|it| it.request.signer.is_some());
+        let other = self.side(order.limit.side.opposite());
+        let mut crossing = other.take_while(|it| crosses(it.order.limit, order.limit));
+        by_key && crossing.any(|it| it.owner() == order.party.owner)
+    }
+
+    /// An order ends its owner's offers that lie before its last pick, or all that it meets if it comes up short.
+    fn doubt_own(&mut self, want: Want, picks: &[Pick]) {
+        let is_short = lots_of(picks, None) < want.limit.lots;
+        let last = picks.iter().filter_map(|it| self.places.get(&it.maker)).max().copied();
+        let is_in_way = |it: &&Offer| {
+            it.owner() == want.owner
+                && it.free() > 0
+                && (is_short && !want.is_all_or_none || Some(it.priority) < last)
+        };
+        let own = Vec::from_iter(self.within(want).filter(is_in_way).map(Offer::id));
+        self.doubt(&own);
+    }
+
+    fn doubt(&mut self, offers: &[Id]) {
+        for id in offers {
+            self.offer_mut(*id).into_iter().for_each(|it| it.is_sure = false);
+        }
+    }
+
+    /// Each bid and ask that cross and have free lots, the older first.
+    pub fn crossed(&self) -> Vec<[&Offer<'a>; 2]> {
+        let free = |side| self.side(side).filter(|it| it.free() > 0);
+        let Some(best) = free(Side::Sell).next() else { return Vec::new() };
+        let bids = free(Side::Buy).take_while(|bid| crosses(bid.order.limit, best.order.limit));
+        let pairs = bids.flat_map(|bid| {
+            let asks = free(Side::Sell).take_while(|ask| crosses(bid.order.limit, ask.order.limit));
+            asks.map(
+                move |ask| if ask.priority.2 < bid.priority.2 { [ask, bid] } else { [bid, ask] },
+            )
+        });
+        pairs.collect()
+    }
+
+    /// A cross may end an order with no pick: a newer one that is post-only, or one of an owner's two (D16).
+    pub(super) fn doubt_crosses(&mut self) {
+        let ended = self.crossed().into_iter().filter_map(|[older, newer]| {
+            let is_own = older.owner() == newer.owner();
+            match newer.order.tif == Tif::PostOnly || is_own && self.stops_at_own(newer.order) {
+                true => Some([newer.id()].into_iter().chain(is_own.then(|| older.id())).collect()),
+                false => is_own.then(|| vec![older.id()]),
+            }
+        });
+        let ended: Vec<Id> = ended.collect::<Vec<Vec<_>>>().concat();
+        self.doubt(&ended);
+    }
+
+    fn pick(&mut self, id: Id, lots: u64) {
+        self.offer_mut(id).into_iter().for_each(|it| it.picked += lots);
+    }
+
+    /// `settled` of the lots that were picked are gone, and the rest come back (D16).
+    fn unpick(&mut self, id: Id, lots: u64, settled: u64) {
+        let Some(offer) = self.offer_mut(id) else { return };
+        offer.picked = offer.picked.saturating_sub(lots.saturating_sub(settled));
+        offer.spent += settled;
+        if offer.spent >= offer.size {
+            self.remove(id);
+        }
+    }
+
+    pub(super) fn bind(&mut self, fill: FillId, taker: Id, picks: &'a [Pick]) {
+        for pick in picks {
+            self.pick(pick.maker, pick.lots);
+            self.pick(taker, pick.lots);
+        }
+        self.fills.insert(fill, (taker, picks));
+    }
+
+    pub(super) fn tie(
+        &mut self,
+        ticket: Ticket,
+        sweep: &'a Sweeping,
+        picks: Vec<Pick>,
+        own_offers: &'a [Id],
+    ) {
+        picks.iter().for_each(|pick| self.pick(pick.maker, pick.lots));
+        self.ties.insert(ticket, Tie { sweep, picks, since: self.now, own_offers });
+    }
+
+    fn end_fill(&mut self, fill: FillId) {
+        let Some((taker, picks)) = self.fills.remove(&fill) else { return };
+        let trades = self.view.settled.get(&(self.keeper, fill)).map_or(&[][..], Vec::as_slice);
+        for pick in picks {
+            let has_maker = |it: &&&crate::wire::Trade| {
+                [it.claimant.order, it.offer.order].contains(&pick.maker)
+            };
+            let settled = trades.iter().filter(has_maker).map(|it| it.lots).sum();
+            self.unpick(pick.maker, pick.lots, settled);
+            self.unpick(taker, pick.lots, settled);
+        }
+    }
+
+    fn end_sweep(&mut self, ticket: Ticket, has_settled: bool) {
+        self.waiters.remove(&ticket);
+        let Some(Tie { picks, own_offers, .. }) = self.ties.remove(&ticket) else { return };
+        for pick in picks {
+            self.unpick(pick.maker, pick.lots, if has_settled { pick.lots } else { 0 });
+        }
+        own_offers.iter().filter(|_| has_settled).for_each(|id| self.remove(*id));
+    }
+
+    /// A move that runs no entry and states no pick.
+    pub(super) fn apply(&mut self, made: &'a Move) {
+        match *made {
+            Move::Entered(ticket, ref entry) => {
+                self.waiters.insert(ticket, Waiter { ticket, entry, entered: self.now });
+            }
+            Move::Bound { .. } => self.is_blind = true,
+            Move::Unbound => self.is_blind = false,
+            Move::FillEnded(fill) => self.end_fill(fill),
+            Move::SweepEnded { ticket, has_settled } => self.end_sweep(ticket, has_settled),
+            Move::Down(reason) => self.down = Some(reason),
+            Move::Up => self.down = None,
+            Move::Heard(question) => self.heard = question,
+            Move::Released(_) | Move::Holds(_) | Move::Swept { .. } | Move::Waits(_) => {}
+        }
+    }
+
+    /// The most that other entries which wait may keep from `want`: what orders hold, and for a sweep also what other
+    /// sweeps wait for (D12, D15). The choosiest come first.
+    pub fn rivals(&self, want: Want, is_sweep: bool) -> Vec<Want<'a>> {
+        let waiting = self.waiters.values().filter(|it| is_sweep || it.entry.placing().is_some());
+        // A replacement holds what it would have had on arrival, and its old offer may have traded since.
+        let as_signed = |entry: &'a Entry| {
+            let lots = entry.placing().map(|it| it.limit.lots);
+            let grow = move |it: Want<'a>| Want {
+                limit: Limit { lots: lots.unwrap_or(it.limit.lots), ..it.limit },
+                ..it
+            };
+            self.wants(entry).into_iter().map(grow)
+        };
+        let mut rivals = Vec::from_iter(
+            waiting.flat_map(|it| as_signed(it.entry)).filter(|it| it.id != want.id),
+        );
+        rivals.sort_by_key(|it| {
+            (it.named.is_empty(), rank(it.limit.side.opposite(), it.limit.price))
+        });
+        rivals
+    }
+
+    /// The lots of others' that `want` could surely have had beside its `picks`, best first.
+    pub fn left_for(&self, want: Want, is_sweep: bool, picks: &[Pick]) -> Vec<(&Offer<'a>, u64)> {
+        let mut rivals = self.rivals(want, is_sweep);
+        let sure = self.within(want).filter(|it| it.is_sure && it.owner() != want.owner);
+        let mut unheld = |offer: &Offer| {
+            let mut left = offer.free().saturating_sub(lots_of(picks, Some(offer.id())));
+            for rival in rivals.iter_mut().filter(|it| it.meets(offer)) {
+                let held = rival.limit.lots.min(left);
+                (rival.limit.lots, left) = (rival.limit.lots - held, left - held);
+            }
+            left
+        };
+        sure.map(|offer| (offer, unheld(offer))).filter(|it| it.1 > 0).collect()
+    }
+
+    /// Their sum.
+    pub fn lots_left(&self, want: Want, is_sweep: bool, picks: &[Pick]) -> u64 {
+        self.left_for(want, is_sweep, picks).iter().map(|it| it.1).sum()
+    }
+}
+
+/// Of one maker, or of all.
+pub fn lots_of(picks: &[Pick], maker: Option<Id>) -> u64 {
+    picks.iter().filter(|it| maker.is_none_or(|id| it.maker == id)).map(|it| it.lots).sum()
+}

@@ -1,0 +1,143 @@
+//! Nothing waits in a book without cause, and no sweeps wait for each other in a ring (D10, D15, C5).
+
+use super::{Book, Happening, Waiter, follow, longest_tie};
+use crate::check::view::View;
+use crate::check::{Tally, require};
+use crate::entries::{Entry, Move, Ticket};
+use crate::wire::{Key, Side};
+use std::collections::{BTreeMap, BTreeSet};
+
+fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
+    let of = |id| view.acts.get(&id).map(|it| it.request.owner);
+    match *entry {
+        Entry::Place { ref order, .. } | Entry::Replace { ref order, .. } => {
+            Some(order.party.owner)
+        }
+        Entry::End { order, .. } | Entry::Reduce { order, .. } => of(order),
+        Entry::Displace { offer, .. } | Entry::Restore { offer, .. } => of(offer),
+        Entry::Stop { owner, .. } | Entry::Revoked { owner, .. } => Some(owner),
+        Entry::Sweep(ref sweep) => Some(sweep.party.owner),
+    }
+}
+
+/// An entry takes effect in the first commit in which its delay and fence are over, and nothing that it may wait for is left.
+pub fn have_causes(view: &View, tally: &mut Tally) {
+    // The last commit in which each had something else to wait for.
+    let mut held_up = BTreeMap::<(u64, Ticket), u64>::new();
+    follow(view, |book, happening| {
+        let running = if let Happening::Runs(waiter, _) = *happening { Some(waiter) } else { None };
+        for waiter in book.waiters.values().chain(running) {
+            let mut others =
+                book.waiters.values().chain(running).filter(|it| it.ticket != waiter.ticket);
+            if others.any(|other| may_wait_for(book, waiter, other)) {
+                held_up.insert((book.market, waiter.ticket), book.now.at.height);
+            }
+            if let Some(since) = last_tie(book, waiter) {
+                let lapse = view.timeline.height_after(book.keeper, since + longest_tie(view));
+                let until = held_up.entry((book.market, waiter.ticket)).or_default();
+                *until = book.now.at.height.min(lapse).max(*until);
+            }
+        }
+        let Some(waiter) = running else { return };
+        let held_up = held_up.remove(&(book.market, waiter.ticket)).unwrap_or_default();
+        let (entry, from, at) = (waiter.entry, waiter.entered.at, book.now.at);
+        let due = own_turn(book, waiter).max(held_up);
+        require!(
+            tally,
+            at.height <= due,
+            "{entry:?} came at {from:?}, and waited until {at:?} for nothing"
+        );
+        if let Entry::Sweep(_) = entry {
+            let longest = if is_alone(entry) {
+                longest_tie(view)
+            } else {
+                view.genesis.timings.claim_wait_ms
+            };
+            let by = view.timeline.height_after(book.keeper, waiter.entered.time + longest);
+            require!(
+                tally,
+                at.height <= by,
+                "{entry:?} came at {from:?}, and waited past its time"
+            );
+        }
+    });
+}
+
+fn is_alone(entry: &Entry) -> bool {
+    matches!(entry, Entry::Sweep(sweep) if sweep.is_alone)
+}
+
+/// The commit by which its delay has passed, and its fence if it has one.
+fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
+    let (view, entered) = (book.view, waiter.entered);
+    if !waiter.entry.is_end() && !matches!(waiter.entry, Entry::Restore { .. }) {
+        return entered.at.height;
+    }
+    let after = |ms| {
+        if ms == 0 {
+            entered.at.height
+        } else {
+            view.timeline.height_after(book.keeper, entered.time + ms)
+        }
+    };
+    let answered = view.steps.fence(entered.at, book.sender).map_or(u64::MAX, |it| it.known_by);
+    let fence = answered.min(after(view.genesis.timings.fill_deadline_ms));
+    after(view.genesis.cancel_delay(book.market)).max(if waiter.ticket.side == Side::Sell {
+        fence
+    } else {
+        0
+    })
+}
+
+/// One owner's entries may wait for each other. Any other waits only for an order or sweep that wants an offer of its
+/// owner's, and a sweep for one that wants what it does.
+fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
+    let owner = owner_of(book.view, waiter.entry);
+    let is_sweep = matches!(waiter.entry, Entry::Sweep(_));
+    let wants_the_same =
+        |offer| is_sweep && book.wants(waiter.entry).iter().any(|it| it.meets(offer));
+    owner == owner_of(book.view, other.entry)
+        || book.wants(other.entry).into_iter().any(|want| {
+            book.within(want).any(|offer| Some(offer.owner()) == owner || wants_the_same(offer))
+        })
+}
+
+/// When a sweep last picked something that it wants, or the order that it changes.
+fn last_tie<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Option<u64> {
+    let wants = book.wants(waiter.entry);
+    let changed = waiter.entry.target().filter(|_| !matches!(waiter.entry, Entry::End { .. }));
+    let concerns = |id| {
+        Some(id) == changed
+            || book.offer(id).is_some_and(|it| wants.iter().any(|want| want.meets(it)))
+    };
+    book.ties
+        .values()
+        .filter(|tie| tie.picks.iter().any(|it| concerns(it.maker)))
+        .map(|it| it.since.time)
+        .max()
+}
+
+/// A sweep that may have picked elsewhere begins to wait only behind a younger one, so no ring can form.
+pub fn no_deadlock(view: &View, tally: &mut Tally) {
+    let mut waiting = BTreeSet::new();
+    follow(view, |book, happening| {
+        let is_last =
+            matches!(happening, Happening::Pauses | Happening::Moves(Move::SweepEnded { .. }));
+        for waiter in book.waiters.values().filter(|_| is_last) {
+            let Entry::Sweep(sweep) = waiter.entry else { continue };
+            if !sweep.is_alone && waiting.insert((book.market, waiter.ticket)) {
+                let is_younger =
+                    book.ties.values().any(|it| it.sweep.escrowed_at >= sweep.escrowed_at);
+                let (fill, at) = (sweep.fill, book.now.at);
+                require!(
+                    tally,
+                    is_younger,
+                    "fill {fill:?} waits at {at:?}, and for no younger sweep"
+                );
+            }
+        }
+        if let Happening::Runs(Waiter { entry: Entry::Sweep(_), .. }, _) = happening {
+            tally.checked += 1;
+        }
+    });
+}

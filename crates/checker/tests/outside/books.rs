@@ -1,0 +1,241 @@
+//! Keepers that break one rule of their book each, beside the same story told truly.
+
+use crate::story::{Story, Taken, end, id, place, placing, sweep};
+use harbourline_checker::entries::{Entry, Move, Scope, Serial};
+use harbourline_checker::wire::{Bytes, Reason, Side::*, Tif::*};
+
+#[track_caller]
+fn is_caught(verdict: String, words: &str) {
+    assert!(verdict.contains(words), "{verdict:?}");
+}
+
+/// Asks 10 and 20 are at 100, in that order, and 30 is at 101. Each has 2 lots.
+fn three_asks(delay_ms: u64) -> Story {
+    let mut story = Story::new(delay_ms);
+    [(10, 100), (20, 100), (30, 101)]
+        .into_iter()
+        .for_each(|(order, price)| story.ask(order, 2, price));
+    story
+}
+
+fn buying(lots: u64, taken: &[Taken], check: &str) -> String {
+    let mut story = three_asks(0);
+    story.buy(40, lots, 101, taken);
+    story.verdict(check)
+}
+
+#[test]
+fn a_pick_of_a_worse_or_a_younger_offer_is_caught() {
+    let verdict = |taken| buying(3, taken, "no offer is passed");
+    assert_eq!(verdict(&[(10, 2, 100), (20, 1, 100)]), "");
+    is_caught(verdict(&[(10, 1, 100), (20, 2, 100)]), "and passed");
+    is_caught(verdict(&[(10, 2, 100), (30, 1, 101)]), "and passed");
+}
+
+#[test]
+fn an_order_that_gets_too_little_or_too_much_is_caught() {
+    let verdict = |lots, taken| buying(lots, taken, "no needless shortfall");
+    assert_eq!(verdict(9, &[(10, 2, 100), (20, 2, 100), (30, 2, 101)]), "");
+    is_caught(verdict(9, &[(10, 2, 100), (20, 2, 100)]), "came up short");
+    is_caught(verdict(1, &[]), "came up short");
+    is_caught(verdict(1, &[(10, 2, 100)]), "past its size");
+    let fok = |lots| {
+        let mut story = three_asks(0);
+        story.run(placing(40, Buy, lots, 101, Fok), &[]);
+        story.verdict("no needless shortfall")
+    };
+    assert_eq!(fok(7), "");
+    is_caught(fok(6), "came up short");
+}
+
+#[test]
+fn a_pick_of_lots_that_are_not_on_offer_is_caught() {
+    let after = |before: fn(&mut Story), price| {
+        let mut story = three_asks(0);
+        before(&mut story);
+        story.buy(50, 2, 101, &[(10, 2, price)]);
+        story.verdict("picks are on offer")
+    };
+    let take_effect = |story: &mut Story, entry| {
+        let ticket = story.enter(Sell, entry);
+        story.make(Move::Released(ticket));
+    };
+    assert_eq!(after(|_| {}, 100), "");
+    is_caught(after(|_| {}, 101), "not on offer");
+    is_caught(after(|story| _ = story.buy(40, 1, 100, &[(10, 1, 100)]), 100), "not on offer");
+    is_caught(after(|story| story.make(Move::Down(Reason::FillAborted)), 100), "is down");
+    let stop = |place| {
+        let scope = Scope::AllButFrom(Serial { session: 1, place });
+        Entry::Stop { market: 0, owner: Bytes([1; 32]), scope }
+    };
+    let reduction = Entry::Reduce { market: 0, order: id(10), lots: 1 };
+    for (entry, is_gone) in
+        [(end(10), true), (reduction, true), (stop(11), true), (stop(10), false)]
+    {
+        let mut story = three_asks(0);
+        take_effect(&mut story, entry);
+        story.buy(50, 2, 101, &[(10, 2, 100)]);
+        assert_eq!(story.verdict("picks are on offer").contains("not on offer"), is_gone);
+    }
+}
+
+#[test]
+fn a_pick_at_an_offers_expiry_is_caught() {
+    let picked_after = |ms| {
+        let mut story = Story::new(0);
+        let mut ask = placing(10, Sell, 1, 100, Gtc);
+        ask.expires_at = Some(story.now() + 500);
+        story.run(ask, &[]);
+        story.after(ms);
+        story.buy(20, 1, 100, &[(10, 1, 100)]);
+        story.verdict("picks are on offer")
+    };
+    assert_eq!(picked_after(499), "");
+    is_caught(picked_after(500), "not on offer");
+}
+
+/// A fill of ask 10 fails, and its lot comes back across the bids 30 and 40.
+fn crossed(uncross: impl Fn(&mut Story)) -> Story {
+    let mut story = Story::new(0);
+    story.ask(10, 1, 100);
+    let fill = story.buy(20, 1, 100, &[(10, 1, 100)]).unwrap();
+    [(30, 101), (40, 102)]
+        .into_iter()
+        .for_each(|it| _ = story.run(placing(it.0, Buy, 1, it.1, Gtc), &[]));
+    story.after(10);
+    story.make(Move::FillEnded(fill));
+    uncross(&mut story);
+    story
+}
+
+#[test]
+fn a_cross_that_is_left_or_cleared_out_of_turn_is_caught() {
+    let verdict =
+        |taker, taken| crossed(|story| _ = story.bind(taker, taken)).verdict("no offer is passed");
+    assert_eq!(verdict(40, &[(10, 1, 100)]), "");
+    is_caught(verdict(30, &[(10, 1, 100)]), "ahead of the better");
+    is_caught(verdict(10, &[(40, 1, 102)]), "not the newer");
+    is_caught(crossed(|_| {}).verdict("no offer is passed"), "crossed");
+}
+
+#[test]
+fn a_pick_that_fails_or_a_market_that_goes_down_with_no_fault_is_caught() {
+    assert_eq!(three_asks(0).verdict("picks settle"), "");
+    is_caught(crossed(|_| {}).verdict("picks settle"), "settled 0 of 1 lots");
+    let mut story = three_asks(0);
+    story.make(Move::Down(Reason::GroupUnreachable));
+    is_caught(story.verdict("picks settle"), "went down");
+}
+
+/// An edit of bid 40 waits, and so holds ask 10.
+fn editing(meanwhile: impl Fn(&mut Story)) -> Story {
+    let mut story = three_asks(50);
+    story.run(placing(40, Buy, 2, 90, Gtc), &[]);
+    let order = placing(41, Buy, 2, 100, Gtc);
+    story.enter(Buy, Entry::Replace { old: id(40), order, counts_picks: true, most_picked: 2 });
+    story.make(Move::Waits(id(41)));
+    meanwhile(&mut story);
+    story
+}
+
+#[test]
+fn an_order_or_an_end_that_goes_ahead_of_a_waiting_edit_is_caught() {
+    let taking = |taken: Taken| editing(|story| _ = story.buy(50, 1, 101, &[taken]));
+    assert_eq!(taking((20, 1, 100)).verdict("holds are kept"), "");
+    assert_eq!(taking((20, 1, 100)).verdict("no offer is passed"), "");
+    is_caught(taking((10, 1, 100)).verdict("holds are kept"), "from under");
+    is_caught(taking((30, 1, 101)).verdict("no offer is passed"), "and passed");
+    let ending = |order| {
+        let story = editing(|story| {
+            let ticket = story.enter(Sell, end(order));
+            story.make(Move::Released(ticket));
+        });
+        story.verdict("holds are kept")
+    };
+    assert_eq!(ending(20), "");
+    is_caught(ending(10), "from under");
+}
+
+#[test]
+fn an_end_ahead_of_its_delay_or_its_fence_is_caught() {
+    let ending = |side, meanwhile: fn(&mut Story), ms| {
+        let mut story = three_asks(50);
+        let ticket = story.enter(side, end(10));
+        story.asks_question();
+        meanwhile(&mut story);
+        story.after(ms);
+        story.make(Move::Released(ticket));
+        story.verdict("ends wait their turn")
+    };
+    let answered = |story: &mut Story| {
+        story.answers(Vec::new());
+        story.hears();
+    };
+    assert_eq!(
+        [ending(Buy, |_| {}, 50), ending(Sell, answered, 50), ending(Sell, |_| {}, 2000)],
+        [""; 3]
+    );
+    is_caught(ending(Buy, |_| {}, 49), "after only 49 ms");
+    is_caught(ending(Sell, answered, 49), "after only 49 ms");
+    is_caught(ending(Sell, |_| {}, 1999), "before its fence");
+    is_caught(ending(Sell, |story| story.hears(), 50), "before its fence");
+    let kept_back = |story: &mut Story| {
+        story.answers(vec![place(placing(40, Buy, 1, 100, Ioc))]);
+        story.hears();
+    };
+    is_caught(ending(Sell, kept_back, 50), "ahead of");
+}
+
+#[test]
+fn an_entry_that_waits_for_nothing_is_caught() {
+    let waiting = |side, entry, commits: &[u64]| {
+        let mut story = three_asks(50);
+        let ticket = story.enter(side, entry);
+        story.asks_question();
+        story.answers(Vec::new());
+        story.hears();
+        commits.iter().for_each(|ms| story.after(*ms));
+        story.make(Move::Released(ticket));
+        story.verdict("waits have causes")
+    };
+    let order = || place(placing(40, Buy, 1, 90, Gtc));
+    assert_eq!([waiting(Buy, order(), &[]), waiting(Sell, end(10), &[49, 2])], [""; 2]);
+    is_caught(waiting(Buy, order(), &[1]), "for nothing");
+    is_caught(waiting(Sell, end(10), &[51, 1]), "for nothing");
+}
+
+/// A sweep that is as old as 5 has picked all of the asks at 100.
+fn tied() -> Story {
+    let mut story = three_asks(0);
+    let ticket = story.enter(Sell, sweep(40, 4, 100, 5));
+    story.tie(ticket, &[(10, 2, 100), (20, 2, 100)]);
+    story
+}
+
+#[test]
+fn an_order_that_does_not_wait_for_a_sweeps_lots_is_caught() {
+    let buying = |after_ms, price, taken| {
+        let mut story = tied();
+        story.after(after_ms);
+        story.buy(50, 1, price, taken);
+        story.verdict("sweeps hide nothing")
+    };
+    assert_eq!([buying(2250, 101, &[(30, 1, 101)]), buying(1, 99, &[])], [""; 2]);
+    is_caught(buying(2249, 101, &[(30, 1, 101)]), "did not wait");
+    is_caught(buying(1, 100, &[]), "did not wait");
+}
+
+#[test]
+fn a_sweep_that_waits_behind_an_older_one_or_too_long_is_caught() {
+    let waiting = |escrowed_at, commits: &[u64], check| {
+        let mut story = tied();
+        let ticket = story.enter(Sell, sweep(50, 1, 100, escrowed_at));
+        commits.iter().for_each(|ms| story.after(*ms));
+        story.make(Move::Released(ticket));
+        story.verdict(check)
+    };
+    assert_eq!([waiting(4, &[10], "no deadlock"), waiting(6, &[], "no deadlock")], [""; 2]);
+    is_caught(waiting(6, &[10], "no deadlock"), "no younger sweep");
+    assert_eq!(waiting(4, &[1001], "waits have causes"), "");
+    is_caught(waiting(4, &[1001, 1], "waits have causes"), "past its time");
+}
