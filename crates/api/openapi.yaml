@@ -136,7 +136,7 @@ paths:
   /v1/matches:
     post:
       operationId: match
-      summary: Hints that two resting offers cross. Anyone may; the groups check their own books.
+      summary: Asks for a match of two resting offers that cross. Anyone may. The book clears each cross by itself as soon as it can, so `opened` is false.
       parameters: [$ref: "#/components/parameters/Nonce", $ref: "#/components/parameters/Evidence"]
       requestBody:
         required: true
