@@ -27,6 +27,8 @@ class Liar:
         self.ask: dict[str, str] = {}
         self.seen: list[Json] = []
         self.lies_about_members = False
+        # What it adds to every answer that it relays.
+        self.headers: dict[str, str] = {}
         # Handlers that take over the paths that end in their key.
         self.instead: dict[str, Handler] = {}
 
@@ -66,7 +68,7 @@ class Liar:
         headers = {name: text for name, text in request.headers.items() if name == "Authorization"}
         call = self.session.request(request.method, url, params=query, data=body, headers=headers)
         async with call as response:
-            return web.json_response(self.tell(await response.json()))
+            return web.json_response(self.tell(await response.json()), headers=self.headers)
 
     async def stream(self, request: web.Request) -> web.WebSocketResponse:
         socket = web.WebSocketResponse()

@@ -20,9 +20,9 @@ def crowd(liar: Liar) -> list[web.Request]:
 
     async def relay(request: web.Request) -> web.Response:
         posted.append(request)
-        response = await liar.relay(request)
-        response.headers["Harbourline-Crowded"] = MARKET.replace("/", ",")
-        return response
+        # As a broker does, it says so in every answer from here on.
+        liar.headers["Harbourline-Crowded"] = MARKET.replace("/", ",")
+        return await liar.relay(request)
 
     async def refuse(_: web.Request) -> web.Response:
         return web.json_response({"error": {"code": "overloaded", "message": ""}}, status=503)
@@ -71,7 +71,7 @@ async def held_order(client: hl.Client, liar: Liar) -> Callable[[], Awaitable[hl
     await bid()
     refuse, liar.instead["/v1/room"] = liar.instead["/v1/room"], late
     waiting = asyncio.ensure_future(bid(client_id="held"))
-    await asked.wait()
+    await asyncio.wait_for(asked.wait(), 60)
     liar.instead["/v1/room"] = refuse
     return release
 

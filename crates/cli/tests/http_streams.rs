@@ -154,7 +154,7 @@ fn a_group_that_is_out_of_reach_is_reported_and_hides_nothing() {
 
     (4..8).for_each(|peer| api.signal(peer, Signal::CONT));
     let record = api.submit(1, &signed)[0]["record"].take();
-    assert_eq!([&record["type"], &record["resting"]], ["completed", "1.000"]);
+    assert_eq!([&record["type"], &record["resting_lots"]], ["completed", "1000"]);
     socket.send(&bids);
     assert_eq!(news(&mut socket)["type"], "resumed");
     assert_eq!(news(&mut socket)["levels"], json!([{ "price": "50000", "size": "1.000" }]));

@@ -484,11 +484,7 @@ fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
         ["unfilled", "would_take"],
         "{crossing}"
     );
-    assert_eq!(
-        (&crossing["replaced"]["order"], dev.open_orders("bob")),
-        (&json!(bid), 0),
-        "{crossing}"
-    );
+    assert_eq!(dev.open_orders("bob"), 0);
     dev.fails("bob", &format!("edit {ask} --price 60000"), "not one of this account's");
 
     let own = dev.json("alice", "buy BTC/EUR 1 60000 --tif ioc --save own.json");

@@ -275,7 +275,7 @@ async fn a_stop_that_must_look_its_market_up_spares_a_later_order() {
 }
 
 #[test]
-fn a_key_ends_no_offer_in_an_asset_where_it_has_no_grant() {
+fn a_key_ends_only_offers_that_it_signed() {
     let mut network = Network::found(17831);
     network.start_all();
     let [seller, buyer] = network.accounts();
@@ -291,6 +291,10 @@ fn a_key_ends_no_offer_in_an_asset_where_it_has_no_grant() {
     };
     assert_eq!(sides(), ["buy"]);
     network.ok(&format!("key grant {buyer} --asset EUR --key seller"));
+    network.ok(&sale);
+    assert_eq!(sides(), ["buy"], "the key did not sign that bid");
+    network.ok("cancel-all --key seller");
+    network.ok(&format!("buy BTC/EUR 1 20 --key buyer --account {seller}"));
     network.ok(&sale);
     assert_eq!(sides(), ["sell"]);
 }
