@@ -343,8 +343,6 @@ async def test_an_edit_keeps_what_it_does_not_name(trader: NewTrader) -> None:
     old = await client.create_order(
         MARKET, "limit", "buy", 1, 100, time_in_force="PO", expires_at=expiry, fee=fee
     )
-    with pytest.raises(hl.Refused, match="would_take"):
-        await client.edit_order(old.id, MARKET, "limit", "buy", price=200)
     new = await client.edit_order(old.id, MARKET, "limit", "buy", price=110)
     held = await client.fetch_order(new.id)
     assert held == dataclasses.replace(new, as_of=held.as_of)
@@ -353,6 +351,11 @@ async def test_an_edit_keeps_what_it_does_not_name(trader: NewTrader) -> None:
     await other.create_order(MARKET, "limit", "sell", 1, 110, time_in_force="FOK")
     ended = await client.fetch_order(new.id)
     assert (ended.status, ended.filled, ended.timestamp) == ("closed", 1, new.timestamp)
+    # An edit is still post-only, so at the ask's price it ends its old offer and places nothing.
+    old = await client.create_order(MARKET, "limit", "buy", 1, 100, time_in_force="PO")
+    crossing = await client.edit_order(old.id, MARKET, "limit", "buy", price=200)
+    assert (crossing.status, crossing.filled, crossing.reason) == ("canceled", 0, "would_take")
+    assert await client.fetch_open_orders(MARKET) == []
 
 
 async def test_a_key_with_no_grant_is_not_told_that_anothers_payment_was_refused(
