@@ -42,6 +42,7 @@ formats! {
     #[derive(Copy)] pub enum Ruling { Rests, Sized { lots: u64, counted: u64 }, Displaced(Id), Ended(Ending), Passed(Id) }
     #[derive(Copy)] pub enum Ending { Ran, Entry(u64), Closed(Cause), Refused(Reason) }
 
+    #[expect(clippy::large_enum_variant, reason = "about half of all moves are entries")]
     pub enum Move {
         Entered(Ticket, Entry), Released(Ticket), Bound { picks: u16, fill: Result<FillId, Reason> },
         FillEnded(FillId), Unbound, Heard(u64), Down(Reason), Up, Holds(Ticket),
