@@ -82,10 +82,14 @@ impl Links {
     }
 
     pub fn reach(&self, to: GroupId, now: Millis) -> bool {
+        self.flow(to, now) && !self.doubted.contains(&to)
+    }
+
+    pub fn flow(&self, to: GroupId, now: Millis) -> bool {
         let is_open = |link: &Link| {
             link.outbox.flows(now) && link.outbox.acked() >= link.must_hear && !link.is_off_panel
         };
-        self.each.get(&to).is_none_or(is_open) && !self.doubted.contains(&to)
+        self.each.get(&to).is_none_or(is_open)
     }
 
     pub fn acked(&self, to: GroupId) -> u64 {

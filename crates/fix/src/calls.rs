@@ -215,9 +215,8 @@ impl Line {
     /// A cancel is answered only when its order's fills have ended, which a partition can put off.
     /// So it is taken to have run once its request is admitted and any delay has passed (J7).
     async fn await_admission(self, id: ActionId) {
-        let (genesis, wait) =
-            (self.client.genesis(), self.client.genesis().cancel_wait_in(id.group));
-        let delay = Duration::from_millis(wait.in_silence(&genesis.timings) + wait.longest());
+        let fence = self.client.genesis().timings.longest_fence_ms();
+        let delay = Duration::from_millis(fence + harbourline_types::FENCED);
         loop {
             sleep(RETRY_GAP).await;
             let fate = self.client.fate(id).await.map(|standing| standing.fate.value);

@@ -183,8 +183,7 @@ impl Trading {
         (order, is_closed): (ActionId, bool),
         (at, time): (RecordRef, Millis),
     ) {
-        let delay =
-            self.genesis.cancel_wait_in(at.group).in_silence(&self.genesis.timings) + TIME_SLACK_MS;
+        let delay = self.genesis.timings.longest_fence_ms() + TIME_SLACK_MS;
         let calls = wire.state.calls.values().filter(|it| it.request.request.group == at.group);
         let stops = calls.filter_map(|Call { request, steps, .. }| {
             let Request { actions, stamp, admit_by, .. } = &request.request;

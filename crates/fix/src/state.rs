@@ -7,8 +7,7 @@ use crate::orders::Order;
 use crate::tags::*;
 use crate::trace::{self, Streak};
 use harbourline_types::{
-    Account, Action, ActionId, Digest, Genesis, GroupId, MarketId, Millis, RecordRef, Request,
-    SignedRequest,
+    Account, Action, ActionId, Digest, GroupId, MarketId, Millis, RecordRef, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -166,12 +165,11 @@ pub enum Change {
 }
 
 impl Call {
-    /// Whether all its cancels have run once the action at `position` has. A cancel runs on admission
-    /// unless its market delays the end of its offer (J7). No order follows a cancel in its request.
-    pub fn is_shown_by(&self, genesis: &Genesis, position: usize) -> bool {
-        let Request { group, actions, .. } = &self.request.request;
-        genesis.cancel_wait_in(*group).longest() == 0
-            || actions[position..].iter().all(|(_, it)| matches!(it, Action::Place(_)))
+    /// Whether all its cancels have run once the action at `position` has. A cancel waits for its
+    /// fence (D10), and no order follows one in its request.
+    pub fn is_shown_by(&self, position: usize) -> bool {
+        let actions = &self.request.request.actions;
+        actions[position..].iter().all(|(_, it)| matches!(it, Action::Place(_)))
     }
 }
 

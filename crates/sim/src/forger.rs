@@ -2,9 +2,11 @@
 
 use crate::Rng;
 use harbourline_peer::wire::{PeerMessage, decode_frame};
+use harbourline_types::TimeInForce::{Fok, Gtc, Ioc, PostOnly};
+use harbourline_types::book::{Ending, Entries, Entry, Pick, Placing, Replies, Reply, Ruling};
 use harbourline_types::{
-    Ballot, Bytes, Digest, Envelope, Extract, Genesis, GroupId, Input, Mark, Message, PanelStep,
-    Reason, Record, Step, codec, fixture,
+    Account, Ballot, Bytes, CloseCause, Digest, Envelope, Extract, Genesis, GroupId, Input, Mark,
+    Message, PanelStep, Reason, Record, Step, codec, fixture,
 };
 use rand::{Rng as _, SeedableRng};
 
@@ -59,14 +61,100 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
             appeal.step = twist_appeal(appeal.step.clone(), envelope.to, &mut rng)
         }
         Message::Appeals(all) => all.step = twist_appeal(all.step.clone(), envelope.to, &mut rng),
-        Message::Top { price, .. } | Message::FreshTop { price, .. } => {
-            *price = Some(rng.random_range(0..200))
-        }
-        Message::Place(place) => (place.lots, place.placed_at) = rng.random(),
-        Message::Outlook(outlook) => {
-            outlook.price = Some(rng.random_range(0..200));
-        }
+        Message::Entries(said) => twist_entries(said, &mut rng),
+        Message::Replies(said) => twist_replies(said, &mut rng),
         _ => {}
+    }
+}
+
+/// Leaves out one of `all`, repeats one, swaps two, or changes one.
+fn twist_one<T: Clone>(all: &mut Vec<T>, rng: &mut Rng, change: fn(&mut T, &mut Rng)) {
+    let Some(last) = all.len().checked_sub(1) else { return };
+    let at = rng.random_range(0..=last);
+    match rng.random_range(0..6) {
+        0 => _ = all.remove(at),
+        1 => all.push(all[at].clone()),
+        2 => all.swap(at, last),
+        _ => change(&mut all[at], rng),
+    }
+}
+
+/// Their count mostly stays, since a keeper takes no entry behind a gap.
+fn twist_entries(said: &mut Entries, rng: &mut Rng) {
+    let count = said.entries.len();
+    twist_one(&mut said.entries, rng, twist_entry);
+    if rng.random_bool(0.9)
+        && let Some(filler) = said.entries.first().cloned()
+    {
+        said.entries.resize(count, filler);
+    }
+    if rng.random_bool(0.2) {
+        said.heard = said.heard.map(|number| number + 1).filter(|_| rng.random());
+    }
+}
+
+fn twist_entry(entry: &mut Entry, rng: &mut Rng) {
+    let market = entry.market();
+    match entry {
+        Entry::Place { claim, .. } if rng.random_bool(0.2) => {
+            *claim = claim.map_or(Some(1), |_| None)
+        }
+        Entry::Place { order, .. } => twist_order(order, rng),
+        Entry::Replace(edit) => twist_order(&mut edit.order, rng),
+        Entry::End { order, .. } => *entry = Entry::Reduce { market, order: *order, lots: 1 },
+        Entry::Reduce { order, .. } => *entry = Entry::End { market, order: *order },
+        Entry::Stop(stop) => stop.owner = any_trader(rng),
+        _ => {}
+    }
+}
+
+fn twist_order(order: &mut Placing, rng: &mut Rng) {
+    match rng.random_range(0..5) {
+        0 => order.limit.lots = order.limit.lots.saturating_mul(50),
+        1 => order.limit.price = rng.random_range(0..200),
+        2 => order.party.owner = any_trader(rng),
+        3 => order.expires_at = None,
+        _ => order.tif = [Gtc, PostOnly, Ioc, Fok][rng.random_range(0..4)],
+    }
+}
+
+fn any_trader(rng: &mut Rng) -> Account {
+    fixture::trader_key(rng.random_range(0..8)).public()
+}
+
+fn twist_replies(said: &mut Replies, rng: &mut Rng) {
+    twist_one(&mut said.replies, rng, twist_reply);
+    match rng.random_range(0..10) {
+        0 => said.time = 0,
+        1 => said.question = said.question.map_or(Some(u64::MAX), |_| None),
+        _ => {}
+    }
+}
+
+fn twist_reply(reply: &mut Reply, rng: &mut Rng) {
+    let twist_pick = |pick: &mut Pick, rng: &mut Rng| match rng.random_range(0..3) {
+        0 => pick.lots += 50,
+        1 => pick.price += 50,
+        _ => pick.price /= 2,
+    };
+    match reply {
+        Reply::Picked(_, picks) => twist_one(&mut picks.picks, rng, twist_pick),
+        Reply::Swept(swept) => {
+            swept.picks.iter_mut().take(1).for_each(|it| twist_pick(&mut it.1, rng))
+        }
+        Reply::Ruled(order, ruling) => {
+            *ruling = match rng.random_range(0..6) {
+                0 => Ruling::Rests,
+                1 => Ruling::Sized { lots: rng.random(), counted: rng.random_range(0..3) },
+                2 => Ruling::Passed(*order),
+                3 => Ruling::Ended(Ending::Entry(rng.random_range(0..20))),
+                4 => Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)),
+                _ => Ruling::Ended(Ending::Refused(Reason::Contended)),
+            }
+        }
+        Reply::Done(number) => *number += 1,
+        Reply::BestAsk(_, price) => *price = Some(rng.random_range(0..200)),
+        Reply::Unswept(_, reason) => *reason = Reason::Contended,
     }
 }
 

@@ -30,8 +30,8 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "answer Duplicate",
         "fills counted",
         "own offer named",
-        "claim Queued",
-        "loser refused early",
+        "book Down",
+        "book Swept",
         "panel commits",
         "panel aborts",
         "fault Twins",
@@ -66,7 +66,7 @@ fn trust_in_a_group_outlives_all_its_keys() {
     each(0..12, |seed| simulate(seed, &[Kind::Succession], false));
 }
 
-/// In this seed the home refuses a take of the taker's own offer before the offer's group sees it (C9).
+/// In format 6 this seed refused a take of the taker's own offer before the offer's group saw it.
 #[test]
 fn a_take_that_is_refused_early_cancels_no_own_offer() {
     simulate(32_984_535, &[], false).unwrap();

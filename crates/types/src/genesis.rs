@@ -21,22 +21,13 @@ pub const FENCED: Millis = MAX_CANCEL_DELAY_MS + 1;
 pub struct CancelWait {
     /// They wait this long whatever happens.
     pub delay: Millis,
-    /// Whether they also wait for the other group's answer. Only a stated delay of 0 turns that off.
-    pub is_fenced: bool,
+    /// Whether format 6 had them wait for the other group's answer too, as all do now.
+    pub was_fenced: bool,
 }
 
 impl CancelWait {
     fn stated(delay: Millis) -> CancelWait {
-        CancelWait { delay: if delay == FENCED { 0 } else { delay }, is_fenced: delay > 0 }
-    }
-
-    pub fn longest(self) -> Millis {
-        if self.is_fenced { FENCED } else { self.delay }
-    }
-
-    /// The same if the other group is silent. What that adds comes off the time for which claims hold an end.
-    pub fn in_silence(self, timings: &Timings) -> Millis {
-        if self.is_fenced { timings.longest_fence_ms() } else { self.delay }
+        CancelWait { delay: if delay == FENCED { 0 } else { delay }, was_fenced: delay > 0 }
     }
 }
 

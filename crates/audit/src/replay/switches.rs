@@ -132,7 +132,8 @@ impl Replay {
         });
         (switch.due, switch.due_by) = (due, due_by.unwrap_or(0));
         if self.rules >= ENDINGS {
-            let delay = self.genesis.cancel_wait_in(self.group).longest();
+            let wait = self.genesis.cancel_wait_in(self.group);
+            let delay = if wait.was_fenced { harbourline_types::FENCED } else { 0 };
             let delay = if has_dates { delay.min(MAX_CANCEL_DELAY_MS) } else { delay };
             switch.held_until = self.time + delay + self.genesis.timings.longest_hold_ms();
         }

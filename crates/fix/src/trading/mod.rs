@@ -410,7 +410,7 @@ impl Trading {
 
     pub fn note_run(&self, wire: &mut Wire, action: ActionId) {
         if let Some((key, call, position)) = wire.state.unadmitted_call(action)
-            && call.is_shown_by(&self.genesis, position)
+            && call.is_shown_by(position)
         {
             wire.change(Change::Admitted(key));
         }

@@ -31,6 +31,19 @@ impl Context {
     }
 }
 
+impl Partner {
+    /// Puts its books down if no fill can open, and says why they are down. They stay so until the sender
+    /// has answered, but not for a lapsed lease, which is no sign that they have missed anything.
+    fn why_down(&mut self, cx: &Context, sender: GroupId, has_own_asks: Verdict) -> Option<Reason> {
+        let reach = cx.engine.admits(sender, cx.now).err();
+        let lasting = reach.filter(|_| !cx.engine.only_doubts(sender, cx.now));
+        if let Some(reason) = lasting.or(has_own_asks.err()) {
+            self.questions.go_down(reason);
+        }
+        self.questions.why_down().or(reach)
+    }
+}
+
 impl Exchange {
     /// Whether a new order of this group's own has room in its book's queue (D24).
     pub(crate) fn keeper_admits(&self, limit: &Limit) -> Verdict {
@@ -87,12 +100,10 @@ impl Exchange {
     pub(crate) fn tend_books(&mut self, out: &mut Output) {
         let (now, mut due, has_own_asks) = (self.cx.now, Vec::new(), self.check_asks_entered());
         for (&sender, partner) in &mut self.keeper.partners {
-            if let Err(reason) = self.cx.engine.admits(sender, now).and(has_own_asks) {
-                partner.questions.go_down(reason);
-            }
+            let why_down = partner.why_down(&self.cx, sender, has_own_asks);
             due.extend(partner.questions.lapse(now).map(|last| (sender, Queued::Lapsed(last))));
             for (&market, kept) in &partner.books {
-                let down = self.cx.check_open(market).err().or(partner.questions.why_down());
+                let down = self.cx.check_open(market).err().or(why_down);
                 if down != kept.down || kept.book.next_timer().is_some_and(|time| time <= now) {
                     due.push((sender, Queued::Tend(market)));
                 }
@@ -118,13 +129,9 @@ impl Exchange {
 
     /// Tells `book` if its market has gone down or come up, and says whether it had to.
     pub(super) fn update_down(&mut self, book: BookId) -> bool {
-        let verdict =
-            self.cx.engine.admits(book.sender, self.cx.now).and(self.check_asks_entered());
-        let partner = self.keeper.partner(book.sender);
-        if let Err(reason) = verdict {
-            partner.questions.go_down(reason);
-        }
-        let down = self.cx.check_open(book.market).err().or(partner.questions.why_down());
+        let (has_own_asks, partner) = (self.check_asks_entered(), self.keeper.partner(book.sender));
+        let why_down = partner.why_down(&self.cx, book.sender, has_own_asks);
+        let down = self.cx.check_open(book.market).err().or(why_down);
         let is_news = std::mem::replace(&mut partner.kept(book.market).down, down) != down;
         if is_news {
             let what = down.map_or(Move::Up, Move::Down);

@@ -87,7 +87,7 @@ impl Room {
         // A cancel's or a replacement's answer may be held back by its market's rule.
         let wait = cx.genesis.cancel_wait_in(group);
         let fence = FENCE_TAKES.0 + FENCE_TAKES.1 * self.distance / 1000;
-        let held = fence.clamp(wait.delay, wait.longest());
+        let held = fence.clamp(wait.delay, harbourline_types::FENCED);
         let slack = cx.tuning.limits.overload_after_ms.saturating_add(held).saturating_mul(1000);
         let allowed = Allowance { slack, distance: self.distance };
         match answer.is_timed(input) {

@@ -180,12 +180,12 @@ fn nor_in_a_sweep_of_three_groups() {
     assert!(fills_in(&evidence).iter().any(is_certified));
 }
 
-/// The offers rest while the two groups hear nothing of each other. The sellers' are the newer.
+/// The offers rest while the two groups hear nothing of each other. The bid reaches the book last, and takes.
 #[test]
 fn nor_in_a_match_in_which_both_claim() {
     let mut net = guarded();
     cut_between_the_two(&mut net, true);
-    rest(&mut net, TAKER, Side::Buy, 12, 6);
+    let bid = rest(&mut net, TAKER, Side::Buy, 12, 6);
     let offer = two_makers(&mut net);
     cut_between_the_two(&mut net, false);
     net.run(2_500);
@@ -196,12 +196,14 @@ fn nor_in_a_match_in_which_both_claim() {
     assert!(Finding::of(&net.genesis, question, &evidence).unwrap().0.holds);
 
     let late = net.events.iter().filter_map(|(_, event)| match event {
-        Event::LateFill { id, fill, .. } if *id == offer => Some(fill.certificate()),
+        Event::LateFill { id, fill, .. } => Some((*id, fill.certificate())),
         _ => None,
     });
-    let [late] = &late.collect::<Vec<_>>()[..] else { panic!("the taker is told once") };
+    let [(id, late)] = &late.collect::<Vec<_>>()[..] else {
+        panic!("only the taker is told, and once")
+    };
+    assert_eq!(*id, bid);
     late.verify(&mut Verifier::new(net.genesis.clone())).unwrap();
-    assert!(!names(&codec::encode(late), OTHER));
 }
 
 /// A panel's certificate holds the pledges, and those name every maker.

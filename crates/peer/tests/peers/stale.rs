@@ -20,6 +20,8 @@ fn take(offer: ActionId) -> Action {
 fn dead_offer(net: &mut Net) -> ActionId {
     let order = rest(net, 0, Side::Sell, 9, 1);
     act(net, 0, Action::Cancel { order });
+    // The client tries another broker during the fence, and is then back at its own.
+    net.run(300);
     order
 }
 

@@ -114,7 +114,7 @@ fn a_member_says_that_it_is_overloaded_only_while_it_is() {
 fn a_member_names_the_group_with_which_fills_are_refused() {
     let mut net = network();
     let out_of_reach = |net: &Net| net.peers[MEMBER.index()].status().out_of_reach;
-    rest(&mut net, 1, Side::Sell, 20, 1);
+    rest(&mut net, 1, Side::Buy, 10, 1);
     net.run(3_000);
     assert!(out_of_reach(&net).is_empty());
     net.silent.extend((4..8).map(PeerId));

@@ -5,7 +5,6 @@ mod bounds;
 mod effects;
 mod follow_ups;
 mod liveness;
-mod losers;
 mod sessions;
 mod signatures;
 mod stops;
@@ -23,6 +22,7 @@ use crate::world::World;
 use anyhow::{Result, ensure};
 use harbourline_audit::{Commits, History, Scope, audit};
 use harbourline_console::println;
+use harbourline_types::book::Move;
 use harbourline_types::{
     Bytes, GroupId, Height, Message, Millis, Record, RecordRef, Step, StoredCommit, codec,
 };
@@ -87,7 +87,6 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
         stops::check(world, &records)?;
         effects::check(world, &records)?;
         bounds::check(world, &report, &records)?;
-        losers::check(world, &records)?;
     }
     let long_locks = report
         .groups
@@ -102,8 +101,6 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
     let paths = records.iter().chain(&shares).filter_map(|(_, _, record)| rare_path(record));
     let twice = world.signatures.iter().flat_map(|signatures| &signatures.unavoidable);
     let paths = paths.chain(twice.map(|_| "signs a lost round again".to_owned()));
-    let early = losers::refused_early(world, &records);
-    let paths = paths.chain((0..early).map(|_| "loser refused early".to_owned()));
     for name in outcomes.map(|name| format!("answer {name}")).chain(faults).chain(paths) {
         *counts.entry(name).or_default() += 1;
     }
@@ -122,6 +119,12 @@ fn rare_path(record: &Record) -> Option<String> {
         Record::Effects(_) => Some("own offer named".to_owned()),
         Record::Filled(filled) if filled.share.is_some() => Some("share of a fill".to_owned()),
         Record::SharedStep(_) => Some("share of a match".to_owned()),
+        Record::Ran(ran) => ran.moves.iter().find_map(|it| match it {
+            Move::Down(_) | Move::Unbound | Move::Swept { .. } => {
+                Some(format!("book {}", variant(it)))
+            }
+            _ => None,
+        }),
         Record::PairAborted { .. } => Some("pair aborted".to_owned()),
         Record::Sent(envelope) => match &envelope.message {
             Message::Fill(_, Step::GiveUp) => Some("step give up".to_owned()),

@@ -52,7 +52,9 @@ fn known_issue_takers_are_refused_just_after_a_healing() {
 fn groups_that_are_over_a_second_of_round_trip_apart_fill_every_taker() {
     let distance = |a: PeerId, b: PeerId| u64::from(a.group() != b.group()) * 640 * MILLISECOND;
     let plan = Plan { distance, ..idle(HOP) };
-    let takers = trade_by(plan, Vec::new(), (8 * SECOND, 0, 5 * ORDER_GAP));
+    let mut takers = trade_by(plan, Vec::new(), (10 * SECOND, 0, 5 * ORDER_GAP));
+    // Only by then have the bids that they take reached their books.
+    takers.retain(|taker| taker.at >= BEGINS);
     println!("{:?}", waits(takers.iter()));
     assert_eq!(takers.iter().filter(|taker| !taker.filled).count(), 0);
 }

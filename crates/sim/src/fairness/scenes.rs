@@ -1,4 +1,4 @@
-//! What is made ready before a race, so that an end could pass the victim's order (J7, J9).
+//! What is made ready before a race, so that an end could pass the victim's order (D10, D12).
 
 use super::races::{INSIDER, MAKER, OFFERING, PAYING, RIVAL, Races, VICTIM, limit};
 use crate::MILLISECOND as MS;

@@ -188,8 +188,8 @@ pub(super) fn draw_rivals_of_two_homes(plan: &mut Plan, rng: &mut Rng, traded: u
     plan.calls.sort_by_key(|(at, _)| *at);
 }
 
-/// Adds takes that go on after a race for one offer. Their home may refuse them by itself, unless
-/// a fault has made a winner late, and the offer can come back (C9).
+/// Adds takes that go on after a race for one offer. If a fault has made a winner late, the offer can
+/// come back.
 pub(super) fn draw_latecomers(plan: &mut Plan, rng: &mut Rng) {
     let racer = plan.calls.iter().find_map(|(at, call)| match call {
         Call::Act(act @ Act { action: Action::Take { .. }, .. }) => {

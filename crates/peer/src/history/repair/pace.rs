@@ -46,8 +46,13 @@ impl Pace {
                 TIMEOUT => self.page = LARGEST_PAGE.min(2 * self.page),
                 _ => self.timeout /= 2,
             }
+        } else if took > self.timeout / 2 && self.page == SMALLEST_PAGE {
+            self.wait_longer();
         } else if took > self.timeout / 2 {
             self.page = SMALLEST_PAGE.max(self.page / 2);
+        } else if self.timeout == LONGEST_TIMEOUT && took < self.timeout * 2 / 5 {
+            // Its time may be all lag. If not, twice the page still comes in time.
+            self.page = LARGEST_PAGE.min(2 * self.page);
         }
     }
 
