@@ -3,8 +3,8 @@
 use super::Records;
 use anyhow::{Result, ensure};
 use harbourline_types::{
-    Account, Action, ActionId, ClaimResult, Claimed, CloseCause, Closed, Genesis, GroupId,
-    MAX_CANCEL_DELAY_MS, Millis, Reason, Record,
+    Account, Action, ActionId, ClaimResult, Claimed, CloseCause, Closed, Genesis, GroupId, Millis,
+    Reason, Record,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ type Session = (Account, GroupId, u32);
 #[derive(Default)]
 struct Switch {
     due: Millis,
-    /// The latest that it can fire, since its last setting must have its turn (J7).
+    /// From then on each book has done its stop, or its group has gone on alone (D13, D18).
     latest: Millis,
     through: Option<u64>,
     /// The last sequence numbers that it may have ended before that setting, and must have.
@@ -31,6 +31,10 @@ impl Switch {
 pub fn check(genesis: &Genesis, records: &Records) -> Result<BTreeSet<ActionId>> {
     let (mut signed, mut switches) = (BTreeMap::new(), BTreeMap::<Session, Switch>::new());
     let (mut ended, mut late) = (BTreeSet::new(), BTreeSet::new());
+    let commits = BTreeSet::from_iter(records.iter().map(|(at, time, _)| (at.group, *time)));
+    let next_commit = |group, from| {
+        commits.range((group, from)..=(group, Millis::MAX)).next().map_or(Millis::MAX, |it| it.1)
+    };
     for (at, time, record) in records {
         if let Some(request) = record.request().map(|it| &it.request) {
             request
@@ -50,10 +54,12 @@ pub fn check(genesis: &Genesis, records: &Records) -> Result<BTreeSet<ActionId>>
         let [may_end, must_end] = switch.ended_by(*time).map(|it| Some(stamp.sequence) <= it);
         let is_guarded = matches!(request.actions[0].1, Action::CancelSessionAt { .. });
         match (record, action) {
-            (Record::Acknowledged { .. }, Action::CancelSessionAt { at }) => {
-                let due = switch.due.max(*at);
+            (Record::Acknowledged { .. }, Action::CancelSessionAt { at: set_for }) => {
+                let due = switch.due.max(*set_for);
+                let fired = next_commit(at.group, due);
                 let latest =
-                    due.max(time + MAX_CANCEL_DELAY_MS + genesis.timings.longest_hold_ms());
+                    next_commit(at.group, fired.saturating_add(genesis.timings.longest_end_ms()))
+                        .saturating_add(1);
                 let through = switch.through.max(Some(stamp.sequence));
                 *switch = Switch { due, latest, through, ended: switch.ended_by(*time) };
             }
@@ -62,8 +68,10 @@ pub fn check(genesis: &Genesis, records: &Records) -> Result<BTreeSet<ActionId>>
                 _ = late.insert(id)
             }
             (Record::Escrowed(receipt), _) => {
+                // An edit that came before the firing gets its receipt at its ruling (D12).
+                let is_edit = matches!(action, Action::Place(new) if new.replaces.is_some());
                 ensure!(
-                    !must_end || receipt.amount == 0,
+                    !(if is_edit { must_end } else { may_end }) || receipt.amount == 0,
                     "{id} runs at {at}, after its session's switch was due"
                 );
             }
